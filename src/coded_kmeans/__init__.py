@@ -1,0 +1,1 @@
+"""Exact k-means over pooled records on Lagrange-coded shares."""

@@ -1,0 +1,1 @@
+"""Configuration files and typed messages shared by the roles."""

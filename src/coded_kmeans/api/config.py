@@ -1,0 +1,72 @@
+"""Configuration files. Relative paths in a file are relative to that file's directory."""
+
+from pathlib import Path
+from typing import Any, Literal, TypeVar
+
+import msgspec
+
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.errors import InvalidInputError
+
+DEFAULT_MEMORY_BUDGET_BYTES = 4 * 2**30
+
+
+class Config(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    format_version: Literal[1] = 1
+
+
+class ClusterConfig(Config, frozen=True, kw_only=True):
+    """`cluster.toml`: public, and identical for every process and client."""
+
+    cluster_id: str
+    privacy_threshold: int
+    fault_threshold: int
+    group_size: int
+    group_count: int
+    """Initially group `g` is workers `g * group_size` to `(g + 1) * group_size - 1`; the rest are spares."""
+    worker_addresses: tuple[str, ...]
+    coordinator_addresses: tuple[str, ...]
+    worker_memory_budget_bytes: int = DEFAULT_MEMORY_BUDGET_BYTES
+    """Memory for the attempts that one worker runs at a time. It sets the batch size of new jobs."""
+
+    @property
+    def group(self) -> GroupParameters:
+        return GroupParameters(self.group_size, self.privacy_threshold, self.fault_threshold)
+
+
+class Profile(Config, frozen=True, kw_only=True):
+    """A client's profile: the cluster and the credentials to reach it with."""
+
+    cluster: Path
+    ca_certificate: Path
+    certificate: Path
+    private_key: Path
+
+
+class WorkerConfig(Profile, frozen=True, kw_only=True):
+    index: int
+    listen_address: str
+    data_directory: Path
+
+
+class CoordinatorConfig(Profile, frozen=True, kw_only=True):
+    index: int
+    listen_address: str
+    data_directory: Path
+    """Holds `metadata.sqlite` when `etcd_endpoints` is empty."""
+    etcd_endpoints: tuple[str, ...] = ()
+    retention_seconds: int | None = None
+    """Finished jobs are deleted this long after they ended. None keeps them."""
+
+
+ConfigType = TypeVar("ConfigType", bound=Config)
+
+
+def load_config(path: Path, config_type: type[ConfigType]) -> ConfigType:
+    def resolve_path(_: type, value: Any) -> Path:
+        return path.absolute().parent / str(value)
+
+    try:
+        return msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=config_type, dec_hook=resolve_path)
+    except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
+        raise InvalidInputError(f"{path}: {error}") from error

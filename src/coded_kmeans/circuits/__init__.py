@@ -1,0 +1,1 @@
+"""Boolean circuits as data, layered by AND depth."""

@@ -1,0 +1,1 @@
+"""The holder's and administrator's client."""

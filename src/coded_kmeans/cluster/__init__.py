@@ -1,0 +1,1 @@
+"""Cluster directories, certificates and the local launcher."""

@@ -1,0 +1,1 @@
+"""Group parameters, Lagrange codes and the RMFE."""

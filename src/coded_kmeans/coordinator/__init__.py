@@ -1,0 +1,1 @@
+"""The coordinator process: client API, scheduling, agreements and commits."""

@@ -1,0 +1,25 @@
+"""Exceptions that cross process boundaries or reach the user. No message contains a secret value."""
+
+
+class CodedKMeansError(Exception):
+    """Base class. The CLI prints the message and exits with status 1."""
+
+
+class InvalidInputError(CodedKMeansError):
+    """A file, parameter or request is invalid or exceeds a limit. The CLI exits with status 2."""
+
+
+class NotFoundError(InvalidInputError):
+    """The named job, upload or iteration does not exist."""
+
+
+class RefusedError(CodedKMeansError):
+    """The request is well formed, had no effect, and is not allowed in the current state."""
+
+
+class PermissionDeniedError(RefusedError):
+    """The certificate's role or identity does not authorize the request."""
+
+
+class UnavailableError(CodedKMeansError):
+    """A peer or quorum did not answer. The outcome is unknown and the request may be retried."""

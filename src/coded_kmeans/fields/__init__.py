@@ -1,0 +1,1 @@
+"""Array arithmetic in F_p and GF(2**8)."""

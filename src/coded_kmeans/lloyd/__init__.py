@@ -1,0 +1,1 @@
+"""Lloyd's algorithm: quantization, the coded passes and the centralized reference."""

@@ -1,0 +1,29 @@
+"""The public parameters of a clustering job."""
+
+import msgspec
+
+
+class JobParameters(msgspec.Struct, frozen=True, kw_only=True):
+    cluster_count: int
+    iteration_count: int
+    precision_bits: int
+    lower_bounds: tuple[float, ...]
+    upper_bounds: tuple[float, ...]
+    """One bound per feature."""
+
+    @property
+    def feature_count(self) -> int:
+        return len(self.lower_bounds)
+
+    @property
+    def label_bits(self) -> int:
+        return (self.cluster_count - 1).bit_length()
+
+    @property
+    def score_bits(self) -> int:
+        """Every score is below 2**score_bits - 1."""
+        return 2 * self.precision_bits + (self.feature_count - 1).bit_length()
+
+    def get_division_bits(self, row_count: int) -> int:
+        """Return a width w such that `2 * sum + count` is below 2**w - 1 for any `row_count` rows."""
+        return row_count.bit_length() + self.precision_bits + 2

@@ -1,0 +1,40 @@
+"""The metadata store interface: a linearizable key-value store with revisions and leases."""
+
+from collections.abc import Mapping
+from typing import NamedTuple, Protocol
+
+MAXIMUM_VALUE_BYTES = 2**20
+
+
+class Entry(NamedTuple):
+    key: str
+    value: bytes
+    revision: int
+    """The store revision of the last write of this key: positive and increasing."""
+
+
+class MetadataStore(Protocol):
+    """Every method raises UnavailableError when the store does not answer; a write may then have been applied."""
+
+    async def get(self, key: str) -> Entry | None: ...
+
+    async def get_range(self, prefix: str) -> list[Entry]:
+        """Return the entries whose key starts with `prefix`, from one snapshot, ordered by key."""
+
+    async def transact(
+        self, conditions: Mapping[str, int], writes: Mapping[str, bytes | None], lease: int | None = None
+    ) -> int | None:
+        """Apply `writes` atomically if each key in `conditions` has that revision (0: absent).
+
+        A value of None deletes its key. Keys written with `lease` are deleted when it expires. Return the
+        new revision, or None if a condition failed or `lease` has expired. At most 128 conditions and 128 writes.
+        """
+
+    async def grant_lease(self, ttl_seconds: int) -> int: ...
+
+    async def renew_lease(self, lease: int) -> bool:
+        """Restart the lease's TTL. Return False if it has expired."""
+
+    async def revoke_lease(self, lease: int) -> None: ...
+
+    async def close(self) -> None: ...

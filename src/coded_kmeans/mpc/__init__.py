@@ -1,0 +1,1 @@
+"""Multi-party primitives as async functions over a channel."""

@@ -1,0 +1,61 @@
+"""The network interface that the roles use. `tls.py` implements it on sockets."""
+
+from collections.abc import Callable, Hashable
+from typing import Literal, NamedTuple, Protocol, TypeAlias
+
+Role: TypeAlias = Literal["worker", "coordinator", "holder", "admin", "metadata"]
+Buffer: TypeAlias = bytes | bytearray | memoryview
+"""Contiguous bytes. A memoryview is one-dimensional with format "B"."""
+
+MAXIMUM_HEADER_BYTES = 16 * 2**20
+MAXIMUM_PAYLOAD_BYTES = 256 * 2**20
+
+
+class Identity(NamedTuple):
+    """The subject of a certificate. Workers and coordinators are named by their decimal index."""
+
+    role: Role
+    name: str
+
+
+class Connection(Protocol):
+    """An authenticated, ordered stream of frames. A frame is a header and a payload."""
+
+    @property
+    def peer(self) -> Identity: ...
+
+    @property
+    def is_closed(self) -> bool: ...
+
+    @property
+    def queued_bytes(self) -> int:
+        """Bytes accepted by `send` that the operating system has not taken yet."""
+
+    def start(self, on_frame: Callable[[bytes, Buffer], None], on_close: Callable[[], None]) -> None:
+        """Begin delivery. `on_frame` owns its payload; an exception from it closes the connection.
+
+        `on_close` is called exactly once, whichever side closed, and never from inside `send`.
+        """
+
+    def send(self, header: bytes, payload: Buffer = b"", key: Hashable = None) -> None:
+        """Send or queue a frame without blocking. Keeps no reference to `payload`; does nothing once closed."""
+
+    def discard(self, key: Hashable) -> None:
+        """Drop the frames that were sent with `key` and are still queued."""
+
+    def close(self) -> None:
+        """Close at once, dropping queued frames."""
+
+
+class Listener(Protocol):
+    def close(self) -> None: ...
+
+
+class Network(Protocol):
+    """One process's access to the network, under its own certificate. Addresses are `host:port`."""
+
+    async def listen(self, address: str, on_connection: Callable[[Connection], None]) -> Listener:
+        """Accept peers of this cluster. `on_connection` must call `start` or `close`."""
+
+    async def connect(self, address: str, expected_peer: Identity) -> Connection:
+        """Raise UnavailableError if nobody answers, PermissionDeniedError if the certificate is not `expected_peer`."""

@@ -1,0 +1,1 @@
+"""Durable, checksummed, immutable objects."""
