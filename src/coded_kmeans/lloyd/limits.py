@@ -1,0 +1,90 @@
+"""Checks that exclude overflow for every input that a job's parameters allow."""
+
+import sys
+
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.errors import InvalidInputError
+from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.lloyd.quantization import compute_step
+
+FIELD_BITS = 61
+"""A value and its guard bits must fit one element of F_p, p = 2**61 - 1."""
+MIN_GUARD_BITS = 1
+MAX_CLUSTER_COUNT = 1024
+MAX_FEATURE_COUNT = 4096
+MAX_CENTER_VALUE_COUNT = 65536
+MAX_ITERATION_COUNT = 1000
+MAX_BOUND_MAGNITUDE = 1e300
+"""Keeps feature ranges and dequantized centers finite in float64."""
+
+
+def check_parameters(parameters: JobParameters) -> None:
+    """Raise InvalidInputError if no group could run a job with `parameters`."""
+    for name, value, maximum in (
+        ("cluster_count", parameters.cluster_count, MAX_CLUSTER_COUNT),
+        ("feature_count", parameters.feature_count, MAX_FEATURE_COUNT),
+        ("iteration_count", parameters.iteration_count, MAX_ITERATION_COUNT),
+    ):
+        if not 1 <= value <= maximum:
+            raise InvalidInputError(f"{name} must be between 1 and {maximum}, got {value}")
+    if parameters.cluster_count * parameters.feature_count > MAX_CENTER_VALUE_COUNT:
+        raise InvalidInputError(
+            f"cluster_count * feature_count must be at most {MAX_CENTER_VALUE_COUNT}, got "
+            f"{parameters.cluster_count} * {parameters.feature_count}: "
+            f"use cluster_count <= {MAX_CENTER_VALUE_COUNT // parameters.feature_count}"
+        )
+    if parameters.precision_bits < 1:
+        raise InvalidInputError(f"precision_bits must be at least 1, got {parameters.precision_bits}")
+    _check_score_bits(parameters, MIN_GUARD_BITS, "the lowest privacy threshold")
+    _check_bounds(parameters)
+
+
+def check_job_limits(parameters: JobParameters, group: GroupParameters, row_count: int) -> None:
+    """Raise InvalidInputError if an intermediate value could overflow on `group` with `row_count` rows in total."""
+    threshold_description = f"privacy threshold {group.privacy_threshold}"
+    if parameters.feature_count >= 1:  # Before check_parameters, whose suggested precision ignores the group.
+        _check_score_bits(parameters, group.guard_bits, threshold_description)
+    check_parameters(parameters)
+    division_bits = parameters.get_division_bits(row_count)
+    excess_bits = division_bits + group.guard_bits - FIELD_BITS
+    if excess_bits > 0:
+        advice = f"use at most {(1 << row_count.bit_length() - excess_bits) - 1} rows"
+        if excess_bits < parameters.precision_bits:
+            advice += f" or precision_bits <= {parameters.precision_bits - excess_bits}"
+        raise InvalidInputError(
+            f"cluster sums would overflow the {FIELD_BITS}-bit field: {row_count} rows at precision_bits "
+            f"{parameters.precision_bits} need {division_bits} bits, plus {group.guard_bits} guard bits "
+            f"for {threshold_description}; {advice}"
+        )
+
+
+def _check_score_bits(parameters: JobParameters, guard_bits: int, threshold_description: str) -> None:
+    excess_bits = parameters.score_bits + guard_bits - FIELD_BITS
+    if excess_bits > 0:
+        raise InvalidInputError(
+            f"squared distances would overflow the {FIELD_BITS}-bit field: feature_count {parameters.feature_count} "
+            f"at precision_bits {parameters.precision_bits} needs {parameters.score_bits} bits, plus {guard_bits} for "
+            f"the guard bits of {threshold_description}; "
+            f"use precision_bits <= {parameters.precision_bits - (excess_bits + 1) // 2}"
+        )
+
+
+def _check_bounds(parameters: JobParameters) -> None:
+    if len(parameters.upper_bounds) != len(parameters.lower_bounds):
+        raise InvalidInputError(
+            f"lower_bounds and upper_bounds must have the same length, got "
+            f"{len(parameters.lower_bounds)} and {len(parameters.upper_bounds)}"
+        )
+    for index, (lower, upper) in enumerate(zip(parameters.lower_bounds, parameters.upper_bounds, strict=True)):
+        for name, bound in (("lower_bounds", lower), ("upper_bounds", upper)):
+            if not abs(bound) <= MAX_BOUND_MAGNITUDE:
+                raise InvalidInputError(
+                    f"{name}[{index}] must be finite and at most {MAX_BOUND_MAGNITUDE} in magnitude, got {bound}"
+                )
+        if lower > upper:
+            raise InvalidInputError(f"lower_bounds[{index}] = {lower} exceeds upper_bounds[{index}] = {upper}")
+    if (step := compute_step(parameters)) < sys.float_info.min:
+        raise InvalidInputError(
+            f"the quantization step max(upper_bounds - lower_bounds) / (2**precision_bits - 1) must be at least "
+            f"{sys.float_info.min}, got {step}: widen the bounds of at least one feature"
+        )

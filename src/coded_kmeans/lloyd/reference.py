@@ -1,0 +1,114 @@
+"""Centralized integer Lloyd: the result that the coded path must reproduce bit for bit.
+
+It shares no arithmetic with the coded path, quantization included, so that a defect cannot affect both.
+
+With coordinates in [0, M], the nearest center minimizes `|c|**2 - 2 <x, c>`. Every product and every partial sum of
+that expression, in any order, is an integer of magnitude at most 2 d M**2. Up to 2**53, float64 represents all of them,
+so BLAS is exact whatever its summation order, thread count or use of fused multiply-add. Above that, int64 is used.
+"""
+
+import os
+from collections import deque
+from collections.abc import Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coded_kmeans.errors import InvalidInputError
+from coded_kmeans.lloyd.parameters import JobParameters
+
+MAX_THREAD_COUNT = 16
+BLOCK_VALUE_COUNT = 1 << 18
+"""Values per temporary array. With M < 2**31, the float64 sums of a block are below 2**49 and thus exact."""
+
+Totals = NDArray[np.int64]
+"""Shape (k, d + 1): each cluster's coordinate sums, then its row count. Totals of disjoint rows merge with `+`."""
+
+
+class Reference:
+    """After i updates, `quantized_centers` is C_i and `assign` returns labels_i.
+
+    `assign` and `compute_totals` do not modify the instance, so threads may call them concurrently. They refuse rows
+    that would break exactness; use `check_rows` for an error that names the row and the column.
+    """
+
+    def __init__(self, parameters: JobParameters, initial_centers: NDArray[Any]) -> None:
+        self._max_coordinate = (1 << parameters.precision_bits) - 1
+        self._lower_bounds = np.array(parameters.lower_bounds, np.float64)
+        self._step = float(np.max(np.array(parameters.upper_bounds) - self._lower_bounds)) / self._max_coordinate
+        self._shape = (parameters.cluster_count, parameters.feature_count)
+        max_magnitude = 2 * parameters.feature_count * self._max_coordinate**2
+        if max_magnitude >= 2**63:
+            raise InvalidInputError(f"squared distances at precision_bits {parameters.precision_bits} overflow int64")
+        if initial_centers.shape != self._shape:
+            raise InvalidInputError(f"initial_centers must have shape {self._shape}, got {initial_centers.shape}")
+        self._score_dtype = np.float64 if max_magnitude <= 2**53 else np.int64
+        self.quantized_centers: NDArray[np.int64] = self._quantize_rows(initial_centers).astype(np.int64)
+
+    @property
+    def centers(self) -> NDArray[np.float64]:
+        return self._lower_bounds + self.quantized_centers * self._step
+
+    def assign(self, rows: NDArray[Any]) -> NDArray[np.int32]:
+        """Return the index of each row's nearest center. Ties go to the lowest index."""
+        block_labels = [labels for _, labels in self._assign_blocks(rows)]
+        return np.concatenate([np.empty(0, np.int32), *block_labels], dtype=np.int32)
+
+    def compute_totals(self, rows: NDArray[Any]) -> Totals:
+        cluster_count, feature_count = self._shape
+        totals = self._create_totals()
+        flat_indexes = np.arange(cluster_count * feature_count).reshape(self._shape)
+        for block, labels in self._assign_blocks(rows):
+            sums = np.bincount(flat_indexes.take(labels, axis=0).ravel(), block.ravel(), flat_indexes.size)
+            totals[:, :-1] += sums.astype(np.int64).reshape(self._shape)
+            totals[:, -1] += np.bincount(labels, minlength=cluster_count)
+        return totals
+
+    def update(self, totals: Totals) -> None:
+        """Move each center to its cluster's mean, rounded half up. An empty cluster keeps its center."""
+        sums, counts = totals[:, :-1], totals[:, -1:]
+        if int(counts.max()) * self._max_coordinate >= 2**63:
+            raise InvalidInputError(f"the sums of {counts.max()} rows overflow int64: lower precision_bits")
+        quotients, remainders = np.divmod(sums, np.maximum(counts, 1))
+        self.quantized_centers = np.where(counts > 0, quotients + (2 * remainders >= counts), self.quantized_centers)
+
+    def run_iteration(self, chunks: Iterable[NDArray[Any]]) -> None:
+        """Make one pass over `chunks` and update the centers. At most one chunk per thread, plus one, is in memory."""
+        thread_count = min(os.cpu_count() or 1, MAX_THREAD_COUNT)
+        totals = self._create_totals()
+        pending: deque[Future[Totals]] = deque()
+        with ThreadPoolExecutor(thread_count) as executor:
+            for chunk in chunks:
+                if len(pending) == thread_count:
+                    totals += pending.popleft().result()
+                pending.append(executor.submit(self.compute_totals, chunk))
+            for future in pending:
+                totals += future.result()
+        self.update(totals)
+
+    def _create_totals(self) -> Totals:
+        return np.zeros((self._shape[0], self._shape[1] + 1), np.int64)
+
+    def _quantize_rows(self, rows: NDArray[Any]) -> NDArray[np.float64]:
+        values = rows.astype(np.float64, order="C")
+        values -= self._lower_bounds
+        values /= self._step
+        np.rint(values, out=values)
+        if not (values.min() >= 0 and values.max() <= self._max_coordinate):
+            raise InvalidInputError("a value is NaN, infinite or outside lower_bounds and upper_bounds")
+        return values
+
+    def _assign_blocks(self, rows: NDArray[Any]) -> Iterator[tuple[NDArray[np.float64], NDArray[np.intp]]]:
+        """Yield the quantized rows and the labels of consecutive blocks of `rows`."""
+        if rows.shape[1:] != self._shape[1:]:
+            raise InvalidInputError(f"rows must have shape (row_count, {self._shape[1]}), got {rows.shape}")
+        weights = (-2 * self.quantized_centers.T).astype(self._score_dtype)
+        squared_norms = (self.quantized_centers**2).sum(axis=1).astype(self._score_dtype)
+        block_row_count = BLOCK_VALUE_COUNT // max(self._shape)
+        for start in range(0, len(rows), block_row_count):
+            block = self._quantize_rows(rows[start : start + block_row_count])
+            scores = block.astype(self._score_dtype, copy=False) @ weights
+            scores += squared_norms
+            yield block, scores.argmin(axis=1)
