@@ -1,0 +1,173 @@
+"""Frames between workers, addressed by worker index.
+
+A pair of workers normally shares one connection. If it has several, frames are received on all of them and sent
+on the newest, because an older one may lead to a process that no longer exists. Frames are ordered only within a
+connection, and those given to a connection that breaks may be lost.
+
+This module also runs on a simulated `Network`, so it is deterministic and uses only the event loop's clock.
+"""
+
+import asyncio
+import functools
+import logging
+from collections.abc import Callable, Hashable, Iterable, Sequence
+from dataclasses import dataclass, field
+
+from coded_kmeans.errors import CodedKMeansError, UnavailableError
+from coded_kmeans.net.framing import get_frame_size
+from coded_kmeans.net.interface import Buffer, Connection, Identity, Network
+
+FALLBACK_DIAL_DELAY_SECONDS = 2.0
+"""The worker with the higher index dials at once. The other one dials if it has no connection after this delay."""
+MINIMUM_REDIAL_DELAY_SECONDS = 0.05
+MAXIMUM_REDIAL_DELAY_SECONDS = 2.0
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(slots=True)
+class _Peer:
+    index: int
+    connections: list[Connection] = field(default_factory=list)
+    """Oldest first."""
+    pending_frames: list[tuple[bytes, bytes, Hashable]] = field(default_factory=list)
+    """Header, payload and key of the frames that wait for a connection."""
+    is_maintained: bool = False
+    dial_task: asyncio.Task[None] | None = None
+    next_dial_time: float = float("-inf")
+    redial_delay: float = MINIMUM_REDIAL_DELAY_SECONDS
+
+    def get_connection(self) -> Connection | None:
+        for connection in reversed(self.connections):
+            if not connection.is_closed:
+                return connection
+        return None
+
+    @property
+    def needs_connection(self) -> bool:
+        return (self.is_maintained or bool(self.pending_frames)) and self.get_connection() is None
+
+
+class Mesh:
+    """One worker's connections. `on_frame` receives the sender's index, the header and the payload."""
+
+    def __init__(
+        self, network: Network, own_index: int, addresses: Sequence[str], on_frame: Callable[[int, bytes, Buffer], None]
+    ) -> None:
+        self._network = network
+        self._own_index = own_index
+        self._addresses = addresses
+        self._on_frame = on_frame
+        self._peers: dict[int, _Peer] = {}
+        self._is_closed = False
+        self.sent_bytes = 0
+        """Bytes of the frames given to connections, including framing. `discard` subtracts the frames it drops."""
+
+    def accept(self, connection: Connection) -> None:
+        """Take over an inbound connection. It is closed unless its peer is another worker of this cluster."""
+        role, name = connection.peer
+        peer_index = int(name) if role == "worker" and name.isdecimal() else -1
+        if self._is_closed or peer_index == self._own_index or not 0 <= peer_index < len(self._addresses):
+            connection.close()
+        else:
+            self._add_connection(self._get_peer(peer_index), connection)
+
+    def maintain(self, peer_indexes: Iterable[int]) -> None:
+        """Keep connections open to these peers from now on, in addition to those of earlier calls."""
+        for peer_index in peer_indexes:
+            if peer_index != self._own_index:
+                peer = self._get_peer(peer_index)
+                peer.is_maintained = True
+                self._start_dialing(peer)
+
+    def send(self, peer_index: int, header: bytes, payload: Buffer = b"", key: Hashable = None) -> None:
+        """Send a frame without blocking. Until the peer is connected, a copy is queued; `discard` removes it."""
+        if self._is_closed:
+            return
+        if peer_index == self._own_index:
+            self._on_frame(peer_index, header, bytes(payload))
+            return
+        peer = self._get_peer(peer_index)
+        connection = peer.get_connection()
+        if connection is None:
+            peer.pending_frames.append((header, bytes(payload), key))
+            self._start_dialing(peer)
+        else:
+            self.sent_bytes += get_frame_size(header, payload)
+            connection.send(header, payload, key)
+
+    def discard(self, key: Hashable) -> None:
+        """Drop the frames that were sent with `key` and are still queued, for all peers."""
+        for peer in self._peers.values():
+            if peer.pending_frames:
+                peer.pending_frames = [frame for frame in peer.pending_frames if frame[2] != key]
+            for connection in peer.connections:
+                if queued_bytes := connection.queued_bytes:
+                    connection.discard(key)
+                    self.sent_bytes -= queued_bytes - connection.queued_bytes
+
+    def get_connected_peers(self) -> list[int]:
+        """Return the sorted indexes of the other workers with an open connection. A paused worker stays connected."""
+        return sorted(index for index, peer in self._peers.items() if peer.get_connection() is not None)
+
+    def close(self) -> None:
+        self._is_closed = True
+        peers, self._peers = self._peers, {}
+        for peer in peers.values():
+            if peer.dial_task is not None:
+                peer.dial_task.cancel()
+            for connection in list(peer.connections):
+                connection.close()
+
+    def _get_peer(self, peer_index: int) -> _Peer:
+        peer = self._peers.get(peer_index)
+        if peer is None:
+            if not 0 <= peer_index < len(self._addresses):
+                raise IndexError(f"peer_index={peer_index} is outside range({len(self._addresses)})")
+            peer = self._peers[peer_index] = _Peer(peer_index)
+        return peer
+
+    def _add_connection(self, peer: _Peer, connection: Connection) -> None:
+        peer.connections.append(connection)
+        connection.start(
+            functools.partial(self._on_frame, peer.index), functools.partial(self._remove_connection, peer, connection)
+        )
+        frames, peer.pending_frames = peer.pending_frames, []
+        for frame in frames:
+            self.send(peer.index, *frame)
+
+    def _remove_connection(self, peer: _Peer, connection: Connection) -> None:
+        peer.connections.remove(connection)
+        self._start_dialing(peer)
+
+    def _start_dialing(self, peer: _Peer) -> None:
+        if not self._is_closed and (peer.dial_task is None or peer.dial_task.done()) and peer.needs_connection:
+            peer.dial_task = asyncio.create_task(self._dial_until_connected(peer))
+
+    async def _dial_until_connected(self, peer: _Peer) -> None:
+        loop = asyncio.get_running_loop()
+        # The backoff survives a successful dial, so that a peer that closes each connection is not dialed in a loop.
+        if loop.time() > peer.next_dial_time + MAXIMUM_REDIAL_DELAY_SECONDS:
+            peer.redial_delay = MINIMUM_REDIAL_DELAY_SECONDS
+        if peer.is_maintained and self._own_index < peer.index:
+            peer.next_dial_time = loop.time() + FALLBACK_DIAL_DELAY_SECONDS
+        log_level = logging.WARNING
+        while True:
+            await asyncio.sleep(max(0.0, peer.next_dial_time - loop.time()))
+            if not peer.needs_connection:
+                return
+            try:
+                connection = await self._network.connect(
+                    self._addresses[peer.index], Identity("worker", str(peer.index))
+                )
+            except UnavailableError as error:
+                logger.debug("%s", error)
+            except CodedKMeansError as error:
+                logger.log(log_level, "cannot connect to worker %d: %s", peer.index, error)
+                log_level = logging.DEBUG
+            else:
+                self._add_connection(peer, connection)
+            peer.next_dial_time = loop.time() + peer.redial_delay
+            peer.redial_delay = min(2 * peer.redial_delay, MAXIMUM_REDIAL_DELAY_SECONDS)
+            if not peer.needs_connection:
+                return

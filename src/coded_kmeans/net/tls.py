@@ -1,0 +1,187 @@
+"""`Network` on TCP sockets with mutual TLS 1.3."""
+
+import asyncio
+import logging
+import socket
+import ssl
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from coded_kmeans.errors import CodedKMeansError, InvalidInputError, UnavailableError
+from coded_kmeans.net.handshake import establish_connection
+from coded_kmeans.net.interface import Connection, Identity, Listener
+
+LISTEN_BACKLOG = 4096
+CONNECT_TIMEOUT_SECONDS = 10.0
+"""The limit for the TCP handshake, which the kernel completes even for a paused process."""
+ACCEPT_RETRY_SECONDS = 1.0
+_TCP_OPTIONS = {
+    "TCP_NODELAY": 1,
+    # Keepalive detects a lost host after 60 seconds. The kernel of a paused process answers the probes.
+    "TCP_KEEPIDLE": 20,
+    "TCP_KEEPINTVL": 5,
+    "TCP_KEEPCNT": 8,
+    # Unsent data beyond this size stays in the connection's queue, where it can be discarded.
+    "TCP_NOTSENT_LOWAT": 256 * 2**10,
+}
+
+logger = logging.getLogger(__name__)
+
+
+def create_ssl_context(
+    ca_certificate: Path, certificate: Path, private_key: Path, *, server_side: bool = False
+) -> ssl.SSLContext:
+    """Create a mutual TLS 1.3 context that trusts only `ca_certificate`. A client context checks host names."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if server_side else ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.verify_mode = ssl.CERT_REQUIRED
+    context.hostname_checks_common_name = False
+    context.options |= ssl.OP_NO_TICKET
+    if server_side:
+        context.num_tickets = 0
+    try:
+        context.load_verify_locations(ca_certificate)
+        context.load_cert_chain(certificate, private_key)
+    except OSError as error:
+        raise InvalidInputError(
+            f"cannot load ca_certificate={ca_certificate}, certificate={certificate} "
+            f"and private_key={private_key}: {error}"
+        ) from error
+    return context
+
+
+def parse_address(address: str) -> tuple[str, int]:
+    """Split `host:port`. An IPv6 host is enclosed in brackets."""
+    host, _, port = address.rpartition(":")
+    if not host or not port.isdecimal() or len(port) > 5 or int(port) > 65535:
+        raise InvalidInputError(f"address {address!r} must have the form host:port, with a port of at most 65535")
+    return host.removeprefix("[").removesuffix("]"), int(port)
+
+
+class TlsNetwork:
+    """Implements `Network`. Peers are authenticated by the subject of their certificate, not by host name."""
+
+    def __init__(self, ca_certificate: Path, certificate: Path, private_key: Path) -> None:
+        self._server_context = create_ssl_context(ca_certificate, certificate, private_key, server_side=True)
+        self._client_context = create_ssl_context(ca_certificate, certificate, private_key)
+        self._client_context.check_hostname = False
+
+    async def listen(self, address: str, on_connection: Callable[[Connection], None]) -> Listener:
+        try:
+            family, socket_address = (await _resolve_address(address))[0]
+            server_socket = socket.create_server(socket_address, family=family, backlog=LISTEN_BACKLOG)
+        except OSError as error:
+            raise CodedKMeansError(f"cannot listen on {address}: {error}") from error
+        return _TlsListener(server_socket, self._server_context, on_connection)
+
+    async def connect(self, address: str, expected_peer: Identity) -> Connection:
+        try:
+            tcp_socket = await _connect_address(address)
+        except OSError as error:
+            reason = str(error) or f"no response within {CONNECT_TIMEOUT_SECONDS:g} seconds"
+            raise UnavailableError(
+                f"cannot connect to {expected_peer.role} {expected_peer.name} at {address}: {reason}"
+            ) from error
+        return await establish_connection(tcp_socket, self._client_context, address, expected_peer)
+
+
+class _TlsListener:
+    def __init__(
+        self, server_socket: socket.socket, context: ssl.SSLContext, on_connection: Callable[[Connection], None]
+    ) -> None:
+        self._socket = server_socket
+        self._context = context
+        self._on_connection = on_connection
+        self._loop = asyncio.get_running_loop()
+        self._handshakes: set[asyncio.Task[None]] = set()
+        self._is_closed = False
+        server_socket.setblocking(False)
+        self._start_accepting()
+
+    def close(self) -> None:
+        """Stop accepting and abort unfinished handshakes. Established connections stay open."""
+        if self._is_closed:
+            return
+        self._is_closed = True
+        self._loop.remove_reader(self._socket.fileno())
+        self._socket.close()
+        for task in self._handshakes:
+            task.cancel()
+
+    def _start_accepting(self) -> None:
+        if not self._is_closed:
+            self._loop.add_reader(self._socket.fileno(), self._accept_socket)
+
+    def _accept_socket(self) -> None:
+        try:
+            tcp_socket, (host, port, *_) = self._socket.accept()
+            _configure_socket(tcp_socket)
+        except (BlockingIOError, ConnectionError):
+            return
+        except OSError as error:
+            logger.error("cannot accept a connection, retrying in %g seconds: %s", ACCEPT_RETRY_SECONDS, error)
+            self._loop.remove_reader(self._socket.fileno())
+            self._loop.call_later(ACCEPT_RETRY_SECONDS, self._start_accepting)
+            return
+        task = self._loop.create_task(self._accept_connection(tcp_socket, f"{host}:{port}"))
+        self._handshakes.add(task)
+        task.add_done_callback(self._handshakes.discard)
+        task.add_done_callback(lambda _: tcp_socket.close() if task.cancelled() else None)
+
+    async def _accept_connection(self, tcp_socket: socket.socket, address: str) -> None:
+        try:
+            connection = await establish_connection(tcp_socket, self._context, address, expected_peer=None)
+        except CodedKMeansError as error:
+            logger.log(logging.DEBUG if isinstance(error, UnavailableError) else logging.WARNING, "%s", error)
+            return
+        try:
+            self._on_connection(connection)
+        except Exception:
+            connection.close()
+            raise
+
+
+async def _resolve_address(address: str) -> list[tuple[int, Any]]:
+    """Return (family, socket address) pairs, IPv4 first. A numeric host does not use the resolver's thread pool."""
+    host, port = parse_address(address)
+    try:
+        entries = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST)
+    except socket.gaierror:
+        entries = await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
+    except UnicodeError as error:
+        raise InvalidInputError(f"address {address!r} has an invalid host name") from error
+    return sorted(((entry[0], entry[4]) for entry in entries), key=lambda pair: pair[0] != socket.AF_INET)
+
+
+async def _connect_address(address: str) -> socket.socket:
+    """Connect to the first resolved address that answers, or raise the error of the first one."""
+    errors = []
+    for family, socket_address in await _resolve_address(address):
+        try:
+            return await _connect_socket(family, socket_address)
+        except OSError as error:
+            errors.append(error)
+    raise errors[0]
+
+
+async def _connect_socket(family: int, socket_address: Any) -> socket.socket:
+    tcp_socket = socket.socket(family, socket.SOCK_STREAM)
+    try:
+        _configure_socket(tcp_socket)
+        # Without this option, the ephemeral port could block a local process that restarts and listens on it.
+        tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+            await asyncio.get_running_loop().sock_connect(tcp_socket, socket_address)
+    except BaseException:
+        tcp_socket.close()
+        raise
+    return tcp_socket
+
+
+def _configure_socket(tcp_socket: socket.socket) -> None:
+    tcp_socket.setblocking(False)
+    tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for name, value in _TCP_OPTIONS.items():
+        if hasattr(socket, name):
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
