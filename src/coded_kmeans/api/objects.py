@@ -1,0 +1,34 @@
+"""Names of the immutable objects on workers' disks: `<job>/<kind>-<suffix>`."""
+
+import hashlib
+from typing import Annotated, Literal, TypeAlias
+
+import msgspec
+
+from coded_kmeans.net.interface import Identity
+
+JobId: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{16}\Z")]
+Token: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{32}\Z")]
+"""128 bits in hexadecimal."""
+ObjectKind: TypeAlias = Literal["rows", "centers", "labels", "totals", "commit"]
+
+
+def compute_token(*parts: str | int) -> str:
+    """Return a collision-resistant token of `parts`."""
+    return hashlib.sha256(msgspec.msgpack.encode(parts)).hexdigest()[:32]
+
+
+def format_object_name(job_id: str, kind: ObjectKind, suffix: str | int) -> str:
+    return f"{job_id}/{kind}-{suffix}"
+
+
+def format_uploaded_name(job_id: str, kind: ObjectKind, owner: Identity, key: str, encoding_id: str) -> str:
+    """Return the name of a client's object. It is bound to `owner`, so no client can write or claim another's."""
+    return format_object_name(job_id, kind, f"{compute_token(*owner, key)}-{encoding_id}")
+
+
+def parse_object_name(name: str) -> tuple[str, str, str]:
+    """Return the job id, the kind and the suffix."""
+    job_id, _, rest = name.partition("/")
+    kind, _, suffix = rest.partition("-")
+    return job_id, kind, suffix
