@@ -87,8 +87,9 @@ def load_job(path: str | os.PathLike[str]) -> JobSpec:
     path = Path(path)
     try:
         job_file = msgspec.convert(tomllib.loads(path.read_text(encoding="utf-8-sig")), _JobFile)
-        centers = _read_centers(path.parent / job_file.initial_centers)
-        return JobSpec.create(**msgspec.structs.asdict(job_file) | {"initial_centers": centers})
+        arguments = msgspec.structs.asdict(job_file)
+        arguments["initial_centers"] = _read_centers(path.parent / job_file.initial_centers)
+        return JobSpec.create(**arguments)
     except OSError as error:
         raise InvalidInputError(f"{path}: cannot read the file: {error.strerror}") from error
     except (msgspec.ValidationError, InvalidInputError) as error:
