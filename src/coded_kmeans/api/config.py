@@ -55,6 +55,11 @@ class CoordinatorConfig(Profile, frozen=True, kw_only=True):
     data_directory: Path
     """Holds `metadata.sqlite` when `etcd_endpoints` is empty."""
     etcd_endpoints: tuple[str, ...] = ()
+    """`host:port` of each etcd member."""
+    etcd_ca_certificate: Path | None = None
+    """etcd has its own CA, which issues certificates only to members and coordinators."""
+    etcd_certificate: Path | None = None
+    etcd_private_key: Path | None = None
     retention_seconds: int | None = None
     """Finished jobs are deleted this long after they ended. None keeps them."""
 

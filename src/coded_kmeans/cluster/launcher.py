@@ -1,0 +1,231 @@
+"""Starts, inspects and stops the processes of a cluster directory on this machine."""
+
+import fcntl
+import resource
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import psutil
+
+from coded_kmeans.api.config import CoordinatorConfig, WorkerConfig, load_config
+from coded_kmeans.cluster.addresses import is_listening
+from coded_kmeans.cluster.etcd import MemberConfig, build_member_command, replace_member
+from coded_kmeans.cluster.process import LocalProcess, ProcessStatus
+from coded_kmeans.errors import CodedKMeansError, InvalidInputError
+
+__all__ = ["LocalCluster", "ProcessStatus"]
+
+_CONFIG_TYPES: dict[str, type[WorkerConfig | CoordinatorConfig | MemberConfig]] = {
+    "workers": WorkerConfig,
+    "coordinators": CoordinatorConfig,
+    "metadata": MemberConfig,
+}
+_POLL_INTERVAL_SECONDS = 0.02
+_START_TIMEOUT_SECONDS = 120.0
+_START_TIMEOUT_SECONDS_PER_PROCESS = 2.0
+_TERMINATE_TIMEOUT_SECONDS = 5.0
+_KILL_TIMEOUT_SECONDS = 60.0
+_REAP_TIMEOUT_SECONDS = 3.0
+_OPEN_FILE_LIMIT = 2**20
+_WATCHDOG_COMMAND = ("/bin/sh", "-c", "trap '' HUP INT TERM; read line; kill -s KILL 0")
+"""Kills its own process group when its standard input closes, which happens however the launcher exits."""
+
+
+@dataclass
+class _Children:
+    """The processes that this interpreter started for one cluster directory, and must reap."""
+
+    processes: list[subprocess.Popen[bytes]] = field(default_factory=list)
+    watchdog: subprocess.Popen[bytes] | None = None
+
+
+_children_by_directory: dict[Path, _Children] = {}
+
+
+class LocalCluster:
+    """A process is local if its directory exists under `directory`. Any number of launchers may share a cluster."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory.resolve()
+        if not (self.directory / "cluster.toml").is_file():
+            raise InvalidInputError(f"{directory} is not a cluster directory: it has no cluster.toml")
+        self._children = _children_by_directory.setdefault(self.directory, _Children())
+
+    def start(self, detach: bool = True) -> None:
+        """Start every process that is not running, and wait until all listen, except paused ones.
+
+        With `detach=False`, the started processes are killed when the calling process ends. If one process fails
+        to start, the others keep running.
+        """
+        _raise_open_file_limit()
+        with self._lock_cluster():
+            process_group = None if detach else self._start_watchdog()
+            self._start_members(process_group)
+            commands = {
+                process: [sys.executable, "-P", "-m", module, str(process.directory / "config.toml")]
+                for kind, module in (("workers", "coded_kmeans.worker"), ("coordinators", "coded_kmeans.coordinator"))
+                for process in self._load_processes(kind)
+            }
+            self._start_processes(commands, process_group)
+
+    def stop(self) -> None:
+        """Terminate every process, kill those that remain after a timeout, and wait until all have exited."""
+        with self._lock_cluster():
+            processes = self._load_processes("coordinators") + self._load_processes("workers")
+            handles = _stop_processes(processes, signal.SIGTERM)
+            # etcd is crash-safe, and on SIGTERM the leader would wait for a successor that is also stopping.
+            handles += _stop_processes(self._load_processes("metadata"), signal.SIGKILL)
+            if self._children.watchdog:
+                self._children.watchdog.communicate()
+                self._children.watchdog = None
+
+            def are_reaped() -> bool:
+                self._reap_children()
+                return not any(handle.is_running() for handle in handles)
+
+            # Only its parent can reap a process that another launcher started.
+            _wait_until(are_reaped, _REAP_TIMEOUT_SECONDS)
+
+    def get_processes(self) -> dict[str, list[ProcessStatus]]:
+        """Return the "workers", "coordinators" and "metadata" (etcd members), each ordered by index."""
+        self._reap_children()
+        return {kind: [process.get_status() for process in self._load_processes(kind)] for kind in _CONFIG_TYPES}
+
+    def _load_processes(self, kind: str) -> list[LocalProcess]:
+        processes = []
+        for path in (self.directory / kind).glob("*/config.toml"):
+            config = load_config(path, _CONFIG_TYPES[kind])
+            data_directory = config.data_directory.resolve()
+            processes.append(LocalProcess(path.parent, config.index, config.listen_address, data_directory))
+        return sorted(processes, key=lambda process: process.index)
+
+    @contextmanager
+    def _lock_cluster(self) -> Iterator[None]:
+        with (self.directory / "launcher.lock").open("a") as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+            yield
+
+    def _reap_children(self) -> None:
+        for child in list(self._children.processes):
+            if child.poll() is not None:
+                with suppress(ValueError):  # Another thread removed it.
+                    self._children.processes.remove(child)
+
+    def _start_watchdog(self) -> int:
+        """Return the process group that is killed when this process ends."""
+        if self._children.watchdog is None or self._children.watchdog.poll() is not None:
+            self._children.watchdog = subprocess.Popen(
+                _WATCHDOG_COMMAND,
+                stdin=subprocess.PIPE,
+                stdout=subprocess.DEVNULL,
+                stderr=subprocess.DEVNULL,
+                process_group=0,
+            )
+        return self._children.watchdog.pid
+
+    def _start_members(self, process_group: int | None) -> None:
+        """Bootstrap etcd once. After that, a member without a write-ahead log joins under a new member id."""
+        members = {
+            process: load_config(process.directory / "config.toml", MemberConfig)
+            for process in self._load_processes("metadata")
+        }
+        marker_path = self.directory / "metadata" / "bootstrapped"
+        if members and not marker_path.exists():
+            commands = {process: build_member_command(member, "new") for process, member in members.items()}
+            self._start_processes(commands, process_group)
+            self._wait_for_logs(members)
+            marker_path.touch()
+            return
+        wiped = {process: member for process, member in members.items() if not member.has_write_ahead_log()}
+        if any(2 * len(wiped) >= len(member.endpoints) for member in wiped.values()):
+            raise CodedKMeansError(
+                f"etcd members {[process.index for process in wiped]} have no data, so no quorum can form; "
+                f"restore their data directories from an etcd snapshot"
+            )
+        commands = {process: build_member_command(member, "existing") for process, member in members.items()}
+        self._start_processes(
+            {process: commands[process] for process in members if process not in wiped}, process_group
+        )
+        for process, member in wiped.items():
+            _stop_processes([process], signal.SIGKILL)
+            replace_member(member)
+            self._start_processes({process: commands[process]}, process_group)
+            self._wait_for_logs({process: member})
+
+    @staticmethod
+    def _wait_for_logs(members: Mapping[LocalProcess, MemberConfig]) -> None:
+        for process, member in members.items():
+            if not _wait_until(member.has_write_ahead_log, _START_TIMEOUT_SECONDS):
+                raise _create_start_error(process, "created no write-ahead log")
+
+    def _start_processes(self, commands: Mapping[LocalProcess, Sequence[str]], process_group: int | None) -> None:
+        children: dict[LocalProcess, subprocess.Popen[bytes]] = {}
+
+        def advance_process(process: LocalProcess) -> bool:
+            """Spawn `process` if necessary. Return whether it is ready."""
+            if child := children.get(process):
+                if child.poll() is not None:
+                    raise _create_start_error(process, f"exited with status {child.returncode}")
+                return is_listening(process.listen_address)
+            if process.is_alive():
+                state = process.get_status().state
+                return state == "paused" or (state == "running" and is_listening(process.listen_address))
+            if not _wait_until(lambda: not is_listening(process.listen_address), 1.0):
+                raise CodedKMeansError(f"cannot start {process.directory}: {process.listen_address} is in use")
+            children[process] = process.spawn(commands[process], process_group)
+            self._children.processes.append(children[process])
+            return False
+
+        pending = list(commands)
+
+        def are_ready() -> bool:
+            pending[:] = [process for process in pending if not advance_process(process)]
+            return not pending
+
+        timeout_seconds = _START_TIMEOUT_SECONDS + _START_TIMEOUT_SECONDS_PER_PROCESS * len(commands)
+        if not _wait_until(are_ready, timeout_seconds):
+            problem = f"did not listen on {pending[0].listen_address} within {timeout_seconds:.0f} seconds"
+            raise _create_start_error(pending[0], problem)
+        self._reap_children()
+
+
+def _create_start_error(process: LocalProcess, problem: str) -> CodedKMeansError:
+    return CodedKMeansError(f"{process.directory} {problem}. End of {process.log_path}:\n{process.read_log_tail()}")
+
+
+def _stop_processes(processes: Sequence[LocalProcess], first_signal: signal.Signals) -> list[psutil.Process]:
+    """Return the handles of the processes that were signalled."""
+    signalled = []
+    for stop_signal, timeout in ((first_signal, _TERMINATE_TIMEOUT_SECONDS), (signal.SIGKILL, _KILL_TIMEOUT_SECONDS)):
+        for handle in filter(None, map(LocalProcess.get_handle, processes)):
+            signalled.append(handle)
+            with suppress(psutil.NoSuchProcess):
+                handle.send_signal(stop_signal)
+                handle.resume()
+        if _wait_until(lambda: not any(process.is_alive() for process in processes), timeout):
+            return signalled
+    remaining = ", ".join(str(process.directory) for process in processes if process.is_alive())
+    raise CodedKMeansError(f"still running {_KILL_TIMEOUT_SECONDS:.0f} seconds after SIGKILL: {remaining}")
+
+
+def _wait_until(condition: Callable[[], bool], timeout_seconds: float) -> bool:
+    deadline = time.monotonic() + timeout_seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(_POLL_INTERVAL_SECONDS)
+    return True
+
+
+def _raise_open_file_limit() -> None:
+    """Children inherit the limit. A worker has one connection per peer and client."""
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    limit = _OPEN_FILE_LIMIT if hard_limit == resource.RLIM_INFINITY else min(hard_limit, _OPEN_FILE_LIMIT)
+    with suppress(ValueError, OSError):  # macOS rejects some values below the hard limit.
+        resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, limit), hard_limit))

@@ -1,0 +1,95 @@
+"""One process of a local cluster, identified by a locked pid file.
+
+The process inherits the locked file as its standard input, and the kernel releases the lock when it exits. A pid
+is used only while the file is locked, so a stale file never names an unrelated process.
+"""
+
+import fcntl
+import os
+import subprocess
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal, TypeAlias
+
+import msgspec
+import psutil
+
+ProcessState: TypeAlias = Literal["running", "paused", "stopped"]
+
+_LOG_TAIL_BYTES = 4000
+_WRITE_PID_AND_EXECUTE = ("/bin/sh", "-c", 'echo $$ >&0 && exec "$@"', "sh")
+"""The child writes its own pid, so killing the launcher cannot leave a process without one."""
+
+
+class ProcessStatus(msgspec.Struct, frozen=True):
+    index: int
+    pid: int | None
+    state: ProcessState
+    data_directory: str
+
+
+@dataclass(frozen=True)
+class LocalProcess:
+    directory: Path
+    index: int
+    listen_address: str
+    data_directory: Path
+
+    @property
+    def log_path(self) -> Path:
+        return self.directory / "process.log"
+
+    @property
+    def pid_path(self) -> Path:
+        return self.directory / "process.pid"
+
+    def spawn(self, command: Sequence[str], process_group: int | None) -> subprocess.Popen[bytes]:
+        """Start `command` in `process_group`, or in a new session if that is None. The process must not be alive."""
+        # etcd reads options from ETCD_* variables, and exits if they conflict with its command line.
+        environment = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
+        with self.pid_path.open("w+b") as pid_file, self.log_path.open("ab") as log_file:
+            fcntl.flock(pid_file, fcntl.LOCK_EX)
+            return subprocess.Popen(
+                [*_WRITE_PID_AND_EXECUTE, *command],
+                stdin=pid_file,
+                stdout=log_file,
+                stderr=log_file,
+                env={**environment, "OPENBLAS_NUM_THREADS": "1"},
+                start_new_session=process_group is None,
+                process_group=process_group,
+            )
+
+    def is_alive(self) -> bool:
+        try:
+            with self.pid_path.open("rb") as pid_file:
+                fcntl.flock(pid_file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+        except FileNotFoundError:
+            pass
+        return False
+
+    def get_handle(self) -> psutil.Process | None:
+        """The lock is checked after the handle is created, and psutil detects any later reuse of the pid."""
+        try:
+            handle = psutil.Process(int(self.pid_path.read_bytes()))
+        except (FileNotFoundError, ValueError, psutil.NoSuchProcess):
+            return None
+        return handle if self.is_alive() else None
+
+    def get_status(self) -> ProcessStatus:
+        try:
+            # An exiting process loses its command line before it releases its files.
+            if (handle := self.get_handle()) and handle.cmdline():
+                is_paused = handle.status() in (psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP)
+                state: ProcessState = "paused" if is_paused else "running"
+                return ProcessStatus(self.index, handle.pid, state, str(self.data_directory))
+        except psutil.NoSuchProcess:
+            pass
+        return ProcessStatus(self.index, None, "stopped", str(self.data_directory))
+
+    def read_log_tail(self) -> str:
+        with self.log_path.open("rb") as log_file:
+            log_file.seek(max(0, self.log_path.stat().st_size - _LOG_TAIL_BYTES))
+            return log_file.read().decode(errors="replace").strip()

@@ -1,0 +1,166 @@
+"""The replicated metadata store: etcd, through its JSON gateway.
+
+Idempotent requests are hedged: when a member fails or is slow, the next one gets the same request, and the first
+answer counts. A transaction is not idempotent. It is sent once, to a member that has just answered a linearizable
+read, so a member that was already stopped, paused or partitioned never makes its outcome unknown.
+"""
+
+import asyncio
+import ssl
+from base64 import b64decode, b64encode
+from collections import deque
+from collections.abc import Mapping, Sequence
+from typing import Any, TypeAlias
+
+import aiohttp
+import msgspec
+
+from coded_kmeans.errors import UnavailableError
+from coded_kmeans.metadata.interface import Entry
+from coded_kmeans.metadata.keys import check_transaction, get_key_range
+
+REQUEST_TIMEOUT_SECONDS = 10.0
+
+_HEDGE_DELAY_SECONDS = 0.3
+_RETRY_DELAY_SECONDS = 0.05
+_GRPC_NOT_FOUND = 5
+_RESERVED_KEY = b"\xff"
+"""Not valid UTF-8, so it is outside every key range."""
+
+_Message: TypeAlias = dict[str, Any]
+
+
+class EtcdStore:
+    """Implements MetadataStore. `endpoints` are the members' `host:port` client addresses."""
+
+    def __init__(self, endpoints: Sequence[str], ssl_context: ssl.SSLContext) -> None:
+        self._endpoints = deque(endpoints)
+        """Rotated so that the member that answered last is first."""
+        self._ssl_context = ssl_context
+        self._session: aiohttp.ClientSession | None = None
+        self._is_closed = False
+
+    async def get(self, key: str) -> Entry | None:
+        entries = await self._read_range(key.encode() or _RESERVED_KEY, key.encode() + b"\0")
+        return entries[0] if entries else None
+
+    async def get_range(self, prefix: str) -> list[Entry]:
+        return await self._read_range(*get_key_range(prefix))
+
+    async def transact(
+        self, conditions: Mapping[str, int], writes: Mapping[str, bytes | None], lease: int | None = None
+    ) -> int | None:
+        check_transaction(conditions, writes)
+        operations = {key.encode(): value for key, value in writes.items()}
+        if lease is not None and all(value is None for value in writes.values()):
+            operations[_RESERVED_KEY] = b""  # etcd checks a lease only in a put.
+        request = {
+            "compare": [
+                {"key": _encode_bytes(key.encode()), "target": "MOD", "result": "EQUAL", "mod_revision": str(revision)}
+                for key, revision in conditions.items()
+            ],
+            "success": [
+                {"request_delete_range": {"key": _encode_bytes(key)}}
+                if value is None
+                else {
+                    "request_put": {"key": _encode_bytes(key), "value": _encode_bytes(value), "lease": str(lease or 0)}
+                }
+                for key, value in operations.items()
+            ],
+        }
+        endpoint, _ = await self._post_hedged("kv/range", {"key": _encode_bytes(_RESERVED_KEY)})
+        response = await self._post(endpoint, "kv/txn", request)
+        return int(response["header"]["revision"]) if response.get("succeeded") else None
+
+    async def grant_lease(self, ttl_seconds: int) -> int:
+        """Hedging may grant additional leases. They have no keys, and expire."""
+        _, response = await self._post_hedged("lease/grant", {"TTL": str(ttl_seconds)})
+        return int(response["ID"])
+
+    async def renew_lease(self, lease: int) -> bool:
+        _, response = await self._post_hedged("lease/keepalive", {"ID": str(lease)})
+        return int(response.get("result", {}).get("TTL", 0)) > 0
+
+    async def revoke_lease(self, lease: int) -> None:
+        await self._post_hedged("lease/revoke", {"ID": str(lease)})
+
+    async def close(self) -> None:
+        self._is_closed = True
+        if self._session:
+            await self._session.close()
+
+    async def _read_range(self, start: bytes, end: bytes) -> list[Entry]:
+        _, response = await self._post_hedged(
+            "kv/range", {"key": _encode_bytes(start), "range_end": _encode_bytes(end)}
+        )
+        return [
+            Entry(b64decode(item["key"]).decode(), b64decode(item.get("value", "")), int(item["mod_revision"]))
+            for item in response.get("kvs", ())
+        ]
+
+    async def _post_hedged(self, path: str, request: _Message) -> tuple[str, _Message]:
+        """Return the first endpoint that answers, and its response."""
+        if self._is_closed:
+            raise UnavailableError("the etcd store is closed")
+        endpoints = list(self._endpoints)
+        start_events = [asyncio.Event() for _ in endpoints]
+        errors: dict[str, UnavailableError] = {}
+
+        async def post_until_answered(index: int) -> tuple[str, _Message]:
+            if index > 0:
+                await start_events[index].wait()
+            start_next = start_events[(index + 1) % len(endpoints)].set
+            timer = asyncio.get_running_loop().call_later(_HEDGE_DELAY_SECONDS, start_next)
+            try:
+                while True:
+                    try:
+                        return endpoints[index], await self._post(endpoints[index], path, request)
+                    except UnavailableError as error:
+                        errors[endpoints[index]] = error
+                        start_next()
+                        await asyncio.sleep(_RETRY_DELAY_SECONDS)
+            finally:
+                timer.cancel()
+
+        tasks = [asyncio.create_task(post_until_answered(index)) for index in range(len(endpoints))]
+        try:
+            done, _ = await asyncio.wait(tasks, timeout=REQUEST_TIMEOUT_SECONDS, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            for task in tasks:
+                task.cancel()
+        if not done:
+            details = "; ".join(str(errors.get(endpoint, f"etcd {endpoint}: no response")) for endpoint in endpoints)
+            raise UnavailableError(f"no etcd member answered within {REQUEST_TIMEOUT_SECONDS:g} seconds ({details})")
+        endpoint, response = done.pop().result()
+        self._endpoints.rotate(-self._endpoints.index(endpoint))
+        return endpoint, response
+
+    async def _post(self, endpoint: str, path: str, request: _Message) -> _Message:
+        """Send `request` once. Return an empty response if it had no effect because its lease does not exist."""
+        try:
+            async with self._get_session().post(f"https://{endpoint}/v3/{path}", json=request) as http_response:
+                response: _Message = msgspec.json.decode(await http_response.read())
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise UnavailableError(f"etcd {endpoint}: {str(error) or type(error).__name__}") from error
+        if http_response.ok and "error" not in response:
+            return response
+        if response.get("code") == _GRPC_NOT_FOUND and "lease not found" in response.get("message", ""):
+            return {}
+        raise UnavailableError(f"etcd {endpoint}: {response.get('message') or response.get('error')}")
+
+    def _get_session(self) -> aiohttp.ClientSession:
+        if self._is_closed:
+            raise UnavailableError("the etcd store is closed")
+        if self._session is None:
+            self._session = aiohttp.ClientSession(
+                # The limit is per member, so that requests to a paused member cannot delay those to the others.
+                connector=aiohttp.TCPConnector(ssl=self._ssl_context, limit=0, limit_per_host=64),
+                timeout=aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_SECONDS),
+                # A member without a leader then fails at once.
+                headers={"Grpc-Metadata-hasleader": "true"},
+            )
+        return self._session
+
+
+def _encode_bytes(data: bytes) -> str:
+    return b64encode(data).decode()

@@ -1,0 +1,156 @@
+"""The metadata store for one machine: a SQLite file that several processes may share."""
+
+import asyncio
+import fcntl
+import sqlite3
+import time
+from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar
+
+from coded_kmeans.errors import CodedKMeansError, UnavailableError
+from coded_kmeans.metadata.interface import Entry
+from coded_kmeans.metadata.keys import check_transaction, get_key_range
+
+SCHEMA_VERSION = 1
+
+_BUSY_TIMEOUT_SECONDS = 10.0
+_SCHEMA = f"""
+BEGIN IMMEDIATE;
+CREATE TABLE store (revision INTEGER NOT NULL);
+INSERT INTO store VALUES (1);
+CREATE TABLE leases (id INTEGER PRIMARY KEY AUTOINCREMENT, ttl_seconds INTEGER NOT NULL, expires_at REAL NOT NULL);
+CREATE TABLE entries (
+    key BLOB PRIMARY KEY,
+    revision INTEGER NOT NULL,
+    lease INTEGER REFERENCES leases ON DELETE CASCADE,
+    value BLOB NOT NULL
+);
+CREATE INDEX entries_by_lease ON entries (lease);
+PRAGMA user_version = {SCHEMA_VERSION};
+COMMIT;
+"""
+
+Result = TypeVar("Result")
+
+
+class SqliteStore:
+    """Implements MetadataStore. Lease expiry uses the wall clock, which all processes and reboots share."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        try:
+            self._connection = _open_database(path)
+        except (OSError, sqlite3.Error) as error:
+            raise UnavailableError(f"metadata store {path}: {error}") from error
+        self._executor = ThreadPoolExecutor(max_workers=1, thread_name_prefix="sqlite")
+        self._is_closed = False
+
+    async def get(self, key: str) -> Entry | None:
+        entries = await self._read_range(key.encode(), key.encode() + b"\0")
+        return entries[0] if entries else None
+
+    async def get_range(self, prefix: str) -> list[Entry]:
+        return await self._read_range(*get_key_range(prefix))
+
+    async def transact(
+        self, conditions: Mapping[str, int], writes: Mapping[str, bytes | None], lease: int | None = None
+    ) -> int | None:
+        check_transaction(conditions, writes)
+        execute = self._connection.execute
+
+        def apply_writes() -> int | None:
+            if lease is not None and not execute("SELECT 1 FROM leases WHERE id = ?", (lease,)).fetchall():
+                return None
+            for key, expected_revision in conditions.items():
+                rows = execute("SELECT revision FROM entries WHERE key = ?", (key.encode(),)).fetchall()
+                if (rows[0][0] if rows else 0) != expected_revision:
+                    return None
+            if writes:
+                execute("UPDATE store SET revision = revision + 1")
+            [(revision,)] = execute("SELECT revision FROM store")
+            for key, value in writes.items():
+                if value is None:
+                    execute("DELETE FROM entries WHERE key = ?", (key.encode(),))
+                else:
+                    execute("REPLACE INTO entries VALUES (?, ?, ?, ?)", (key.encode(), revision, lease, value))
+            return int(revision)
+
+        return await self._run_transaction(apply_writes)
+
+    async def grant_lease(self, ttl_seconds: int) -> int:
+        def insert_lease() -> int:
+            statement = "INSERT INTO leases VALUES (NULL, ?, ?)"
+            lease = self._connection.execute(statement, (ttl_seconds, time.time() + ttl_seconds)).lastrowid
+            assert lease is not None
+            return lease
+
+        return await self._run_transaction(insert_lease)
+
+    async def renew_lease(self, lease: int) -> bool:
+        statement = "UPDATE leases SET expires_at = ? + ttl_seconds WHERE id = ?"
+        return await self._run_transaction(
+            lambda: self._connection.execute(statement, (time.time(), lease)).rowcount == 1
+        )
+
+    async def revoke_lease(self, lease: int) -> None:
+        statement = "DELETE FROM leases WHERE id = ?"
+        await self._run_transaction(lambda: self._connection.execute(statement, (lease,)).rowcount)
+
+    async def close(self) -> None:
+        if not self._is_closed:
+            self._is_closed = True
+            closed = self._executor.submit(self._connection.close)
+            self._executor.shutdown(wait=False)
+            await asyncio.wrap_future(closed)
+
+    async def _read_range(self, start: bytes, end: bytes) -> list[Entry]:
+        def select_entries() -> list[Entry]:
+            # Expiry is committed before it is observed, so a concurrent renewal cannot undo it.
+            if self._connection.execute("SELECT 1 FROM leases WHERE expires_at <= ?", (time.time(),)).fetchall():
+                self._delete_expired_leases()
+            statement = "SELECT key, value, revision FROM entries WHERE key >= ? AND key < ? ORDER BY key"
+            rows = self._connection.execute(statement, (start, end))
+            return [Entry(key.decode(), value, revision) for key, value, revision in rows]
+
+        return await self._run_in_thread(select_entries)
+
+    def _delete_expired_leases(self) -> None:
+        self._connection.execute("DELETE FROM leases WHERE expires_at <= ?", (time.time(),))
+
+    async def _run_transaction(self, operation: Callable[[], Result]) -> Result:
+        def run_atomically() -> Result:
+            with self._connection:
+                self._connection.execute("BEGIN IMMEDIATE")
+                self._delete_expired_leases()
+                return operation()
+
+        return await self._run_in_thread(run_atomically)
+
+    async def _run_in_thread(self, operation: Callable[[], Result]) -> Result:
+        if self._is_closed:
+            raise UnavailableError(f"metadata store {self._path} is closed")
+        try:
+            return await asyncio.get_running_loop().run_in_executor(self._executor, operation)
+        except sqlite3.DatabaseError as error:
+            raise UnavailableError(f"metadata store {self._path}: {error}") from error
+
+
+def _open_database(path: Path) -> sqlite3.Connection:
+    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    # The switch to WAL ignores the busy timeout, so processes take turns to open the file.
+    with path.with_name(path.name + ".lock").open("a") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        connection = sqlite3.connect(path, _BUSY_TIMEOUT_SECONDS, isolation_level=None, check_same_thread=False)
+        try:
+            [(version,)] = connection.execute("PRAGMA user_version")
+            if version > SCHEMA_VERSION:
+                raise CodedKMeansError(f"{path} has schema version {version}; this release reads {SCHEMA_VERSION}")
+            connection.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON;")
+            if version == 0:
+                connection.executescript(_SCHEMA)
+        except BaseException:
+            connection.close()
+            raise
+    return connection
