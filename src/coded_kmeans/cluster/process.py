@@ -46,8 +46,6 @@ class LocalProcess:
 
     def spawn(self, command: Sequence[str], process_group: int | None) -> subprocess.Popen[bytes]:
         """Start `command` in `process_group`, or in a new session if that is None. The process must not be alive."""
-        # etcd reads options from ETCD_* variables, and exits if they conflict with its command line.
-        environment = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
         with self.pid_path.open("w+b") as pid_file, self.log_path.open("ab") as log_file:
             fcntl.flock(pid_file, fcntl.LOCK_EX)
             return subprocess.Popen(
@@ -55,7 +53,7 @@ class LocalProcess:
                 stdin=pid_file,
                 stdout=log_file,
                 stderr=log_file,
-                env={**environment, "OPENBLAS_NUM_THREADS": "1"},
+                env={**os.environ, "OPENBLAS_NUM_THREADS": "1"},
                 start_new_session=process_group is None,
                 process_group=process_group,
             )

@@ -1,0 +1,37 @@
+# Every target creates .venv on first use. It needs Python 3.11 or later and a C compiler.
+PYTHON ?= python3
+# One pytest worker per 4 cores, because the cluster tests start many processes each.
+TEST_WORKER_COUNT ?= $(shell cores=$$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN); echo $$((cores < 4 ? 1 : cores / 4)))
+PYTEST_ARGUMENTS ?=
+
+BIN := .venv/bin
+PIP_INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check
+DEPENDENCIES_STAMP := .venv/dependencies.stamp
+# Outside .venv, because the native module is built in the source tree.
+PACKAGE_STAMP := build/package.stamp
+
+.PHONY: install demo test lint
+
+install: $(PACKAGE_STAMP)
+
+demo: install
+	$(BIN)/coded-kmeans demo
+
+test: install
+	scripts/install-etcd
+	$(BIN)/python -m pytest --numprocesses $(TEST_WORKER_COUNT) --dist worksteal $(PYTEST_ARGUMENTS)
+
+lint: install
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy
+
+$(DEPENDENCIES_STAMP): requirements.lock
+	@$(PYTHON) -c 'import sys; sys.version_info >= (3, 11) or sys.exit("Python 3.11 or later is required: run make PYTHON=/path/to/python3.11")'
+	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
+	$(PIP_INSTALL) --requirement requirements.lock
+	@touch $@
+
+$(PACKAGE_STAMP): $(DEPENDENCIES_STAMP) pyproject.toml $(wildcard setup.py) $(shell find src -name '*.[ch]')
+	$(PIP_INSTALL) --no-deps --editable .
+	@mkdir -p $(@D) && touch $@
