@@ -1,0 +1,53 @@
+"""Native array kernels. Buffers are C-contiguous and may be unaligned. An output must not overlap an input.
+
+Inconsistent sizes or indices raise ValueError. A row that is not contiguous raises BufferError.
+"""
+
+from typing import Any, Final, TypeAlias
+
+import numpy.typing as npt
+
+_Buffer: TypeAlias = npt.NDArray[Any] | bytes | bytearray | memoryview
+_Rows: TypeAlias = npt.NDArray[Any] | tuple[_Buffer, ...]
+
+BINARY_FIELD: Final[int]
+PRIME_FIELD: Final[int]
+ADD: Final[int]
+SUBTRACT: Final[int]
+MULTIPLY: Final[int]
+XOR_GATE: Final[int]
+MULTIPLY_GATE: Final[int]
+
+def list_instruction_sets() -> list[str]:
+    """Return the instruction sets that this CPU supports, fastest first. The first is selected on import."""
+
+def select_instruction_set(name: str, /) -> str:
+    """Select the kernels for the whole process and return the name of the previous selection."""
+
+def apply_elementwise(field: int, operation: int, output: _Buffer, left: _Buffer, right: _Buffer, /) -> None:
+    """Apply `operation`, repeating each operand cyclically to the size of `output`."""
+
+def reduce_axis(field: int, operation: int, output: _Buffer, values: _Buffer, row_count: int, row_size: int, /) -> None:
+    """Combine every `row_count` consecutive rows of `row_size` bytes into one row."""
+
+def matmul(
+    field: int,
+    output: _Buffer,
+    matrix: _Buffer,
+    rows: _Rows,
+    output_count: int,
+    first_byte: int,
+    row_size: int,
+    bit_transposed: bool,
+    /,
+) -> None:
+    """Multiply `matrix` by the `row_size` bytes of each row that start at `first_byte`."""
+
+def multiply_transposed(output: _Buffer, left: _Rows, right: _Rows, /) -> None: ...
+def invert_words(output: _Buffer, values: _Buffer, /) -> None: ...
+def transpose_bits(output: _Buffer, values: _Buffer, /) -> None: ...
+def apply_linear_map(output: _Buffer, table: _Buffer, values: _Buffer, /) -> None: ...
+def run_gates(wires: _Buffer, row_count: int, width: int, gates: _Buffer, /) -> None: ...
+def pack_lanes(
+    output: _Buffer, values: _Buffer, block_count: int, width: int, first_bit: int, bit_count: int, /
+) -> None: ...

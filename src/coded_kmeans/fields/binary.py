@@ -1,0 +1,61 @@
+"""The binary field GF(2**8) = F_2[x] / (x**8 + x**4 + x**3 + x + 1). Elements are uint8 values."""
+
+import math
+from functools import cached_property
+
+import numpy as np
+
+from coded_kmeans.fields import _kernels
+from coded_kmeans.fields.field import Array, Field
+from coded_kmeans.fields.random import RandomStream
+
+XOR_GATE = _kernels.XOR_GATE
+MULTIPLY_GATE = _kernels.MULTIPLY_GATE
+
+
+class BinaryField(Field):
+    """GF(2**8)."""
+
+    name = "binary"
+    dtype = np.dtype(np.uint8)
+    _kernel_field = _kernels.BINARY_FIELD
+
+    def invert(self, a: Array | int) -> Array:
+        return np.asarray(self._inverses.take(self._convert_operand(a)))
+
+    def transpose_bits(self, a: Array) -> Array:
+        """Transpose every 8 bytes, in C order, as the 8x8 matrix that `np.unpackbits` gives with one byte per row."""
+        values = self._convert_operand(a)
+        output = np.empty_like(values)
+        _kernels.transpose_bits(output, values)
+        return output
+
+    def sample(self, stream: RandomStream, *shape: int) -> Array:
+        return stream.read(math.prod(shape)).reshape(shape)
+
+    def apply_linear_map(self, table: Array, values: Array) -> Array:
+        """Return `table[values]`. Raise ValueError unless the 256 entries of `table` are an F_2-linear map."""
+        values = self._convert_operand(values)
+        output = np.empty_like(values)
+        _kernels.apply_linear_map(output, self._convert_operand(table), values)
+        return output
+
+    def run_gates(self, wires: Array, gates: Array) -> None:
+        """Execute the int32 instructions (opcode, destination, left, right) in order, in place, on rows of `wires`.
+
+        `destination` may equal an operand. An invalid gate raises ValueError before any gate runs.
+        """
+        if wires.dtype != self.dtype or wires.ndim != 2 or not wires.flags.c_contiguous:
+            raise ValueError(f"wires is {wires.dtype} {wires.shape}, expected a C-contiguous 2-D uint8 array")
+        if gates.dtype != np.int32 or gates.shape[1:] != (4,):
+            raise ValueError(f"gates is {gates.dtype} {gates.shape}, expected int32 (count, 4)")
+        _kernels.run_gates(wires, wires.shape[0], wires.shape[1], np.ascontiguousarray(gates))
+
+    @cached_property
+    def _inverses(self) -> Array:
+        elements = np.arange(256, dtype=self.dtype)
+        is_inverse = self.multiply(elements[:, None], elements) == 1
+        return np.asarray(is_inverse.argmax(axis=1), self.dtype)
+
+
+BINARY_FIELD = BinaryField()

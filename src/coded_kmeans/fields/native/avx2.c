@@ -1,0 +1,84 @@
+/* Kernels for AVX2. An F_2-linear byte map, such as a product with a constant, is two 16-entry table lookups. */
+#ifdef __x86_64__
+#include <immintrin.h>
+
+#define VECTOR_SIZE 32
+#define TARGET __attribute__((target("avx2")))
+#include "emulated.h"
+
+#define LOW_NIBBLES 0x0F0F0F0F0F0F0F0F
+
+static bool is_supported(void) { return __builtin_cpu_supports("avx2"); }
+
+INLINE vector multiply_low_halves(vector left, vector right) {
+    return (vector)_mm256_mul_epu32((__m256i)left, (__m256i)right);
+}
+
+INLINE vector look_up_nibbles(const uint8_t table[16], vector nibbles) {
+    return (vector)_mm256_shuffle_epi8(_mm256_broadcastsi128_si256(_mm_loadu_si128((const __m128i *)table)),
+                                       (__m256i)nibbles);
+}
+
+/* nibble_products[c][half][n] = c * (n << 4 * half) in GF(2**8). */
+static _Alignas(32) uint8_t nibble_products[256][2][16];
+
+__attribute__((constructor)) static void compute_nibble_products(void) {
+    for (unsigned coefficient = 0; coefficient < 256; coefficient++)
+        for (unsigned bit = 0, multiple = coefficient; bit < 8; bit++) {
+            for (unsigned nibble = 0; nibble < 16; nibble++)
+                if (nibble >> bit % 4 & 1) nibble_products[coefficient][bit / 4][nibble] ^= multiple;
+            multiple = multiple << 1 ^ (multiple >> 7) * 0x11B;
+        }
+}
+
+enum { BINARY_TILE_ROWS = 3, BINARY_TILE_VECTORS = 3 };
+
+INLINE void prepare_binary(void *restrict prepared, const uint8_t *restrict coefficients, size_t count) {
+    uint16_t *offsets = prepared;
+    for (size_t index = 0; index < count; index++) offsets[index] = coefficients[index] * sizeof nibble_products[0];
+}
+
+INLINE void pack_binary(vector *packed, size_t stride, vector value) {
+    packed[0] = value & LOW_NIBBLES;
+    packed[stride] = (value >> 4) & LOW_NIBBLES;
+}
+
+INLINE void multiply_binary_tile(tile result, const void *prepared, const vector *panel, size_t depth, size_t vectors) {
+    const uint16_t(*offsets)[depth] = prepared;
+    vector sums[BINARY_TILE_ROWS][BINARY_TILE_VECTORS] = {0};
+    for (size_t input = 0; input < depth; input++)
+        UNROLL for (size_t half = 0; half < 2; half++, panel += vectors)
+            UNROLL for (size_t row = 0; row < BINARY_TILE_ROWS; row++) {
+                const uint8_t *table = (const uint8_t *)nibble_products + 16 * half + offsets[row][input];
+                UNROLL for (size_t column = 0; column < vectors; column++)
+                    sums[row][column] ^= look_up_nibbles(table, panel[column]);
+            }
+    UNROLL for (size_t row = 0; row < BINARY_TILE_ROWS; row++)
+        UNROLL for (size_t column = 0; column < vectors; column++) result[row][column] = sums[row][column];
+}
+
+KERNEL bool matmul_binary(const struct matmul_task *task) {
+    return multiply_blocks(task, (struct tiling){
+        .element_size = 1, .rows = BINARY_TILE_ROWS, .vectors = BINARY_TILE_VECTORS, .depth_multiple = 1,
+        .prepared_size = 2, .packed_vectors = 2,
+        .prepare = prepare_binary, .pack = pack_binary, .multiply = multiply_binary_tile, .add = add_binary});
+}
+
+KERNEL void apply_linear_map(uint8_t *output, const uint8_t *table, const uint8_t *values, size_t size) {
+    uint8_t low[16], high[16];
+    for (size_t nibble = 0; nibble < 16; nibble++) {
+        low[nibble] = table[nibble];
+        high[nibble] = table[nibble << 4];
+    }
+    for (size_t offset = 0; offset < size; offset += VECTOR_SIZE) {
+        vector nibbles[2];
+        pack_binary(nibbles, 1, load_vector(values + offset, size - offset));
+        store_vector(output + offset, look_up_nibbles(low, nibbles[0]) ^ look_up_nibbles(high, nibbles[1]),
+                     size - offset);
+    }
+}
+
+#include "shared.h"
+
+const struct instruction_set avx2_kernels = INSTRUCTION_SET("avx2");
+#endif

@@ -1,0 +1,294 @@
+/* Python binding: acquires buffers, validates every size and index, and calls the selected instruction set.
+ *
+ * The caller allocates each output, which must not overlap an input. _kernels.pyi documents the functions.
+ */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+
+#include "kernels.h"
+
+/* Reacquiring a contended GIL can take milliseconds, so calls of a few microseconds keep it. Work is measured in
+ * bytes processed; a matrix product processes about this many multiply-add bytes in the time of one. */
+#define MIN_WORK_WITHOUT_GIL 65536.0
+#define PRODUCTS_PER_WORK_UNIT 8.0
+
+#define RUN_KERNEL(work, ...)                                                                   \
+    do {                                                                                        \
+        const struct instruction_set *kernels __attribute__((unused)) = selected_set;           \
+        PyThreadState *state = (work) >= MIN_WORK_WITHOUT_GIL ? PyEval_SaveThread() : NULL;     \
+        __VA_ARGS__;                                                                            \
+        if (state) PyEval_RestoreThread(state);                                                 \
+    } while (0)
+
+#define REQUIRE(condition, ...) \
+    if (!(condition)) return PyErr_Format(PyExc_ValueError, __VA_ARGS__)
+
+/* Variables of these types are released when they go out of scope. */
+#define BUFFER(name) __attribute__((cleanup(PyBuffer_Release))) Py_buffer name = {0}
+#define ROWS(name) __attribute__((cleanup(release_rows))) struct rows name = {0}
+#define METHOD(name) static PyObject *name(PyObject *Py_UNUSED(module), PyObject *arguments)
+
+static const struct instruction_set *const instruction_sets[] = {
+#ifdef __x86_64__
+    &avx512_kernels, &avx2_kernels,
+#endif
+    &portable_kernels, NULL};
+static const struct instruction_set *selected_set;
+static const Py_ssize_t element_sizes[FIELD_COUNT] = {[BINARY_FIELD] = 1, [PRIME_FIELD] = 8};
+
+/* Rows of `size` bytes each, from one 2-D buffer or from a sequence of contiguous buffers. */
+struct rows {
+    Py_ssize_t count, size, view_count;
+    const uint8_t **starts;
+    Py_buffer *views;
+};
+
+static void release_rows(struct rows *rows) {
+    for (Py_ssize_t index = 0; index < rows->view_count; index++) PyBuffer_Release(&rows->views[index]);
+    PyMem_Free(rows->views);
+    PyMem_Free(rows->starts);
+}
+
+static bool raise_error(PyObject *type, const char *message) {
+    PyErr_SetString(type, message);
+    return false;
+}
+
+static bool acquire_array_rows(PyObject *array, struct rows *rows) {
+    Py_buffer *view = rows->views = PyMem_New(Py_buffer, 1);
+    if (!view) return PyErr_NoMemory();
+    if (PyObject_GetBuffer(array, view, PyBUF_STRIDES) < 0) return false;
+    rows->view_count = 1;
+    if (view->ndim != 2 || !view->strides) return raise_error(PyExc_ValueError, "rows must have 2 dimensions");
+    if (view->len && view->shape[1] > 1 && view->strides[1] != view->itemsize)
+        return raise_error(PyExc_BufferError, "each row must be contiguous");
+    rows->count = view->shape[0];
+    rows->size = view->shape[1] * view->itemsize;
+    if (!(rows->starts = PyMem_New(const uint8_t *, rows->count))) return PyErr_NoMemory();
+    for (Py_ssize_t index = 0; index < rows->count; index++)
+        rows->starts[index] = (const uint8_t *)view->buf + index * view->strides[0];
+    return true;
+}
+
+static bool acquire_tuple_rows(PyObject *tuple, struct rows *rows) {
+    rows->count = PyTuple_GET_SIZE(tuple);
+    rows->views = PyMem_New(Py_buffer, rows->count);
+    rows->starts = PyMem_New(const uint8_t *, rows->count);
+    if (!rows->views || !rows->starts) return PyErr_NoMemory();
+    for (Py_ssize_t index = 0; index < rows->count; index++) {
+        Py_buffer *view = &rows->views[index];
+        if (PyObject_GetBuffer(PyTuple_GET_ITEM(tuple, index), view, PyBUF_STRIDES) < 0) return false;
+        rows->view_count++;
+        if (!PyBuffer_IsContiguous(view, 'C')) return raise_error(PyExc_BufferError, "each row must be contiguous");
+        if (index && view->len != rows->size) {
+            PyErr_Format(PyExc_ValueError, "row %zd has %zd bytes, expected %zd", index, view->len, rows->size);
+            return false;
+        }
+        rows->size = view->len;
+        rows->starts[index] = view->buf;
+    }
+    return true;
+}
+
+/* Converter for the "O&" format. */
+static int acquire_rows(PyObject *object, void *rows) {
+    return PyTuple_Check(object) ? acquire_tuple_rows(object, rows) : acquire_array_rows(object, rows);
+}
+
+/* Tests size == first * second * third without overflow. */
+static bool is_product(Py_ssize_t size, Py_ssize_t first, Py_ssize_t second, Py_ssize_t third) {
+    Py_ssize_t product;
+    return first >= 0 && second >= 0 && third >= 0 && !__builtin_mul_overflow(first, second, &product) &&
+           !__builtin_mul_overflow(product, third, &product) && product == size;
+}
+
+static bool is_period(Py_ssize_t period, Py_ssize_t size, Py_ssize_t element_size) {
+    return size == 0 || (period > 0 && period % element_size == 0 && size % period == 0);
+}
+
+METHOD(apply_elementwise) {
+    unsigned char field, operation;
+    BUFFER(output); BUFFER(left); BUFFER(right);
+    if (!PyArg_ParseTuple(arguments, "bbw*y*y*", &field, &operation, &output, &left, &right)) return NULL;
+    REQUIRE(field < FIELD_COUNT && operation < OPERATION_COUNT, "unknown field %d or operation %d", field, operation);
+    REQUIRE(is_period(left.len, output.len, element_sizes[field]) && is_period(right.len, output.len, element_sizes[field]),
+            "operands of %zd and %zd bytes must be whole elements and divide the output of %zd bytes", left.len,
+            right.len, output.len);
+    RUN_KERNEL(output.len, apply_periodic(kernels->elementwise[field][operation], output.buf, output.len, left.buf,
+                                          left.len, right.buf, right.len));
+    Py_RETURN_NONE;
+}
+
+METHOD(reduce_axis) {
+    unsigned char field, operation;
+    Py_ssize_t row_count, row_size;
+    BUFFER(output); BUFFER(values);
+    if (!PyArg_ParseTuple(arguments, "bbw*y*nn", &field, &operation, &output, &values, &row_count, &row_size))
+        return NULL;
+    REQUIRE(field < FIELD_COUNT && (operation == ADD || operation == MULTIPLY), "unknown field %d or reduction %d",
+            field, operation);
+    REQUIRE(row_count > 0 && is_period(row_size, output.len, element_sizes[field]) &&
+                is_product(values.len, output.len, row_count, 1),
+            "values of %zd bytes and output of %zd bytes do not match row_count %zd and row_size %zd", values.len,
+            output.len, row_count, row_size);
+    RUN_KERNEL(values.len, for (Py_ssize_t offset = 0; offset < output.len; offset += row_size)
+        reduce_rows(kernels->elementwise[field][operation], (uint8_t *)output.buf + offset,
+                    (uint8_t *)values.buf + offset * row_count, row_count, row_size));
+    Py_RETURN_NONE;
+}
+
+METHOD(matmul) {
+    unsigned char field;
+    int bit_transposed;
+    Py_ssize_t output_count, first_byte, row_size;
+    BUFFER(output); BUFFER(matrix); ROWS(rows);
+    if (!PyArg_ParseTuple(arguments, "bw*y*O&nnnp", &field, &output, &matrix, acquire_rows, &rows, &output_count,
+                          &first_byte, &row_size, &bit_transposed))
+        return NULL;
+    REQUIRE(field < FIELD_COUNT, "unknown field %d", field);
+    Py_ssize_t element_size = element_sizes[field], size_multiple = bit_transposed ? 8 : element_size;
+    REQUIRE(is_product(matrix.len, output_count, rows.count, element_size) &&
+                is_product(output.len, output_count, row_size, 1),
+            "matrix of %zd bytes and output of %zd bytes do not match output_count %zd, row_size %zd and %zd rows",
+            matrix.len, output.len, output_count, row_size, rows.count);
+    REQUIRE(first_byte >= 0 && first_byte <= rows.size - row_size,
+            "first_byte %zd and row_size %zd exceed rows of %zd bytes", first_byte, row_size, rows.size);
+    REQUIRE(rows.size % element_size == 0 && row_size % size_multiple == 0,
+            "rows of %zd bytes must be whole elements, and row_size %zd a multiple of %zd", rows.size, row_size,
+            size_multiple);
+    if (output.len == 0 || rows.count == 0) {
+        memset(output.buf, 0, output.len);
+        Py_RETURN_NONE;
+    }
+    for (Py_ssize_t index = 0; index < rows.count; index++) rows.starts[index] += first_byte;
+    struct matmul_task task = {output.buf, matrix.buf, rows.starts, output_count, rows.count, row_size, bit_transposed};
+    bool succeeded;
+    RUN_KERNEL(output.len / PRODUCTS_PER_WORK_UNIT * rows.count, succeeded = kernels->matmul[field](&task));
+    return succeeded ? Py_NewRef(Py_None) : PyErr_NoMemory();
+}
+
+METHOD(multiply_transposed) {
+    BUFFER(output); ROWS(left); ROWS(right);
+    if (!PyArg_ParseTuple(arguments, "w*O&O&", &output, acquire_rows, &left, acquire_rows, &right)) return NULL;
+    REQUIRE(left.size == right.size && left.size % 8 == 0,
+            "left rows of %zd bytes and right rows of %zd bytes must have the same whole number of elements", left.size,
+            right.size);
+    REQUIRE(is_product(output.len, left.count, right.count, 8), "output of %zd bytes does not match shape (%zd, %zd)",
+            output.len, left.count, right.count);
+    RUN_KERNEL(left.size / PRODUCTS_PER_WORK_UNIT * left.count * right.count,
+               kernels->multiply_transposed(output.buf, left.starts, left.count, right.starts, right.count, left.size));
+    Py_RETURN_NONE;
+}
+
+static PyObject *map_words(PyObject *arguments, void (*kernel)(uint8_t *, const uint8_t *, size_t)) {
+    BUFFER(output); BUFFER(values);
+    if (!PyArg_ParseTuple(arguments, "w*y*", &output, &values)) return NULL;
+    REQUIRE(output.len == values.len && values.len % 8 == 0,
+            "values of %zd bytes and output of %zd bytes must be the same multiple of 8", values.len, output.len);
+    RUN_KERNEL(values.len, kernel(output.buf, values.buf, values.len));
+    Py_RETURN_NONE;
+}
+
+METHOD(invert_words) { return map_words(arguments, invert_prime); }
+
+METHOD(transpose_bits) { return map_words(arguments, selected_set->transpose_bits); }
+
+METHOD(apply_linear_map) {
+    BUFFER(output); BUFFER(table); BUFFER(values);
+    if (!PyArg_ParseTuple(arguments, "w*y*y*", &output, &table, &values)) return NULL;
+    REQUIRE(table.len == 256, "table has %zd entries, expected 256", table.len);
+    REQUIRE(output.len == values.len, "output has %zd bytes, expected %zd", output.len, values.len);
+    const uint8_t *images = table.buf;
+    for (int value = 1; value < 256; value++)
+        REQUIRE(images[value] == (images[value & (value - 1)] ^ images[value & -value]),
+                "table is not F_2-linear at index %d", value);
+    RUN_KERNEL(values.len, kernels->apply_linear_map(output.buf, images, values.buf, values.len));
+    Py_RETURN_NONE;
+}
+
+METHOD(run_gates) {
+    Py_ssize_t row_count, width;
+    BUFFER(wires); BUFFER(encoded);
+    if (!PyArg_ParseTuple(arguments, "w*nny*", &wires, &row_count, &width, &encoded)) return NULL;
+    REQUIRE(is_product(wires.len, row_count, width, 1), "wires of %zd bytes do not match shape (%zd, %zd)", wires.len,
+            row_count, width);
+    REQUIRE(encoded.len % sizeof(struct gate) == 0, "gates has %zd bytes, expected a multiple of 16", encoded.len);
+    /* The copy is aligned, and no other thread can modify it after validation. */
+    struct gate *gates = PyMem_Malloc(encoded.len);
+    if (!gates) return PyErr_NoMemory();
+    memcpy(gates, encoded.buf, encoded.len);
+    size_t gate_count = encoded.len / sizeof(struct gate), valid_count = 0;
+    for (const struct gate *gate = gates; valid_count < gate_count; gate++, valid_count++)
+        if (gate->opcode >= OPCODE_COUNT || MAX(gate->destination, MAX(gate->left, gate->right)) >= row_count) break;
+    if (valid_count == gate_count)
+        RUN_KERNEL((double)gate_count * width, kernels->run_gates(wires.buf, width, gates, gate_count));
+    PyMem_Free(gates);
+    REQUIRE(valid_count == gate_count, "gate %zu has an unknown opcode or a row index outside [0, %zd)", valid_count,
+            row_count);
+    Py_RETURN_NONE;
+}
+
+METHOD(pack_lanes) {
+    Py_ssize_t block_count, width, first_bit, bit_count;
+    BUFFER(output); BUFFER(values);
+    if (!PyArg_ParseTuple(arguments, "w*y*nnnn", &output, &values, &block_count, &width, &first_bit, &bit_count))
+        return NULL;
+    REQUIRE(first_bit >= 0 && bit_count >= 0 && first_bit <= 64 - bit_count,
+            "first_bit %zd and bit_count %zd must select bits within [0, 64)", first_bit, bit_count);
+    REQUIRE(is_product(values.len, block_count, width, 8 * LANE_COUNT) &&
+                is_product(output.len, block_count, width, bit_count),
+            "values of %zd bytes and output of %zd bytes do not match block_count %zd and width %zd", values.len,
+            output.len, block_count, width);
+    RUN_KERNEL(values.len, for (Py_ssize_t block = 0; output.len && block < block_count; block++)
+        kernels->pack_lanes((uint8_t *)output.buf + block * bit_count * width,
+                            (uint8_t *)values.buf + block * width * 8 * LANE_COUNT, width, first_bit, bit_count));
+    Py_RETURN_NONE;
+}
+
+static PyObject *list_instruction_sets(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(arguments)) {
+    PyObject *names = PyList_New(0);
+    for (const struct instruction_set *const *set = instruction_sets; names && *set; set++) {
+        if (!(*set)->is_supported()) continue;
+        PyObject *name = PyUnicode_FromString((*set)->name);
+        if (!name || PyList_Append(names, name) < 0) Py_CLEAR(names);
+        Py_XDECREF(name);
+    }
+    return names;
+}
+
+/* Returns the supported set called `name`, or the fastest one if `name` is NULL. */
+static const struct instruction_set *find_instruction_set(const char *name) {
+    const struct instruction_set *const *set = instruction_sets;
+    while (*set && !((*set)->is_supported() && (!name || strcmp(name, (*set)->name) == 0))) set++;
+    return *set;
+}
+
+METHOD(select_instruction_set) {
+    const char *name;
+    if (!PyArg_ParseTuple(arguments, "s", &name)) return NULL;
+    const struct instruction_set *set = find_instruction_set(name), *previous = selected_set;
+    REQUIRE(set, "instruction set '%s' is unknown or not supported by this CPU", name);
+    selected_set = set;
+    return PyUnicode_FromString(previous->name);
+}
+
+#define EXPORT(name) {#name, name, METH_VARARGS, NULL}
+
+static PyMethodDef methods[] = {
+    EXPORT(apply_elementwise), EXPORT(reduce_axis), EXPORT(matmul), EXPORT(multiply_transposed), EXPORT(invert_words),
+    EXPORT(transpose_bits), EXPORT(apply_linear_map), EXPORT(run_gates), EXPORT(pack_lanes),
+    EXPORT(list_instruction_sets), EXPORT(select_instruction_set), {0},
+};
+
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_kernels", .m_size = -1, .m_methods = methods};
+
+PyMODINIT_FUNC PyInit__kernels(void) {
+    selected_set = find_instruction_set(NULL);
+    PyObject *module = PyModule_Create(&definition);
+    if (module && (PyModule_AddIntMacro(module, BINARY_FIELD) || PyModule_AddIntMacro(module, PRIME_FIELD) ||
+                   PyModule_AddIntMacro(module, ADD) || PyModule_AddIntMacro(module, SUBTRACT) ||
+                   PyModule_AddIntMacro(module, MULTIPLY) || PyModule_AddIntMacro(module, XOR_GATE) ||
+                   PyModule_AddIntMacro(module, MULTIPLY_GATE)))
+        Py_CLEAR(module);
+    return module;
+}

@@ -1,0 +1,56 @@
+/* Kernels without intrinsics. The compiler maps the 16-byte vectors to the baseline SIMD unit, if there is one. */
+#define VECTOR_SIZE 16
+#define TARGET
+#include "emulated.h"
+
+static bool is_supported(void) { return true; }
+
+INLINE vector multiply_low_halves(vector left, vector right) {
+    return (vector){(left[0] & UINT32_MAX) * (right[0] & UINT32_MAX), (left[1] & UINT32_MAX) * (right[1] & UINT32_MAX)};
+}
+
+/* GF(2**8): the panel holds each input's products with all 16 low and all 16 high nibbles, and a coefficient selects
+ * one of each. */
+enum { BINARY_TILE_ROWS = 6 };
+
+INLINE void prepare_binary(void *restrict prepared, const uint8_t *restrict coefficients, size_t count) {
+    uint16_t(*offsets)[2] = prepared;
+    for (size_t index = 0; index < count; index++) {
+        offsets[index][0] = (coefficients[index] & 15) * VECTOR_SIZE;
+        offsets[index][1] = (coefficients[index] >> 4) * VECTOR_SIZE;
+    }
+}
+
+INLINE void pack_binary(vector *packed, size_t stride, vector value) {
+    UNROLL for (size_t half = 0; half < 2; half++, packed += 16 * stride) {
+        packed[0] = (vector){0};
+        UNROLL for (size_t bit = 0; bit < 4; bit++, value = double_binary(value))
+            UNROLL for (size_t nibble = 0; nibble < (size_t)1 << bit; nibble++)
+                packed[((1 << bit) + nibble) * stride] = packed[nibble * stride] ^ value;
+    }
+}
+
+INLINE void multiply_binary_tile(tile result, const void *prepared, const vector *panel, size_t depth, size_t vectors) {
+    const uint16_t(*offsets)[depth][2] = prepared;
+    vector sums[BINARY_TILE_ROWS] = {0};
+    for (size_t input = 0; input < depth; input++, panel += 32 * vectors)
+        UNROLL for (size_t row = 0; row < BINARY_TILE_ROWS; row++)
+            UNROLL for (size_t half = 0; half < 2; half++)
+                sums[row] ^= *(const vector *)((const uint8_t *)(panel + 16 * half) + offsets[row][input][half]);
+    UNROLL for (size_t row = 0; row < BINARY_TILE_ROWS; row++) result[row][0] = sums[row];
+}
+
+KERNEL bool matmul_binary(const struct matmul_task *task) {
+    return multiply_blocks(task, (struct tiling){
+        .element_size = 1, .rows = BINARY_TILE_ROWS, .vectors = 1, .depth_multiple = 1,
+        .prepared_size = 4, .packed_vectors = 32,
+        .prepare = prepare_binary, .pack = pack_binary, .multiply = multiply_binary_tile, .add = add_binary});
+}
+
+KERNEL void apply_linear_map(uint8_t *output, const uint8_t *table, const uint8_t *values, size_t size) {
+    for (size_t index = 0; index < size; index++) output[index] = table[values[index]];
+}
+
+#include "shared.h"
+
+const struct instruction_set portable_kernels = INSTRUCTION_SET("portable");

@@ -1,0 +1,113 @@
+/* Kernels that are written once and compiled for each instruction set. Included after all primitives are defined. */
+#pragma once
+
+#include "matmul.h"
+
+enum { GATE_BLOCK_SIZE = 2048, INNER_BLOCK_SIZE = 4096 };
+_Static_assert(INNER_BLOCK_SIZE / VECTOR_SIZE <= 1024, "INNER_BLOCK_SIZE overflows the F_p accumulators");
+
+INLINE void map_vectors(vector (*operation)(vector, vector), uint8_t *output, const uint8_t *left,
+                        const uint8_t *right, size_t size) {
+    size_t offset = 0;
+    for (; offset + VECTOR_SIZE <= size; offset += VECTOR_SIZE) {
+        vector value = operation(load_vector(left + offset, VECTOR_SIZE), load_vector(right + offset, VECTOR_SIZE));
+        store_vector(output + offset, value, VECTOR_SIZE);
+    }
+    if (offset < size) {
+        vector value = operation(load_partial(left + offset, size - offset), load_partial(right + offset, size - offset));
+        store_partial(output + offset, value, size - offset);
+    }
+}
+
+#define DEFINE_ELEMENTWISE(operation)                                                                         \
+    KERNEL void operation##_arrays(uint8_t *output, const uint8_t *left, const uint8_t *right, size_t size) { \
+        map_vectors(operation, output, left, right, size);                                                    \
+    }
+
+DEFINE_ELEMENTWISE(add_binary)
+DEFINE_ELEMENTWISE(multiply_binary)
+DEFINE_ELEMENTWISE(add_prime)
+DEFINE_ELEMENTWISE(subtract_prime)
+DEFINE_ELEMENTWISE(multiply_prime)
+
+KERNEL void transpose_bits(uint8_t *output, const uint8_t *values, size_t size) {
+    for (size_t offset = 0; offset < size; offset += VECTOR_SIZE)
+        store_vector(output + offset, transpose_words(load_vector(values + offset, size - offset)), size - offset);
+}
+
+KERNEL void run_gates(uint8_t *wires, size_t width, const struct gate *gates, size_t gate_count) {
+    for (size_t offset = 0; offset < width; offset += GATE_BLOCK_SIZE) {
+        size_t size = MIN(width - offset, GATE_BLOCK_SIZE);
+        for (const struct gate *gate = gates; gate < gates + gate_count; gate++) {
+            uint8_t *destination = wires + gate->destination * width + offset;
+            const uint8_t *left = wires + gate->left * width + offset, *right = wires + gate->right * width + offset;
+            if (gate->opcode == XOR_GATE) map_vectors(add_binary, destination, left, right, size);
+            else map_vectors(multiply_binary, destination, left, right, size);
+        }
+    }
+}
+
+/* Tiles that extend past the last row repeat that row, and the surplus results are discarded. */
+KERNEL void multiply_transposed(uint8_t *output, const uint8_t *const *left, size_t left_count,
+                                const uint8_t *const *right, size_t right_count, size_t row_size) {
+    memset(output, 0, 8 * left_count * right_count);
+    for (size_t offset = 0; offset < row_size; offset += INNER_BLOCK_SIZE)
+        for (size_t first_row = 0; first_row < left_count; first_row += INNER_LEFT_ROWS)
+            for (size_t first_column = 0; first_column < right_count; first_column += INNER_RIGHT_ROWS) {
+                const uint8_t *left_rows[INNER_LEFT_ROWS], *right_rows[INNER_RIGHT_ROWS];
+                tile result;
+                for (size_t row = 0; row < INNER_LEFT_ROWS; row++)
+                    left_rows[row] = left[MIN(first_row + row, left_count - 1)] + offset;
+                for (size_t column = 0; column < INNER_RIGHT_ROWS; column++)
+                    right_rows[column] = right[MIN(first_column + column, right_count - 1)] + offset;
+                /* A constant size removes the partial loads from the inner loop. */
+                if (row_size - offset >= INNER_BLOCK_SIZE)
+                    multiply_inner_tile(result, left_rows, right_rows, INNER_BLOCK_SIZE);
+                else multiply_inner_tile(result, left_rows, right_rows, row_size - offset);
+                for (size_t row = 0; row < MIN(left_count - first_row, INNER_LEFT_ROWS); row++)
+                    for (size_t column = 0; column < MIN(right_count - first_column, INNER_RIGHT_ROWS); column++)
+                        accumulate_words(output + 8 * ((first_row + row) * right_count + first_column + column),
+                                         result[row][column]);
+            }
+}
+
+enum { PLANE_COUNT = 8 * LANE_COUNT, PLANES_SIZE = PLANE_COUNT * VECTOR_SIZE };
+
+/* Moves the even bytes to the first half and the odd bytes to the second: a rotation of the index bits. */
+INLINE void deinterleave_bytes(uint8_t *restrict output, const uint8_t *restrict values) {
+    for (size_t index = 0; index < PLANES_SIZE / 2; index++) {
+        output[index] = values[2 * index];
+        output[PLANES_SIZE / 2 + index] = values[2 * index + 1];
+    }
+}
+
+/* Five deinterleaving passes transpose VECTOR_SIZE groups of 32 bytes, so that plane 8 * lane + i holds byte i of
+ * that lane for every group. Each output vector then takes one bit from each of four planes. */
+KERNEL void pack_lanes(uint8_t *output, const uint8_t *values, size_t width, size_t first_bit, size_t bit_count) {
+    vector planes[PLANE_COUNT], buffer[PLANE_COUNT] = {0};
+    for (size_t first = 0; first < width; first += VECTOR_SIZE) {
+        const uint8_t *source = values + first * PLANE_COUNT;
+        if (width - first < VECTOR_SIZE) source = memcpy(buffer, source, (width - first) * PLANE_COUNT);
+        deinterleave_bytes((uint8_t *)planes, source);
+        for (int pass = 1; pass < 5; pass += 2) {
+            deinterleave_bytes((uint8_t *)buffer, (uint8_t *)planes);
+            deinterleave_bytes((uint8_t *)planes, (uint8_t *)buffer);
+        }
+        for (size_t bit = first_bit; bit < first_bit + bit_count; bit++) {
+            vector nibbles = {0};
+            UNROLL for (size_t lane = 0; lane < LANE_COUNT; lane++)
+                nibbles |= ((planes[8 * lane + bit / 8] >> bit % 8) & 0x0101010101010101) << lane;
+            store_vector(output + (bit - first_bit) * width + first, nibbles, width - first);
+        }
+    }
+}
+
+#define INSTRUCTION_SET(set_name)                                                                        \
+    {                                                                                                    \
+        .name = set_name, .is_supported = is_supported,                                                  \
+        .elementwise = {[BINARY_FIELD] = {add_binary_arrays, add_binary_arrays, multiply_binary_arrays},       \
+                        [PRIME_FIELD] = {add_prime_arrays, subtract_prime_arrays, multiply_prime_arrays}}, \
+        .matmul = {[BINARY_FIELD] = matmul_binary, [PRIME_FIELD] = matmul_prime},                              \
+        .multiply_transposed = multiply_transposed, .transpose_bits = transpose_bits,                    \
+        .apply_linear_map = apply_linear_map, .run_gates = run_gates, .pack_lanes = pack_lanes,          \
+    }

@@ -1,0 +1,62 @@
+"""The prime field F_p for p = 2**61 - 1. Elements are uint64 values below p."""
+
+import math
+
+import numpy as np
+
+from coded_kmeans.fields import _kernels
+from coded_kmeans.fields.field import Array, Field
+from coded_kmeans.fields.random import RandomStream
+
+PRIME_BITS = 61
+PRIME = (1 << PRIME_BITS) - 1
+
+
+class PrimeField(Field):
+    """F_p. A Python integer operand may have any sign and size: it is reduced modulo p."""
+
+    name = "prime"
+    dtype = np.dtype(np.uint64)
+    _kernel_field = _kernels.PRIME_FIELD
+
+    def invert(self, a: Array | int) -> Array:
+        values = self._convert_operand(a)
+        output = np.empty_like(values)
+        _kernels.invert_words(output, values)
+        return output
+
+    def transpose_bits(self, a: Array) -> Array:
+        return a
+
+    def sample(self, stream: RandomStream, *shape: int) -> Array:
+        """Return 61 random bits per element, with p replaced by p - 1: a statistical distance below 2**-61."""
+        values = stream.read(math.prod(shape) * self.dtype.itemsize).view(self.dtype)
+        values &= PRIME
+        np.minimum(values, PRIME - 1, out=values)
+        return values.reshape(shape)
+
+    def multiply_transposed(self, left: Array, right: Array) -> Array:
+        """Return `left @ right.T` for shapes (m, n) and (k, n): inner products along a long, contiguous axis."""
+        output = np.empty((len(left), len(right)), self.dtype)
+        _kernels.multiply_transposed(output, self._convert_rows(left), self._convert_rows(right))
+        return output
+
+    def _convert_operand(self, operand: Array | int) -> Array:
+        return np.asarray(operand % PRIME if isinstance(operand, int) else operand, self.dtype, order="C")
+
+
+PRIME_FIELD = PrimeField()
+
+
+def pack_lanes(values: Array, first_bit: int, bit_count: int) -> Array:
+    """Convert uint64 `values` of shape (..., w, 4) to uint8 nibbles of shape (..., bit_count, w).
+
+    Bit `lane` of `output[..., b, j]` is bit `first_bit + b` of `values[..., j, lane]`.
+    """
+    if values.ndim < 2 or values.shape[-1] != 4:
+        raise ValueError(f"values has shape {values.shape}, expected (..., w, 4)")
+    *leading_shape, width, _ = values.shape
+    output = np.empty((*leading_shape, bit_count, width), np.uint8)
+    words = np.ascontiguousarray(values, np.uint64)
+    _kernels.pack_lanes(output, words, math.prod(leading_shape), width, first_bit, bit_count)
+    return output
