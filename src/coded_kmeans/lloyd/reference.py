@@ -19,9 +19,11 @@ from numpy.typing import NDArray
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.parameters import JobParameters
 
-MAX_THREAD_COUNT = 16
-BLOCK_VALUE_COUNT = 1 << 18
-"""Values per temporary array. With M < 2**31, the float64 sums of a block are below 2**49 and thus exact."""
+MAX_THREAD_COUNT = 8
+BLOCK_VALUE_COUNT = 1 << 20
+"""Values per temporary array. With M < 2**31, the float64 sums of a block are below 2**51 and thus exact."""
+TILE_PRODUCT_COUNT = 1 << 18
+"""OpenBLAS runs matrix products up to this size in the calling thread. Its own threads would compete with ours."""
 
 Totals = NDArray[np.int64]
 """Shape (k, d + 1): each cluster's coordinate sums, then its row count. Totals of disjoint rows merge with `+`."""
@@ -109,6 +111,18 @@ class Reference:
         block_row_count = BLOCK_VALUE_COUNT // max(self._shape)
         for start in range(0, len(rows), block_row_count):
             block = self._quantize_rows(rows[start : start + block_row_count])
-            scores = block.astype(self._score_dtype, copy=False) @ weights
+            scores = _multiply_in_tiles(block.astype(self._score_dtype, copy=False), weights)
             scores += squared_norms
             yield block, scores.argmin(axis=1)
+
+
+def _multiply_in_tiles(rows: NDArray[Any], weights: NDArray[Any]) -> NDArray[Any]:
+    """Return `rows @ weights`, computed as a stack of products of at most TILE_PRODUCT_COUNT multiplications."""
+    tile_row_count = max(1, TILE_PRODUCT_COUNT // weights.size)
+    tile_count = len(rows) // tile_row_count
+    end = tile_count * tile_row_count
+    product = np.empty((len(rows), weights.shape[1]), rows.dtype)
+    tiles = rows[:end].reshape(tile_count, tile_row_count, weights.shape[0])
+    np.matmul(tiles, weights, out=product[:end].reshape(tile_count, tile_row_count, weights.shape[1]))
+    np.matmul(rows[end:], weights, out=product[end:])
+    return product
