@@ -1,0 +1,204 @@
+"""The asynchronous client. It uses only a `Network`, the event loop's clock and `asyncio.to_thread`."""
+
+import asyncio
+import contextlib
+import functools
+import os
+from collections.abc import Callable
+from typing import Any, Literal, Self, TypeAlias
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from coded_kmeans.api import requests
+from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.objects import JobId
+from coded_kmeans.api.requests import ClusterStatus, JobStatus, TaskTiming, UploadReceipt, WorkerMetrics
+from coded_kmeans.client.download import download_result
+from coded_kmeans.client.job_file import JobSpec, load_job
+from coded_kmeans.client.peers import generate_backoff_delays
+from coded_kmeans.client.result import Result
+from coded_kmeans.client.session import ProgressCallback, Session
+from coded_kmeans.client.share_writer import ShareWriter, StoredEncoding
+from coded_kmeans.client.sources import RowSource, open_source
+from coded_kmeans.client.task_scope import TaskScope
+from coded_kmeans.client.upload import upload_rows
+from coded_kmeans.errors import CodedKMeansError, InvalidInputError, UnavailableError
+from coded_kmeans.lloyd.limits import check_job_limits
+from coded_kmeans.lloyd.quantization import quantize_rows
+from coded_kmeans.lloyd.shares import encode_centers
+from coded_kmeans.net.interface import Network
+
+DEFAULT_TIMEOUT_SECONDS = 60.0
+MAXIMUM_POLL_INTERVAL_SECONDS = 0.2
+METRICS_TIMEOUT_SECONDS = 10.0
+
+UploadData: TypeAlias = str | os.PathLike[str] | NDArray[Any] | RowSource
+StatusCallback: TypeAlias = Callable[[JobStatus], None]
+
+
+class AsyncClient:
+    """`timeout_seconds` limits each coordinator request, and the time for which a transfer may make no progress.
+
+    `fingerprint_key` is a secret of the holder. It must be the same for an upload and its retry.
+    """
+
+    def __init__(
+        self,
+        cluster: ClusterConfig,
+        network: Network,
+        fingerprint_key: bytes,
+        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+    ) -> None:
+        self._session = Session(cluster, network, timeout_seconds)
+        self._coordinators = self._session.coordinator_pool
+        self._fingerprint_key = fingerprint_key
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._session.close()
+
+    async def create_job(self, job: JobSpec | str | os.PathLike[str]) -> str:
+        if not isinstance(job, JobSpec):
+            job = await asyncio.to_thread(load_job, job)
+        check_job_limits(job.parameters, self._session.group, row_count=1)
+        centers = quantize_rows(job.initial_centers, job.parameters, "initial_centers")
+        job_id = os.urandom(8).hex()
+        groups = (await self.get_cluster_status()).groups
+        encode = functools.partial(encode_centers, centers, self._session.group)
+        stored_encodings: list[StoredEncoding] = []
+        async with TaskScope() as scope:
+            writer = ShareWriter(self._session, scope, job_id, "centers")
+            for worker_indexes in groups:
+                stored_encodings.append(
+                    await writer.store_encoding(requests.INITIAL_CENTERS_KEY, worker_indexes, encode)
+                )
+            await writer.wait_for_background_writes()
+        encodings = tuple(encoding.create_message() for encoding in stored_encodings)
+        cutoff = job.cutoff.timestamp() if job.cutoff else None
+        request = requests.CreateJob(job_id, job.parameters, cutoff, encodings)
+        await self._coordinators.call(request, JobStatus, fail_fast=False)
+        return job_id
+
+    async def upload(
+        self, job_id: str, data: UploadData, *, name: str | None = None, on_progress: ProgressCallback | None = None
+    ) -> UploadReceipt:
+        _check_job_id(job_id)
+        source = await asyncio.to_thread(open_source, data)
+        on_progress = on_progress or _ignore_progress
+        return await upload_rows(self._session, self._fingerprint_key, job_id, source, name, on_progress)
+
+    async def download(
+        self, job_id: str, *, iteration: int | None = None, on_progress: ProgressCallback | None = None
+    ) -> Result:
+        _check_job_id(job_id)
+        iteration = None if iteration is None else _convert_index("iteration", iteration)
+        return await download_result(self._session, job_id, iteration, on_progress or _ignore_progress)
+
+    async def get_status(self, job_id: str) -> JobStatus:
+        _check_job_id(job_id)
+        return await self._coordinators.call(requests.GetJobStatus(job_id), JobStatus)
+
+    async def list_jobs(self) -> list[JobStatus]:
+        return list((await self._coordinators.call(requests.ListJobs(), requests.JobList)).jobs)
+
+    async def seal_job(self, job_id: str) -> None:
+        await self._change_job(job_id, "seal")
+
+    async def cancel_job(self, job_id: str) -> None:
+        await self._change_job(job_id, "cancel")
+
+    async def retry_job(self, job_id: str) -> None:
+        await self._change_job(job_id, "retry")
+
+    async def delete_job(self, job_id: str) -> None:
+        await self._change_job(job_id, "delete")
+
+    async def wait_for_job(
+        self, job_id: str, *, timeout_seconds: float | None = None, on_status: StatusCallback | None = None
+    ) -> JobStatus:
+        status: JobStatus | None = None
+        delays = generate_backoff_delays(MAXIMUM_POLL_INTERVAL_SECONDS)
+        try:
+            async with asyncio.timeout(timeout_seconds) as timeout:
+                while True:
+                    previous_status, status = status, await self._poll_status(job_id) or status
+                    if status is not None and status != previous_status:
+                        if on_status is not None:
+                            on_status(status)
+                        if status.state == "succeeded":
+                            return status
+                        if status.state in ("failed", "cancelled"):
+                            raise CodedKMeansError(f"job {job_id} ended in state {_describe_state(status)}")
+                    await asyncio.sleep(next(delays))
+        except TimeoutError:
+            if not timeout.expired():
+                raise
+            detail = f"its last state was {_describe_state(status)}" if status else "no coordinator responded"
+            raise UnavailableError(f"job {job_id} did not end within {timeout_seconds:g} seconds; {detail}") from None
+
+    async def list_tasks(self, job_id: str) -> list[TaskTiming]:
+        _check_job_id(job_id)
+        return list((await self._coordinators.call(requests.ListTasks(job_id), requests.TaskList)).tasks)
+
+    async def get_cluster_status(self) -> ClusterStatus:
+        return await self._coordinators.call(requests.GetClusterStatus(), ClusterStatus)
+
+    async def replace_worker(self, worker_index: int) -> ClusterStatus:
+        request = requests.ReplaceWorker(_convert_index("worker_index", worker_index))
+        return await self._coordinators.call(request, ClusterStatus)
+
+    async def get_worker_metrics(self) -> dict[int, WorkerMetrics]:
+        metrics: dict[int, WorkerMetrics] = {}
+
+        async def read_metrics(worker_index: int) -> None:
+            with contextlib.suppress(UnavailableError):
+                rpc_client = await self._session.get_worker(worker_index).connect()
+                metrics[worker_index], _ = await rpc_client.call(requests.GetMetrics(), WorkerMetrics)
+
+        async with TaskScope() as scope:
+            for worker_index in (await self.get_cluster_status()).responsive_workers:
+                scope.start_task(read_metrics(worker_index))
+            timeout_seconds = min(METRICS_TIMEOUT_SECONDS, self._session.timeout_seconds)
+            await scope.wait_while_progressing(lambda: scope.task_count == 0, lambda: len(metrics), timeout_seconds)
+        return dict(sorted(metrics.items()))
+
+    async def _change_job(self, job_id: str, action: Literal["seal", "cancel", "retry", "delete"]) -> None:
+        _check_job_id(job_id)
+        await self._coordinators.call(requests.ChangeJob(job_id, action), requests.Done)
+
+    async def _poll_status(self, job_id: str) -> JobStatus | None:
+        """Return None during an outage. A cluster that has never responded to this client is an error."""
+        try:
+            return await self.get_status(job_id)
+        except UnavailableError:
+            if not self._coordinators.has_responded:
+                raise
+            return None
+
+
+def _check_job_id(job_id: str) -> None:
+    try:
+        msgspec.convert(job_id, JobId)
+    except (msgspec.ValidationError, UnicodeEncodeError):
+        raise InvalidInputError(f"invalid job id {job_id!r}: expected 16 lowercase hexadecimal digits") from None
+
+
+def _convert_index(name: str, value: object) -> int:
+    if isinstance(value, bool) or not isinstance(value, int | np.integer) or not 0 <= value < 2**31:
+        raise InvalidInputError(f"{name} must be an integer between 0 and {2**31 - 1}, got {value!r}")
+    return int(value)
+
+
+def _describe_state(status: JobStatus) -> str:
+    return f"{status.state}: {status.reason}" if status.reason else status.state
+
+
+def _ignore_progress(completed_row_count: int, row_count: int) -> None:
+    pass

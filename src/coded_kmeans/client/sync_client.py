@@ -1,0 +1,185 @@
+"""The synchronous client: `AsyncClient` over TLS, on a background thread."""
+
+import asyncio
+import contextlib
+import functools
+import hmac
+import os
+import queue
+import resource
+import threading
+import weakref
+from collections.abc import Callable, Coroutine
+from pathlib import Path
+from typing import Any, ParamSpec, Self, TypeAlias, TypeVar
+
+import uvloop
+
+from coded_kmeans.api.config import ClusterConfig, Profile, load_config
+from coded_kmeans.api.requests import ClusterStatus, JobStatus, TaskTiming, UploadReceipt, WorkerMetrics
+from coded_kmeans.client.async_client import DEFAULT_TIMEOUT_SECONDS, AsyncClient, StatusCallback, UploadData
+from coded_kmeans.client.job_file import JobSpec
+from coded_kmeans.client.result import Result
+from coded_kmeans.client.session import ProgressCallback
+from coded_kmeans.errors import CodedKMeansError
+from coded_kmeans.net.tls import TlsNetwork
+
+P = ParamSpec("P")
+T = TypeVar("T")
+_CallbackQueue: TypeAlias = queue.SimpleQueue[Callable[[], None] | None]
+"""Callbacks for the calling thread to run. None marks the end of the operation."""
+
+
+class Client:
+    """A holder's or administrator's access to the cluster in the `profile` file. Threads may share one client.
+
+    `timeout_seconds` limits each coordinator request, and the time for which a transfer may make no progress.
+    Callbacks run on the calling thread. An exception from one, or KeyboardInterrupt, cancels the operation.
+    """
+
+    def __init__(self, profile: str | os.PathLike[str], timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> None:
+        credentials = load_config(Path(profile), Profile)
+        cluster = load_config(credentials.cluster, ClusterConfig)
+        network = TlsNetwork(credentials.ca_certificate, credentials.certificate, credentials.private_key)
+        # Whitespace is ignored, so that a copy of the key file with other line endings gives the same key.
+        private_key = b"".join(credentials.private_key.read_bytes().split())
+        fingerprint_key = hmac.digest(private_key, b"coded-kmeans upload fingerprint 1", "sha256")
+        self._client = AsyncClient(cluster, network, fingerprint_key, timeout_seconds)
+        _raise_open_file_limit(len(cluster.worker_addresses) + len(cluster.coordinator_addresses))
+        runner = asyncio.Runner(loop_factory=uvloop.new_event_loop)
+        self._loop = runner.get_loop()
+        self._thread = threading.Thread(
+            target=_run_event_loop, args=(runner, self._client), name="coded-kmeans-client", daemon=True
+        )
+        self._thread.start()
+        self._stop_event_loop = weakref.finalize(self, self._loop.call_soon_threadsafe, self._loop.stop)
+        self._stop_event_loop.atexit = False
+        self._close_lock = threading.Lock()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Cancel running operations and close all connections."""
+        with self._close_lock:
+            self._stop_event_loop()
+        self._thread.join()
+
+    def create_job(self, job: JobSpec | str | os.PathLike[str]) -> str:
+        """Create a job from a JobSpec or a job.toml and return its id. For administrators."""
+        return self._run_operation(self._client.create_job(job))
+
+    def upload(
+        self, job_id: str, data: UploadData, *, name: str | None = None, on_progress: ProgressCallback | None = None
+    ) -> UploadReceipt:
+        """Add the rows of a .npy file, a .parquet file or an array to a job. They are saved once this returns.
+
+        Repeating an upload with the same `name` and rows resumes it or returns its receipt. `name` defaults to the
+        file's name, or for an array to a keyed hash of its rows. `on_progress` receives completed and total rows.
+        """
+        callbacks: _CallbackQueue = queue.SimpleQueue()
+        on_progress = _defer_callback(on_progress, callbacks)
+        return self._run_operation(self._client.upload(job_id, data, name=name, on_progress=on_progress), callbacks)
+
+    def download(
+        self, job_id: str, *, iteration: int | None = None, on_progress: ProgressCallback | None = None
+    ) -> Result:
+        """Return the centers and this holder's labels of `iteration`, by default the latest committed one."""
+        callbacks: _CallbackQueue = queue.SimpleQueue()
+        on_progress = _defer_callback(on_progress, callbacks)
+        operation = self._client.download(job_id, iteration=iteration, on_progress=on_progress)
+        return self._run_operation(operation, callbacks)
+
+    def wait_for_job(
+        self, job_id: str, *, timeout_seconds: float | None = None, on_status: StatusCallback | None = None
+    ) -> JobStatus:
+        """Return the status once the job has succeeded. `on_status` receives every status that differs from the last.
+
+        Raises CodedKMeansError if the job fails or is cancelled, and UnavailableError after `timeout_seconds`.
+        """
+        callbacks: _CallbackQueue = queue.SimpleQueue()
+        on_status = _defer_callback(on_status, callbacks)
+        operation = self._client.wait_for_job(job_id, timeout_seconds=timeout_seconds, on_status=on_status)
+        return self._run_operation(operation, callbacks)
+
+    def get_status(self, job_id: str) -> JobStatus:
+        return self._run_operation(self._client.get_status(job_id))
+
+    def list_jobs(self) -> list[JobStatus]:
+        """Return all jobs, oldest first."""
+        return self._run_operation(self._client.list_jobs())
+
+    def seal_job(self, job_id: str) -> None:
+        """Close the job to uploads and start it. For administrators."""
+        self._run_operation(self._client.seal_job(job_id))
+
+    def cancel_job(self, job_id: str) -> None:
+        """Stop the job. For administrators."""
+        self._run_operation(self._client.cancel_job(job_id))
+
+    def retry_job(self, job_id: str) -> None:
+        """Resume a failed job from its last committed iteration. For administrators."""
+        self._run_operation(self._client.retry_job(job_id))
+
+    def delete_job(self, job_id: str) -> None:
+        """Delete the job with its rows and results. For administrators."""
+        self._run_operation(self._client.delete_job(job_id))
+
+    def list_tasks(self, job_id: str) -> list[TaskTiming]:
+        """Return the timings of the job's finished tasks. For administrators."""
+        return self._run_operation(self._client.list_tasks(job_id))
+
+    def get_cluster_status(self) -> ClusterStatus:
+        return self._run_operation(self._client.get_cluster_status())
+
+    def replace_worker(self, worker_index: int) -> ClusterStatus:
+        """Permanently give the worker's position to a spare. For administrators."""
+        return self._run_operation(self._client.replace_worker(worker_index))
+
+    def get_worker_metrics(self) -> dict[int, WorkerMetrics]:
+        """Return the metrics of the responsive workers by worker index. For administrators."""
+        return self._run_operation(self._client.get_worker_metrics())
+
+    def _run_operation(self, operation: Coroutine[Any, Any, T], callbacks: _CallbackQueue | None = None) -> T:
+        callbacks = callbacks or queue.SimpleQueue()
+        with self._close_lock:
+            if not self._stop_event_loop.alive:
+                operation.close()
+                raise CodedKMeansError("the client is closed")
+            future = asyncio.run_coroutine_threadsafe(operation, self._loop)
+        try:
+            future.add_done_callback(lambda _: callbacks.put(None))
+            for callback in iter(callbacks.get, None):
+                callback()
+            if future.cancelled():
+                raise CodedKMeansError("the client was closed during the operation, whose outcome is unknown")
+            return future.result()
+        finally:
+            future.cancel()
+
+
+def _defer_callback(callback: Callable[P, None] | None, callbacks: _CallbackQueue) -> Callable[P, None] | None:
+    if callback is None:
+        return None
+
+    def enqueue_callback(*args: P.args, **kwargs: P.kwargs) -> None:
+        callbacks.put(functools.partial(callback, *args, **kwargs))
+
+    return enqueue_callback
+
+
+def _run_event_loop(runner: asyncio.Runner, client: AsyncClient) -> None:
+    with contextlib.closing(client), runner:
+        runner.get_loop().run_forever()
+
+
+def _raise_open_file_limit(connection_count: int) -> None:
+    """Add `connection_count` to the soft limit, so that any number of clients leaves the application its own files."""
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if soft_limit != hard_limit:
+        maximum_limit = soft_limit + connection_count if hard_limit == resource.RLIM_INFINITY else hard_limit
+        with contextlib.suppress(OSError, ValueError):  # macOS has a lower maximum than its hard limit.
+            resource.setrlimit(resource.RLIMIT_NOFILE, (min(soft_limit + connection_count, maximum_limit), hard_limit))
