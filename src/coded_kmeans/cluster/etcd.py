@@ -37,7 +37,7 @@ class MemberConfig(Profile, frozen=True, kw_only=True):
 
 
 def find_etcd() -> str:
-    search_path = os.pathsep.join([*os.get_exec_path(), str(Path(sys.executable).parent)])
+    search_path = os.pathsep.join([str(Path(sys.executable).parent), *os.get_exec_path()])
     executable = shutil.which("etcd", path=search_path)
     if executable is None:
         raise CodedKMeansError(f"etcd is neither on PATH nor beside {sys.executable}; install etcd 3.4 or later")

@@ -34,7 +34,7 @@ _KILL_TIMEOUT_SECONDS = 60.0
 _REAP_TIMEOUT_SECONDS = 3.0
 _OPEN_FILE_LIMIT = 2**20
 _WATCHDOG_COMMAND = ("/bin/sh", "-c", "trap '' HUP INT TERM; read line; kill -s KILL 0")
-"""Kills its own process group when its standard input closes, which happens however the launcher exits."""
+"""Kills its own process group on a line of input or on end of file, which occurs however the launcher exits."""
 
 
 @dataclass
@@ -82,7 +82,7 @@ class LocalCluster:
             # etcd is crash-safe, and on SIGTERM the leader would wait for a successor that is also stopping.
             handles += _stop_processes(self._load_processes("metadata"), signal.SIGKILL)
             if self._children.watchdog:
-                self._children.watchdog.communicate()
+                self._children.watchdog.communicate(b"\n")
                 self._children.watchdog = None
 
             def are_reaped() -> bool:

@@ -6,6 +6,8 @@ is used only while the file is locked, so a stale file never names an unrelated 
 
 import fcntl
 import os
+import re
+import signal
 import subprocess
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -78,8 +80,7 @@ class LocalProcess:
 
     def get_status(self) -> ProcessStatus:
         try:
-            # An exiting process loses its command line before it releases its files.
-            if (handle := self.get_handle()) and handle.cmdline():
+            if (handle := self.get_handle()) and not _is_exiting(handle):
                 is_paused = handle.status() in (psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP)
                 state: ProcessState = "paused" if is_paused else "running"
                 return ProcessStatus(self.index, handle.pid, state, str(self.data_directory))
@@ -91,3 +92,12 @@ class LocalProcess:
         with self.log_path.open("rb") as log_file:
             log_file.seek(max(0, self.log_path.stat().st_size - _LOG_TAIL_BYTES))
             return log_file.read().decode(errors="replace").strip()
+
+
+def _is_exiting(handle: psutil.Process) -> bool:
+    """A killed process keeps its lock and its listening socket until it has been scheduled and freed its memory."""
+    try:
+        pending_masks = re.findall(rb"^ShdPnd:\s*(\w+)", Path(f"/proc/{handle.pid}/status").read_bytes(), re.MULTILINE)
+    except OSError:  # The process is gone, or the system is not Linux.
+        pending_masks = []
+    return any(int(mask, 16) & 1 << (signal.SIGKILL - 1) for mask in pending_masks) or not handle.cmdline()

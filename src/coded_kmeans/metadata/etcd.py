@@ -23,11 +23,15 @@ REQUEST_TIMEOUT_SECONDS = 10.0
 
 _HEDGE_DELAY_SECONDS = 0.3
 _RETRY_DELAY_SECONDS = 0.05
-_GRPC_NOT_FOUND = 5
+_PAGE_ENTRY_COUNT = 4096
 _RESERVED_KEY = b"\xff"
 """Not valid UTF-8, so it is outside every key range."""
 
 _Message: TypeAlias = dict[str, Any]
+
+
+class _ResponseTooLargeError(Exception):
+    """The gateway of older releases, such as 3.4.16, limits a response to 4 MiB."""
 
 
 class EtcdStore:
@@ -68,20 +72,27 @@ class EtcdStore:
                 for key, value in operations.items()
             ],
         }
-        endpoint, _ = await self._post_hedged("kv/range", {"key": _encode_bytes(_RESERVED_KEY)})
+        endpoint, _ = await self._confirm_leader()
         response = await self._post(endpoint, "kv/txn", request)
         return int(response["header"]["revision"]) if response.get("succeeded") else None
 
     async def grant_lease(self, ttl_seconds: int) -> int:
         """Hedging may grant additional leases. They have no keys, and expire."""
+        await self._confirm_leader()
         _, response = await self._post_hedged("lease/grant", {"TTL": str(ttl_seconds)})
         return int(response["ID"])
 
     async def renew_lease(self, lease: int) -> bool:
-        _, response = await self._post_hedged("lease/keepalive", {"ID": str(lease)})
-        return int(response.get("result", {}).get("TTL", 0)) > 0
+        """A leader renews without asking the quorum, so its answer counts only if it was the leader throughout."""
+        _, term = await self._confirm_leader()
+        while True:
+            _, response = await self._post_hedged("lease/keepalive", {"ID": str(lease)})
+            previous_term, (_, term) = term, await self._confirm_leader()
+            if int(response["result"]["header"]["raft_term"]) == previous_term == term:
+                return int(response["result"].get("TTL", 0)) > 0
 
     async def revoke_lease(self, lease: int) -> None:
+        await self._confirm_leader()
         await self._post_hedged("lease/revoke", {"ID": str(lease)})
 
     async def close(self) -> None:
@@ -89,14 +100,32 @@ class EtcdStore:
         if self._session:
             await self._session.close()
 
+    async def _confirm_leader(self) -> tuple[str, int]:
+        """Return an endpoint whose leader has a quorum, and the Raft term.
+
+        A member forwards writes to its leader and, if that one is lost, waits 7 seconds. Reads fail over sooner.
+        """
+        endpoint, response = await self._post_hedged("kv/range", {"key": _encode_bytes(_RESERVED_KEY)})
+        return endpoint, int(response["header"]["raft_term"])
+
     async def _read_range(self, start: bytes, end: bytes) -> list[Entry]:
-        _, response = await self._post_hedged(
-            "kv/range", {"key": _encode_bytes(start), "range_end": _encode_bytes(end)}
-        )
-        return [
-            Entry(b64decode(item["key"]).decode(), b64decode(item.get("value", "")), int(item["mod_revision"]))
-            for item in response.get("kvs", ())
-        ]
+        """Read in pages, all at the first page's revision."""
+        entries: list[Entry] = []
+        request: _Message = {"key": _encode_bytes(start), "range_end": _encode_bytes(end), "limit": _PAGE_ENTRY_COUNT}
+        while True:
+            try:
+                _, response = await self._post_hedged("kv/range", request)
+            except _ResponseTooLargeError:
+                request["limit"] = max(1, request["limit"] // 4)
+                continue
+            entries += (
+                Entry(b64decode(item["key"]).decode(), b64decode(item.get("value", "")), int(item["mod_revision"]))
+                for item in response.get("kvs", ())
+            )
+            if not response.get("more"):
+                return entries
+            request["key"] = _encode_bytes(entries[-1].key.encode() + b"\0")
+            request.setdefault("revision", response["header"]["revision"])
 
     async def _post_hedged(self, path: str, request: _Message) -> tuple[str, _Message]:
         """Return the first endpoint that answers, and its response."""
@@ -128,6 +157,7 @@ class EtcdStore:
         finally:
             for task in tasks:
                 task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
         if not done:
             details = "; ".join(str(errors.get(endpoint, f"etcd {endpoint}: no response")) for endpoint in endpoints)
             raise UnavailableError(f"no etcd member answered within {REQUEST_TIMEOUT_SECONDS:g} seconds ({details})")
@@ -144,9 +174,12 @@ class EtcdStore:
             raise UnavailableError(f"etcd {endpoint}: {str(error) or type(error).__name__}") from error
         if http_response.ok and "error" not in response:
             return response
-        if response.get("code") == _GRPC_NOT_FOUND and "lease not found" in response.get("message", ""):
+        message = str(response.get("message") or response.get("error"))
+        if message == "etcdserver: requested lease not found":
             return {}
-        raise UnavailableError(f"etcd {endpoint}: {response.get('message') or response.get('error')}")
+        if path == "kv/range" and "message larger than max" in message and request["limit"] > 1:
+            raise _ResponseTooLargeError
+        raise UnavailableError(f"etcd {endpoint}: {message}")
 
     def _get_session(self) -> aiohttp.ClientSession:
         if self._is_closed:

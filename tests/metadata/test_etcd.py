@@ -1,0 +1,161 @@
+import asyncio
+import http.client
+import ssl
+import time
+from contextlib import closing
+
+import pytest
+
+from coded_kmeans.api.config import load_config
+from coded_kmeans.cluster.etcd import MemberConfig
+from coded_kmeans.errors import CodedKMeansError, InvalidInputError, UnavailableError
+from coded_kmeans.metadata.etcd import REQUEST_TIMEOUT_SECONDS, EtcdStore
+from coded_kmeans.metadata.factory import open_store
+from tests.support.etcd import start_etcd
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with start_etcd(tmp_path / "cluster directory") as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("fault", ["kill", "suspend"])
+@pytest.mark.parametrize("is_leader", [True, False], ids=["leader", "follower"])
+def test_lost_member_fails_no_request(cluster, fault, is_leader):
+    lost_index = (cluster.get_leader_index() + (not is_leader)) % 3
+
+    async def check_store(store):
+        lease = await store.grant_lease(60)
+        revision = await store.transact({}, {"key": b"old"}, lease)
+        getattr(cluster.get_process(lost_index), fault)()
+        while cluster.launcher.get_processes()["metadata"][lost_index].state == "running":
+            await asyncio.sleep(0.01)
+        start_time = time.monotonic()
+        assert await store.transact({"key": revision}, {"key": b"new"}, lease)
+        assert await store.renew_lease(lease)
+        assert (await store.get("key")).value == b"new"
+        assert time.monotonic() - start_time < REQUEST_TIMEOUT_SECONDS
+
+    cluster.run_with_store(check_store, [(lost_index + offset) % 3 for offset in range(3)])
+
+
+def test_lost_quorum_serves_nothing_until_it_returns(cluster):
+    async def check_store(store):
+        lease = await store.grant_lease(600)
+        revision = await store.transact({}, {"key": b"old"})
+        cluster.kill_member(1)
+        cluster.kill_member(2)
+        results = await asyncio.gather(
+            store.get("key"),
+            store.get_range(""),
+            store.transact({"key": revision}, {"key": b"new"}),
+            store.transact({"key": 0}, {"key": b"new"}),
+            store.grant_lease(600),
+            store.renew_lease(lease),
+            return_exceptions=True,
+        )
+        assert [type(result) for result in results] == [UnavailableError] * 6
+        await asyncio.to_thread(cluster.launcher.start, detach=False)
+        assert await store.transact({"key": revision}, {"key": b"new"})
+
+    cluster.run_with_store(check_store)
+
+
+def test_resumed_member_returns_no_stale_value(cluster):
+    cluster.run_with_store(lambda store: store.transact({}, {"key": b"old"}))
+    leader_index = cluster.get_leader_index()
+    leader = cluster.get_process(leader_index)
+    leader.suspend()
+    cluster.run_with_store(lambda store: store.transact({}, {"key": b"new"}), {0, 1, 2} - {leader_index})
+    leader.resume()
+    assert cluster.run_with_store(lambda store: store.get("key"), [leader_index]).value == b"new"
+
+
+def test_transaction_with_a_lost_response_is_unavailable_and_sent_once(cluster, monkeypatch):
+    post_request = EtcdStore._post
+    sent_paths = []
+
+    async def drop_transaction_response(store, endpoint, path, request):
+        sent_paths.append(path)
+        response = await post_request(store, endpoint, path, request)
+        if path == "kv/txn":
+            raise UnavailableError("connection reset")
+        return response
+
+    async def check_store(store):
+        with pytest.raises(UnavailableError):
+            await store.transact({"key": 0}, {"key": b"applied"})
+        assert (await store.get("key")).value == b"applied"
+
+    monkeypatch.setattr(EtcdStore, "_post", drop_transaction_response)
+    cluster.run_with_store(check_store)
+    assert sent_paths.count("kv/txn") == 1
+
+
+def test_pages_come_from_one_snapshot(cluster, monkeypatch):
+    keys = [f"key/{index}" for index in range(9)]
+    post_hedged = EtcdStore._post_hedged
+
+    async def check_store(store):
+        async def overwrite_before_later_pages(store, path, request):
+            if "revision" in request:
+                await store.transact({}, dict.fromkeys(keys, b"new"))
+            return await post_hedged(store, path, request)
+
+        revision = await store.transact({}, dict.fromkeys(keys, b"old"))
+        monkeypatch.setattr("coded_kmeans.metadata.etcd._PAGE_ENTRY_COUNT", 2)
+        monkeypatch.setattr(EtcdStore, "_post_hedged", overwrite_before_later_pages)
+        assert await store.get_range("key/") == [(key, b"old", revision) for key in keys]
+        assert (await store.get(keys[-1])).value == b"new"
+
+    cluster.run_with_store(check_store)
+
+
+def test_wiped_member_rejoins_with_a_new_id_and_votes(cluster):
+    cluster.run_with_store(lambda store: store.transact({}, {"key": b"saved"}))
+    old_ids = [cluster.get_member_id(index) for index in range(3)]
+    cluster.wipe_member(0)
+    cluster.launcher.stop()
+    cluster.launcher.start(detach=False)
+    assert cluster.run_with_store(lambda store: store.get("key"), [0]).value == b"saved"
+    assert cluster.get_member_id(0) not in old_ids
+    assert [cluster.get_member_id(index) for index in (1, 2)] == old_ids[1:]
+    cluster.kill_member(1)
+    assert cluster.run_with_store(lambda store: store.transact({}, {"key": b"new"}))
+
+
+def test_two_wiped_members_never_bootstrap_an_empty_cluster(cluster):
+    cluster.wipe_member(0)
+    cluster.wipe_member(2)
+    with pytest.raises(CodedKMeansError, match=r"members \[0, 2\] have no data"):
+        cluster.launcher.start(detach=False)
+    assert [status.state for status in cluster.launcher.get_processes()["metadata"]] == [
+        "stopped",
+        "running",
+        "stopped",
+    ]
+
+
+def test_only_etcd_certificates_are_accepted(cluster):
+    directory = cluster.launcher.directory
+    member = load_config(directory / "metadata/0/config.toml", MemberConfig)
+
+    def get_version(address, key_stem):
+        context = ssl.create_default_context(cafile=cluster.config.etcd_ca_certificate)
+        if key_stem:
+            context.load_cert_chain(directory / f"{key_stem}.crt", directory / f"{key_stem}.key")
+        with closing(http.client.HTTPSConnection(address, context=context, timeout=30)) as connection:
+            connection.request("GET", "/version")
+            return connection.getresponse().read()
+
+    for address in (member.listen_address, member.peer_addresses[0]):
+        assert b"etcdserver" in get_version(address, "coordinators/1/etcd")
+        for key_stem in ("profiles/a", "profiles/admin", "workers/0/identity", None):
+            with pytest.raises((ssl.SSLError, ConnectionError)):
+                get_version(address, key_stem)
+
+
+def test_endpoints_require_credentials(tmp_path):
+    with pytest.raises(InvalidInputError, match="etcd_certificate"):
+        open_store(tmp_path, ["127.0.0.1:1"])

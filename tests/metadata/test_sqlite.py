@@ -1,0 +1,64 @@
+import asyncio
+import sqlite3
+import subprocess
+import sys
+from contextlib import closing
+
+import pytest
+
+from coded_kmeans.errors import CodedKMeansError, UnavailableError
+from coded_kmeans.metadata.sqlite import SqliteStore
+from tests.support.etcd import run_with_store
+
+INCREMENT_SCRIPT = """
+import asyncio, os, pathlib, signal, sys
+from coded_kmeans.metadata.sqlite import SqliteStore
+
+async def increment_counter():
+    store = SqliteStore(pathlib.Path(sys.argv[1]))
+    success_count = 0
+    while success_count < 20:
+        _, value, revision = await store.get("counter") or (None, b"0", 0)
+        success_count += bool(await store.transact({"counter": revision}, {"counter": b"%d" % (int(value) + 1)}))
+    os.kill(os.getpid(), signal.SIGKILL)
+
+asyncio.run(increment_counter())
+"""
+
+
+def test_processes_share_a_new_file_and_commits_survive_sigkill(tmp_path):
+    path = tmp_path / "metadata.sqlite"
+    processes = [subprocess.Popen([sys.executable, "-c", INCREMENT_SCRIPT, path]) for _ in range(5)]
+    assert [process.wait() for process in processes] == [-9] * 5
+    assert run_with_store(SqliteStore(path), lambda store: store.get("counter")).value == b"100"
+
+
+def test_locked_database_does_not_block_the_event_loop(tmp_path):
+    path = tmp_path / "metadata.sqlite"
+
+    async def check_store(store):
+        with closing(sqlite3.connect(path, isolation_level=None)) as connection:
+            connection.execute("BEGIN IMMEDIATE")
+            assert await store.get("key") is None
+            transaction = asyncio.create_task(store.transact({}, {"key": b""}))
+            await asyncio.sleep(0.2)
+            assert not transaction.done()
+        assert await transaction
+
+    run_with_store(SqliteStore(path), check_store)
+
+
+def test_newer_schema_is_refused(tmp_path):
+    path = tmp_path / "metadata.sqlite"
+    with closing(sqlite3.connect(path)) as connection:
+        connection.execute("PRAGMA user_version = 2")
+    with pytest.raises(CodedKMeansError, match="schema version 2"):
+        SqliteStore(path)
+
+
+def test_damaged_file_is_reported_and_kept(tmp_path):
+    path = tmp_path / "metadata.sqlite"
+    path.write_bytes(b"damaged" * 1000)
+    with pytest.raises(UnavailableError, match="not a database"):
+        SqliteStore(path)
+    assert path.read_bytes() == b"damaged" * 1000
