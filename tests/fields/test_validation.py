@@ -1,0 +1,69 @@
+"""Invalid arguments raise an exception before a kernel accesses memory."""
+
+import numpy as np
+import pytest
+
+from coded_kmeans.fields import _kernels
+from coded_kmeans.fields.binary import BINARY_FIELD, XOR_GATE
+from coded_kmeans.fields.prime import PRIME_FIELD, pack_lanes
+
+WORDS = np.ones((2, 2), np.uint64)
+BYTES = np.ones((2, 2), np.uint8)
+LANES = np.ones((2, 4), np.uint64)
+PRIME, ADD = _kernels.PRIME_FIELD, _kernels.ADD
+
+
+@pytest.mark.parametrize(
+    ("message", "function"),
+    [
+        ("broadcast", lambda: PRIME_FIELD.add(WORDS, LANES)),
+        ("axis 2", lambda: PRIME_FIELD.sum(WORDS, 2)),
+        ("matrix has shape", lambda: PRIME_FIELD.matmul(WORDS, [bytes(8)] * 3)),
+        ("2 dimensions", lambda: PRIME_FIELD.matmul(WORDS, WORDS[0])),
+        ("row 1 has 8 bytes, expected 16", lambda: PRIME_FIELD.matmul(WORDS, [bytes(16), bytes(8)])),
+        ("whole elements", lambda: PRIME_FIELD.matmul(WORDS, [bytes(9)] * 2)),
+        ("step 2", lambda: PRIME_FIELD.matmul(WORDS, WORDS, columns=slice(None, None, 2))),
+        ("multiple of 8", lambda: BINARY_FIELD.matmul(BYTES, BYTES, bit_transposed=True)),
+        ("multiple of 8", lambda: BINARY_FIELD.transpose_bits(BYTES)),
+        ("same whole number", lambda: PRIME_FIELD.multiply_transposed(WORDS, LANES)),
+        ("expected 256", lambda: BINARY_FIELD.apply_linear_map(BYTES, BYTES)),
+        ("not F_2-linear", lambda: BINARY_FIELD.apply_linear_map(np.arange(256) ^ 1, BYTES)),
+        ("not F_2-linear", lambda: BINARY_FIELD.apply_linear_map(BINARY_FIELD.invert(np.arange(256)), BYTES)),
+        ("C-contiguous", lambda: BINARY_FIELD.run_gates(BYTES.T, np.zeros((1, 4), np.int32))),
+        ("expected int32", lambda: BINARY_FIELD.run_gates(BYTES, np.zeros((1, 4), np.int64))),
+        ("values has shape", lambda: pack_lanes(WORDS, 0, 1)),
+        ("first_bit 60", lambda: pack_lanes(LANES, 60, 5)),
+        ("first_bit -1", lambda: pack_lanes(LANES, -1, 5)),
+        ("unknown field", lambda: _kernels.apply_elementwise(2, ADD, bytearray(8), bytes(8), bytes(8))),
+        ("divide the output", lambda: _kernels.apply_elementwise(PRIME, ADD, bytearray(8), bytes(8), b"")),
+        ("whole elements", lambda: _kernels.apply_elementwise(PRIME, ADD, bytearray(8), bytes(8), bytes(4))),
+        ("row_count 3", lambda: _kernels.reduce_axis(PRIME, ADD, bytearray(8), bytes(16), 3, 8)),
+        ("output of 8 bytes", lambda: _kernels.matmul(PRIME, bytearray(8), WORDS, WORDS, 2, 0, 16, False)),
+        ("first_byte 8", lambda: _kernels.matmul(PRIME, bytearray(32), WORDS, WORDS, 2, 8, 16, False)),
+        ("output of 8 bytes", lambda: _kernels.multiply_transposed(bytearray(8), WORDS, WORDS)),
+        ("do not match shape", lambda: _kernels.run_gates(bytearray(0), 2**32, 2**32, bytes(16))),
+        ("do not match block_count", lambda: _kernels.pack_lanes(bytearray(1), LANES, 1, 2, 0, 1)),
+        ("unknown or not supported", lambda: _kernels.select_instruction_set("mmx")),
+    ],
+)
+def test_invalid_arguments(message, function):
+    with pytest.raises(ValueError, match=message):
+        function()
+
+
+@pytest.mark.parametrize("gate", [(2, 0, 0, 0), (-1, 0, 0, 0), (0, 2, 0, 0), (0, 0, -1, 0), (1, 0, 0, 2)])
+def test_invalid_gate_leaves_wires_unchanged(gate):
+    wires = BYTES.copy()
+    with pytest.raises(ValueError, match="gate 1 "):
+        BINARY_FIELD.run_gates(wires, np.array([(XOR_GATE, 0, 0, 0), gate], np.int32))
+    np.testing.assert_array_equal(wires, BYTES)
+
+
+def test_matmul_releases_row_buffers_after_success_and_failure():
+    rows = [bytearray(8), bytearray(8)]
+    PRIME_FIELD.matmul(WORDS, rows)
+    rows[1].append(0)  # Resizing raises BufferError while a buffer is exported.
+    with pytest.raises(ValueError, match="row 1"):
+        PRIME_FIELD.matmul(WORDS, rows)
+    for row in rows:
+        row.clear()
