@@ -1,0 +1,76 @@
+"""Aggregation of worker metrics and task timings into the benchmark's report."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+
+from coded_kmeans.api.requests import StageMetrics, TaskTiming, WorkerMetrics
+from coded_kmeans.cli.output import print_table
+from coded_kmeans.errors import UnavailableError
+
+
+def summarize_workers(
+    initial_metrics: Mapping[int, WorkerMetrics],
+    final_metrics: Mapping[int, WorkerMetrics],
+    coordinator_cpu_seconds: float,
+    row_pass_count: int,
+) -> dict[str, Any]:
+    """Summarize the differences between two snapshots, over the workers that are in both."""
+    pairs = [(initial_metrics[index], final) for index, final in final_metrics.items() if index in initial_metrics]
+    if not pairs:
+        raise UnavailableError("no worker reported its metrics both before and after the job")
+    stages: defaultdict[str, StageMetrics] = defaultdict(StageMetrics)
+    for initial, final in pairs:
+        for name, stage in final.stages.items():
+            initial_stage = initial.stages.get(name, StageMetrics())
+            stages[name].seconds += stage.seconds - initial_stage.seconds
+            stages[name].sent_bytes += stage.sent_bytes - initial_stage.sent_bytes
+    worker_cpu_seconds = sum(final.cpu_seconds - initial.cpu_seconds for initial, final in pairs)
+    return {
+        "bytes_per_row_pass": sum(final.sent_bytes - initial.sent_bytes for initial, final in pairs) / row_pass_count,
+        "core_seconds_per_row_pass": (worker_cpu_seconds + coordinator_cpu_seconds) / row_pass_count,
+        "peak_worker_bytes": max(final.peak_memory_bytes for _, final in pairs),
+        "stages": {
+            name: {
+                "mean_worker_seconds": stage.seconds / len(pairs),
+                "sent_bytes": stage.sent_bytes,
+                "bytes_per_row_pass": stage.sent_bytes / row_pass_count,
+            }
+            for name, stage in sorted(stages.items())
+        },
+        "measured_worker_count": len(pairs),
+        "worker_cpu_seconds": worker_cpu_seconds,
+    }
+
+
+def summarize_tasks(tasks: Sequence[TaskTiming]) -> dict[str, Any]:
+    batches = [task for task in tasks if task.kind == "assign"]
+    batch_seconds = [batch.finished_at - batch.started_at for batch in batches]
+    return {
+        "pass_seconds": _compute_spans(batches),
+        "update_seconds": _compute_spans(task for task in tasks if task.kind != "assign"),
+        "batch_count": len(batches),
+        "median_batch_seconds": float(np.median(batch_seconds)),
+        "p99_batch_seconds": float(np.percentile(batch_seconds, 99)),
+        "max_batch_seconds": max(batch_seconds),
+    }
+
+
+def print_report(report: Mapping[str, Any]) -> None:
+    print_table((key, value) for key, value in report.items() if key != "stages")
+    print()
+    rows = [(name, *stage.values()) for name, stage in report["stages"].items()]
+    print_table([("STAGE", "MEAN WORKER SECONDS", "BYTES", "BYTES PER ROW-PASS"), *rows])
+
+
+def _compute_spans(tasks: Iterable[TaskTiming]) -> list[float]:
+    """Return the seconds from the first start to the last finish of each pass index."""
+    tasks_by_pass = defaultdict(list)
+    for task in tasks:
+        tasks_by_pass[task.pass_index].append(task)
+    return [
+        max(task.finished_at for task in pass_tasks) - min(task.started_at for task in pass_tasks)
+        for _, pass_tasks in sorted(tasks_by_pass.items())
+    ]

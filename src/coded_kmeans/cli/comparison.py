@@ -1,0 +1,87 @@
+"""Comparison of every holder's centers and labels with centralized Lloyd, at every iteration."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coded_kmeans.cli.holders import Holder, map_holders
+from coded_kmeans.cli.progress import show_progress
+from coded_kmeans.client.job_file import JobSpec
+from coded_kmeans.client.result import Result
+from coded_kmeans.client.sources import RowSource
+from coded_kmeans.errors import CodedKMeansError
+from coded_kmeans.lloyd.reference import Reference
+
+CHUNK_VALUE_COUNT = 1 << 20
+
+
+@dataclass(frozen=True)
+class Comparison:
+    """The differences in one iteration."""
+
+    iteration: int
+    center_mismatch_count: int
+    """The maximum over the holders."""
+    label_mismatch_count: int
+
+    @property
+    def is_identical(self) -> bool:
+        return self.center_mismatch_count == self.label_mismatch_count == 0
+
+
+def read_chunks(job: JobSpec, *sources: RowSource) -> Iterator[NDArray[Any]]:
+    """Yield the rows of `sources` in chunks of bounded size."""
+    for source in sources:
+        yield from source.read_chunks(CHUNK_VALUE_COUNT // job.parameters.feature_count)
+
+
+def compare_with_reference(
+    job_id: str, job: JobSpec, holders: Sequence[Holder], final_results: Sequence[Result]
+) -> list[Comparison]:
+    """Compare `final_results`, and a download of each earlier iteration, with the reference."""
+    reference, iteration_count = Reference(job.parameters, job.initial_centers), job.parameters.iteration_count
+
+    def compare_holder(iteration: int, index: int) -> tuple[int, int]:
+        holder = holders[index]
+        result = final_results[index] if iteration == iteration_count else holder.download_result(job_id, iteration)
+        chunks = read_chunks(job, holder.source)
+        return _count_center_mismatches(reference, result), _count_label_mismatches(reference, result, chunks)
+
+    comparisons = []
+    with show_progress("Comparing with the reference") as progress:
+        for iteration in range(1, iteration_count + 1):
+            reference.run_iteration(read_chunks(job, *(holder.source for holder in holders)))
+            center_counts, label_counts = zip(
+                *map_holders(partial(compare_holder, iteration), len(holders)), strict=True
+            )
+            comparisons.append(Comparison(iteration, max(center_counts), sum(label_counts)))
+            progress.update(iteration, iteration_count)
+    return comparisons
+
+
+def check_comparisons(comparisons: Sequence[Comparison]) -> None:
+    for comparison in comparisons:
+        if not comparison.is_identical:
+            raise CodedKMeansError(
+                f"iteration {comparison.iteration} differs from the reference in "
+                f"{comparison.center_mismatch_count} centers and {comparison.label_mismatch_count} labels"
+            )
+
+
+def _count_center_mismatches(reference: Reference, result: Result) -> int:
+    differs = (result.quantized_centers != reference.quantized_centers) | (result.cluster_centers_ != reference.centers)
+    return int(differs.any(axis=1).sum())
+
+
+def _count_label_mismatches(reference: Reference, result: Result, chunks: Iterator[NDArray[Any]]) -> int:
+    """A missing or surplus label counts as a mismatch."""
+    labels, row_count, match_count = result.labels_, 0, 0
+    for chunk in chunks:
+        actual = labels[row_count : row_count + len(chunk)]
+        match_count += int(np.count_nonzero(actual == reference.assign(chunk)[: len(actual)]))
+        row_count += len(chunk)
+    return max(row_count, len(labels)) - match_count

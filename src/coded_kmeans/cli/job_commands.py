@@ -1,0 +1,120 @@
+"""`coded-kmeans job ...`"""
+
+from datetime import UTC, datetime
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from coded_kmeans.cli.options import AsJson, JobFile, JobId, Profile, open_client
+from coded_kmeans.cli.output import print_json, print_table
+
+if TYPE_CHECKING:
+    from coded_kmeans.api.requests import JobStatus
+
+app = typer.Typer(help="Create, inspect and control jobs.")
+
+
+@app.command("create")
+def create_job(job_file: JobFile, profile: Profile) -> None:
+    """Create a job and print its id."""
+    from coded_kmeans.cli.progress import show_progress
+    from coded_kmeans.client.job_file import load_job
+
+    job = load_job(job_file)
+    with open_client(profile) as client, show_progress("Creating the job"):
+        job_id = client.create_job(job)
+    print(job_id)
+
+
+@app.command("seal")
+def seal_job(job_id: JobId, profile: Profile) -> None:
+    """Close a job to uploads and start its iterations."""
+    with open_client(profile) as client:
+        client.seal_job(job_id)
+
+
+@app.command("status")
+def show_status(job_id: JobId, profile: Profile, as_json: AsJson = False) -> None:
+    """Print a job's state, committed iteration and uploads."""
+    with open_client(profile) as client:
+        status = client.get_status(job_id)
+    _print_status(status, as_json)
+
+
+@app.command("wait")
+def wait_for_job(
+    job_id: JobId,
+    profile: Profile,
+    timeout_seconds: Annotated[
+        float | None, typer.Option("--timeout", metavar="SECONDS", min=0, help="Default: no timeout.")
+    ] = None,
+    as_json: AsJson = False,
+) -> None:
+    """Wait until a job succeeds. Exit with status 1 on failure, cancellation or timeout."""
+    from coded_kmeans.cli.progress import show_progress
+
+    with open_client(profile) as client, show_progress("Waiting for the job") as progress:
+        status = client.wait_for_job(job_id, timeout_seconds=timeout_seconds, on_status=progress.update_job)
+    _print_status(status, as_json)
+
+
+@app.command("list")
+def list_jobs(profile: Profile, as_json: AsJson = False) -> None:
+    """Print all jobs, oldest first."""
+    with open_client(profile) as client:
+        jobs = client.list_jobs()
+    if as_json:
+        print_json(jobs)
+        return
+    rows = [
+        (job.job_id, job.state, _format_iteration(job), job.row_count, _format_time(job.created_at)) for job in jobs
+    ]
+    print_table([("JOB", "STATE", "ITERATION", "ROWS", "CREATED"), *rows])
+
+
+@app.command("cancel")
+def cancel_job(job_id: JobId, profile: Profile) -> None:
+    """Stop a job. Its committed iterations remain available."""
+    with open_client(profile) as client:
+        client.cancel_job(job_id)
+
+
+@app.command("retry")
+def retry_job(job_id: JobId, profile: Profile) -> None:
+    """Resume a failed job from its last committed iteration."""
+    with open_client(profile) as client:
+        client.retry_job(job_id)
+
+
+@app.command("delete")
+def delete_job(job_id: JobId, profile: Profile) -> None:
+    """Delete a job with its shares and results."""
+    with open_client(profile) as client:
+        client.delete_job(job_id)
+
+
+def _print_status(status: "JobStatus", as_json: bool) -> None:
+    if as_json:
+        print_json(status)
+        return
+    rows = [
+        ("job", status.job_id),
+        ("state", status.state),
+        ("reason", status.reason),
+        ("committed iteration", _format_iteration(status)),
+        ("rows", status.row_count),
+        ("created", _format_time(status.created_at)),
+        ("cutoff", _format_time(status.cutoff)),
+        ("sealed", _format_time(status.sealed_at)),
+        ("ended", _format_time(status.ended_at)),
+        *(("upload", f"{upload.holder}: {upload.name}, {upload.row_count} rows") for upload in status.uploads),
+    ]
+    print_table(row for row in rows if row[1] is not None)
+
+
+def _format_iteration(status: "JobStatus") -> str:
+    return f"{status.committed_iteration} of {status.parameters.iteration_count}"
+
+
+def _format_time(timestamp: float | None) -> str | None:
+    return None if timestamp is None else f"{datetime.fromtimestamp(timestamp, UTC):%Y-%m-%dT%H:%M:%SZ}"

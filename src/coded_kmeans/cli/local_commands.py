@@ -1,0 +1,111 @@
+"""Commands that need no existing cluster: `demo`, `simulate`, `reference` and `benchmark`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from coded_kmeans.cli import options
+from coded_kmeans.cli.output import format_value, print_json
+from coded_kmeans.errors import CodedKMeansError
+
+DataFiles = Annotated[list[Path], typer.Argument(metavar="FILE...", help="One .npy or .parquet file per holder.")]
+
+app = typer.Typer()
+
+
+@app.command("demo")
+def start_demo() -> None:
+    """Run a small job and compare it with centralized Lloyd."""
+    from coded_kmeans.cli.demo import run_demo
+
+    run_demo()
+
+
+@app.command("simulate")
+def simulate_job(
+    job_file: options.JobFile,
+    data_files: DataFiles,
+    worker_count: options.WorkerCount,
+    privacy_threshold: options.PrivacyThreshold,
+    fault_threshold: options.FaultThreshold,
+    output_directory: options.OutputDirectory,
+    group_size: options.GroupSize = None,
+    worker_memory: options.WorkerMemory = None,
+) -> None:
+    """Run a job on a temporary local cluster. Each file is one holder."""
+    from coded_kmeans.cli.comparison import check_comparisons
+    from coded_kmeans.cli.local_cluster import LocalClusterOptions, simulate_holders
+    from coded_kmeans.cli.local_files import create_output_directory, load_inputs, save_results
+
+    cluster_options = LocalClusterOptions(worker_count, privacy_threshold, fault_threshold, group_size, worker_memory)
+    job, inputs = load_inputs(job_file, data_files, output_directory)
+    cluster_options.check_job(job, sum(input_file.row_count for input_file in inputs))
+    create_output_directory(output_directory)
+    results, comparisons = simulate_holders(cluster_options, job, [input_file.source for input_file in inputs])
+    check_comparisons(comparisons)
+    labels = [[result.labels_] for result in results]
+    save_results(output_directory, job, results[0].cluster_centers_, results[0].quantized_centers, inputs, labels)
+    print(f"Saved iteration {results[0].iteration} to {format_value(output_directory)}; identical to the reference")
+
+
+@app.command("reference")
+def compute_reference(
+    job_file: options.JobFile, data_files: DataFiles, output_directory: options.OutputDirectory
+) -> None:
+    """Run a job with centralized Lloyd on the plaintext rows."""
+    from coded_kmeans.cli.comparison import read_chunks
+    from coded_kmeans.cli.local_files import create_output_directory, load_inputs, save_results
+    from coded_kmeans.cli.progress import show_progress
+    from coded_kmeans.lloyd.reference import Reference
+
+    job, inputs = load_inputs(job_file, data_files, output_directory)
+    create_output_directory(output_directory)
+    reference, iteration_count = Reference(job.parameters, job.initial_centers), job.parameters.iteration_count
+    with show_progress("Running centralized Lloyd") as progress:
+        for completed_count in range(1, iteration_count + 1):
+            reference.run_iteration(read_chunks(job, *(input_file.source for input_file in inputs)))
+            progress.update(completed_count, iteration_count + 1)
+        labels = [map(reference.assign, read_chunks(job, input_file.source)) for input_file in inputs]
+        save_results(output_directory, job, reference.centers, reference.quantized_centers, inputs, labels)
+    print(f"Saved iteration {iteration_count} to {format_value(output_directory)}")
+
+
+@app.command("benchmark")
+def start_benchmark(
+    row_count: Annotated[int, typer.Option("--rows", min=1, help="Rows of all holders together.")] = 100_000,
+    iteration_count: Annotated[int, typer.Option("--iterations", min=1)] = 1,
+    worker_count: options.WorkerCount = 24,
+    privacy_threshold: options.PrivacyThreshold = 3,
+    fault_threshold: options.FaultThreshold = 3,
+    holder_count: Annotated[int, typer.Option("--holders", min=1, help="At most one per row is used.")] = 40,
+    feature_count: Annotated[int, typer.Option("--features", min=1)] = 32,
+    cluster_count: Annotated[int, typer.Option("--clusters", min=1)] = 64,
+    precision_bits: Annotated[int, typer.Option(min=1)] = 16,
+    seed: Annotated[int, typer.Option(min=0, help="Seeds the data and the choice of paused workers.")] = 0,
+    group_size: options.GroupSize = None,
+    worker_memory: options.WorkerMemory = None,
+    paused_worker_count: Annotated[
+        int, typer.Option("--paused-workers", min=0, help="Workers under SIGSTOP from the seal to the last download.")
+    ] = 0,
+    pause_seconds: Annotated[
+        float | None, typer.Option(min=0.01, help="Pause different workers at this interval. Default: never.")
+    ] = None,
+    as_json: options.AsJson = False,
+) -> None:
+    """Measure and verify a job on synthetic data. It runs on a temporary local cluster."""
+    from coded_kmeans.cli.benchmark_report import print_report
+    from coded_kmeans.cli.local_benchmark import PauseSchedule, run_local_benchmark
+    from coded_kmeans.cli.local_cluster import LocalClusterOptions
+    from coded_kmeans.client.synthetic import SyntheticData
+
+    data = SyntheticData(seed, row_count, min(holder_count, row_count), feature_count, cluster_count)
+    report = run_local_benchmark(
+        LocalClusterOptions(worker_count, privacy_threshold, fault_threshold, group_size, worker_memory),
+        data,
+        data.create_job(iteration_count, precision_bits),
+        PauseSchedule(paused_worker_count, pause_seconds, seed),
+    )
+    (print_json if as_json else print_report)(report)
+    if not report["verified"]:
+        raise CodedKMeansError(f"iterations {report['mismatched_iterations']} differ from the reference")

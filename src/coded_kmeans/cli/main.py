@@ -1,0 +1,65 @@
+"""The entry point: the command tree, signal handling and exit statuses.
+
+Command modules import their dependencies inside the commands, so each command loads only what it uses.
+"""
+
+import signal
+import sys
+from types import FrameType
+from typing import NoReturn
+
+import typer
+
+from coded_kmeans.cli import cluster_commands, holder_commands, job_commands, local_commands
+from coded_kmeans.errors import CodedKMeansError, InvalidInputError
+
+PROGRAM_NAME = "coded-kmeans"
+INTERRUPT_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+TYPER_INTERRUPT_STATUS = 130
+"""What typer returns after a KeyboardInterrupt."""
+
+app = typer.Typer(
+    help="Exact k-means over pooled records on Lagrange-coded shares.",
+    add_completion=False,
+    rich_markup_mode=None,
+    context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 120},
+)
+app.add_typer(local_commands.app)
+app.add_typer(holder_commands.app)
+app.add_typer(cluster_commands.process_app)
+app.add_typer(cluster_commands.app, name="cluster")
+app.add_typer(job_commands.app, name="job")
+
+
+def main() -> NoReturn:
+    for signal_number in INTERRUPT_SIGNALS:
+        if signal_number != signal.SIGHUP or signal.getsignal(signal_number) != signal.SIG_IGN:  # Preserves nohup.
+            signal.signal(signal_number, _raise_interrupt)
+    try:
+        exit_status = typer.main.get_command(app).main(prog_name=PROGRAM_NAME, standalone_mode=False)
+    except typer.TyperException as error:
+        command_path = context.command_path if (context := getattr(error, "ctx", None)) else PROGRAM_NAME
+        _exit_with_error(f"{error.format_message()} (see `{command_path} --help`)", error.exit_code)
+    except InvalidInputError as error:
+        _exit_with_error(str(error), 2)
+    except (CodedKMeansError, OSError) as error:
+        _exit_with_error(str(error) or type(error).__name__, 1)
+    except Exception as error:
+        if sys.flags.dev_mode:
+            raise
+        _exit_with_error(f"unexpected {type(error).__name__}: {error} (PYTHONDEVMODE=1 shows the traceback)", 1)
+    if exit_status == TYPER_INTERRUPT_STATUS:
+        _exit_with_error("interrupted", 1)
+    sys.exit(exit_status)
+
+
+def _raise_interrupt(_signal_number: int, _frame: FrameType | None) -> NoReturn:
+    """Raise KeyboardInterrupt once. Later signals are discarded, so that they cannot abort the cleanup."""
+    for signal_number in INTERRUPT_SIGNALS:
+        signal.signal(signal_number, lambda *_: None)
+    raise KeyboardInterrupt
+
+
+def _exit_with_error(message: str, exit_status: int) -> NoReturn:
+    print("error:", *message.splitlines(), file=sys.stderr)
+    sys.exit(exit_status)

@@ -1,0 +1,32 @@
+"""Results on stdout: JSON and plain aligned tables."""
+
+import json
+from collections.abc import Iterable, Sequence
+
+import msgspec
+
+
+def print_json(value: object) -> None:
+    print(json.dumps(msgspec.to_builtins(value, enc_hook=str), indent=2))
+
+
+def print_table(rows: Iterable[Sequence[object]]) -> None:
+    """Print left-aligned columns. Cells are neither wrapped nor truncated, so ids and paths can be copied."""
+    cells = [[format_value(value) for value in row] for row in rows]
+    widths = [max(map(len, column)) for column in zip(*cells, strict=True)]
+    for row in cells:
+        print("  ".join(cell.ljust(width) for cell, width in zip(row, widths, strict=True)).rstrip())
+
+
+def format_value(value: object) -> str:
+    """Return `value` as one line without control characters."""
+    match value:
+        case None:
+            return "-"
+        case bool():
+            return "yes" if value else "no"
+        case float():
+            return f"{value:.0f}" if abs(value) >= 1000 else f"{value:.4g}"
+        case list():
+            return ", ".join(map(format_value, value))
+    return "".join(character if character.isprintable() else repr(character)[1:-1] for character in str(value))

@@ -1,0 +1,85 @@
+"""Readiness of a local cluster, and a cluster that exists for the duration of a `with` block."""
+
+import shutil
+import tempfile
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+from coded_kmeans.client.sync_client import Client
+from coded_kmeans.cluster.directory import initialize_cluster
+from coded_kmeans.cluster.launcher import LocalCluster
+from coded_kmeans.errors import UnavailableError
+
+BASE_TIMEOUT_SECONDS = 120.0
+TIMEOUT_SECONDS_PER_WORKER = 2.0
+POLL_SECONDS = 0.1
+
+
+@contextmanager
+def start_temporary_cluster(
+    *,
+    worker_count: int,
+    privacy_threshold: int,
+    fault_threshold: int,
+    holders: Sequence[str],
+    **initialize_options: Any,
+) -> Iterator[LocalCluster]:
+    """Yield a ready cluster in a new temporary directory, then stop its processes and delete the directory.
+
+    `initialize_options` are passed to `initialize_cluster`.
+    """
+    directory = Path(tempfile.mkdtemp(prefix="coded-kmeans-"))
+    cluster = None
+
+    def remove_cluster() -> None:
+        if cluster is not None:
+            cluster.stop()
+        shutil.rmtree(directory, ignore_errors=True)
+
+    try:
+        initialize_cluster(
+            directory,
+            worker_count=worker_count,
+            privacy_threshold=privacy_threshold,
+            fault_threshold=fault_threshold,
+            holders=holders,
+            **initialize_options,
+        )
+        cluster = LocalCluster(directory)
+        cluster.start(detach=False)
+        wait_until_ready(directory)
+        yield cluster
+    finally:
+        try:
+            remove_cluster()
+        except KeyboardInterrupt:
+            remove_cluster()
+            raise
+
+
+def wait_until_ready(directory: Path) -> None:
+    """Wait until a coordinator lists every running local worker as ready. Paused and stopped workers are ignored."""
+    cluster = LocalCluster(directory)
+    timeout_seconds = BASE_TIMEOUT_SECONDS + TIMEOUT_SECONDS_PER_WORKER * len(cluster.get_processes()["workers"])
+    deadline = time.monotonic() + timeout_seconds
+    with Client(directory / "profiles" / "admin.toml") as client:
+        while cause := _describe_unreadiness(cluster, client):
+            if time.monotonic() > deadline:
+                raise UnavailableError(f"cluster {directory} is not ready after {timeout_seconds:.0f} s: {cause}")
+            time.sleep(POLL_SECONDS)
+
+
+def _describe_unreadiness(cluster: LocalCluster, client: Client) -> str | None:
+    processes = cluster.get_processes()
+    if {process.state for process in processes["coordinators"]} == {"stopped"}:
+        raise UnavailableError(f"every coordinator of cluster {cluster.directory} has stopped")
+    try:
+        ready_workers = set(client.get_cluster_status().ready_workers)
+    except UnavailableError as error:
+        return str(error)
+    running_workers = {process.index for process in processes["workers"] if process.state == "running"}
+    pending_workers = sorted(running_workers - ready_workers)
+    return f"workers {pending_workers} are running but not connected" if pending_workers else None
