@@ -44,11 +44,6 @@ KERNEL void apply_linear_map(uint8_t *output, const uint8_t *table, const uint8_
                      size - offset);
 }
 
-INLINE void pack_unchanged(vector *packed, size_t stride, vector value) {
-    (void)stride;
-    *packed = value;
-}
-
 /* GF(2**8): two products share one three-way XOR. A coefficient is stored four times, because a 32-bit broadcast from
  * memory needs no shuffle unit. */
 enum { BINARY_TILE_ROWS = 6, BINARY_TILE_VECTORS = 3, XOR3_TRUTH_TABLE = 0x96 };
@@ -103,8 +98,9 @@ INLINE vector get_limb(vector value, int limb) {
 }
 
 INLINE void add_term(struct lazy_sum *sum, vector factor, vector top_bits, vector limb) {
+    vector scaled_limb = limb << (FACTOR_BITS - LIMB_BITS);
     sum->residue = _mm512_madd52lo_epu64(sum->residue, (__m512i)limb, (__m512i)factor);
-    sum->estimate = _mm512_madd52hi_epu64(sum->estimate, (__m512i)(limb << (FACTOR_BITS - LIMB_BITS)), (__m512i)top_bits);
+    sum->estimate = _mm512_madd52hi_epu64(sum->estimate, (__m512i)scaled_limb, (__m512i)top_bits);
 }
 
 /* Returns a value below 2**62 that is congruent to the sum. */

@@ -45,7 +45,7 @@ void reduce_rows(elementwise_kernel *kernel, uint8_t *output, const uint8_t *row
     }
 }
 
-static uint64_t multiply_scalars(uint64_t left, uint64_t right) { return reduce_wide((unsigned __int128)left * right); }
+static uint64_t multiply_scalars(uint64_t left, uint64_t right) { return reduce_wide((wide_word)left * right); }
 
 /* Montgomery's batch inversion: prefix products, one exponentiation, and a backward pass. Zeros map to zero. */
 void invert_prime(uint8_t *output, const uint8_t *values, size_t size) {

@@ -19,6 +19,8 @@
 #define MIN(a, b) ((a) < (b) ? (a) : (b))
 #define MAX(a, b) ((a) > (b) ? (a) : (b))
 
+typedef unsigned __int128 wide_word;
+
 enum field { BINARY_FIELD, PRIME_FIELD, FIELD_COUNT };
 enum operation { ADD, SUBTRACT, MULTIPLY, OPERATION_COUNT };
 enum opcode { XOR_GATE, MULTIPLY_GATE, OPCODE_COUNT };
@@ -69,7 +71,7 @@ static inline uint64_t load_word(const uint8_t *source) {
 static inline void store_word(uint8_t *destination, uint64_t word) { memcpy(destination, &word, sizeof word); }
 
 /* Returns value mod PRIME, for value < 2**124. */
-static inline uint64_t reduce_wide(unsigned __int128 value) {
+static inline uint64_t reduce_wide(wide_word value) {
     uint64_t folded = ((uint64_t)value & PRIME) + (uint64_t)(value >> PRIME_BITS);
     folded = (folded & PRIME) + (folded >> PRIME_BITS);
     return folded >= PRIME ? folded - PRIME : folded;

@@ -7,10 +7,10 @@
 
 #include "kernels.h"
 
-/* Reacquiring a contended GIL can take milliseconds, so calls of a few microseconds keep it. Work is measured in
- * bytes processed; a matrix product processes about this many multiply-add bytes in the time of one. */
-#define MIN_WORK_WITHOUT_GIL 65536.0
-#define PRODUCTS_PER_WORK_UNIT 8.0
+/* Reacquiring a contended GIL can take milliseconds, so calls of a few microseconds keep it. One unit of work
+ * is one byte of an elementwise operation, or PRODUCTS_PER_WORK_UNIT bytes of multiply-adds in a matrix product. */
+#define MIN_WORK_WITHOUT_GIL 262144.0
+#define PRODUCTS_PER_WORK_UNIT 16.0
 
 #define RUN_KERNEL(work, ...)                                                                   \
     do {                                                                                        \
@@ -111,7 +111,8 @@ METHOD(apply_elementwise) {
     BUFFER(output); BUFFER(left); BUFFER(right);
     if (!PyArg_ParseTuple(arguments, "bbw*y*y*", &field, &operation, &output, &left, &right)) return NULL;
     REQUIRE(field < FIELD_COUNT && operation < OPERATION_COUNT, "unknown field %d or operation %d", field, operation);
-    REQUIRE(is_period(left.len, output.len, element_sizes[field]) && is_period(right.len, output.len, element_sizes[field]),
+    REQUIRE(is_period(left.len, output.len, element_sizes[field]) &&
+                is_period(right.len, output.len, element_sizes[field]),
             "operands of %zd and %zd bytes must be whole elements and divide the output of %zd bytes", left.len,
             right.len, output.len);
     RUN_KERNEL(output.len, apply_periodic(kernels->elementwise[field][operation], output.buf, output.len, left.buf,

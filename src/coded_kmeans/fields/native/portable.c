@@ -2,6 +2,7 @@
 #define VECTOR_SIZE 16
 #define TARGET
 #include "emulated.h"
+#include "matmul.h"
 
 static bool is_supported(void) { return true; }
 
@@ -49,6 +50,48 @@ KERNEL bool matmul_binary(const struct matmul_task *task) {
 
 KERNEL void apply_linear_map(uint8_t *output, const uint8_t *table, const uint8_t *values, size_t size) {
     for (size_t index = 0; index < size; index++) output[index] = table[values[index]];
+}
+
+/* F_p: scalar 128-bit sums, which hold a folded value and FOLD_INTERVAL products below 2**122. */
+enum { FOLD_INTERVAL = 32, PRIME_TILE_ROWS = 2, INNER_LEFT_ROWS = 4, INNER_RIGHT_ROWS = 1 };
+
+INLINE wide_word fold_wide(wide_word value) { return (value & PRIME) + (value >> PRIME_BITS); }
+
+INLINE void prepare_prime(void *restrict prepared, const uint8_t *restrict coefficients, size_t count) {
+    memcpy(prepared, coefficients, 8 * count);
+}
+
+INLINE void multiply_prime_tile(tile result, const void *prepared, const vector *panel, size_t depth, size_t vectors) {
+    const uint64_t(*coefficients)[depth] = prepared;
+    wide_word sums[PRIME_TILE_ROWS][2] = {0};
+    for (size_t first = 0; first < depth; first += FOLD_INTERVAL) {
+        for (size_t input = first; input < MIN(depth, first + FOLD_INTERVAL); input++, panel += vectors)
+            UNROLL for (size_t row = 0; row < PRIME_TILE_ROWS; row++)
+                UNROLL for (size_t lane = 0; lane < 2; lane++)
+                    sums[row][lane] += (wide_word)coefficients[row][input] * (*panel)[lane];
+        UNROLL for (size_t row = 0; row < PRIME_TILE_ROWS; row++)
+            UNROLL for (size_t lane = 0; lane < 2; lane++) sums[row][lane] = fold_wide(sums[row][lane]);
+    }
+    UNROLL for (size_t row = 0; row < PRIME_TILE_ROWS; row++)
+        result[row][0] = (vector){reduce_wide(sums[row][0]), reduce_wide(sums[row][1])};
+}
+
+KERNEL bool matmul_prime(const struct matmul_task *task) {
+    return multiply_blocks(task, (struct tiling){
+        .element_size = 8, .rows = PRIME_TILE_ROWS, .vectors = 1, .depth_multiple = 1,
+        .prepared_size = 8, .packed_vectors = 1,
+        .prepare = prepare_prime, .pack = pack_unchanged, .multiply = multiply_prime_tile, .add = add_prime});
+}
+
+INLINE void multiply_inner_tile(tile result, const uint8_t **left, const uint8_t **right, size_t size) {
+    wide_word sums[INNER_LEFT_ROWS] = {0};
+    for (size_t first = 0; first < size; first += 8 * FOLD_INTERVAL) {
+        for (size_t offset = first; offset < MIN(size, first + 8 * FOLD_INTERVAL); offset += 8)
+            UNROLL for (size_t row = 0; row < INNER_LEFT_ROWS; row++)
+                sums[row] += (wide_word)load_word(left[row] + offset) * load_word(right[0] + offset);
+        UNROLL for (size_t row = 0; row < INNER_LEFT_ROWS; row++) sums[row] = fold_wide(sums[row]);
+    }
+    UNROLL for (size_t row = 0; row < INNER_LEFT_ROWS; row++) result[row][0] = (vector){reduce_wide(sums[row]), 0};
 }
 
 #include "shared.h"

@@ -3,7 +3,7 @@
 
 #include "matmul.h"
 
-enum { GATE_BLOCK_SIZE = 2048, INNER_BLOCK_SIZE = 4096 };
+enum { GATE_BLOCK_SIZE = 4096, INNER_BLOCK_SIZE = 4096 };
 _Static_assert(INNER_BLOCK_SIZE / VECTOR_SIZE <= 1024, "INNER_BLOCK_SIZE overflows the F_p accumulators");
 
 INLINE void map_vectors(vector (*operation)(vector, vector), uint8_t *output, const uint8_t *left,
@@ -14,8 +14,9 @@ INLINE void map_vectors(vector (*operation)(vector, vector), uint8_t *output, co
         store_vector(output + offset, value, VECTOR_SIZE);
     }
     if (offset < size) {
-        vector value = operation(load_partial(left + offset, size - offset), load_partial(right + offset, size - offset));
-        store_partial(output + offset, value, size - offset);
+        size_t remainder = size - offset;
+        vector value = operation(load_partial(left + offset, remainder), load_partial(right + offset, remainder));
+        store_partial(output + offset, value, remainder);
     }
 }
 
