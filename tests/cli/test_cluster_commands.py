@@ -1,0 +1,130 @@
+"""The cluster, job and holder commands against real clusters."""
+
+import os
+import signal
+from contextlib import suppress
+
+import numpy as np
+import pytest
+
+from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, load_config
+from coded_kmeans.client.sync_client import Client
+from coded_kmeans.cluster.launcher import LocalCluster
+from coded_kmeans.cluster.temporary import wait_until_ready
+from coded_kmeans.errors import UnavailableError
+from tests.cli.support import SMALL_CLUSTER, assert_result, wait_until
+
+ADMIN, HOLDER_A, HOLDER_B = (("--profile", f"cluster/profiles/{name}.toml") for name in ("admin", "a", "b"))
+
+
+@pytest.fixture
+def cluster(runner):
+    """One group of four workers and one spare, not yet started."""
+    thresholds = ("--privacy-threshold", 1, "--fault-threshold", 1)
+    runner.run_command("cluster", "init", "cluster", "--workers", 5, "--group-size", 4, *thresholds, "--holders", "a,b")
+    local_cluster = LocalCluster(runner.directory / "cluster")
+    yield local_cluster
+    local_cluster.stop()
+
+
+def get_worker_states(runner):
+    return [worker["state"] for worker in runner.read_json("cluster", "status", "cluster")["workers"]]
+
+
+def test_job_from_creation_to_deletion(runner, rows, cluster):
+    runner.run_command("cluster", "up", "cluster", "--detach")
+    (job_id,) = runner.run_command("job", "create", "job.toml", *ADMIN).splitlines()
+    assert runner.read_json("job", "status", job_id, *ADMIN)["state"] == "open"
+    np.save(runner.directory / "invalid.npy", np.zeros((5, 3)))
+    assert "invalid.npy: row 0, column 2" in runner.read_error("upload", job_id, "invalid.npy", *HOLDER_A)
+    for _ in range(2):
+        assert "150 rows" in runner.run_command("upload", job_id, "a.npy", *HOLDER_A)
+    runner.run_command("upload", job_id, "b.parquet", "--name", "[bold]x", *HOLDER_B)
+    assert "b: [bold]x, 37 rows" in runner.run_command("job", "status", job_id, *ADMIN)
+    runner.read_error("job", "seal", job_id, *HOLDER_A, exit_status=1)
+    runner.read_error("download", job_id, "--output-directory", "early", *HOLDER_A, exit_status=1)
+    assert "did not end" in runner.read_error("job", "wait", job_id, "--timeout", 0.5, *ADMIN, exit_status=1)
+
+    runner.run_command("job", "seal", job_id, *ADMIN)
+    runner.read_error("upload", job_id, "a.npy", "--name", "late", *HOLDER_A, exit_status=1)
+    status = runner.read_json("job", "wait", job_id, *HOLDER_A)
+    assert (status["state"], status["committed_iteration"]) == ("succeeded", 2)
+
+    runner.run_command("cluster", "down", "cluster")
+    runner.assert_no_leftovers()
+    runner.run_command("cluster", "up", "cluster", "--detach")
+    runner.run_command("download", job_id, "--output-directory", "out", *HOLDER_A)
+    assert_result(runner.directory / "out", rows, 2, {"labels.npy": "a"})
+    runner.run_command("download", job_id, "--output-directory", "out", "--iteration", 1, *HOLDER_B)
+    assert_result(runner.directory / "out", rows, 1, {"labels.npy": "b"})
+
+    assert [job["row_count"] for job in runner.read_json("job", "list", *ADMIN)] == [187]
+    runner.run_command("job", "delete", job_id, *ADMIN)
+    assert job_id in runner.read_error("job", "status", job_id, *ADMIN)
+    assert runner.read_json("job", "list", *ADMIN) == []
+
+
+def test_cancelled_job_fails_wait_and_retry(runner, rows, cluster):
+    runner.run_command("cluster", "up", "cluster", "--detach")
+    job_id = runner.run_command("job", "create", "job.toml", *ADMIN).strip()
+    runner.run_command("job", "cancel", job_id, *ADMIN)
+    assert "cancelled" in runner.read_error("job", "wait", job_id, *ADMIN, exit_status=1)
+    runner.read_error("job", "retry", job_id, *ADMIN, exit_status=1)
+    assert runner.run_command("job", "list", *ADMIN).splitlines()[1].split()[:2] == [job_id, "cancelled"]
+
+
+def test_up_restarts_a_killed_worker_and_ignores_a_paused_one(runner, cluster):
+    runner.run_command("cluster", "up", "cluster", "--detach")
+    status = runner.read_json("cluster", "status", "cluster")
+    for process in status["workers"] + status["coordinators"]:
+        assert set(process) == {"index", "pid", "state", "data_directory"} and os.path.isdir(process["data_directory"])
+    os.kill(status["workers"][0]["pid"], signal.SIGKILL)
+    os.kill(status["workers"][1]["pid"], signal.SIGSTOP)
+    wait_until(lambda: get_worker_states(runner) == ["stopped", "paused", "running", "running", "running"])
+    runner.run_command("cluster", "up", "cluster", "--detach")
+    assert get_worker_states(runner) == ["running", "paused", "running", "running", "running"]
+    assert "remaining spare workers: 0" in runner.run_command("cluster", "replace-worker", 1, *ADMIN)
+    runner.run_command("cluster", "down", "cluster")
+    assert runner.run_command("cluster", "status", "cluster").count("stopped") == 6
+    runner.assert_no_leftovers()
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
+def test_foreground_cluster_stops_on_a_signal(runner, cluster, signal_number):
+    with runner.start_command("cluster", "up", "cluster") as process:
+        assert "is ready" in process.stdout.readline()
+        assert get_worker_states(runner) == ["running"] * 5
+        process.send_signal(signal_number)
+        assert process.wait() == 0
+    runner.assert_no_leftovers()
+
+
+def test_worker_and_coordinator_run_from_their_configuration_files(runner, cluster):
+    with (
+        runner.start_command("worker", "--config", "cluster/workers/0/config.toml"),
+        runner.start_command("coordinator", "--config", "cluster/coordinators/0/config.toml"),
+        Client(cluster.directory / "profiles/admin.toml") as client,
+    ):
+
+        def is_worker_responsive():
+            with suppress(UnavailableError):
+                return client.get_cluster_status().responsive_workers == (0,)
+
+        wait_until(is_worker_responsive)
+    runner.assert_no_leftovers()
+
+
+def test_stopped_cluster_is_reported(runner, cluster):
+    assert "no coordinator is reachable" in runner.read_error("job", "list", *ADMIN, exit_status=1)
+    with pytest.raises(UnavailableError, match="has stopped"):
+        wait_until_ready(cluster.directory)
+
+
+def test_init_options_reach_the_configuration(runner):
+    options = ("--coordinators", 2, "--worker-memory", 64, "--retention-days", 2, "--metadata", "etcd")
+    runner.run_command("cluster", "init", "cluster", *SMALL_CLUSTER, "--holders", "a, b", *options)
+    directory = runner.directory / "cluster"
+    assert load_config(directory / "cluster.toml", ClusterConfig).worker_memory_budget_bytes == 64 * 2**20
+    coordinator = load_config(directory / "coordinators/1/config.toml", CoordinatorConfig)
+    assert (coordinator.retention_seconds, len(coordinator.etcd_endpoints)) == (2 * 86400, 3)
+    assert (directory / "profiles/b.toml").is_file()

@@ -1,0 +1,80 @@
+"""Commands and errors that need no running cluster."""
+
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from tests.cli.support import SMALL_CLUSTER, assert_result, assign_rows, compute_centers
+
+LOCAL_COMMANDS = [("reference",), ("simulate", *SMALL_CLUSTER)]
+
+
+def test_help_imports_no_slow_library():
+    command = [sys.executable, "-X", "importtime", "-m", "coded_kmeans", "--help"]
+    result = subprocess.run(command, capture_output=True, text=True, check=True)
+    modules = {line.split("|")[-1].strip() for line in result.stderr.splitlines()}
+    assert "typer" in modules
+    assert not modules & {"numpy", "rich", "pyarrow", "aiohttp", "cryptography"}
+    assert "simulate" in result.stdout
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected"),
+    [
+        ((), "Missing command"),
+        (("job", "status"), "coded-kmeans job status --help"),
+        (("benchmark", "--rows", "many"), "--rows"),
+        (("benchmark", "--workers", 5), "use at least 10 workers"),
+        (("benchmark", "--precision-bits", 30), "precision_bits <="),
+        (("benchmark", "--paused-workers", 4), "at most --fault-threshold (3)"),
+        (("benchmark", "--pause-seconds", 1), "requires --paused-workers"),
+        (("cluster", "init", "cluster", *SMALL_CLUSTER, "--holders", "a,../b"), "'../b'"),
+        (("cluster", "init", "cluster", *SMALL_CLUSTER, "--holders", "a", "--metadata", "other"), "--metadata"),
+        (("cluster", "up", "[bold]missing[/bold]"), "[bold]missing[/bold] is not a cluster directory"),
+        (("job", "list", "--profile", "first\nsecond.toml"), "first second.toml"),
+        (("worker", "--config", "missing.toml"), "missing.toml"),
+        (("coordinator", "--config", "missing.toml"), "missing.toml"),
+    ],
+)
+def test_invalid_arguments_exit_2_and_create_nothing(runner, arguments, expected):
+    assert expected in runner.read_error(*arguments)
+    assert list(runner.directory.rglob("*")) == [runner.temporary_directory]
+
+
+def test_reference_writes_lloyds_result(runner, rows):
+    runner.run_command("reference", "job.toml", "a.npy", "b.parquet", "--output-directory", "out")
+    assert_result(runner.directory / "out", rows, 2, {"labels/a.npy": "a", "labels/b.npy": "b"})
+
+
+def test_reference_streams_a_file_of_several_chunks(runner, rows):
+    large_rows = np.tile(rows["a"].astype(np.uint8), (8000, 1))
+    np.save(runner.directory / "large.npy", large_rows)
+    runner.run_command("reference", "job.toml", "large.npy", "--output-directory", "out")
+    expected_labels = np.tile(assign_rows(rows["a"], compute_centers({"a": rows["a"]}, 2)), 8000)
+    np.testing.assert_array_equal(np.load(runner.directory / "out/labels/large.npy"), expected_labels)
+
+
+@pytest.mark.parametrize("command", LOCAL_COMMANDS)
+@pytest.mark.parametrize(
+    ("value", "cause"), [(np.nan, "NaN"), (np.inf, "infinite"), (256, "above the upper bound 255")]
+)
+def test_invalid_value_is_located_and_nothing_is_saved(runner, rows, command, value, cause):
+    invalid_rows = np.zeros((600_001, 2), np.float32)
+    invalid_rows[600_000, 1] = value
+    np.save(runner.directory / "c.npy", invalid_rows)
+    error = runner.read_error(*command, "job.toml", "a.npy", "c.npy", "--output-directory", "out")
+    assert "c.npy: row 600000, column 1" in error and cause in error
+    assert not (runner.directory / "out").exists()
+
+
+@pytest.mark.parametrize("command", LOCAL_COMMANDS)
+def test_conflicting_paths_are_refused(runner, rows, command):
+    (runner.directory / "labels").mkdir()
+    np.save(runner.directory / "labels/b.npy", rows["b"])
+    arguments = (*command, "job.toml", "labels/b.npy")
+    assert "same file stem" in runner.read_error(*arguments, "b.parquet", "--output-directory", "out")
+    assert "would be overwritten" in runner.read_error(*arguments, "--output-directory", ".")
+    assert "cannot create output directory" in runner.read_error(*arguments, "--output-directory", "job.toml")
+    np.testing.assert_array_equal(np.load(runner.directory / "labels/b.npy"), rows["b"])
