@@ -147,7 +147,7 @@ class TlsConnection:
     def _decrypt_frames(self, parser: FrameParser) -> None:
         try:
             while not self.is_closed and (self._incoming.pending or self._ssl_object.pending()):
-                byte_count: int = self._ssl_object.read(len(parser.buffer), parser.buffer)  # type: ignore[arg-type, assignment]
+                byte_count: int = self._ssl_object.read(len(parser.buffer), parser.buffer)  # type: ignore[assignment]
                 if byte_count:
                     parser.advance(byte_count)
                 else:

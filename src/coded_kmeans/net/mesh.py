@@ -17,8 +17,10 @@ from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.net.framing import get_frame_size
 from coded_kmeans.net.interface import Buffer, Connection, Identity, Network
 
-FALLBACK_DIAL_DELAY_SECONDS = 2.0
+FALLBACK_DIAL_DELAY_SECONDS = 3.0
 """The worker with the higher index dials at once. The other one dials if it has no connection after this delay."""
+MAXIMUM_FALLBACK_DIAL_DELAY_SECONDS = 30.0
+"""The delay restarts, up to this limit, whenever another peer connects: an overloaded machine is still handshaking."""
 MINIMUM_REDIAL_DELAY_SECONDS = 0.05
 MAXIMUM_REDIAL_DELAY_SECONDS = 2.0
 
@@ -60,6 +62,7 @@ class Mesh:
         self._on_frame = on_frame
         self._peers: dict[int, _Peer] = {}
         self._is_closed = False
+        self._last_connect_time = float("-inf")
         self.sent_bytes = 0
         """Bytes of the frames given to connections, including framing. `discard` subtracts the frames it drops."""
 
@@ -128,6 +131,7 @@ class Mesh:
         return peer
 
     def _add_connection(self, peer: _Peer, connection: Connection) -> None:
+        self._last_connect_time = asyncio.get_running_loop().time()
         peer.connections.append(connection)
         connection.start(
             functools.partial(self._on_frame, peer.index), functools.partial(self._remove_connection, peer, connection)
@@ -150,7 +154,7 @@ class Mesh:
         if loop.time() > peer.next_dial_time + MAXIMUM_REDIAL_DELAY_SECONDS:
             peer.redial_delay = MINIMUM_REDIAL_DELAY_SECONDS
         if peer.is_maintained and self._own_index < peer.index:
-            peer.next_dial_time = loop.time() + FALLBACK_DIAL_DELAY_SECONDS
+            await self._wait_for_inbound_connection(peer)
         log_level = logging.WARNING
         while True:
             await asyncio.sleep(max(0.0, peer.next_dial_time - loop.time()))
@@ -171,3 +175,13 @@ class Mesh:
             peer.redial_delay = min(2 * peer.redial_delay, MAXIMUM_REDIAL_DELAY_SECONDS)
             if not peer.needs_connection:
                 return
+
+    async def _wait_for_inbound_connection(self, peer: _Peer) -> None:
+        loop = asyncio.get_running_loop()
+        wait_start_time = loop.time()
+        deadline = wait_start_time + MAXIMUM_FALLBACK_DIAL_DELAY_SECONDS
+        while peer.needs_connection:
+            await asyncio.sleep(min(wait_start_time + FALLBACK_DIAL_DELAY_SECONDS, deadline) - loop.time())
+            if self._last_connect_time <= wait_start_time or loop.time() >= deadline:
+                return
+            wait_start_time = self._last_connect_time

@@ -1,0 +1,144 @@
+import asyncio
+
+import pytest
+
+from coded_kmeans.net import mesh
+from coded_kmeans.net.interface import Identity
+from coded_kmeans.net.mesh import Mesh
+
+
+class Worker:
+    def __init__(self, harness, index, addresses):
+        self.frames = []
+        self.accepted_count = 0
+        self.address = addresses[index]
+        self.network = harness.create_network("worker", str(index))
+        self.mesh = Mesh(self.network, index, addresses, lambda *frame: self.frames.append(frame))
+
+    def accept_connection(self, connection):
+        self.accepted_count += 1
+        self.mesh.accept(connection)
+
+    def close(self):
+        self.listener.close()
+        self.mesh.close()
+
+
+async def start_worker(harness, index, addresses):
+    worker = Worker(harness, index, addresses)
+    worker.listener = await worker.network.listen(worker.address, worker.accept_connection)
+    harness.resources.append(worker)
+    return worker
+
+
+async def start_workers(harness, count):
+    addresses = [harness.reserve_address() for _ in range(count)]
+    return addresses, [await start_worker(harness, index, addresses) for index in range(count)]
+
+
+def test_all_to_all_uses_one_connection_per_pair(harness, monkeypatch):
+    monkeypatch.setattr(mesh, "FALLBACK_DIAL_DELAY_SECONDS", 30.0)
+
+    @harness.run_test
+    async def _():
+        _, workers = await start_workers(harness, 5)
+        for sender_index, worker in enumerate(workers):
+            worker.mesh.maintain(range(5))
+            for receiver_index in range(5):
+                payload = bytearray([sender_index, receiver_index])
+                worker.mesh.send(receiver_index, b"header", memoryview(payload), "key")
+                payload.clear()
+        await harness.wait_until(lambda: all(len(worker.frames) == 5 for worker in workers))
+        for index, worker in enumerate(workers):
+            assert sorted(worker.frames) == [(sender, b"header", bytes([sender, index])) for sender in range(5)]
+            assert worker.mesh.get_connected_peers() == [peer for peer in range(5) if peer != index]
+            assert worker.mesh.sent_bytes == 4 * (8 + 6 + 2)
+        assert sum(worker.accepted_count for worker in workers) == 10
+
+
+def test_frames_wait_for_a_late_peer_unless_discarded(harness):
+    @harness.run_test
+    async def _():
+        addresses = [harness.reserve_address() for _ in range(2)]
+        sender = await start_worker(harness, 0, addresses)
+        for key in (b"a", b"b", b"c"):
+            sender.mesh.send(1, key, b"", key)
+        await asyncio.sleep(0.1)
+        sender.mesh.discard(b"b")
+        receiver = await start_worker(harness, 1, addresses)
+        await harness.wait_until(lambda: len(receiver.frames) == 2)
+        assert receiver.frames == [(0, b"a", b""), (0, b"c", b"")]
+        assert sender.mesh.sent_bytes == 18
+
+
+def test_sent_bytes_excludes_frames_discarded_from_a_connection(harness):
+    @harness.run_test
+    async def _():
+        _, (receiver, sender) = await start_workers(harness, 2)
+        sender.mesh.maintain([0])
+        await harness.wait_until(sender.mesh.get_connected_peers)
+        for _ in range(100):
+            sender.mesh.send(0, b"", bytes(100_000), "key")
+        sender.mesh.discard("key")
+        sender.mesh.send(0, b"last", b"", None)
+        await harness.wait_until(lambda: (1, b"last", b"") in receiver.frames)
+        assert len(receiver.frames) < 50
+        assert sender.mesh.sent_bytes == sum(8 + len(header) + len(payload) for _, header, payload in receiver.frames)
+
+
+@pytest.mark.parametrize("restarted_index", [0, 1])
+def test_maintained_peer_is_redialed_after_a_restart(harness, monkeypatch, restarted_index):
+    monkeypatch.setattr(mesh, "FALLBACK_DIAL_DELAY_SECONDS", 0.1)
+
+    @harness.run_test
+    async def _():
+        addresses, workers = await start_workers(harness, 2)
+        survivor = workers[1 - restarted_index]
+        survivor.mesh.maintain([restarted_index])
+        await harness.wait_until(survivor.mesh.get_connected_peers)
+        workers[restarted_index].close()
+        await harness.wait_until(lambda: not survivor.mesh.get_connected_peers())
+        restarted = await start_worker(harness, restarted_index, addresses)
+        await harness.wait_until(restarted.mesh.get_connected_peers)
+        survivor.mesh.send(restarted_index, b"header", b"", None)
+        await harness.wait_until(lambda: restarted.frames)
+
+
+def test_duplicate_connections_receive_on_both_and_send_on_the_newest(harness):
+    @harness.run_test
+    async def _():
+        addresses, (worker, peer) = await start_workers(harness, 2)
+        older, newer = [
+            harness.start_endpoint(await peer.network.connect(addresses[0], Identity("worker", "0"))) for _ in range(2)
+        ]
+        older.connection.send(b"older")
+        newer.connection.send(b"newer")
+        await harness.wait_until(lambda: len(worker.frames) == 2)
+        worker.mesh.send(1, b"first", b"", None)
+        await harness.wait_until(lambda: newer.frames)
+        worker.mesh.close()
+        await harness.wait_until(lambda: older.close_count and newer.close_count)
+        assert older.frames == []
+
+
+@pytest.mark.parametrize("identity", [("holder", "1"), ("worker", "0"), ("worker", "2"), ("worker", "-1")])
+def test_connection_from_anyone_but_another_worker_is_closed(harness, identity):
+    @harness.run_test
+    async def _():
+        addresses, (worker, _) = await start_workers(harness, 2)
+        connection = await harness.create_network(*identity).connect(addresses[0], Identity("worker", "0"))
+        client = harness.start_endpoint(connection)
+        connection.send(b"header")
+        await harness.wait_until(lambda: client.close_count)
+        assert (worker.frames, worker.mesh.get_connected_peers()) == ([], [])
+
+
+def test_peer_that_closes_each_connection_is_redialed_with_backoff(harness):
+    @harness.run_test
+    async def _():
+        _, (closing_worker, worker) = await start_workers(harness, 2)
+        closing_worker.mesh.close()
+        worker.mesh.maintain([0])
+        start_time = asyncio.get_running_loop().time()
+        await harness.wait_until(lambda: closing_worker.accepted_count >= 5)
+        assert asyncio.get_running_loop().time() - start_time > 0.7
