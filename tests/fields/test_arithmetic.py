@@ -1,5 +1,6 @@
 """Compares every supported instruction set with Python integers and plain numpy."""
 
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -178,6 +179,28 @@ class TestMatmul:
         with ThreadPoolExecutor(4) as executor:
             results = list(executor.map(lambda block: field.matmul(block, rows), matrix))
         assert_identical(np.vstack(results), field.matmul(matrix.reshape(-1, 30), rows))
+
+
+def test_matmul_releases_the_gil():
+    matrix, rows = generate_elements(BINARY_FIELD, 64, 64), generate_elements(BINARY_FIELD, 64, 20_000)
+    main_thread_progress = []
+
+    def multiply_until_main_thread_runs():
+        for _ in range(10_000):
+            BINARY_FIELD.matmul(matrix, rows)
+            if main_thread_progress:
+                return True
+        return False
+
+    previous_interval = sys.getswitchinterval()
+    sys.setswitchinterval(1000)  # Threads switch only when one releases the GIL.
+    try:
+        with ThreadPoolExecutor(1) as executor:
+            future = executor.submit(multiply_until_main_thread_runs)
+            main_thread_progress.append(True)
+            assert future.result()
+    finally:
+        sys.setswitchinterval(previous_interval)
 
 
 def test_prime_products_accumulate_edge_values_without_overflow():

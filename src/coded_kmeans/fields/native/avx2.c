@@ -85,21 +85,18 @@ enum { LIMB_COUNT = 3, LIMB_BITS = 21, SPLIT_BIT = 31, PRIME_TILE_ROWS = 2, PRIM
 _Static_assert(LIMB_COUNT * BLOCK_INPUTS <= 4096, "BLOCK_INPUTS overflows the F_p accumulators");
 
 #define GET_LIMB(value, limb) (((value) >> (LIMB_BITS * (limb))) & ((1 << LIMB_BITS) - 1))
-#define GET_LOW_PART(value) ((value) & ((UINT64_C(1) << SPLIT_BIT) - 1))
 
 INLINE vector broadcast_half(uint32_t half) {
     typedef uint32_t half_vector __attribute__((vector_size(VECTOR_SIZE)));
     return (vector)((half_vector){0} + half);
 }
 
-INLINE vector combine_parts(vector low, vector high) { return SHIFT_PRIME(low, 0) + SHIFT_PRIME(high, SPLIT_BIT); }
-
 INLINE void prepare_prime(void *restrict prepared, const uint8_t *restrict coefficients, size_t count) {
     uint32_t(*parts)[LIMB_COUNT][2] = prepared;
     for (size_t index = 0; index < count; index++)
         UNROLL for (int limb = 0; limb < LIMB_COUNT; limb++) {
             uint64_t shifted = SHIFT_PRIME(load_word(coefficients + 8 * index), LIMB_BITS * limb);
-            parts[index][limb][0] = GET_LOW_PART(shifted);
+            parts[index][limb][0] = shifted & ((UINT64_C(1) << SPLIT_BIT) - 1);
             parts[index][limb][1] = shifted >> SPLIT_BIT;
         }
 }
@@ -119,7 +116,8 @@ INLINE void multiply_prime_tile(tile result, const void *prepared, const vector 
                         multiply_low_halves(broadcast_half(parts[row][term][part]), panel[column]);
     UNROLL for (size_t row = 0; row < PRIME_TILE_ROWS; row++)
         UNROLL for (size_t column = 0; column < vectors; column++)
-            result[row][column] = reduce_prime(combine_parts(sums[row][column][0], sums[row][column][1]));
+            result[row][column] =
+                reduce_prime(SHIFT_PRIME(sums[row][column][0], 0) + SHIFT_PRIME(sums[row][column][1], SPLIT_BIT));
 }
 
 KERNEL bool matmul_prime(const struct matmul_task *task) {
@@ -131,21 +129,24 @@ KERNEL bool matmul_prime(const struct matmul_task *task) {
 
 enum { INNER_LEFT_ROWS = 4, INNER_RIGHT_ROWS = 1 };
 
+/* One pass per limb of `right`, multiplied by both 32-bit halves of `left`: products are below 2**53. */
 INLINE void multiply_inner_tile(tile result, const uint8_t **left, const uint8_t **right, size_t size) {
-    vector sums[INNER_LEFT_ROWS][2] = {0};
-    for (size_t offset = 0; offset < size; offset += VECTOR_SIZE) {
-        vector value = load_vector(right[0] + offset, size - offset);
-        UNROLL for (int limb = 0; limb < LIMB_COUNT; limb++) {
-            vector shifted = SHIFT_PRIME(value, LIMB_BITS * limb);
+    UNROLL for (size_t row = 0; row < INNER_LEFT_ROWS; row++) result[row][0] = (vector){0};
+    UNROLL for (int limb = 0; limb < LIMB_COUNT; limb++) {
+        vector sums[INNER_LEFT_ROWS][2] = {0};
+        for (size_t offset = 0; offset < size; offset += VECTOR_SIZE) {
+            vector factor = GET_LIMB(load_vector(right[0] + offset, size - offset), limb);
             UNROLL for (size_t row = 0; row < INNER_LEFT_ROWS; row++) {
-                vector factor = GET_LIMB(load_vector(left[row] + offset, size - offset), limb);
-                sums[row][0] += multiply_low_halves(factor, GET_LOW_PART(shifted));
-                sums[row][1] += multiply_low_halves(factor, shifted >> SPLIT_BIT);
+                vector value = load_vector(left[row] + offset, size - offset);
+                sums[row][0] += multiply_low_halves(factor, value);
+                sums[row][1] += multiply_low_halves(factor, value >> 32);
             }
         }
+        UNROLL for (size_t row = 0; row < INNER_LEFT_ROWS; row++) {
+            vector sum = SHIFT_PRIME(sums[row][0], 0) + SHIFT_PRIME(sums[row][1], 32);
+            result[row][0] += SHIFT_PRIME(sum, LIMB_BITS * limb);
+        }
     }
-    UNROLL for (size_t row = 0; row < INNER_LEFT_ROWS; row++)
-        result[row][0] = combine_parts(sums[row][0], sums[row][1]);
 }
 
 #include "shared.h"
