@@ -47,8 +47,9 @@ class Peer:
 class WorkerCall:
     """One request to one worker, repeated after every UnavailableError."""
 
-    def __init__(self, worker: Peer) -> None:
+    def __init__(self, worker: Peer, payload: Buffer = b"") -> None:
         self.worker = worker
+        self._payload = memoryview(payload)
         self.response_payload: Buffer | None = None
         self.error: CodedKMeansError | None = None
         """The error of the latest failed attempt."""
@@ -65,13 +66,25 @@ class WorkerCall:
     def is_first_attempt_pending(self) -> bool:
         return not self.has_succeeded and self.error is None
 
-    async def run(self, request: WorkerRequest, on_retry: Callable[[], None], payload: Buffer = b"") -> None:
+    def copy_payload(self) -> None:
+        """Stop referencing the buffer that the payload is part of, even from an attempt that awaits its response."""
+        with self._payload as view:
+            self._payload = memoryview(view.tobytes())
+
+    async def run(self, request: WorkerRequest, on_retry: Callable[[], None]) -> None:
+        try:
+            await self._run_attempts(request, on_retry)
+        finally:
+            self._payload = memoryview(b"")
+
+    async def _run_attempts(self, request: WorkerRequest, on_retry: Callable[[], None]) -> None:
         for delay_seconds in generate_backoff_delays():
             try:
-                _, self.response_payload = await (await self.worker.connect()).call(request, Done, payload)
+                rpc_client = await self.worker.connect()
+                _, self.response_payload = await rpc_client.call(request, Done, self._payload)
                 return
             except CodedKMeansError as error:
-                # The traceback references this frame, and the cycle would keep `payload` allocated.
+                # The traceback references this frame, and the cycle would keep the payload allocated.
                 self.error = type(error)(str(error))
             if self.is_refused:
                 return

@@ -1,6 +1,7 @@
 """Storage of encodings on a quorum of workers, while the other workers finish in the background."""
 
 import asyncio
+import contextlib
 import os
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -13,7 +14,6 @@ from coded_kmeans.client.peers import WorkerCall, check_quorum, is_quorum_decide
 from coded_kmeans.client.session import Session
 from coded_kmeans.client.task_scope import TaskScope
 from coded_kmeans.fields.field import Array
-from coded_kmeans.net.interface import Buffer
 
 BACKGROUND_WINDOW_BYTES = 128 * 2**20
 """The limit for unconfirmed shares of encodings that have their quorum. Worker repair replaces dropped shares."""
@@ -49,18 +49,22 @@ class ShareWriter:
     ) -> StoredEncoding:
         """Run `encode` on a thread, and return when Q of `worker_indexes` hold their row of its result."""
         request = StoreShare(self._job_id, self._kind, key, encoding_id=os.urandom(16).hex())
-        calls = [WorkerCall(self._session.get_worker(index)) for index in worker_indexes]
-        # Separate allocations, so that a paused worker retains only its own share.
-        shares = await asyncio.to_thread(lambda: [share.copy().data.cast("B") for share in encode()])
-        share_bytes = len(shares[0])
+        shares = await asyncio.to_thread(encode)
+        calls = [
+            WorkerCall(self._session.get_worker(worker_index), share.data.cast("B"))
+            for worker_index, share in zip(worker_indexes, shares, strict=True)
+        ]
         for call in calls:
-            self._pending_writes[call] = self._scope.start_task(self._write_share(call, request, shares.pop(0)))
+            self._pending_writes[call] = self._scope.start_task(self._write_share(call, request))
         quorum = self._session.group.quorum
         await self._scope.wait_while_progressing(
             lambda: is_quorum_decided(calls, quorum), self._get_progress, self._session.timeout_seconds
         )
         check_quorum(calls, quorum, f"store the {self._kind} of job {self._job_id}")
-        self._background_bytes.update({call: share_bytes for call in calls if call in self._pending_writes})
+        for call in calls:
+            if call in self._pending_writes:
+                call.copy_payload()  # A paused worker must not keep all of `shares` allocated.
+                self._background_bytes[call] = shares[0].nbytes
         while sum(self._background_bytes.values()) > BACKGROUND_WINDOW_BYTES:
             self._remove_write(next(iter(self._background_bytes))).cancel()
         return StoredEncoding(request.encoding_id, calls)
@@ -72,18 +76,16 @@ class ShareWriter:
         status = await self._session.coordinator_pool.call(GetClusterStatus(), ClusterStatus, fail_fast=False)
         responsive_workers = {self._session.get_worker(index) for index in status.responsive_workers}
         calls = [call for call in self._pending_writes if call.worker in responsive_workers]
-        try:
+        with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(GRACE_MAXIMUM_SECONDS):
                 await self._scope.wait_while_progressing(
                     lambda: not any(call.is_first_attempt_pending for call in calls),
                     self._get_progress,
                     GRACE_IDLE_SECONDS,
                 )
-        except TimeoutError:
-            return
 
-    async def _write_share(self, call: WorkerCall, request: StoreShare, share: Buffer) -> None:
-        await call.run(request, self._scope.notify_waiters, share)
+    async def _write_share(self, call: WorkerCall, request: StoreShare) -> None:
+        await call.run(request, self._scope.notify_waiters)
         self._receipt_count += call.has_succeeded
         self._remove_write(call)
 

@@ -120,7 +120,7 @@ class _Upload:
         share_bytes = (
             8 * LANE_COUNT * count_blocks(segment_row_count, group) * (self._rows.parameters.feature_count + 1)
         )
-        # Each share exists twice, in the encoder's output or a send queue, and so do the plaintext rows.
+        # Shares exist twice, in the encoder's output and in the send queues. So do rows, inside the encoder.
         segment_bytes = 2 * (group.size + group.slot_count) * share_bytes
         return max(1, min(PIPELINE_BYTES // segment_bytes, MAXIMUM_PIPELINE_DEPTH))
 

@@ -1,0 +1,560 @@
+import asyncio
+import json
+import os
+import resource
+import signal
+import subprocess
+import sys
+import threading
+import time
+from collections import Counter
+from contextlib import asynccontextmanager, contextmanager
+
+import msgspec
+import numpy as np
+import pytest
+
+from coded_kmeans import (
+    AsyncClient,
+    Client,
+    CodedKMeansError,
+    InvalidInputError,
+    JobSpec,
+    NotFoundError,
+    PermissionDeniedError,
+    RefusedError,
+    UnavailableError,
+)
+from coded_kmeans.api import requests
+from coded_kmeans.api.config import CoordinatorConfig, Profile, WorkerConfig, load_config
+from coded_kmeans.api.objects import compute_token
+from coded_kmeans.client import share_writer
+from coded_kmeans.cluster.directory import initialize_cluster
+from coded_kmeans.cluster.launcher import LocalCluster
+from coded_kmeans.coding.lagrange import get_code
+from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.lloyd.quantization import quantize_rows
+from coded_kmeans.lloyd.reference import Reference
+from coded_kmeans.lloyd.shares import encode_centers
+from coded_kmeans.net.rpc import serve_requests
+from coded_kmeans.net.tls import TlsNetwork
+
+JOB_ID = "0123456789abcdef"
+SEGMENT_ROW_COUNT = 3000
+
+
+def create_rows(row_count, seed=0):
+    return np.random.default_rng(seed).uniform(-1, 1, (row_count, 3))
+
+
+def create_job_spec(cluster_count=5):
+    centers = create_rows(cluster_count, seed=99)
+    return JobSpec.create(initial_centers=centers, lower_bounds=-1, upper_bounds=1, iteration_count=2)
+
+
+def create_network(config):
+    return TlsNetwork(config.ca_certificate, config.certificate, config.private_key)
+
+
+class MockService:
+    """Two coordinators and one group of 8 workers (Q = 6, D = 2) behind real TLS listeners, with injectable faults."""
+
+    def __init__(self, directory):
+        self.directory = directory
+        self.cluster = initialize_cluster(
+            directory, worker_count=8, privacy_threshold=1, fault_threshold=2, holders=["a"], coordinator_count=2
+        )
+        self.groups = (tuple(range(8)),)
+        self.job = create_job_spec()
+        self.status = requests.JobStatus(
+            job_id=JOB_ID,
+            state="open",
+            committed_iteration=0,
+            reason=None,
+            parameters=self.job.parameters,
+            row_count=0,
+            uploads=(),
+            completed_row_passes=0,
+            cutoff=None,
+            created_at=0,
+            sealed_at=None,
+            ended_at=None,
+        )
+        self.quantized_centers = quantize_rows(self.job.initial_centers, self.job.parameters, "centers")
+        self.center_shares = encode_centers(self.quantized_centers, self.cluster.group)
+        self.responsive_workers = self.groups[0]
+        self.stored_encodings = {}
+        self.shares = {}
+        self.received = []
+        self.connections = {}
+        self.intercept_request = None
+        """An async function of (role, index, request). It may block, raise, or return a response."""
+
+    def get_requests(self, request_type):
+        return [request for request in self.received if isinstance(request, request_type)]
+
+    def count_receipts(self):
+        encodings = self.get_requests(requests.CommitUpload)[-1].encodings
+        return [int.from_bytes(encoding.receipts, "little").bit_count() for encoding in encodings]
+
+    def assert_committed_rows(self, rows):
+        group, segments = self.cluster.group, []
+        for encoding in self.get_requests(requests.CommitUpload)[-1].encodings:
+            receipts = int.from_bytes(encoding.receipts, "little")
+            shares = {index: self.shares[encoding.encoding_id][index] for index in range(8) if receipts >> index & 1}
+            assert len(shares) >= group.quorum
+            secrets = get_code(PRIME_FIELD, group).decode(shares, group.degree)
+            padded = secrets.reshape(group.slot_count, 4, -1).transpose(2, 0, 1).reshape(-1, 4)
+            segments.append(padded[padded[:, 3] == 1, :3])
+        np.testing.assert_array_equal(np.concatenate(segments), quantize_rows(rows, self.job.parameters, "rows"))
+
+    @asynccontextmanager
+    async def connect_client(self, timeout_seconds=30.0, fingerprint_key=b"key"):
+        listeners = [await self._listen("worker", index) for index in range(8)]
+        listeners += [await self._listen("coordinator", index) for index in range(2)]
+        network = create_network(load_config(self.directory / "profiles" / "a.toml", Profile))
+        try:
+            async with AsyncClient(self.cluster, network, fingerprint_key, timeout_seconds) as client:
+                yield client
+        finally:
+            for resource_to_close in [*listeners, *self.connections.values()]:
+                resource_to_close.close()
+
+    def run_client(self, operation, **options):
+        async def run_operation():
+            async with self.connect_client(**options) as client:
+                return await operation(client)
+
+        return asyncio.run(run_operation())
+
+    async def _listen(self, role, index):
+        config_type = WorkerConfig if role == "worker" else CoordinatorConfig
+        request_type = requests.WorkerRequest if role == "worker" else requests.CoordinatorRequest
+        config = load_config(self.directory / f"{role}s" / str(index) / "config.toml", config_type)
+
+        async def handle_request(peer, request, payload):
+            self.received.append(request)
+            if self.intercept_request and (response := await self.intercept_request(role, index, request)):
+                return response, b""
+            if isinstance(request, requests.ReadCenters):
+                return requests.Done(), self.center_shares[index].tobytes()
+            if isinstance(request, requests.StoreShare):
+                self.shares.setdefault(request.encoding_id, {})[index] = bytes(payload)
+            return self._create_response(request), b""
+
+        def accept_connection(connection):
+            self.connections[role, index] = connection
+            serve_requests(connection, request_type, handle_request)
+
+        return await create_network(config).listen(config.listen_address, accept_connection)
+
+    def _create_response(self, request):
+        match request:
+            case requests.GetJobStatus():
+                return self.status
+            case requests.GetClusterStatus():
+                return requests.ClusterStatus(self.groups, (), self.responsive_workers, self.responsive_workers)
+            case requests.BeginUpload():
+                segments = []
+                for start in range(0, request.row_count, SEGMENT_ROW_COUNT):
+                    key, row_count = compute_token(start), min(SEGMENT_ROW_COUNT, request.row_count - start)
+                    segments.append(requests.PlannedSegment(key, 0, row_count, self.stored_encodings.get(key)))
+                return requests.UploadPlan(self.groups, tuple(segments))
+            case requests.CommitUpload():
+                return requests.UploadReceipt("a", request.upload.name, request.upload.row_count)
+            case requests.LocateResult():
+                return requests.ResultLocation(1, self.job.parameters, self.groups, {})
+        return requests.Done()
+
+
+@pytest.fixture
+def service(tmp_path):
+    return MockService(tmp_path / "cluster")
+
+
+def pause_servers(service, paused_role, paused_indexes):
+    async def intercept_request(role, index, request):
+        if role == paused_role and index in paused_indexes:
+            await asyncio.Event().wait()
+
+    service.intercept_request = intercept_request
+
+
+def test_upload_waits_for_the_receipts_of_a_slow_responsive_worker(service):
+    async def delay_worker(role, index, request):
+        if (role, index) == ("worker", 7):
+            await asyncio.sleep(0.3)
+
+    service.intercept_request = delay_worker
+    rows, progress = create_rows(10_001), []
+    receipt = service.run_client(lambda client: client.upload(JOB_ID, rows, on_progress=lambda *x: progress.append(x)))
+    assert receipt.row_count == 10_001
+    assert service.count_receipts() == [8] * 4
+    service.assert_committed_rows(rows)
+    assert progress == sorted(progress) and (progress[0], progress[-1]) == ((0, 10_001), (10_001, 10_001))
+
+
+@pytest.mark.parametrize("background_window_bytes", [0, share_writer.BACKGROUND_WINDOW_BYTES])
+def test_upload_does_not_wait_for_unresponsive_workers(service, monkeypatch, background_window_bytes):
+    monkeypatch.setattr(share_writer, "BACKGROUND_WINDOW_BYTES", background_window_bytes)
+    monkeypatch.setattr(share_writer, "GRACE_IDLE_SECONDS", 600)
+    monkeypatch.setattr(share_writer, "GRACE_MAXIMUM_SECONDS", 600)
+    pause_servers(service, "worker", (0, 5))
+    service.responsive_workers = (1, 2, 3, 4, 6, 7)
+    rows = create_rows(40_000)
+    service.run_client(lambda client: asyncio.wait_for(client.upload(JOB_ID, rows), 60))
+    assert service.count_receipts() == [6] * 14
+    service.assert_committed_rows(rows)
+
+
+def test_upload_reconnects_and_repeats_the_same_encoding(service):
+    attempt_counts = Counter()
+
+    async def drop_first_connection(role, index, request):
+        if role == "worker":
+            attempt_counts[index] += 1
+            if attempt_counts[index] == 1:
+                service.connections[role, index].close()
+
+    service.intercept_request = drop_first_connection
+    rows = create_rows(100)
+    service.run_client(lambda client: client.upload(JOB_ID, rows))
+    assert len(service.shares) == 1
+    service.assert_committed_rows(rows)
+
+
+def test_upload_without_a_quorum_commits_nothing(service):
+    pause_servers(service, "worker", (0, 1, 2))
+    with pytest.raises(UnavailableError, match="6 are required; worker 0"):
+        service.run_client(lambda client: client.upload(JOB_ID, create_rows(10)), timeout_seconds=1)
+    assert not service.get_requests(requests.CommitUpload)
+
+
+def test_upload_reports_the_refusal_of_workers(service):
+    async def refuse_shares(role, index, request):
+        if role == "worker" and index < 3:
+            raise RefusedError("the disk is full")
+
+    service.intercept_request = refuse_shares
+    with pytest.raises(RefusedError, match="the disk is full"):
+        service.run_client(lambda client: client.upload(JOB_ID, create_rows(10)))
+
+
+def test_upload_skips_stored_segments_and_encodes_missing_ones_again(service):
+    rows = create_rows(3 * SEGMENT_ROW_COUNT)
+    service.run_client(lambda client: client.upload(JOB_ID, rows))
+    first_encodings = service.get_requests(requests.CommitUpload)[0].encodings
+    service.stored_encodings = {compute_token(index * SEGMENT_ROW_COUNT): first_encodings[index] for index in (0, 1)}
+    service.received.clear()
+
+    async def lose_segment(role, index, request):
+        if isinstance(request, requests.CommitUpload) and request.encodings[1] == first_encodings[1]:
+            return requests.MissingSegments((1,))
+        return None
+
+    service.intercept_request = lose_segment
+    service.run_client(lambda client: client.upload(JOB_ID, rows))
+    encodings = service.get_requests(requests.CommitUpload)[-1].encodings
+    assert [new.encoding_id == old.encoding_id for new, old in zip(encodings, first_encodings, strict=True)] == [
+        True,
+        False,
+        False,
+    ]
+    assert len({request.encoding_id for request in service.get_requests(requests.StoreShare)}) == 2
+    service.assert_committed_rows(rows)
+
+
+def test_invalid_value_in_the_last_row_sends_nothing(service, tmp_path):
+    rows = create_rows(20_000)
+    rows[-1, 2] = np.nan
+    np.save(tmp_path / "rows.npy", rows)
+    with pytest.raises(InvalidInputError, match=r"rows\.npy: row 19999, column 2"):
+        service.run_client(lambda client: client.upload(JOB_ID, tmp_path / "rows.npy"))
+    assert service.received == service.get_requests(requests.GetJobStatus)
+
+
+@pytest.mark.parametrize("change", ["value", "append", "truncate"])
+def test_file_that_changes_between_passes_is_not_committed(service, tmp_path, change):
+    rows, path = create_rows(2 * 8192), tmp_path / "rows.npy"
+    np.save(path, rows)
+    changed_rows = {"value": -rows, "append": np.vstack([rows, rows[:1]]), "truncate": rows[:8192]}[change]
+
+    async def change_file(role, index, request):
+        if isinstance(request, requests.BeginUpload):
+            np.save(path, changed_rows)
+
+    service.intercept_request = change_file
+    with pytest.raises(InvalidInputError, match="changed during the upload"):
+        service.run_client(lambda client: client.upload(JOB_ID, path))
+    assert not service.get_requests(requests.CommitUpload)
+    assert change != "value" or not service.shares  # A later upload of the original rows would reuse such shares.
+
+
+def test_default_array_name_and_fingerprint_depend_on_rows_job_and_key(service):
+    def begin_upload(job_id, rows, key):
+        service.run_client(lambda client: client.upload(job_id, rows), fingerprint_key=key)
+        return service.get_requests(requests.BeginUpload)[-1]
+
+    rows = create_rows(10)
+    original = begin_upload(JOB_ID, rows, b"key")
+    assert begin_upload(JOB_ID, np.asfortranarray(rows), b"key") == original
+    for arguments in ((JOB_ID, rows[::-1], b"key"), ("f" * 16, rows, b"key"), (JOB_ID, rows, b"other key")):
+        other = begin_upload(*arguments)
+        assert other.name != original.name and other.fingerprint != original.fingerprint
+
+
+def test_unanswered_commit_is_an_unknown_outcome(service):
+    async def ignore_commit(role, index, request):
+        if isinstance(request, requests.CommitUpload):
+            await asyncio.Event().wait()
+
+    service.intercept_request = ignore_commit
+    with pytest.raises(UnavailableError, match=r"CommitUpload .* outcome is unknown"):
+        service.run_client(lambda client: client.upload(JOB_ID, create_rows(10)), timeout_seconds=2)
+
+
+def test_refused_repetition_of_an_unanswered_change_is_an_unknown_outcome(service):
+    async def lose_first_response(role, index, request):
+        if len(service.received) > 1:
+            raise RefusedError("the job is not in state failed")
+        service.connections[role, index].close()
+
+    service.intercept_request = lose_first_response
+    with pytest.raises(UnavailableError, match="unknown"):
+        service.run_client(lambda client: client.retry_job(JOB_ID))
+    with pytest.raises(RefusedError):
+        service.run_client(lambda client: client.retry_job(JOB_ID))
+
+
+def test_calls_fail_over_from_a_paused_coordinator_and_prefer_its_successor(service):
+    async def get_status_twice(client):
+        return [await client.get_status(JOB_ID) for _ in range(2)]
+
+    pause_servers(service, "coordinator", (0,))
+    assert service.run_client(get_status_twice) == [service.status] * 2
+    assert len(service.received) <= 3
+
+
+def test_wait_for_job_outlasts_an_outage_and_reports_the_failure_reason(service):
+    statuses = []
+
+    async def simulate_outage(role, index, request):
+        if 1 < len(service.received) < 40:
+            raise UnavailableError("no metadata quorum")
+        if statuses:
+            return msgspec.structs.replace(service.status, state="failed", reason="the disk is full")
+        return None
+
+    service.intercept_request = simulate_outage
+    with pytest.raises(CodedKMeansError, match="failed: the disk is full"):
+        service.run_client(lambda client: client.wait_for_job(JOB_ID, on_status=statuses.append), timeout_seconds=1)
+    assert [status.state for status in statuses] == ["open", "failed"]
+
+
+def test_download_needs_only_degree_plus_one_workers_and_retries_them(service):
+    attempt_counts = Counter()
+
+    async def answer_late(role, index, request):
+        if role == "worker":
+            attempt_counts[index] += 1
+            if index < 5:
+                await asyncio.Event().wait()
+            if attempt_counts[index] < 3:
+                raise UnavailableError("the commit record has not arrived")
+
+    service.intercept_request = answer_late
+    result = service.run_client(lambda client: client.download(JOB_ID))
+    np.testing.assert_array_equal(result.quantized_centers, service.quantized_centers)
+    assert (result.iteration, result.is_final, result.labels_.shape, result.labels_by_upload) == (1, False, (0,), {})
+
+
+def test_download_excludes_a_wrong_share_and_a_truncated_share(service):
+    async def order_responses(role, index, request):
+        if role == "worker" and index == 1:
+            return requests.Done()
+        if role == "worker" and index > 4:
+            await asyncio.sleep(1)
+        return None
+
+    service.center_shares[0, 3] ^= 1
+    service.intercept_request = order_responses
+    result = service.run_client(lambda client: client.download(JOB_ID))
+    np.testing.assert_array_equal(result.quantized_centers, service.quantized_centers)
+
+
+def test_stopped_cluster_is_reported_before_the_timeout(service):
+    start_time = time.monotonic()
+    with (
+        Client(service.directory / "profiles" / "a.toml", timeout_seconds=600) as client,
+        pytest.raises(UnavailableError, match="check that the cluster is running"),
+    ):
+        client.wait_for_job(JOB_ID)
+    assert time.monotonic() - start_time < 30
+
+
+def test_invalid_arguments_are_refused_without_a_connection(service):
+    with Client(service.directory / "profiles" / "a.toml") as client:
+        for job_id in ("", "../x", JOB_ID.upper(), JOB_ID + "\n", "\udcff", None):
+            with pytest.raises(InvalidInputError, match="invalid job id"):
+                client.get_status(job_id)
+        for name in ("", "x" * 256, "\udcff"):
+            with pytest.raises(InvalidInputError, match="invalid upload name"):
+                client.upload(JOB_ID, create_rows(1), name=name)
+        for iteration in (-1, 2**64, 1.0):
+            with pytest.raises(InvalidInputError, match="iteration must be an integer"):
+                client.download(JOB_ID, iteration=iteration)
+    with pytest.raises(CodedKMeansError, match="closed"):
+        client.list_jobs()
+
+
+def test_client_raises_the_soft_open_file_limit(service):
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (512, limits[1]))
+    try:
+        Client(service.directory / "profiles" / "a.toml").close()
+        assert resource.getrlimit(resource.RLIMIT_NOFILE)[0] == 512 + 10
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+
+
+def test_package_import_does_not_import_the_client():
+    script = "import sys, coded_kmeans; assert not any('client' in m for m in sys.modules if 'coded_kmeans' in m)"
+    subprocess.run([sys.executable, "-c", script], check=True)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    """Two groups of 6 worker processes (Q = 5, D = 2) and two coordinator processes."""
+    directory = tmp_path_factory.mktemp("cluster")
+    initialize_cluster(
+        directory,
+        worker_count=12,
+        privacy_threshold=1,
+        fault_threshold=1,
+        holders=["a", "b"],
+        group_size=6,
+        coordinator_count=2,
+    )
+    local_cluster = LocalCluster(directory)
+    try:
+        local_cluster.start(detach=False)
+        yield local_cluster
+    finally:
+        local_cluster.stop()
+
+
+@pytest.fixture
+def clients(cluster):
+    with (
+        Client(cluster.directory / "profiles" / "admin.toml") as admin,
+        Client(cluster.directory / "profiles" / "a.toml") as holder,
+        Client(cluster.directory / "profiles" / "b.toml") as other_holder,
+    ):
+        yield admin, holder, other_holder
+
+
+@contextmanager
+def pause_processes(cluster, kind, indexes):
+    pids = [process.pid for process in cluster.get_processes()[kind] if process.index in indexes]
+    try:
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+def assert_matches_reference(result, job, rows):
+    reference = Reference(job.parameters, job.initial_centers)
+    for _ in range(result.iteration):
+        reference.run_iteration([rows])
+    np.testing.assert_array_equal(result.quantized_centers, reference.quantized_centers)
+    np.testing.assert_array_equal(result.cluster_centers_, reference.centers)
+    np.testing.assert_array_equal(result.labels_, reference.assign(rows))
+
+
+def test_job_lifecycle_on_real_processes(clients, tmp_path):
+    admin, holder, other_holder = clients
+    job, rows = create_job_spec(), create_rows(210_008)
+    np.save(tmp_path / "z.npy", rows[:210_001])
+    job_id = admin.create_job(job)
+    receipt = holder.upload(job_id, tmp_path / "z.npy")
+    array_receipt = holder.upload(job_id, rows[210_001:])
+    assert holder.upload(job_id, rows[210_001:]) == array_receipt
+    with pytest.raises(RefusedError):
+        holder.download(job_id)
+    admin.seal_job(job_id)
+    assert holder.upload(job_id, tmp_path / "z.npy") == receipt
+    with pytest.raises(RefusedError):
+        other_holder.upload(job_id, rows[:1])
+    assert holder.wait_for_job(job_id).row_count == len(rows)
+
+    assert_matches_reference(holder.download(job_id, iteration=1), job, rows)
+    result = holder.download(job_id)
+    assert_matches_reference(result, job, rows)
+    np.testing.assert_array_equal(result.labels_by_upload["z.npy"], result.labels_[:210_001])
+    assert other_holder.download(job_id).labels_.shape == (0,)
+
+    output_directory = tmp_path / "output"
+    result.save(output_directory)
+    dtypes = {path.name: np.load(path).dtype for path in output_directory.iterdir() if path.suffix != ".json"}
+    assert dtypes == {"centers.npy": np.float64, "quantized_centers.npy": np.int64, "labels.npy": np.int32}
+    assert json.loads((output_directory / "result.json").read_text()) == {
+        "format_version": 1,
+        "iteration": 2,
+        "is_final": True,
+        "uploads": [{"name": "z.npy", "row_count": 210_001}, {"name": array_receipt.name, "row_count": 7}],
+    }
+
+    assert job_id in [status.job_id for status in admin.list_jobs()]
+    assert any(task.kind == "assign" for task in admin.list_tasks(job_id))
+    assert list(admin.get_worker_metrics()) == list(range(12))
+    with pytest.raises(PermissionDeniedError):
+        holder.delete_job(job_id)
+    admin.delete_job(job_id)
+    with pytest.raises(NotFoundError):
+        holder.get_status(job_id)
+
+
+@pytest.mark.parametrize("cluster_count", [1, 5])
+def test_job_with_paused_processes(cluster, clients, cluster_count):
+    admin, holder, _ = clients
+    job, rows = create_job_spec(cluster_count), create_rows(1001)
+    with pause_processes(cluster, "workers", (0, 6)), pause_processes(cluster, "coordinators", (0,)):
+        job_id = admin.create_job(job)
+        holder.upload(job_id, rows)
+        admin.seal_job(job_id)
+        holder.wait_for_job(job_id)
+        assert_matches_reference(holder.download(job_id), job, rows)
+
+
+def test_synchronous_client_inside_an_event_loop_runs_callbacks_on_the_calling_thread(clients):
+    admin, holder, _ = clients
+    callback_threads = []
+
+    def cancel_job(status):
+        callback_threads.append(threading.current_thread())
+        if status.state == "open":
+            admin.cancel_job(status.job_id)
+
+    async def wait_for_job():
+        holder.wait_for_job(admin.create_job(create_job_spec()), on_status=cancel_job)
+
+    with pytest.raises(CodedKMeansError, match="cancelled"):
+        asyncio.run(wait_for_job())
+    assert callback_threads == [threading.current_thread()] * 2
+
+
+def test_wait_for_job_ends_on_timeout_and_on_keyboard_interrupt(clients):
+    admin, _, _ = clients
+    job_id = admin.create_job(create_job_spec())
+    with pytest.raises(UnavailableError, match=r"did not end within 0\.5 seconds"):
+        admin.wait_for_job(job_id, timeout_seconds=0.5)
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            admin.wait_for_job(job_id, on_status=lambda _: signal.raise_signal(signal.SIGINT))
+    finally:
+        signal.signal(signal.SIGINT, previous_handler)
+    assert admin.get_status(job_id).state == "open"
