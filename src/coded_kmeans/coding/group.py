@@ -86,5 +86,7 @@ def choose_groups(
             )
         groups = [group for group in groups if group.size == group_size]
     # Each worker sends about 2 n elements per K L values, so a group's rate is proportional to K L / n.
-    best = max(groups, key=lambda group: worker_count // group.size * group.stripe_count * group.slot_count / group.size)
+    best = max(
+        groups, key=lambda group: worker_count // group.size * group.stripe_count * group.slot_count / group.size
+    )
     return best, worker_count // best.size

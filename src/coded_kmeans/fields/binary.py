@@ -17,6 +17,7 @@ class BinaryField(Field):
     """GF(2**8)."""
 
     name = "binary"
+    characteristic = 2
     dtype = np.dtype(np.uint8)
     _kernel_field = _kernels.BINARY_FIELD
 

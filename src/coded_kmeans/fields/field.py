@@ -27,6 +27,7 @@ class Field(ABC):
     """
 
     name: str
+    characteristic: int
     dtype: np.dtype[Any]
     _kernel_field: int
 

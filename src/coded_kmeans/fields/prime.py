@@ -16,6 +16,7 @@ class PrimeField(Field):
     """F_p. A Python integer operand may have any sign and size: it is reduced modulo p."""
 
     name = "prime"
+    characteristic = PRIME
     dtype = np.dtype(np.uint64)
     _kernel_field = _kernels.PRIME_FIELD
 

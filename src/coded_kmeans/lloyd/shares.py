@@ -52,7 +52,7 @@ def _decode_checked(field: Field, shares: Shares, group: GroupParameters) -> Arr
 
 def decode_centers(shares: Shares, group: GroupParameters, parameters: JobParameters) -> Array:
     """Return the quantized centers from shares keyed by worker position."""
-    return _decode_checked(PRIME_FIELD, shares, group)[0].astype(np.int64).reshape(parameters.cluster_count, -1)
+    return _decode_checked(PRIME_FIELD, shares, group)[:1].astype(np.int64).reshape(parameters.cluster_count, -1)
 
 
 def decode_labels(shares: Shares, group: GroupParameters, parameters: JobParameters) -> Array:

@@ -1,0 +1,112 @@
+"""Stored records. The metadata store holds them, and workers keep copies of those that release results."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from itertools import islice
+from typing import Literal, TypeVar
+
+import msgspec
+
+from coded_kmeans.api.objects import format_object_name
+from coded_kmeans.api.requests import Segment
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.errors import CodedKMeansError
+from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.lloyd.shares import count_blocks
+
+RECORD_FORMAT_VERSION = 1
+
+
+class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
+    job_id: str
+    parameters: JobParameters
+    initial_centers: tuple[str, ...]
+    """The object name in each group."""
+    segment_row_count: int
+    batch_block_limit: int
+    cutoff: float | None
+    created_at: float
+    state: Literal["open", "running", "succeeded", "failed", "cancelled"] = "open"
+    reason: str | None = None
+    row_count: int = 0
+    upload_count: int = 0
+    batch_sizes: tuple[tuple[int, ...], ...] = ()
+    """The segment count of each batch of each group. Set by the seal."""
+    committed_iteration: int = 0
+    sealed_at: float | None = None
+    ended_at: float | None = None
+
+
+class Manifest(msgspec.Struct, frozen=True, kw_only=True):
+    """An acknowledged upload."""
+
+    holder: str
+    name: str
+    sequence: int
+    fingerprint: str
+    segments: tuple[Segment, ...]
+    receipts: tuple[bytes, ...]
+
+    @property
+    def row_count(self) -> int:
+        return sum(segment.row_count for segment in self.segments)
+
+
+class Seal(msgspec.Struct, frozen=True):
+    """The content of a sealed job. Workers store it as commit record 0."""
+
+    job: JobRecord
+    manifests: tuple[Manifest, ...]
+    """Ordered by `sequence`."""
+
+
+class Commit(msgspec.Struct, frozen=True):
+    iteration: int
+    centers: tuple[str, ...]
+    """The object name in each group."""
+    labels: tuple[str, ...]
+    """The object name for each batch."""
+
+
+@dataclass(frozen=True)
+class Batch:
+    index: int
+    group_index: int
+    segments: tuple[Segment, ...]
+    block_counts: tuple[int, ...]
+
+    @property
+    def row_count(self) -> int:
+        return sum(segment.row_count for segment in self.segments)
+
+
+def list_group_segments(manifests: Iterable[Manifest], group_index: int) -> list[Segment]:
+    return [segment for manifest in manifests for segment in manifest.segments if segment.group_index == group_index]
+
+
+def list_batches(job: JobRecord, manifests: tuple[Manifest, ...], group: GroupParameters) -> list[Batch]:
+    batches: list[Batch] = []
+    for group_index, sizes in enumerate(job.batch_sizes):
+        remaining = iter(list_group_segments(manifests, group_index))
+        for size in sizes:
+            segments = tuple(islice(remaining, size))
+            block_counts = tuple(count_blocks(segment.row_count, group) for segment in segments)
+            batches.append(Batch(len(batches), group_index, segments, block_counts))
+    return batches
+
+
+def format_commit_name(job_id: str, iteration: int) -> str:
+    return format_object_name(job_id, "commit", iteration)
+
+
+Record = TypeVar("Record")
+
+
+def encode_record(record: object) -> bytes:
+    return bytes([RECORD_FORMAT_VERSION]) + msgspec.msgpack.encode(record)
+
+
+def decode_record(data: bytes | memoryview, record_type: type[Record]) -> Record:
+    if data[0] != RECORD_FORMAT_VERSION:
+        raise CodedKMeansError(f"a record has format version {data[0]}; this release reads {RECORD_FORMAT_VERSION}")
+    return msgspec.msgpack.decode(data[1:], type=record_type)

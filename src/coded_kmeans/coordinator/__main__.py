@@ -1,0 +1,8 @@
+"""`python -m coded_kmeans.coordinator CONFIG`: what the local launcher starts."""
+
+import sys
+from pathlib import Path
+
+from coded_kmeans.coordinator.main import run_coordinator
+
+run_coordinator(Path(sys.argv[1]))

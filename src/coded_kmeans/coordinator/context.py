@@ -1,0 +1,31 @@
+"""What the parts of one coordinator process share."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.coordinator.catalog import Catalog, TaskKey
+from coded_kmeans.coordinator.registry import WorkerRegistry
+from coded_kmeans.coordinator.view import MetadataView
+
+
+@dataclass(frozen=True)
+class Context:
+    cluster: ClusterConfig
+    index: int
+    catalog: Catalog
+    view: MetadataView
+    registry: WorkerRegistry
+    get_time: Callable[[], float]
+    """Seconds since the Unix epoch. Only cutoffs, retention and reports depend on it."""
+    stalls: dict[TaskKey, str] = field(default_factory=dict)
+    """The reason for each task of this coordinator that cannot go on."""
+
+    def get_members(self, group_index: int) -> tuple[int, ...]:
+        return self.view.placement.groups[group_index]
+
+    def count_responsive(self, group_index: int) -> int:
+        return len(self.registry.get_responsive_workers(self.get_members(group_index)))
+
+    def has_quorum(self, group_index: int) -> bool:
+        return self.count_responsive(group_index) >= self.cluster.group.quorum

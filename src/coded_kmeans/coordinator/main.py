@@ -1,0 +1,26 @@
+"""The coordinator process."""
+
+from pathlib import Path
+
+from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, load_config
+from coded_kmeans.api.process import run_service
+from coded_kmeans.coordinator.service import Coordinator
+from coded_kmeans.metadata.factory import open_store
+from coded_kmeans.net.tls import TlsNetwork
+
+
+def run_coordinator(config_path: Path) -> None:
+    config = load_config(config_path, CoordinatorConfig)
+    cluster = load_config(config.cluster, ClusterConfig)
+    network = TlsNetwork(config.ca_certificate, config.certificate, config.private_key)
+
+    async def serve() -> None:
+        credentials = config.etcd_ca_certificate, config.etcd_certificate, config.etcd_private_key
+        store = open_store(config.data_directory, config.etcd_endpoints, *credentials)
+        try:
+            coordinator = Coordinator(cluster, config.index, network, store, config.retention_seconds)
+            await coordinator.serve(config.listen_address)
+        finally:
+            await store.close()
+
+    run_service(serve)

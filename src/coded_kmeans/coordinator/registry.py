@@ -1,0 +1,113 @@
+"""The workers connected to this coordinator: their liveness and their inventories. Heartbeats bypass the metadata."""
+
+import asyncio
+import functools
+from collections.abc import Callable, Hashable, Sequence
+from dataclasses import dataclass, field
+
+import msgspec
+
+from coded_kmeans.api.control import (
+    CoordinatorMessage,
+    Failed,
+    Finished,
+    Heartbeat,
+    InventoryChange,
+    Reported,
+    WorkerMessage,
+)
+from coded_kmeans.coordinator.waiting import ChangeSignal
+from coded_kmeans.mpc.messages import build_mask
+from coded_kmeans.net.interface import Buffer, Connection
+
+RESPONSIVE_SECONDS = 3.0
+MAXIMUM_BACKLOG_BYTES = 8 * 2**20
+"""A connection to a worker that has stopped reading is closed at this backlog."""
+
+_decoder: msgspec.msgpack.Decoder[WorkerMessage] = msgspec.msgpack.Decoder(WorkerMessage)
+
+
+@dataclass(eq=False)
+class WorkerLink:
+    index: int
+    connection: Connection
+    heartbeat: Heartbeat = field(default_factory=lambda: Heartbeat(b"", 0, b"", {}))
+    last_seen: float = 0.0
+    objects: set[str] = field(default_factory=set)
+
+    def send(self, message: CoordinatorMessage | bytes, payload: Buffer = b"", key: Hashable = None) -> None:
+        """`message` may be encoded already."""
+        if self.connection.queued_bytes > MAXIMUM_BACKLOG_BYTES:
+            self.connection.close()
+        self.connection.send(message if isinstance(message, bytes) else msgspec.msgpack.encode(message), payload, key)
+
+
+class WorkerRegistry:
+    def __init__(self, worker_count: int) -> None:
+        self._worker_count = worker_count
+        self._loop = asyncio.get_running_loop()
+        self.links: dict[int, WorkerLink] = {}
+        """The workers whose inventory is complete."""
+        self.holders: dict[str, int] = {}
+        """For each object, the mask of the indexes of the connected workers that hold it."""
+        self.attempt_handlers: dict[bytes, Callable[[WorkerLink, Reported | Finished | Failed], None]] = {}
+        self.changed = ChangeSignal()
+
+    def accept(self, connection: Connection) -> None:
+        name = connection.peer.name
+        if not name.isdecimal() or int(name) >= self._worker_count:
+            connection.close()
+            return
+        link = WorkerLink(int(name), connection)
+        connection.start(functools.partial(self._handle_message, link), functools.partial(self._remove_link, link))
+
+    def get_responsive_workers(self, workers: Sequence[int]) -> list[int]:
+        oldest = self._loop.time() - RESPONSIVE_SECONDS
+        return [index for index in workers if (link := self.links.get(index)) and link.last_seen > oldest]
+
+    def get_responsive_mask(self, workers: Sequence[int]) -> int:
+        """Return a mask of worker indexes."""
+        return build_mask(self.get_responsive_workers(workers))
+
+    def _handle_message(self, link: WorkerLink, header: bytes, _: Buffer) -> None:
+        link.last_seen = self._loop.time()
+        match message := _decoder.decode(header):
+            case Heartbeat():
+                is_first, link.heartbeat = not link.heartbeat.incarnation, message
+                if is_first:
+                    self._add_link(link)
+            case InventoryChange():
+                link.objects.update(message.added)
+                link.objects.difference_update(message.removed)
+                if self.links.get(link.index) is link:
+                    self._update_holders(link.index, message.added, message.removed)
+            case _:
+                if handler := self.attempt_handlers.get(message.attempt_id):
+                    handler(link, message)
+
+    def _update_holders(self, worker_index: int, added: Sequence[str], removed: Sequence[str]) -> None:
+        bit = 1 << worker_index
+        for name in added:
+            self.holders[name] = self.holders.get(name, 0) | bit
+        for name in removed:
+            if mask := self.holders.get(name, 0) & ~bit:
+                self.holders[name] = mask
+            else:
+                self.holders.pop(name, None)
+        self.changed.notify()
+
+    def _add_link(self, link: WorkerLink) -> None:
+        if previous := self.links.get(link.index):
+            self._remove_link(previous)
+            previous.connection.close()
+        self.links[link.index] = link
+        self._update_holders(link.index, sorted(link.objects), ())
+
+    def _remove_link(self, link: WorkerLink) -> None:
+        if self.links.get(link.index) is link:
+            del self.links[link.index]
+            self._update_holders(link.index, (), list(link.objects))
+
+    def close(self) -> None:
+        for link in list(self.links.values()):
+            link.connection.close()

@@ -1,0 +1,167 @@
+"""A coordinator's answers to clients. Every read reflects all transactions that completed before it."""
+
+from coded_kmeans.api.requests import (
+    BeginUpload,
+    ChangeJob,
+    ClusterStatus,
+    CommitUpload,
+    CoordinatorRequest,
+    CreateJob,
+    Done,
+    GetClusterStatus,
+    GetJobStatus,
+    JobList,
+    JobStatus,
+    ListJobs,
+    ListTasks,
+    LocateResult,
+    Message,
+    ReplaceWorker,
+    ResultLocation,
+    TaskList,
+    TaskTiming,
+)
+from coded_kmeans.coordinator import lifecycle
+from coded_kmeans.coordinator.catalog import PLACEMENT_KEY, Placement, TaskResult, format_data_prefix
+from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.progress import JobProgress
+from coded_kmeans.coordinator.uploads import UploadService, get_receipt
+from coded_kmeans.errors import InvalidInputError, NotFoundError, PermissionDeniedError, RefusedError, UnavailableError
+from coded_kmeans.mpc.messages import decode_mask
+from coded_kmeans.net.interface import Buffer, Identity
+
+
+class RequestHandler:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._uploads = UploadService(context)
+
+    async def handle_request(self, peer: Identity, request: CoordinatorRequest, _: Buffer) -> tuple[Message, Buffer]:
+        return await self._answer_request(peer, request), b""
+
+    async def _answer_request(self, peer: Identity, request: CoordinatorRequest) -> Message:
+        context = self._context
+        match peer.role, request:
+            case "holder" | "admin", GetClusterStatus():
+                return await self._get_cluster_status()
+            case "holder" | "admin", GetJobStatus(job_id):
+                return self._describe_job(await self._get_progress(job_id))
+            case "holder" | "admin", ListJobs():
+                await context.view.refresh()
+                jobs = sorted(context.view.jobs.values(), key=lambda progress: progress.job.created_at)
+                return JobList(tuple(map(self._describe_job, jobs)))
+            case "holder", LocateResult(job_id, iteration):
+                return self._locate_result(peer.name, await self._get_progress(job_id), iteration)
+            case "holder", BeginUpload() as upload:
+                return await self._uploads.begin_upload(peer, upload)
+            case "holder", CommitUpload() as commit:
+                return await self._uploads.commit_upload(peer, commit)
+            case "admin", CreateJob(job_id) as creation:
+                await lifecycle.create_job(context, peer, creation)
+                return self._describe_job(await self._get_progress(job_id))
+            case "admin", ChangeJob(job_id, "delete"):
+                await lifecycle.delete_job(context, job_id)
+                return Done()
+            case "admin", ChangeJob(job_id, action):
+                await lifecycle.change_job(context, job_id, action)
+                return Done()
+            case "admin", ListTasks(job_id):
+                return await self._list_tasks(job_id)
+            case "admin", ReplaceWorker(worker_index):
+                await self._replace_worker(worker_index)
+                return await self._get_cluster_status()
+        raise PermissionDeniedError(f"{peer.role} {peer.name!r} may not send {type(request).__name__} requests")
+
+    async def _get_progress(self, job_id: str) -> JobProgress:
+        await lifecycle.read_current_job(self._context, job_id)
+        await self._context.view.refresh()
+        if progress := self._context.view.jobs.get(job_id):
+            return progress
+        raise UnavailableError(f"job {job_id} changed while it was being read")
+
+    def _find_pause_reason(self, job_id: str) -> str | None:
+        context = self._context
+        others = [record for index, record in context.view.coordinators.items() if index != context.index]
+        for group_index in range(context.cluster.group_count):
+            if not context.has_quorum(group_index) and not any(group_index in each.reachable_groups for each in others):
+                return (
+                    f"group {group_index} has {context.count_responsive(group_index)} responsive workers "
+                    f"and needs {context.cluster.group.quorum}"
+                )
+        stalls = [record.stalls[job_id] for record in context.view.coordinators.values() if job_id in record.stalls]
+        return stalls[0] if stalls else None
+
+    def _describe_job(self, progress: JobProgress) -> JobStatus:
+        job = progress.job
+        pause_reason = self._find_pause_reason(job.job_id) if job.state == "running" else None
+        return JobStatus(
+            job_id=job.job_id,
+            state="paused" if pause_reason else job.state,
+            committed_iteration=job.committed_iteration,
+            reason=pause_reason or job.reason,
+            parameters=job.parameters,
+            row_count=job.row_count,
+            uploads=tuple(map(get_receipt, progress.manifests)),
+            completed_row_passes=progress.completed_row_passes,
+            cutoff=job.cutoff,
+            created_at=job.created_at,
+            sealed_at=job.sealed_at,
+            ended_at=job.ended_at,
+        )
+
+    def _locate_result(self, holder: str, progress: JobProgress, iteration: int | None) -> ResultLocation:
+        job = progress.job
+        if iteration is None:
+            iteration = max(job.committed_iteration, 1)
+        if not 1 <= iteration <= job.parameters.iteration_count:
+            raise NotFoundError(
+                f"job {job.job_id} has iterations 1 to {job.parameters.iteration_count}, not {iteration}"
+            )
+        if iteration > job.committed_iteration:
+            raise RefusedError(f"job {job.job_id} has not committed iteration {iteration}; its state is {job.state}")
+        uploads = {manifest.name: manifest.segments for manifest in progress.manifests if manifest.holder == holder}
+        return ResultLocation(iteration, job.parameters, self._context.view.placement.groups, uploads)
+
+    async def _list_tasks(self, job_id: str) -> TaskList:
+        await self._context.catalog.read_job(job_id)
+        results = await self._context.catalog.read_records(format_data_prefix(job_id, "result/"), TaskResult)
+        timings = [
+            TaskTiming(
+                each.key.pass_index, each.key.kind, each.group_index, each.row_count, each.started_at, each.finished_at
+            )
+            for each in results
+        ]
+        return TaskList(tuple(timings))
+
+    async def _get_cluster_status(self) -> ClusterStatus:
+        context = self._context
+        await context.view.refresh()
+        placement, registry = context.view.placement, context.registry
+        ready = registry.get_responsive_workers(placement.spare_workers)
+        for members in placement.groups:
+            responsive = registry.get_responsive_mask(members)
+            for index in registry.get_responsive_workers(members):
+                if not responsive & ~decode_mask(registry.links[index].heartbeat.connected_peers) & ~(1 << index):
+                    ready.append(index)
+        all_responsive = registry.get_responsive_workers(range(len(context.cluster.worker_addresses)))
+        return ClusterStatus(placement.groups, placement.spare_workers, tuple(all_responsive), tuple(sorted(ready)))
+
+    async def _replace_worker(self, worker_index: int) -> None:
+        """A replaced worker never becomes a spare: it may still hold the shares of its position."""
+        context = self._context
+        if not 0 <= worker_index < len(context.cluster.worker_addresses):
+            raise InvalidInputError(f"workers are 0 to {len(context.cluster.worker_addresses) - 1}, not {worker_index}")
+        while True:
+            placement, revision = await context.catalog.read_placement(context.cluster)
+            if worker_index in placement.spare_workers:
+                raise InvalidInputError(f"worker {worker_index} is a spare")
+            if not any(worker_index in members for members in placement.groups):
+                return
+            if not (spares := context.registry.get_responsive_workers(placement.spare_workers)):
+                raise RefusedError("no spare worker is responsive")
+            groups = tuple(
+                tuple(spares[0] if each == worker_index else each for each in row) for row in placement.groups
+            )
+            changed = Placement(groups, tuple(each for each in placement.spare_workers if each != spares[0]))
+            if await context.catalog.write({PLACEMENT_KEY: revision}, {PLACEMENT_KEY: changed}):
+                return

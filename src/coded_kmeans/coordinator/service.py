@@ -1,0 +1,89 @@
+"""The coordinator. It holds nothing durable and never a share, so any other coordinator can replace it."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Callable
+
+from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.requests import CoordinatorRequest
+from coded_kmeans.coordinator import lifecycle
+from coded_kmeans.coordinator.catalog import Catalog
+from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.group_driver import GroupDriver
+from coded_kmeans.coordinator.leases import RENEWAL_SECONDS, LeaseKeeper
+from coded_kmeans.coordinator.reconciler import PERIOD_SECONDS, Reconciler
+from coded_kmeans.coordinator.registry import WorkerRegistry
+from coded_kmeans.coordinator.requests import RequestHandler
+from coded_kmeans.coordinator.view import POLL_SECONDS, MetadataView
+from coded_kmeans.coordinator.waiting import ChangeSignal, repeat_forever
+from coded_kmeans.errors import NotFoundError, UnavailableError
+from coded_kmeans.metadata.interface import MetadataStore
+from coded_kmeans.net.interface import Connection, Network
+from coded_kmeans.net.rpc import serve_requests
+
+SHUTDOWN_SECONDS = 1.0
+
+
+class Coordinator:
+    def __init__(
+        self,
+        cluster: ClusterConfig,
+        index: int,
+        network: Network,
+        store: MetadataStore,
+        retention_seconds: int | None = None,
+        get_time: Callable[[], float] = time.time,
+    ) -> None:
+        catalog, registry = Catalog(store), WorkerRegistry(len(cluster.worker_addresses))
+        self._context = Context(cluster, index, catalog, MetadataView(cluster, catalog), registry, get_time)
+        self._network, self._retention_seconds = network, retention_seconds
+        self._handler = RequestHandler(self._context)
+
+    async def serve(self, listen_address: str) -> None:
+        """Run until cancelled."""
+        context, tasks = self._context, asyncio.TaskGroup()
+        view, leases = context.view, LeaseKeeper(context, tasks, self._drive_resource)
+        listener = await self._network.listen(listen_address, self._accept_connection)
+        try:
+            async with tasks:
+                tasks.create_task(repeat_forever(leases.renew_lease, ChangeSignal(), RENEWAL_SECONDS))
+                tasks.create_task(repeat_forever(view.refresh, context.catalog.written, POLL_SECONDS))
+                tasks.create_task(repeat_forever(leases.update_leases, view.changed, PERIOD_SECONDS))
+                tasks.create_task(repeat_forever(Reconciler(context).reconcile_workers, view.changed, PERIOD_SECONDS))
+                tasks.create_task(repeat_forever(self._apply_deadlines, view.changed, PERIOD_SECONDS))
+        finally:
+            listener.close()
+            context.registry.close()
+            with contextlib.suppress(UnavailableError, TimeoutError):
+                await asyncio.wait_for(leases.revoke_lease(), SHUTDOWN_SECONDS)
+
+    def _accept_connection(self, connection: Connection) -> None:
+        if connection.peer.role == "worker":
+            self._context.registry.accept(connection)
+        else:
+            serve_requests(connection, CoordinatorRequest, self._handler.handle_request)
+
+    async def _drive_resource(self, resource: str, fence: dict[str, int]) -> None:
+        context = self._context
+        kind, _, name = resource.partition("/")
+
+        async def commit_iteration() -> None:
+            if progress := context.view.jobs.get(name):
+                await lifecycle.commit_iteration(context, progress, fence)
+
+        if kind == "group":
+            await GroupDriver(context, int(name), fence).run()
+        else:
+            await repeat_forever(commit_iteration, context.view.changed, PERIOD_SECONDS)
+
+    async def _apply_deadlines(self) -> None:
+        """Seal the jobs whose cutoff has passed, and delete those whose retention period has ended."""
+        context, retention_seconds = self._context, self._retention_seconds
+        for job_id, progress in list(context.view.jobs.items()):
+            with contextlib.suppress(NotFoundError):
+                ended_at = progress.job.ended_at
+                if lifecycle.is_past_cutoff(context, progress.job):
+                    await lifecycle.read_current_job(context, job_id)
+                elif ended_at and retention_seconds is not None and context.get_time() > ended_at + retention_seconds:
+                    await lifecycle.delete_job(context, job_id, progress.revision)

@@ -1,0 +1,50 @@
+"""Segment and batch sizes, from the workers' memory budget."""
+
+import itertools
+
+from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.coding.group import LANE_COUNT
+from coded_kmeans.lloyd.assignment import AssignmentPass
+from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.mpc.preprocessing import Preprocessing
+from coded_kmeans.net.interface import MAXIMUM_PAYLOAD_BYTES
+
+BATCHES_IN_FLIGHT = 1
+MAXIMUM_SEGMENT_BLOCKS = 1024
+MAXIMUM_SEGMENT_BYTES = 2**20
+"""Of one worker's share."""
+_PROBE_BLOCK_COUNT = 2**16
+
+
+def count_block_bytes(parameters: JobParameters) -> int:
+    """Return the size of one worker's share of one block of rows."""
+    return (parameters.feature_count + 1) * LANE_COUNT * 8
+
+
+def choose_batch_block_limit(cluster: ClusterConfig, parameters: JobParameters) -> int:
+    """The worst case is a worker that has fallen behind and holds all of an attempt's messages beside its rows."""
+    preprocessing = Preprocessing(cluster.group)
+    AssignmentPass(preprocessing, parameters, _PROBE_BLOCK_COUNT, needs_totals=True)
+    cost = preprocessing.predict_cost()
+    memory_bytes = cost.sent_bytes + 2 * _PROBE_BLOCK_COUNT * count_block_bytes(parameters)
+    scale = min(
+        cluster.worker_memory_budget_bytes / BATCHES_IN_FLIGHT / memory_bytes,
+        MAXIMUM_PAYLOAD_BYTES / 8 / cost.largest_message_bytes,
+    )
+    return max(int(scale * _PROBE_BLOCK_COUNT), 1)
+
+
+def choose_segment_block_count(parameters: JobParameters, batch_block_limit: int) -> int:
+    block_count = min(MAXIMUM_SEGMENT_BYTES // count_block_bytes(parameters), MAXIMUM_SEGMENT_BLOCKS)
+    return max(min(block_count, batch_block_limit // 4), 1)
+
+
+def choose_batch_sizes(block_counts: list[int], block_limit: int) -> tuple[int, ...]:
+    """Return the segment counts of consecutive batches of similar size, none above `block_limit` blocks."""
+    total = sum(block_counts)
+    if total <= block_limit:
+        return (len(block_counts),) if block_counts else ()
+    # A batch takes the segments that start in its interval, so it exceeds the interval by less than one segment.
+    batch_count = -(-total // (block_limit - max(block_counts) + 1))
+    starts = itertools.accumulate(block_counts[:-1], initial=0)
+    return tuple(len(list(run)) for _, run in itertools.groupby(starts, lambda start: start * batch_count // total))

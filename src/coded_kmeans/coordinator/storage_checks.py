@@ -1,0 +1,38 @@
+"""Checks that a group has room for new shares, and that it holds the ones that a client claims to have stored."""
+
+from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.requests import Encoding
+from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.sizing import count_block_bytes
+from coded_kmeans.errors import RefusedError
+from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.mpc.messages import decode_mask
+
+RESERVED_DISK_BYTES = 32 * 2**20
+
+
+def check_free_disk(context: Context, group_index: int, parameters: JobParameters, block_count: int) -> None:
+    """Refuse `block_count` blocks and their results if more than S workers are known to lack the space."""
+    center_bytes = parameters.cluster_count * (parameters.feature_count + 1) * 8
+    result_bytes = parameters.iteration_count * (block_count * parameters.label_bits + 2 * center_bytes)
+    byte_count = block_count * count_block_bytes(parameters) + result_bytes + RESERVED_DISK_BYTES
+    links = [context.registry.links.get(index) for index in context.get_members(group_index)]
+    full_workers = [link.index for link in links if link and link.heartbeat.free_bytes < byte_count]
+    if len(full_workers) > context.cluster.fault_threshold:
+        raise RefusedError(
+            f"each worker of group {group_index} needs {byte_count / 2**20:.0f} MiB of free disk, "
+            f"which workers {full_workers} lack"
+        )
+
+
+def has_receipt_quorum(cluster: ClusterConfig, encoding: Encoding) -> bool:
+    return (decode_mask(encoding.receipts) & (1 << cluster.group_size) - 1).bit_count() >= cluster.group.quorum
+
+
+def count_copies(context: Context, group_index: int, name: str, encoding: Encoding) -> int:
+    """Count the workers that hold `name`. A receipt counts only while its worker's inventory is not known."""
+    registry, receipts = context.registry, decode_mask(encoding.receipts)
+    return sum(
+        name in registry.links[index].objects if index in registry.links else receipts >> position & 1
+        for position, index in enumerate(context.get_members(group_index))
+    )

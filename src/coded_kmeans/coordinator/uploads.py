@@ -1,0 +1,190 @@
+"""Planning and acknowledging uploads. An upload is keyed by job, holder and name, so a retry never counts twice."""
+
+import asyncio
+
+import msgspec
+
+from coded_kmeans.api.objects import compute_token, format_uploaded_name
+from coded_kmeans.api.records import JobRecord, Manifest
+from coded_kmeans.api.requests import (
+    BeginUpload,
+    CommitUpload,
+    Encoding,
+    MissingSegments,
+    PlannedSegment,
+    Segment,
+    UploadPlan,
+    UploadReceipt,
+)
+from coded_kmeans.coordinator.catalog import JOB_PREFIX, format_data_prefix, format_upload_key
+from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.lifecycle import read_current_job
+from coded_kmeans.coordinator.storage_checks import check_free_disk, count_copies, has_receipt_quorum
+from coded_kmeans.errors import InvalidInputError, RefusedError
+from coded_kmeans.lloyd.limits import check_job_limits
+from coded_kmeans.lloyd.shares import count_blocks
+from coded_kmeans.mpc.messages import build_mask, encode_mask
+from coded_kmeans.net.interface import Identity
+
+MAXIMUM_UPLOAD_COUNT = 4096
+MAXIMUM_UPLOAD_SEGMENTS = 4096
+"""Keeps a manifest within one metadata value."""
+INVENTORY_WAIT_SECONDS = 5.0
+"""A worker's receipt may reach the holder before its inventory change reaches the coordinator."""
+
+
+class Allocation(msgspec.Struct, frozen=True):
+    """The group and the row count of each segment of an upload that has begun."""
+
+    fingerprint: str
+    segments: tuple[tuple[int, int], ...]
+
+
+def get_receipt(manifest: Manifest) -> UploadReceipt:
+    return UploadReceipt(manifest.holder, manifest.name, manifest.row_count)
+
+
+class UploadService:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._lock = asyncio.Lock()  # Only reduces conflicts: the transactions are conditional.
+
+    async def _read_state(self, holder: Identity, upload: BeginUpload) -> UploadReceipt | tuple[JobRecord, int]:
+        """Return the stored receipt, or else the open job and its revision."""
+        context = self._context
+        job, revision = await read_current_job(context, upload.job_id)
+        # Read after the job: if the job is closed, the absence of a manifest is final.
+        key = format_upload_key(job.job_id, "manifest/", holder.name, upload.name)
+        if manifest := (await context.catalog.read(key, Manifest))[0]:
+            if (manifest.fingerprint, manifest.row_count) != (upload.fingerprint, upload.row_count):
+                raise InvalidInputError(
+                    f"job {job.job_id} already has an upload named {upload.name!r} with other rows; use another name"
+                )
+            return get_receipt(manifest)
+        if job.state != "open":
+            cause = f"is {job.state}" if job.sealed_at is None else "is sealed"
+            raise RefusedError(f"job {job.job_id} {cause}, so upload {upload.name!r} is not part of it")
+        check_job_limits(job.parameters, context.cluster.group, job.row_count + upload.row_count)
+        if job.upload_count >= MAXIMUM_UPLOAD_COUNT:
+            raise InvalidInputError(f"job {job.job_id} has reached the limit of {MAXIMUM_UPLOAD_COUNT} uploads")
+        if upload.row_count > (row_limit := MAXIMUM_UPLOAD_SEGMENTS * job.segment_row_count):
+            raise InvalidInputError(f"one upload to this job is limited to {row_limit} rows; split it into several")
+        return job, revision
+
+    async def _allocate_segments(self, job: JobRecord, upload: BeginUpload) -> Allocation:
+        """Give each segment to the group with the fewest rows."""
+        context = self._context
+        loads = [0] * context.cluster.group_count
+        for other in await context.catalog.read_records(format_data_prefix(job.job_id, "allocation/"), Allocation):
+            for group_index, row_count in other.segments:
+                loads[group_index] += row_count
+        previous_loads, segments = list(loads), []
+        for start in range(0, upload.row_count, job.segment_row_count):
+            segments.append((loads.index(min(loads)), min(job.segment_row_count, upload.row_count - start)))
+            loads[segments[-1][0]] += segments[-1][1]
+        for group_index, (load, previous_load) in enumerate(zip(loads, previous_loads, strict=True)):
+            if block_count := count_blocks(load - previous_load, context.cluster.group):
+                check_free_disk(context, group_index, job.parameters, block_count)
+        return Allocation(upload.fingerprint, tuple(segments))
+
+    def _find_stored_encodings(self, job_id: str) -> dict[tuple[str, int], Encoding]:
+        """Return the encodings that a quorum holds, by their name without the encoding id and by group."""
+        context, encodings = self._context, {}
+        for name, holders in context.registry.holders.items():
+            if name.startswith(f"{job_id}/rows-") and holders.bit_count() >= context.cluster.group.quorum:
+                prefix, _, encoding_id = name.rpartition("-")
+                for group_index, members in enumerate(context.view.placement.groups):
+                    if holders & build_mask(members):
+                        receipts = build_mask(position for position, each in enumerate(members) if holders >> each & 1)
+                        if receipts.bit_count() >= context.cluster.group.quorum:
+                            encodings[f"{prefix}-", group_index] = Encoding(encoding_id, encode_mask(receipts))
+        return encodings
+
+    async def begin_upload(self, holder: Identity, upload: BeginUpload) -> UploadReceipt | UploadPlan:
+        context, key = self._context, format_upload_key(upload.job_id, "allocation/", holder.name, upload.name)
+        async with self._lock:
+            while True:
+                if isinstance(state := await self._read_state(holder, upload), UploadReceipt):
+                    return state
+                job, job_revision = state
+                allocation, revision = await context.catalog.read(key, Allocation)
+                if allocation and _is_allocation_of(allocation, upload):
+                    stored = self._find_stored_encodings(job.job_id)
+                    break
+                allocation, stored = await self._allocate_segments(job, upload), {}
+                conditions = {key: revision, JOB_PREFIX + job.job_id: job_revision}
+                if await context.catalog.write(conditions, {key: allocation}):
+                    break
+        await context.view.refresh()
+        segments = []
+        for index, (group_index, row_count) in enumerate(allocation.segments):
+            segment_key = _compute_segment_key(upload, index)
+            prefix = format_uploaded_name(job.job_id, "rows", holder, segment_key, encoding_id="")
+            segments.append(PlannedSegment(segment_key, group_index, row_count, stored.get((prefix, group_index))))
+        return UploadPlan(context.view.placement.groups, tuple(segments))
+
+    async def _wait_for_copies(self, segments: list[Segment], encodings: tuple[Encoding, ...]) -> list[int]:
+        """Return the indexes of the segments that fewer than Q workers hold."""
+        context, loop = self._context, asyncio.get_running_loop()
+        deadline, missing = loop.time() + INVENTORY_WAIT_SECONDS, list(range(len(segments)))
+        while True:
+            missing = [
+                index
+                for index in missing
+                if count_copies(context, segments[index].group_index, segments[index].object_name, encodings[index])
+                < context.cluster.group.quorum
+            ]
+            if not missing or loop.time() > deadline:
+                return missing
+            await asyncio.sleep(0.02)
+
+    async def commit_upload(self, holder: Identity, request: CommitUpload) -> UploadReceipt | MissingSegments:
+        context, upload, encodings = self._context, request.upload, request.encodings
+        if isinstance(state := await self._read_state(holder, upload), UploadReceipt):
+            return state
+        allocation_key = format_upload_key(upload.job_id, "allocation/", holder.name, upload.name)
+        allocation, allocation_revision = await context.catalog.read(allocation_key, Allocation)
+        if not allocation or not _is_allocation_of(allocation, upload) or len(allocation.segments) != len(encodings):
+            if isinstance(state := await self._read_state(holder, upload), UploadReceipt):
+                return state
+            raise RefusedError(f"upload {upload.name!r} has not begun, or another one of that name has replaced it")
+        if not all(has_receipt_quorum(context.cluster, encoding) for encoding in encodings):
+            raise InvalidInputError(f"every segment needs {context.cluster.group.quorum} receipts")
+        segments = []
+        for index, (encoding, layout) in enumerate(zip(encodings, allocation.segments, strict=True)):
+            key = _compute_segment_key(upload, index)
+            segments.append(
+                Segment(format_uploaded_name(upload.job_id, "rows", holder, key, encoding.encoding_id), *layout)
+            )
+        if missing := await self._wait_for_copies(segments, encodings):
+            return MissingSegments(tuple(missing))
+
+        async with self._lock:
+            if isinstance(state := await self._read_state(holder, upload), UploadReceipt):
+                return state
+            job, revision = state
+            manifest = Manifest(
+                holder=holder.name,
+                name=upload.name,
+                sequence=job.upload_count,
+                fingerprint=upload.fingerprint,
+                segments=tuple(segments),
+                receipts=tuple(encoding.receipts for encoding in encodings),
+            )
+            job = msgspec.structs.replace(
+                job, row_count=job.row_count + upload.row_count, upload_count=job.upload_count + 1
+            )
+            records = {format_upload_key(job.job_id, "manifest/", holder.name, upload.name): manifest}
+            # The condition on the allocation makes the refusal above final for a delayed duplicate of this request.
+            if await context.catalog.write_job(job, revision, records, {allocation_key: allocation_revision}):
+                return get_receipt(manifest)
+        return await self.commit_upload(holder, request)
+
+
+def _is_allocation_of(allocation: Allocation, upload: BeginUpload) -> bool:
+    row_count = sum(row_count for _, row_count in allocation.segments)
+    return (allocation.fingerprint, row_count) == (upload.fingerprint, upload.row_count)
+
+
+def _compute_segment_key(upload: BeginUpload, index: int) -> str:
+    return compute_token(upload.name, upload.fingerprint, upload.row_count, index)

@@ -1,0 +1,50 @@
+"""Waiting for changes and retrying through metadata outages."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Awaitable, Callable
+from typing import NoReturn
+
+from coded_kmeans.errors import UnavailableError
+
+RETRY_SECONDS = 0.25
+
+logger = logging.getLogger(__name__)
+
+
+class ChangeSignal:
+    """Wakes the coordinator's control loops. Each re-reads the state it depends on, so none can miss a change."""
+
+    def __init__(self) -> None:
+        self.count = 0
+        self._event = asyncio.Event()
+
+    def notify(self) -> None:
+        self.count += 1
+        self._event.set()
+        self._event = asyncio.Event()
+
+    async def wait(self, timeout_seconds: float, seen_count: int | None = None) -> None:
+        """Return at the next change, at once if there has been one since `seen_count`, or at the timeout."""
+        if seen_count in (None, self.count):
+            event = self._event
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(timeout_seconds):
+                    await event.wait()
+
+
+async def repeat_forever(step: Callable[[], Awaitable[None]], signal: ChangeSignal, period_seconds: float) -> NoReturn:
+    """Run `step` after every change and at least once a period. A metadata outage only delays it."""
+    is_failing = False
+    while True:
+        seen_count = signal.count
+        try:
+            await step()
+            is_failing = False
+        except UnavailableError as error:
+            if not is_failing:
+                logger.warning("retrying: %s", error)
+            is_failing = True
+            await asyncio.sleep(RETRY_SECONDS)
+        await signal.wait(period_seconds, seen_count)

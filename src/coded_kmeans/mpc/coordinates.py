@@ -1,0 +1,152 @@
+"""The exchange at the core of both conversions: values in one field become code coordinates in the other.
+
+The values are cut into one slice per row of the conversion code B, and `B z = values` is solved on shares. Each
+coordinate of `z` is known to one worker, its owner, who deals it in the target field. Free coordinates are dealt at
+random with the pads; pivots are opened to owners that the arbiter picks. No worker owns two coordinates of a rotation.
+"""
+
+import functools
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+
+from coded_kmeans.coding.lagrange import get_code
+from coded_kmeans.coding.reed_muller import get_conversion_code
+from coded_kmeans.fields.field import Array, Field
+from coded_kmeans.fields.random import RandomStream
+from coded_kmeans.mpc.messages import NO_OWNER, PivotAssignment, PivotDecision, PivotReport, build_mask, encode_mask
+from coded_kmeans.mpc.preprocessing import Preprocessing
+from coded_kmeans.mpc.session import Payload, Session, Step
+
+
+@dataclass(frozen=True)
+class Direction:
+    """What distinguishes the two conversions. A unit is one GF(2**8) polynomial's worth of values."""
+
+    source_field: Field
+    source_degree: int
+    source_unit_size: int
+    target_field: Field
+    target_unit_size: int
+    sample: Callable[[int, RandomStream], Array]
+    """Returns source shares[worker, :] of a uniformly random coordinate with this many units."""
+    translate: Callable[[Array], Array]
+    """Maps source secrets[slot, coordinate, :] to target secrets[slot, coordinate, :]."""
+
+
+def _group_pivots(assignment: PivotAssignment) -> dict[int, list[int]]:
+    """Return the pivots of each owner, in the order in which its messages carry them."""
+    pivots = defaultdict(list)
+    for pivot, owner in enumerate(assignment.owners):
+        if owner != NO_OWNER:
+            pivots[owner].append(pivot)
+    return dict(pivots)
+
+
+class CoordinateExchange:
+    def __init__(self, preprocessing: Preprocessing, direction: Direction, unit_count: int) -> None:
+        group = preprocessing.group
+        self._preprocessing, self._direction = preprocessing, direction
+        self._source, self._target = get_code(direction.source_field, group), get_code(direction.target_field, group)
+        self.code = code = get_conversion_code(group)
+        pivot_count = code.rotation_count * len(code.pivots)
+        self.coordinate_units = -(-unit_count // pivot_count)
+        self._source_size = self.coordinate_units * direction.source_unit_size
+        self._target_size = self.coordinate_units * direction.target_unit_size
+        part_bytes = [
+            self._source_size * direction.source_field.dtype.itemsize,
+            self._target_size * direction.target_field.dtype.itemsize,
+        ]
+        self._byte_count = code.rotation_count * code.length * sum(part_bytes)
+        self._step_index = preprocessing.reserve_step()
+        self._free = preprocessing.reserve_contribution(self._generate_free_coordinate, part_bytes)
+        most_pivots = -(-pivot_count // group.quorum)
+        for message_bytes in part_bytes:
+            preprocessing.record_messages(pivot_count / most_pivots, most_pivots * message_bytes)
+
+    def _deal_in_target_field(self, source_shares: dict[int, Payload], stream: RandomStream) -> Array:
+        secrets = self._source.decode(source_shares, self._direction.source_degree)
+        translated = self._direction.translate(secrets.reshape(len(secrets), -1, self._source_size))
+        return self._target.encode(translated.reshape(len(secrets), -1), stream)
+
+    def _generate_free_coordinate(self, stream: RandomStream) -> list[Array]:
+        shares = self._direction.sample(self.coordinate_units, stream)
+        return [shares, self._deal_in_target_field(dict(enumerate(shares)), stream)]
+
+    def _solve_pivots(self, values: Array, free_shares: dict[int, Payload]) -> Array:
+        """Return source shares[rotation * row, :]."""
+        code, field = self.code, self._source.field
+        slices = np.zeros((len(code.pivots), code.rotation_count, self._source_size), field.dtype)
+        slices.reshape(-1)[: values.size] = values.reshape(-1)
+        solver = (code.solver % field.characteristic).astype(field.dtype)
+        pivots = []
+        for rotation in range(code.rotation_count):
+            owners = code.get_free_owners(self._preprocessing.dealers, rotation)
+            pivots.append(field.matmul(solver, [*slices[:, rotation], *(free_shares[owner] for owner in owners)]))
+        return np.concatenate(pivots)
+
+    async def _serve_as_owner(self, session: Session, step: Step, round_index: int) -> None:
+        shares = await session.receive_codeword(step, 2 * round_index, self._source, self._direction.source_degree)
+        deal = functools.partial(self._deal_in_target_field, shares, RandomStream())
+        session.send(step, 2 * round_index + 1, enumerate(await session.channel.compute(deal, self._byte_count)))
+
+    async def _exchange_pivots(self, session: Session, pivots: Array) -> list[Array]:
+        """Open `pivots` to their owners, round by round, and return the agreed target shares of each."""
+        step = session.begin_step(self._step_index)
+        rounds: list[dict[int, list[int]]] = []
+        heard: list[int] = []
+        missing = build_mask(range(len(pivots)))
+
+        def report_heard(is_urgent: bool) -> None:
+            session.channel.report(PivotReport(self._step_index, tuple(map(encode_mask, heard))), is_urgent)
+
+        def record_deal(round_index: int, owner: int) -> None:
+            nonlocal missing
+            heard[round_index] |= 1 << owner
+            missing &= ~build_mask(rounds[round_index][owner])
+            report_heard(is_urgent=not missing)
+
+        report_heard(is_urgent=True)
+        while isinstance(decision := await session.receive_decision(self._step_index), PivotAssignment):
+            round_index, owned = len(rounds), _group_pivots(decision)
+            rounds.append(owned)
+            heard.append(0)
+            if session.position in owned:
+                session.start_duty(self._serve_as_owner(session, step, round_index))
+            session.send(step, 2 * round_index, ((owner, pivots[indexes]) for owner, indexes in owned.items()))
+            session.inboxes[step.get_tag(2 * round_index + 1)].watch(functools.partial(record_deal, round_index))
+        assert isinstance(decision, PivotDecision)
+
+        dealt: dict[int, Array] = {}
+        for round_index, owned in enumerate(rounds):
+            owners = [owner for owner in owned if any(decision.rounds[pivot] == round_index for pivot in owned[owner])]
+            inbox = session.inboxes[step.get_tag(2 * round_index + 1)]
+            await inbox.wait_for_senders(owners)
+            messages = inbox.close()
+            for owner in owners:
+                shares = np.frombuffer(messages[owner], self._target.field.dtype).reshape(-1, self._target_size)
+                for pivot, share in zip(owned[owner], shares, strict=True):
+                    if decision.rounds[pivot] == round_index:
+                        dealt[pivot] = share
+        return [dealt[pivot] for pivot in range(len(pivots))]
+
+    async def run(self, session: Session, values: Array) -> Array:
+        """Return target shares[coordinate, rotation, :]. B times them is (row, rotation, unit), in `values` order."""
+        code, dtype = self.code, self._target.field.dtype
+        free_sources, free_targets = self._free.take_parts()
+        solve_pivots = functools.partial(self._solve_pivots, values, free_sources)
+        pivots = await self._exchange_pivots(session, await session.channel.compute(solve_pivots, self._byte_count))
+
+        def assemble_coordinates() -> Array:
+            coordinates = np.empty((code.length, code.rotation_count, self._target_size), dtype)
+            for rotation in range(code.rotation_count):
+                owners = code.get_free_owners(self._preprocessing.dealers, rotation)
+                for index, owner in zip(code.free_coordinates, owners, strict=True):
+                    coordinates[index, rotation] = np.frombuffer(free_targets[owner], dtype)
+                for row, index in enumerate(code.pivots):
+                    coordinates[index, rotation] = pivots[rotation * len(code.pivots) + row]
+            return coordinates
+
+        return await session.channel.compute(assemble_coordinates, self._byte_count // 8)

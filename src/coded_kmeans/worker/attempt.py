@@ -1,0 +1,153 @@
+"""One attempt on one worker: connects its protocol session to the mesh, the disk and the coordinator."""
+
+import asyncio
+import hashlib
+import logging
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from typing import TypeVar
+
+import msgspec
+
+from coded_kmeans.api.control import Failed, Finished, Plan, Reported, WorkerMessage
+from coded_kmeans.api.requests import StageMetrics
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.mpc.messages import Report
+from coded_kmeans.mpc.preprocessing import Preprocessing
+from coded_kmeans.mpc.session import Payload, ProtocolError, Session
+from coded_kmeans.net.diagnostics import describe_exception
+from coded_kmeans.net.mesh import Mesh
+from coded_kmeans.worker.programs import build_program
+from coded_kmeans.worker.shares import ShareStore
+
+Result = TypeVar("Result")
+
+THREAD_THRESHOLD_BYTES = 256 * 1024
+"""Smaller kernels run on the event loop, where they cost less than a thread switch."""
+MINIMUM_REPORT_DELAY_SECONDS = 0.01
+
+logger = logging.getLogger(__name__)
+
+
+class WorkerAttempt:
+    """Implements `Channel`. It runs from construction until `end`, since slower workers still need it as a king."""
+
+    def __init__(
+        self,
+        plan: Plan,
+        group: GroupParameters,
+        position: int,
+        mesh: Mesh,
+        store: ShareStore,
+        notify: Callable[[WorkerMessage], None],
+        stages: defaultdict[str, StageMetrics],
+    ) -> None:
+        self.plan = plan
+        self._mesh, self._store, self._notify, self._stages = mesh, store, notify, stages
+        self._positions = {worker: index for index, worker in enumerate(plan.workers) if plan.incarnations[index]}
+        self._loop = asyncio.get_running_loop()
+        self._tasks = asyncio.TaskGroup()
+        digest = hashlib.sha256(msgspec.msgpack.encode(plan)).digest()
+        self.session = Session(group, position, digest, self, self._tasks)
+        self._progress = self._kernel_count = 0
+        self._stage: tuple[str, float] | None = None
+        self._first_report_times: dict[int, float] = {}
+        self._delayed_reports: dict[int, Report] = {}
+        self._is_active = True
+        self._task = asyncio.create_task(self._run())
+
+    def receive(self, worker_index: int, tag: bytes, payload: Payload) -> None:
+        if self._is_active and (position := self._positions.get(worker_index)) is not None:
+            self._progress += 1
+            self.session.inboxes[tag].add(position, payload)
+
+    def measure_progress(self) -> int:
+        self._progress += self._kernel_count
+        return self._progress
+
+    def end(self) -> None:
+        self._is_active = False
+        self._task.cancel()
+        self._mesh.discard(self.plan.attempt_id)
+        # Session and channel refer to each other, so the garbage collector would free these buffers late.
+        for inbox in self.session.inboxes.values():
+            inbox.close()
+
+    def send(self, tag: bytes, messages: Iterable[tuple[int, Payload]], stage: str) -> None:
+        plan, byte_count = self.plan, 0
+        header = plan.attempt_id + tag
+        for position, payload in messages:
+            if self._is_active and plan.incarnations[position]:
+                self._mesh.send(plan.workers[position], header, payload, plan.attempt_id)
+                byte_count += len(payload) * (position != self.session.position)
+        self._get_stage_metrics(stage).sent_bytes += byte_count
+
+    def report(self, report: Report, is_urgent: bool) -> None:
+        now = self._loop.time()
+        elapsed = now - self._first_report_times.setdefault(report.step, now)
+        if not is_urgent and report.step not in self._delayed_reports:
+            # The delay grows with the step's age, so a slow step causes only logarithmically many reports.
+            self._loop.call_later(max(elapsed / 4, MINIMUM_REPORT_DELAY_SECONDS), self._flush_report, report.step)
+        self._delayed_reports[report.step] = report
+        if is_urgent:
+            self._flush_report(report.step)
+
+    def _flush_report(self, step_index: int) -> None:
+        if report := self._delayed_reports.pop(step_index, None):
+            self._notify(Reported(self.plan.attempt_id, report))
+
+    def enter_stage(self, stage: str) -> None:
+        self._leave_stage()
+        self._stage = stage, self._loop.time()
+
+    def _leave_stage(self) -> None:
+        if self._stage:
+            self._get_stage_metrics(self._stage[0]).seconds += self._loop.time() - self._stage[1]
+        self._stage = None
+
+    def _get_stage_metrics(self, stage: str) -> StageMetrics:
+        return self._stages[f"{self.plan.task.__struct_config__.tag}/{stage}"]
+
+    async def compute(self, kernel: Callable[[], Result], byte_count: int) -> Result:
+        if byte_count < THREAD_THRESHOLD_BYTES:
+            return kernel()
+        self._kernel_count += 1
+        try:
+            return await asyncio.to_thread(kernel)
+        finally:
+            self._kernel_count -= 1
+
+    async def _run_program(self) -> None:
+        session = self.session
+        session.enter_stage("prepare")
+        preprocessing = Preprocessing(session.group)
+        program = await self.compute(lambda: build_program(preprocessing, self.plan), THREAD_THRESHOLD_BYTES)
+        await preprocessing.run(session)
+        session.enter_stage("read")
+        outputs = await program(session, self._store)
+        session.check_surplus_answers()
+        session.enter_stage("store")
+        try:
+            for name, shares in outputs.items():
+                await self._store.write(name, shares.tobytes())
+        except OSError as error:
+            self._notify(Failed(self.plan.attempt_id, f"cannot store an object: {error.strerror}"))
+        else:
+            self._notify(Finished(self.plan.attempt_id))
+
+    async def _run(self) -> None:
+        try:
+            async with self._tasks:
+                await self._run_program()
+                self._leave_stage()
+                await asyncio.Event().wait()
+        except ExceptionGroup as errors:
+            error = errors.exceptions[0]
+            logger.error("attempt %s failed: %s", self.plan.attempt_id.hex(), describe_exception(error))
+            if isinstance(error, ProtocolError):
+                self._notify(Failed(self.plan.attempt_id, str(error), True, error.suspect_position))
+            else:
+                self._notify(Failed(self.plan.attempt_id, f"{type(error).__name__}; see the worker's log"))
+            self.end()
+        finally:
+            self._leave_stage()

@@ -1,0 +1,17 @@
+"""The worker process."""
+
+from pathlib import Path
+
+from coded_kmeans.api.config import ClusterConfig, WorkerConfig, load_config
+from coded_kmeans.api.process import run_service
+from coded_kmeans.net.tls import TlsNetwork
+from coded_kmeans.storage.objects import ObjectStore
+from coded_kmeans.worker.service import Worker
+
+
+def run_worker(config_path: Path) -> None:
+    config = load_config(config_path, WorkerConfig)
+    cluster = load_config(config.cluster, ClusterConfig)
+    objects = ObjectStore(config.data_directory, f"worker {config.index} of cluster {cluster.cluster_id}")
+    network = TlsNetwork(config.ca_certificate, config.certificate, config.private_key)
+    run_service(lambda: Worker(cluster, config.index, network, objects).serve(config.listen_address))

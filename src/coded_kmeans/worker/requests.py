@@ -1,0 +1,100 @@
+"""A worker's answers to clients. Only committed centers and a holder's own committed labels ever leave it."""
+
+import asyncio
+import resource
+import time
+from collections.abc import Callable
+
+import numpy as np
+import psutil
+
+from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.objects import format_uploaded_name
+from coded_kmeans.api.records import Commit, Seal, decode_record, format_commit_name, list_batches
+from coded_kmeans.api.requests import (
+    Done,
+    GetMetrics,
+    Message,
+    ReadCenters,
+    ReadLabels,
+    StageMetrics,
+    StoreShare,
+    WorkerMetrics,
+    WorkerRequest,
+)
+from coded_kmeans.errors import PermissionDeniedError, UnavailableError
+from coded_kmeans.fields.field import Array
+from coded_kmeans.net.interface import Buffer, Identity
+from coded_kmeans.worker.shares import ShareStore
+
+
+class RequestHandler:
+    def __init__(
+        self,
+        cluster: ClusterConfig,
+        store: ShareStore,
+        stages: dict[str, StageMetrics],
+        get_sent_bytes: Callable[[], int],
+    ) -> None:
+        self._cluster, self._store, self._stages, self._get_sent_bytes = cluster, store, stages, get_sent_bytes
+
+    async def handle_request(self, peer: Identity, request: WorkerRequest, payload: Buffer) -> tuple[Message, Buffer]:
+        match peer.role, request:
+            case ("holder", StoreShare(kind="rows") as share) | ("admin", StoreShare(kind="centers") as share):
+                await self._store_share(peer, share, payload)
+                return Done(), b""
+            case "holder", ReadCenters(job_id, iteration):
+                return Done(), await self._read_centers(job_id, iteration)
+            case "holder", ReadLabels(job_id, iteration, segment_names):
+                return Done(), await self._read_labels(peer.name, job_id, iteration, segment_names)
+            case "admin", GetMetrics():
+                return await asyncio.to_thread(self._measure_process), b""
+        raise PermissionDeniedError(f"{peer.role} {peer.name!r} may not send this {type(request).__name__} request")
+
+    async def _store_share(self, owner: Identity, request: StoreShare, payload: Buffer) -> None:
+        name = format_uploaded_name(request.job_id, request.kind, owner, request.key, request.encoding_id)
+        try:
+            await self._store.write(name, payload)
+        except OSError as error:
+            raise UnavailableError(f"the worker cannot store the share: {error.strerror}") from error
+
+    async def _read_object(self, name: str) -> memoryview:
+        if (data := await self._store.read(name)) is None:
+            raise UnavailableError(f"the worker does not hold {name}")
+        return data
+
+    async def _read_commit(self, job_id: str, iteration: int) -> Commit:
+        if iteration < 1 or format_commit_name(job_id, iteration) not in self._store.names:
+            raise UnavailableError(f"the worker knows of no committed iteration {iteration} of job {job_id}")
+        return decode_record(await self._read_object(format_commit_name(job_id, iteration)), Commit)
+
+    async def _read_centers(self, job_id: str, iteration: int) -> Buffer:
+        for name in (await self._read_commit(job_id, iteration)).centers:
+            if name in self._store.names:
+                return await self._read_object(name)
+        raise UnavailableError(f"the worker does not hold the centers of iteration {iteration} of job {job_id}")
+
+    async def _read_labels(self, holder: str, job_id: str, iteration: int, segment_names: tuple[str, ...]) -> Buffer:
+        commit = await self._read_commit(job_id, iteration)
+        seal = decode_record(await self._read_object(format_commit_name(job_id, 0)), Seal)
+        manifests = [manifest for manifest in seal.manifests if manifest.holder == holder]
+        requested = set(segment_names)
+        if not requested <= {segment.object_name for manifest in manifests for segment in manifest.segments}:
+            raise PermissionDeniedError(f"holder {holder!r} does not own every requested segment")
+        labels: dict[str, Array] = {}
+        for batch in list_batches(seal.job, seal.manifests, self._cluster.group):
+            names = [segment.object_name for segment in batch.segments]
+            if not requested.isdisjoint(names):
+                data = np.frombuffer(await self._read_object(commit.labels[batch.index]), np.uint8)
+                bits = data.reshape(seal.job.parameters.label_bits, sum(batch.block_counts))
+                labels |= dict(zip(names, np.split(bits, np.cumsum(batch.block_counts[:-1]), axis=1), strict=True))
+        return np.concatenate([labels[name] for name in segment_names], axis=1).tobytes()
+
+    def _measure_process(self) -> WorkerMetrics:
+        return WorkerMetrics(
+            cpu_seconds=time.process_time(),
+            peak_memory_bytes=resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024,
+            open_file_count=psutil.Process().num_fds(),
+            sent_bytes=self._get_sent_bytes(),
+            stages=dict(self._stages),
+        )

@@ -1,0 +1,169 @@
+"""The worker: accepts peers and clients, and follows the coordinators."""
+
+import asyncio
+import functools
+import logging
+import secrets
+from collections import defaultdict
+from collections.abc import Awaitable
+from dataclasses import dataclass, field
+
+import msgspec
+
+from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.control import (
+    HEARTBEAT_SECONDS,
+    ConnectPeers,
+    CoordinatorMessage,
+    Decided,
+    DeleteObjects,
+    EndAttempt,
+    Failed,
+    Heartbeat,
+    InventoryChange,
+    Plan,
+    StoreRecord,
+    WorkerMessage,
+)
+from coded_kmeans.api.requests import StageMetrics, WorkerRequest
+from coded_kmeans.errors import CodedKMeansError, UnavailableError
+from coded_kmeans.mpc.messages import build_mask, encode_mask
+from coded_kmeans.net.interface import Buffer, Connection, Identity, Network
+from coded_kmeans.net.mesh import Mesh
+from coded_kmeans.net.rpc import serve_requests
+from coded_kmeans.storage.objects import ObjectStore
+from coded_kmeans.worker.attempt import WorkerAttempt
+from coded_kmeans.worker.requests import RequestHandler
+from coded_kmeans.worker.router import FrameRouter
+from coded_kmeans.worker.shares import ShareStore
+
+INVENTORY_CHUNK_SIZE = 10_000
+MAXIMUM_BACKLOG_BYTES = 64 * 2**20
+"""A connection to a coordinator that has stopped reading is closed at this backlog."""
+MAXIMUM_RECONNECT_SECONDS = 1.0
+
+_decoder: msgspec.msgpack.Decoder[CoordinatorMessage] = msgspec.msgpack.Decoder(CoordinatorMessage)
+logger = logging.getLogger(__name__)
+
+
+@dataclass(eq=False)
+class _CoordinatorLink:
+    connection: Connection
+    incarnation: bytes = field(default_factory=lambda: secrets.token_bytes(8))
+
+    def send(self, message: WorkerMessage) -> None:
+        self.connection.send(msgspec.msgpack.encode(message))
+        if self.connection.queued_bytes > MAXIMUM_BACKLOG_BYTES:
+            self.connection.close()
+
+
+class Worker:
+    def __init__(self, cluster: ClusterConfig, index: int, network: Network, objects: ObjectStore) -> None:
+        self._cluster, self._index, self._network = cluster, index, network
+        self._links: list[_CoordinatorLink] = []
+        self._stages: defaultdict[str, StageMetrics] = defaultdict(StageMetrics)
+        self._store = ShareStore(objects, self._broadcast_change)
+        self._router = FrameRouter(cluster.worker_memory_budget_bytes // 2)
+        self._mesh = Mesh(network, index, cluster.worker_addresses, self._router.route_frame)
+        self._handler = RequestHandler(cluster, self._store, self._stages, lambda: self._mesh.sent_bytes)
+        self._tasks = asyncio.TaskGroup()
+
+    async def serve(self, listen_address: str) -> None:
+        """Run until cancelled."""
+        listener = await self._network.listen(listen_address, self._accept_connection)
+        try:
+            async with self._tasks:
+                self._tasks.create_task(self._store.scan_forever())
+                for index in range(len(self._cluster.coordinator_addresses)):
+                    self._tasks.create_task(self._follow_coordinator(index))
+        finally:
+            listener.close()
+            self._mesh.close()
+
+    def _accept_connection(self, connection: Connection) -> None:
+        if connection.peer.role == "worker":
+            self._mesh.accept(connection)
+        else:
+            serve_requests(connection, WorkerRequest, self._handler.handle_request)
+
+    def _broadcast_change(self, change: InventoryChange) -> None:
+        for link in self._links:
+            link.send(change)
+
+    async def _follow_coordinator(self, index: int) -> None:
+        address, identity = self._cluster.coordinator_addresses[index], Identity("coordinator", str(index))
+        delay = 0.0
+        while True:
+            try:
+                await self._serve_link(_CoordinatorLink(await self._network.connect(address, identity)))
+                delay = 0.0
+            except CodedKMeansError as error:
+                if not delay or not isinstance(error, UnavailableError):
+                    logger.warning("cannot connect to coordinator %d: %s", index, error)
+            delay = min(2 * delay + 0.05, MAXIMUM_RECONNECT_SECONDS)
+            await asyncio.sleep(delay)
+
+    async def _serve_link(self, link: _CoordinatorLink) -> None:
+        link.connection.start(functools.partial(self._handle_message, link), lambda: None)
+        names = sorted(self._store.names)
+        for start in range(0, len(names), INVENTORY_CHUNK_SIZE):
+            link.send(InventoryChange(added=names[start : start + INVENTORY_CHUNK_SIZE]))
+        self._links.append(link)
+        try:
+            while not link.connection.is_closed:
+                peers = encode_mask(build_mask(self._mesh.get_connected_peers()))
+                progress = {attempt.plan.attempt_id: attempt.measure_progress() for attempt in self._get_attempts(link)}
+                link.send(Heartbeat(link.incarnation, self._store.free_bytes, peers, progress))
+                await asyncio.sleep(HEARTBEAT_SECONDS)
+        finally:
+            self._links.remove(link)
+            link.connection.close()
+            for attempt in self._get_attempts(link):
+                self._router.end_attempt(attempt.plan.attempt_id)
+
+    def _get_attempts(self, link: _CoordinatorLink) -> list[WorkerAttempt]:
+        attempts = self._router.attempts.values()
+        return [each for each in attempts if each.plan.incarnations[each.session.position] == link.incarnation]
+
+    def _handle_message(self, link: _CoordinatorLink, header: bytes, payload: Buffer) -> None:
+        match message := _decoder.decode(header):
+            case Plan():
+                self._start_attempt(link, message)
+            case Decided():
+                if attempt := self._router.attempts.get(message.attempt_id):
+                    attempt.session.add_decision(message.decision)
+            case EndAttempt():
+                self._router.end_attempt(message.attempt_id)
+            case ConnectPeers():
+                self._mesh.maintain(message.worker_indexes)
+            case StoreRecord():
+                self._tasks.create_task(_log_disk_error(self._store.write(message.name, payload)))
+            case DeleteObjects():
+                self._tasks.create_task(_log_disk_error(self._store.delete(message.names)))
+
+    def _start_attempt(self, link: _CoordinatorLink, plan: Plan) -> None:
+        position = plan.workers.index(self._index)
+        if plan.incarnations[position] != link.incarnation or self._router.is_known(plan.attempt_id):
+            return
+        for other in [attempt.plan for attempt in self._router.attempts.values()]:
+            if other.group_index == plan.group_index and other.fence != plan.fence:
+                stale = min(other, plan, key=lambda candidate: candidate.fence)
+                self._router.end_attempt(stale.attempt_id)
+                self._broadcast_failure(stale)
+                if stale is plan:
+                    return
+        group = self._cluster.group
+        self._router.add_attempt(WorkerAttempt(plan, group, position, self._mesh, self._store, link.send, self._stages))
+
+    def _broadcast_failure(self, plan: Plan) -> None:
+        for link in self._links:
+            if link.incarnation in plan.incarnations:
+                link.send(Failed(plan.attempt_id, "a coordinator with a newer lease has taken over the group"))
+
+
+async def _log_disk_error(operation: Awaitable[None]) -> None:
+    """The coordinator repeats its request until the inventory shows the effect."""
+    try:
+        await operation
+    except OSError as error:
+        logger.warning("disk operation failed: %s", error)
