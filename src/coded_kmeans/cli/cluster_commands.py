@@ -1,7 +1,6 @@
 """`coded-kmeans cluster ...`, `coded-kmeans worker` and `coded-kmeans coordinator`."""
 
 import os
-import sys
 import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
@@ -139,25 +138,18 @@ def replace_worker(
 @process_app.command("worker")
 def start_worker(config_file: ConfigFile) -> None:
     """Run one worker in the foreground."""
-    from coded_kmeans.api.config import WorkerConfig, load_config
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # As under `cluster up`. It must precede the import of numpy.
+    from coded_kmeans.worker.main import run_worker
 
-    load_config(config_file, WorkerConfig)
-    _execute_module("coded_kmeans.worker", config_file)
+    run_worker(config_file)
 
 
 @process_app.command("coordinator")
 def start_coordinator(config_file: ConfigFile) -> None:
     """Run one coordinator in the foreground."""
-    from coded_kmeans.api.config import CoordinatorConfig, load_config
+    from coded_kmeans.coordinator.main import run_coordinator
 
-    load_config(config_file, CoordinatorConfig)
-    _execute_module("coded_kmeans.coordinator", config_file)
-
-
-def _execute_module(module: str, config_file: Path) -> None:
-    """Replace this process with the one that `cluster up` would start."""
-    command = [sys.executable, "-P", "-m", module, str(config_file.absolute())]
-    os.execve(sys.executable, command, {"OPENBLAS_NUM_THREADS": "1", **os.environ})
+    run_coordinator(config_file)
 
 
 def _has_live_process(cluster: "LocalCluster") -> bool:
