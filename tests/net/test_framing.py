@@ -1,4 +1,5 @@
 import itertools
+import weakref
 
 import pytest
 from hypothesis import given, settings
@@ -55,3 +56,12 @@ def test_oversized_frame_is_rejected_from_its_prefix(lengths):
 def test_frame_at_the_limits_is_accepted():
     frame = (bytes(MAXIMUM_HEADER_BYTES), bytes(PAYLOAD_LIMIT))
     assert parse_stream(encode_frame(*frame)) == [frame]
+
+
+def test_truncated_frame_is_freed_without_the_cycle_collector():
+    parser = FrameParser(PAYLOAD_LIMIT, print)
+    parser.buffer[:] = FRAME_PREFIX.pack(0, PAYLOAD_LIMIT)
+    parser.advance(FRAME_PREFIX.size)
+    buffer_reference = weakref.ref(parser.buffer)
+    del parser
+    assert buffer_reference() is None

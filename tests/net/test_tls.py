@@ -17,7 +17,7 @@ from coded_kmeans.errors import (
     UnavailableError,
 )
 from coded_kmeans.net import handshake, tls
-from coded_kmeans.net.connection import MAXIMUM_CLIENT_PAYLOAD_BYTES
+from coded_kmeans.net.connection import CHUNK_BYTES, MAXIMUM_CLIENT_PAYLOAD_BYTES
 from coded_kmeans.net.framing import FRAME_PREFIX, encode_frame
 from coded_kmeans.net.handshake import PREAMBLE, PREAMBLE_MAGIC, PROTOCOL_VERSION
 from coded_kmeans.net.interface import MAXIMUM_PAYLOAD_BYTES, Identity
@@ -62,7 +62,7 @@ def test_frames_arrive_in_order_in_both_directions(harness):
     async def _():
         client, server = map(harness.start_endpoint, await harness.connect_pair("holder"))
         assert (client.connection.peer, server.connection.peer) == (SERVER, Identity("holder", "1"))
-        sizes = [0, 1, 64, 16384 - 8, 16384, 65536 - 8, 65536, 204800, 9_000_001, 0, 5]
+        sizes = [0, 1, 64, 16384 - 8, 16384, CHUNK_BYTES - 8, CHUNK_BYTES, 204800, 9_000_001, 0, 5]
         frames = [(os.urandom(header_size), os.urandom(size)) for header_size in (0, 36, 70000) for size in sizes]
         for header, payload in frames:
             client.connection.send(header, memoryview(payload))

@@ -1,7 +1,7 @@
 """An established TLS connection: a non-blocking socket, memory BIOs and a queue of unsent frames.
 
-The event loop only reports readiness. asyncio's TLS transports cost more CPU per frame and more memory
-per connection, and their write buffers cannot discard a frame.
+The event loop only reports readiness. asyncio's TLS transports need more memory per connection,
+and their write buffers cannot discard a frame.
 """
 
 import asyncio
@@ -19,8 +19,8 @@ from coded_kmeans.net.interface import MAXIMUM_PAYLOAD_BYTES, Buffer, Identity
 
 MAXIMUM_CLIENT_PAYLOAD_BYTES = 32 * 2**20
 """The payload limit for frames from holders and administrators."""
-CHUNK_BYTES = 64 * 2**10
-"""Bytes per system call. A memory BIO never shrinks, so this also sets the memory per connection."""
+CHUNK_BYTES = 48 * 2**10
+"""Bytes per system call: three TLS records. A memory BIO never shrinks, so this also sets the memory per connection."""
 CHUNKS_PER_CALLBACK = 16
 """Bounds the time for which one connection occupies the event loop."""
 

@@ -25,7 +25,8 @@ class FrameParser:
         self._on_frame = on_frame
         self._prefix = memoryview(bytearray(FRAME_PREFIX.size))
         self._header = self._payload = bytearray()
-        self._on_filled = self._finish_prefix
+        # A bound method would form a reference cycle, which would keep a truncated payload allocated.
+        self._on_filled: Callable[[FrameParser], None] = FrameParser._finish_prefix
         self.buffer = self._prefix
         """The destination of the next bytes of the stream. Never empty."""
 
@@ -34,7 +35,7 @@ class FrameParser:
         if byte_count < len(self.buffer):
             self.buffer = self.buffer[byte_count:]
         else:
-            self._on_filled()
+            self._on_filled(self)
 
     def _finish_prefix(self) -> None:
         header_bytes, payload_bytes = FRAME_PREFIX.unpack(self._prefix)
@@ -44,19 +45,19 @@ class FrameParser:
                 f"of {MAXIMUM_HEADER_BYTES} and {self._maximum_payload_bytes}"
             )
         self._header, self._payload = bytearray(header_bytes), bytearray(payload_bytes)
-        self._expect_bytes(self._header, self._finish_header)
+        self._expect_bytes(self._header, FrameParser._finish_header)
 
     def _finish_header(self) -> None:
-        self._expect_bytes(self._payload, self._finish_payload)
+        self._expect_bytes(self._payload, FrameParser._finish_payload)
 
     def _finish_payload(self) -> None:
         header, payload = bytes(self._header), self._payload
         self._header = self._payload = bytearray()
-        self.buffer, self._on_filled = self._prefix, self._finish_prefix
+        self.buffer, self._on_filled = self._prefix, FrameParser._finish_prefix
         self._on_frame(header, payload)
 
-    def _expect_bytes(self, destination: bytearray, on_filled: Callable[[], None]) -> None:
+    def _expect_bytes(self, destination: bytearray, on_filled: Callable[["FrameParser"], None]) -> None:
         if destination:
             self.buffer, self._on_filled = memoryview(destination), on_filled
         else:
-            on_filled()
+            on_filled(self)
