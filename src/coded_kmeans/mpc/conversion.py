@@ -7,7 +7,6 @@ import numpy as np
 
 from coded_kmeans.circuits.library import build_conversion_circuit
 from coded_kmeans.coding.group import LANE_COUNT
-from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.coding.reed_muller import ConversionCode
 from coded_kmeans.coding.rmfe import EMBED, extract_lanes
 from coded_kmeans.fields.binary import BINARY_FIELD
@@ -16,7 +15,7 @@ from coded_kmeans.fields.prime import PRIME_BITS, PRIME_FIELD, pack_lanes
 from coded_kmeans.fields.random import RandomStream
 from coded_kmeans.mpc.coordinates import CoordinateExchange, Direction
 from coded_kmeans.mpc.evaluator import CircuitEvaluation
-from coded_kmeans.mpc.preprocessing import Preprocessing, sample_polynomials
+from coded_kmeans.mpc.preprocessing import Preprocessing
 from coded_kmeans.mpc.reshare import Reshare
 from coded_kmeans.mpc.session import Session
 
@@ -34,14 +33,11 @@ class BinaryConversion:
         self._unit_count, self._bit_count = unit_count, bit_count
         self._total_bits = total_bits = bit_count + group.guard_bits
 
-        def sample(count: int, stream: RandomStream) -> Array:
-            return sample_polynomials(get_code(PRIME_FIELD, group), group.quorum - 1, count * LANE_COUNT, stream)
-
         def translate(values: Array) -> Array:
             nibbles = pack_lanes(values.reshape(*values.shape[:2], -1, LANE_COUNT), PRIME_BITS - total_bits, total_bits)
             return BINARY_FIELD.apply_linear_map(EMBED, nibbles)
 
-        direction = Direction(PRIME_FIELD, group.quorum - 1, LANE_COUNT, BINARY_FIELD, total_bits, sample, translate)
+        direction = Direction(PRIME_FIELD, group.quorum - 1, LANE_COUNT, BINARY_FIELD, total_bits, None, translate)
         self._exchange = exchange = CoordinateExchange(preprocessing, direction, unit_count)
         width = exchange.code.rotation_count * exchange.coordinate_units
         self._adders = CircuitEvaluation(preprocessing, build_conversion_circuit(group, bit_count), width)
@@ -84,14 +80,13 @@ class PrimeConversion:
         group = preprocessing.group
         self._unit_count = unit_count
 
-        def sample(count: int, stream: RandomStream) -> Array:
-            secrets = BINARY_FIELD.apply_linear_map(EMBED, BINARY_FIELD.sample(stream, group.slot_count, count))
-            return get_code(BINARY_FIELD, group).encode(secrets, stream)
+        def sample_secrets(count: int, stream: RandomStream) -> Array:
+            return BINARY_FIELD.apply_linear_map(EMBED, BINARY_FIELD.sample(stream, group.slot_count, count))
 
         def translate(embedded: Array) -> Array:
             return extract_lanes(embedded).astype(np.uint64)
 
-        direction = Direction(BINARY_FIELD, group.degree, 1, PRIME_FIELD, LANE_COUNT, sample, translate)
+        direction = Direction(BINARY_FIELD, group.degree, 1, PRIME_FIELD, LANE_COUNT, sample_secrets, translate)
         self._exchange = exchange = CoordinateExchange(preprocessing, direction, unit_count)
         self._levels, self._outputs = _schedule_additions(exchange.code)
         self._width = exchange.code.rotation_count * exchange.coordinate_units * LANE_COUNT

@@ -12,13 +12,14 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from coded_kmeans.coding.lagrange import get_code
+from coded_kmeans.coding.lagrange import Shares, get_code
 from coded_kmeans.coding.reed_muller import get_conversion_code
 from coded_kmeans.fields.field import Array, Field
 from coded_kmeans.fields.random import RandomStream
+from coded_kmeans.mpc.dealing import Dealing, Part, deal_uniform_polynomials
 from coded_kmeans.mpc.messages import NO_OWNER, PivotAssignment, PivotDecision, PivotReport, build_mask, encode_mask
 from coded_kmeans.mpc.preprocessing import Preprocessing
-from coded_kmeans.mpc.session import Payload, Session, Step
+from coded_kmeans.mpc.session import Session, Step
 
 
 @dataclass(frozen=True)
@@ -30,8 +31,8 @@ class Direction:
     source_unit_size: int
     target_field: Field
     target_unit_size: int
-    sample: Callable[[int, RandomStream], Array]
-    """Returns source shares[worker, :] of a uniformly random coordinate with this many units."""
+    sample_secrets: Callable[[int, RandomStream], Array] | None
+    """Returns secrets[slot, :] of a random free coordinate. None: its polynomials are uniform."""
     translate: Callable[[Array], Array]
     """Maps source secrets[slot, coordinate, :] to target secrets[slot, coordinate, :]."""
 
@@ -55,27 +56,30 @@ class CoordinateExchange:
         self.coordinate_units = -(-unit_count // pivot_count)
         self._source_size = self.coordinate_units * direction.source_unit_size
         self._target_size = self.coordinate_units * direction.target_unit_size
-        part_bytes = [
-            self._source_size * direction.source_field.dtype.itemsize,
-            self._target_size * direction.target_field.dtype.itemsize,
-        ]
+        uniform_degree = None if direction.sample_secrets else direction.source_degree
+        self._source_part = Part(direction.source_field, self._source_size, uniform_degree)
+        parts = [self._source_part, Part(direction.target_field, self._target_size)]
+        part_bytes = [part.byte_count for part in parts]
         self._byte_count = code.rotation_count * code.length * sum(part_bytes)
         self._step_index = preprocessing.reserve_step()
-        self._free = preprocessing.reserve_contribution(self._generate_free_coordinate, part_bytes)
+        self._free = preprocessing.reserve_contribution(self._generate_free_coordinate, parts)
         most_pivots = -(-pivot_count // group.quorum)
         for message_bytes in part_bytes:
             preprocessing.record_messages(pivot_count / most_pivots, most_pivots * message_bytes)
 
-    def _deal_in_target_field(self, source_shares: dict[int, Payload], stream: RandomStream) -> Array:
+    def _deal_in_target_field(self, source_shares: Shares, stream: RandomStream) -> Array:
         secrets = self._source.decode(source_shares, self._direction.source_degree)
         translated = self._direction.translate(secrets.reshape(len(secrets), -1, self._source_size))
         return self._target.encode(translated.reshape(len(secrets), -1), stream)
 
-    def _generate_free_coordinate(self, stream: RandomStream) -> list[Array]:
-        shares = self._direction.sample(self.coordinate_units, stream)
-        return [shares, self._deal_in_target_field(dict(enumerate(shares)), stream)]
+    def _generate_free_coordinate(self, dealer: int, stream: RandomStream) -> list[Dealing]:
+        if sample_secrets := self._direction.sample_secrets:
+            source = Dealing.from_shares(self._source.encode(sample_secrets(self._source_size, stream), stream))
+        else:
+            source = deal_uniform_polynomials(self._source, self._source_part, dealer, stream)
+        return [source, Dealing.from_shares(self._deal_in_target_field(source.shares, stream))]
 
-    def _solve_pivots(self, values: Array, free_shares: dict[int, Payload]) -> Array:
+    def _solve_pivots(self, values: Array, free_shares: dict[int, Array]) -> Array:
         """Return source shares[rotation * row, :]."""
         code, field = self.code, self._source.field
         slices = np.zeros((len(code.pivots), code.rotation_count, self._source_size), field.dtype)
@@ -135,7 +139,7 @@ class CoordinateExchange:
     async def run(self, session: Session, values: Array) -> Array:
         """Return target shares[coordinate, rotation, :]. B times them is (row, rotation, unit), in `values` order."""
         code, dtype = self.code, self._target.field.dtype
-        free_sources, free_targets = self._free.take_parts()
+        free_sources, free_targets = await session.channel.compute(self._free.take_shares, self._byte_count)
         solve_pivots = functools.partial(self._solve_pivots, values, free_sources)
         pivots = await self._exchange_pivots(session, await session.channel.compute(solve_pivots, self._byte_count))
 
@@ -144,7 +148,7 @@ class CoordinateExchange:
             for rotation in range(code.rotation_count):
                 owners = code.get_free_owners(self._preprocessing.dealers, rotation)
                 for index, owner in zip(code.free_coordinates, owners, strict=True):
-                    coordinates[index, rotation] = np.frombuffer(free_targets[owner], dtype)
+                    coordinates[index, rotation] = free_targets[owner]
                 for row, index in enumerate(code.pivots):
                     coordinates[index, rotation] = pivots[rotation * len(code.pivots) + row]
             return coordinates

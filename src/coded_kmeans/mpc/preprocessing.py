@@ -8,21 +8,18 @@ import functools
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import TypeAlias
 
 import numpy as np
 
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.lagrange import LagrangeCode, get_code
 from coded_kmeans.fields.field import Array, Field
-from coded_kmeans.fields.random import RandomStream
+from coded_kmeans.fields.random import SEED_BYTES, RandomStream
+from coded_kmeans.mpc.dealing import Dealing, Generator, Part, deal_uniform_polynomials
 from coded_kmeans.mpc.messages import DealDecision, DealReport, encode_mask
 from coded_kmeans.mpc.session import Payload, Session
 
 DEAL_STEP = 0
-
-Generator: TypeAlias = Callable[[RandomStream], list[Array]]
-"""Returns what one dealer deals: arrays whose first axis is the receiver."""
 
 
 @dataclass
@@ -39,24 +36,22 @@ class Cost:
         self.hop_count += hop_count
 
 
-def sample_polynomials(code: LagrangeCode, degree: int, count: int, stream: RandomStream) -> Array:
-    """Return shares[worker, column] of `count` uniform polynomials of at most `degree`."""
-    values = code.field.sample(stream, degree + 1, count)
-    return code.evaluate(code.worker_points[: degree + 1], code.worker_points, values)
-
-
 class Contribution:
-    """Values that every worker deals. After the agreement it holds this worker's shares from the agreed dealers."""
+    """Values that every worker deals. After the agreement it holds the messages from the agreed dealers."""
 
-    def __init__(self, generate: Generator, part_count: int) -> None:
-        self.generate, self.part_count = generate, part_count
-        self.parts: list[dict[int, Payload]] = []
+    def __init__(self, generate: Generator, parts: list[Part]) -> None:
+        self.generate, self.parts = generate, parts
+        self.messages: list[dict[int, Payload]] = []
 
-    def take_parts(self) -> list[dict[int, Payload]]:
-        parts, self.parts = self.parts, []
-        if not parts:
+    def take_shares(self) -> list[dict[int, Array]]:
+        """Return this worker's shares of each part, by dealer."""
+        messages, self.messages = self.messages, []
+        if not messages:
             raise RuntimeError("dealt values are used once, after the agreement")
-        return parts
+        return [
+            {dealer: part.expand_message(message) for dealer, message in part_messages.items()}
+            for part, part_messages in zip(self.parts, messages, strict=True)
+        ]
 
 
 class PadPool:
@@ -64,26 +59,23 @@ class PadPool:
 
     def __init__(self, code: LagrangeCode, degree: int) -> None:
         self.code, self.degree = code, degree
-        self.contribution = Contribution(self._generate, 1)
+        self.contribution = Contribution(self._generate, [])
         self._counts: list[int] = []
         self._pads: dict[int, Array] = {}
 
-    @property
-    def dealt_count(self) -> int:
-        return -(-sum(self._counts) // self.code.group.stripe_count)
-
-    def _generate(self, stream: RandomStream) -> list[Array]:
-        return [sample_polynomials(self.code, self.degree, self.dealt_count, stream)]
+    def _generate(self, dealer: int, stream: RandomStream) -> list[Dealing]:
+        return [deal_uniform_polynomials(self.code, self.contribution.parts[0], dealer, stream)]
 
     def reserve(self, count: int) -> Callable[[], Array]:
         """Return a function that hands out this worker's shares of `count` pads, once."""
         self._counts.append(count)
-        index = len(self._counts) - 1
+        index, dealt_count = len(self._counts) - 1, -(-sum(self._counts) // self.code.group.stripe_count)
+        self.contribution.parts = [Part(self.code.field, dealt_count, self.degree)]
         return lambda: self._pads.pop(index)
 
     def extract(self) -> None:
         """Compute `pad_e = sum_i point_i**e * dealt_i`. Dealers must index the points, never the exponents."""
-        (dealt,) = self.contribution.take_parts()
+        (dealt,) = self.contribution.take_shares()
         extractor = self.code.vandermonde[list(dealt), : self.code.group.stripe_count].T
         pads = self.code.field.matmul(extractor, list(dealt.values())).ravel()
         self._pads = dict(enumerate(np.split(pads, np.cumsum(self._counts))[:-1]))
@@ -108,11 +100,8 @@ class Preprocessing:
             self._contributions.append(self._pools[field, degree].contribution)
         return self._pools[field, degree].reserve(count)
 
-    def reserve_contribution(self, generate: Generator, part_bytes: list[int]) -> Contribution:
-        """Have every worker deal `generate`'s arrays, which have `part_bytes` per receiver."""
-        for message_bytes in part_bytes:
-            self.record_messages(self.group.size - 1, message_bytes, hop_count=0)
-        self._contributions.append(Contribution(generate, len(part_bytes)))
+    def reserve_contribution(self, generate: Generator, parts: list[Part]) -> Contribution:
+        self._contributions.append(Contribution(generate, parts))
         return self._contributions[-1]
 
     def record_messages(self, message_count: float, message_bytes: int, hop_count: int = 1) -> None:
@@ -120,8 +109,9 @@ class Preprocessing:
 
     def predict_cost(self) -> Cost:
         cost = Cost(self._step_cost.sent_bytes, self._step_cost.largest_message_bytes, self._step_cost.hop_count + 1)
-        for pool in self._pools.values():
-            cost.add_messages(self.group.size - 1, pool.dealt_count * pool.code.field.dtype.itemsize, hop_count=0)
+        for part in (part for contribution in self._contributions for part in contribution.parts):
+            cost.add_messages(self.group.size - max(part.seed_count, 1), part.byte_count, hop_count=0)
+            cost.add_messages(part.seed_count, SEED_BYTES, hop_count=0)
         return cost
 
     async def run(self, session: Session) -> None:
@@ -133,7 +123,7 @@ class Preprocessing:
             await session.receive_decision(DEAL_STEP)
             return
         step = session.begin_step(DEAL_STEP)
-        part_count = sum(contribution.part_count for contribution in self._contributions)
+        part_count = sum(len(contribution.parts) for contribution in self._contributions)
         inboxes = [session.inboxes[step.get_tag(hop)] for hop in range(part_count)]
         part_counts: Counter[int] = Counter()
         heard = 0
@@ -151,17 +141,17 @@ class Preprocessing:
         byte_count = self.predict_cost().sent_bytes // 8
         hops = iter(range(part_count))
         for contribution in self._contributions:
-            generate = functools.partial(contribution.generate, session.stream)
-            for part in await session.channel.compute(generate, byte_count):
-                session.send(step, next(hops), enumerate(part))
+            generate = functools.partial(contribution.generate, session.position, session.stream)
+            for dealing in await session.channel.compute(generate, byte_count):
+                session.send(step, next(hops), enumerate(dealing.messages))
 
         decision = await session.receive_decision(DEAL_STEP)
         assert isinstance(decision, DealDecision)
         self.dealers = decision.dealers
         for contribution in self._contributions:
-            for _ in range(contribution.part_count):
+            for _ in contribution.parts:
                 await inboxes[0].wait_for_senders(self.dealers)
                 messages = inboxes.pop(0).close()
-                contribution.parts.append({dealer: messages[dealer] for dealer in self.dealers})
+                contribution.messages.append({dealer: messages[dealer] for dealer in self.dealers})
         for pool in self._pools.values():
             await session.channel.compute(pool.extract, byte_count)

@@ -1,0 +1,63 @@
+"""What one dealer sends and keeps. Shares that it may choose freely are sent as seeds."""
+
+from collections.abc import Callable, Sequence
+from typing import NamedTuple, TypeAlias
+
+import numpy as np
+
+from coded_kmeans.coding.lagrange import LagrangeCode
+from coded_kmeans.fields.field import Array, Field
+from coded_kmeans.fields.random import SEED_BYTES, RandomStream
+from coded_kmeans.mpc.session import Payload
+
+
+class Dealing(NamedTuple):
+    messages: Sequence[Array]
+    """One per receiver: its shares, or a seed of them."""
+    shares: dict[int, Array]
+    """Enough shares to determine the polynomials, by position."""
+
+    @classmethod
+    def from_shares(cls, shares: Array) -> "Dealing":
+        return cls(list(shares), dict(enumerate(shares)))
+
+
+class Part(NamedTuple):
+    """The public shape of a dealing."""
+
+    field: Field
+    element_count: int
+    uniform_degree: int | None = None
+    """Set if the polynomials are uniform, so that `uniform_degree + 1` receivers can expand a seed."""
+
+    @property
+    def byte_count(self) -> int:
+        return self.element_count * self.field.dtype.itemsize
+
+    @property
+    def seed_count(self) -> int:
+        return 0 if self.uniform_degree is None or self.byte_count <= SEED_BYTES else self.uniform_degree + 1
+
+    def expand_message(self, message: Payload) -> Array:
+        if len(message) == self.byte_count:
+            return np.frombuffer(message, self.field.dtype)
+        return self.field.sample(RandomStream(bytes(message)), self.element_count)
+
+
+Generator: TypeAlias = Callable[[int, RandomStream], list[Dealing]]
+"""Returns the dealings of the dealer at a position."""
+
+
+def deal_uniform_polynomials(code: LagrangeCode, part: Part, dealer: int, stream: RandomStream) -> Dealing:
+    """Every receiver of every dealing gets its own fresh seed, so no two purposes or directions share a stream."""
+    assert part.uniform_degree is not None
+    rotated = code.worker_points[dealer:] + code.worker_points[:dealer]
+    sources, targets = sorted(rotated[: part.uniform_degree + 1]), rotated[part.uniform_degree + 1 :]
+    if part.seed_count:
+        messages = dict(zip(sources, stream.read(len(sources) * SEED_BYTES).reshape(-1, SEED_BYTES), strict=True))
+        shares = {source: part.expand_message(seed.data) for source, seed in messages.items()}
+    else:
+        shares = messages = dict(zip(sources, code.field.sample(stream, len(sources), part.element_count), strict=True))
+    if targets:
+        messages = messages | dict(zip(targets, code.decode(shares, part.uniform_degree, targets), strict=True))
+    return Dealing([messages[position] for position in code.worker_points], shares)
