@@ -27,6 +27,7 @@ class LagrangeCode:
         np.fill_diagonal(self._differences, 1)
         self._inverse_differences = field.invert(self._differences)
         self.get_interpolation = functools.lru_cache(256)(self._build_interpolation)
+        self.get_stripe_encoder = functools.lru_cache(32)(self._build_stripe_encoder)
         self.get_stripe_decoder = functools.lru_cache(64)(self._build_stripe_decoder)
 
     def _build_interpolation(self, sources: Points, targets: Points) -> Array:
@@ -73,19 +74,21 @@ class LagrangeCode:
         decoder[:, : len(present)] = self.field.add(decoder[:, : len(present)], base[:, present])
         return decoder
 
+    def _build_stripe_encoder(self, anchors: Points, targets: Points) -> Array:
+        """Return the matrix from the values at T `anchors`, followed by the K high coefficients, to `targets`."""
+        high = self.vandermonde[:, len(anchors) :]
+        low = self._build_interpolation(anchors, targets)
+        return np.hstack([low, self.field.subtract(high[list(targets)], self.field.matmul(low, high[list(anchors)]))])
+
     def evaluate(self, sources: Points, targets: Points, rows: Rows) -> Array:
         """Return the values at `targets` of the polynomials whose values at `sources` are `rows`."""
         return self.field.matmul(self.get_interpolation(sources, targets), rows)
 
-    def encode_with_pads(self, secrets: Array, pads: Array) -> Array:
-        """Return shares[worker, column] of degree D. The first T workers' shares are `pads`."""
-        sources = self.slot_points + self.worker_points[: self.group.privacy_threshold]
-        return self.evaluate(sources, self.worker_points, [*secrets, *pads])
-
     def encode(self, secrets: Array, stream: RandomStream) -> Array:
-        """Return fresh shares[worker, column] of secrets[slot, column]."""
+        """Return fresh shares[worker, column] of degree D for secrets[slot, column]."""
         pads = self.field.sample(stream, self.group.privacy_threshold, secrets.shape[1])
-        return self.encode_with_pads(np.ascontiguousarray(secrets), pads)
+        sources = self.slot_points + self.worker_points[: len(pads)]
+        return self.evaluate(sources, self.worker_points, [*np.ascontiguousarray(secrets), *pads])
 
     def decode(self, shares: Shares, degree: int, targets: Points | None = None) -> Array:
         """Return the secrets, or the values at `targets`, from `degree + 1` of `shares`, keyed by worker position."""

@@ -48,6 +48,24 @@ Generator: TypeAlias = Callable[[int, RandomStream], list[Dealing]]
 """Returns the dealings of the dealer at a position."""
 
 
+class Contribution:
+    """Values that every worker deals. After the agreement it holds the messages from the agreed dealers."""
+
+    def __init__(self, generate: Generator, parts: list[Part]) -> None:
+        self.generate, self.parts = generate, parts
+        self.messages: list[dict[int, Payload]] = []
+
+    def take_shares(self) -> list[dict[int, Array]]:
+        """Return this worker's shares of each part, by dealer."""
+        messages, self.messages = self.messages, []
+        if not messages:
+            raise RuntimeError("dealt values are used once, after the agreement")
+        return [
+            {dealer: part.expand_message(message) for dealer, message in part_messages.items()}
+            for part, part_messages in zip(self.parts, messages, strict=True)
+        ]
+
+
 def deal_uniform_polynomials(code: LagrangeCode, part: Part, dealer: int, stream: RandomStream) -> Dealing:
     """Every receiver of every dealing gets its own fresh seed, so no two purposes or directions share a stream."""
     assert part.uniform_degree is not None

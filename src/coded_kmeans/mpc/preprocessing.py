@@ -9,15 +9,14 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 
-import numpy as np
-
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.coding.lagrange import LagrangeCode, get_code
-from coded_kmeans.fields.field import Array, Field
-from coded_kmeans.fields.random import SEED_BYTES, RandomStream
-from coded_kmeans.mpc.dealing import Dealing, Generator, Part, deal_uniform_polynomials
+from coded_kmeans.coding.lagrange import get_code
+from coded_kmeans.fields.field import Field
+from coded_kmeans.fields.random import SEED_BYTES
+from coded_kmeans.mpc.dealing import Contribution, Generator, Part
 from coded_kmeans.mpc.messages import DealDecision, DealReport, encode_mask
-from coded_kmeans.mpc.session import Payload, Session
+from coded_kmeans.mpc.pads import PadPool, Pads
+from coded_kmeans.mpc.session import Session
 
 DEAL_STEP = 0
 
@@ -36,51 +35,6 @@ class Cost:
         self.hop_count += hop_count
 
 
-class Contribution:
-    """Values that every worker deals. After the agreement it holds the messages from the agreed dealers."""
-
-    def __init__(self, generate: Generator, parts: list[Part]) -> None:
-        self.generate, self.parts = generate, parts
-        self.messages: list[dict[int, Payload]] = []
-
-    def take_shares(self) -> list[dict[int, Array]]:
-        """Return this worker's shares of each part, by dealer."""
-        messages, self.messages = self.messages, []
-        if not messages:
-            raise RuntimeError("dealt values are used once, after the agreement")
-        return [
-            {dealer: part.expand_message(message) for dealer, message in part_messages.items()}
-            for part, part_messages in zip(self.parts, messages, strict=True)
-        ]
-
-
-class PadPool:
-    """Uniform polynomials that no T workers know: K from every Q dealt ones."""
-
-    def __init__(self, code: LagrangeCode, degree: int) -> None:
-        self.code, self.degree = code, degree
-        self.contribution = Contribution(self._generate, [])
-        self._counts: list[int] = []
-        self._pads: dict[int, Array] = {}
-
-    def _generate(self, dealer: int, stream: RandomStream) -> list[Dealing]:
-        return [deal_uniform_polynomials(self.code, self.contribution.parts[0], dealer, stream)]
-
-    def reserve(self, count: int) -> Callable[[], Array]:
-        """Return a function that hands out this worker's shares of `count` pads, once."""
-        self._counts.append(count)
-        index, dealt_count = len(self._counts) - 1, -(-sum(self._counts) // self.code.group.stripe_count)
-        self.contribution.parts = [Part(self.code.field, dealt_count, self.degree)]
-        return lambda: self._pads.pop(index)
-
-    def extract(self) -> None:
-        """Compute `pad_e = sum_i point_i**e * dealt_i`. Dealers must index the points, never the exponents."""
-        (dealt,) = self.contribution.take_shares()
-        extractor = self.code.vandermonde[list(dealt), : self.code.group.stripe_count].T
-        pads = self.code.field.matmul(extractor, list(dealt.values())).ravel()
-        self._pads = dict(enumerate(np.split(pads, np.cumsum(self._counts))[:-1]))
-
-
 class Preprocessing:
     def __init__(self, group: GroupParameters) -> None:
         self.group = group
@@ -88,17 +42,18 @@ class Preprocessing:
         self._step_cost = Cost()
         self._step_count = DEAL_STEP + 1
         self._contributions: list[Contribution] = []
-        self._pools: dict[tuple[Field, int], PadPool] = {}
+        self._pools: dict[tuple[type[PadPool], Field, int], PadPool] = {}
 
     def reserve_step(self) -> int:
         self._step_count += 1
         return self._step_count - 1
 
-    def reserve_pads(self, field: Field, degree: int, count: int) -> Callable[[], Array]:
-        if (field, degree) not in self._pools:
-            self._pools[field, degree] = PadPool(get_code(field, self.group), degree)
-            self._contributions.append(self._pools[field, degree].contribution)
-        return self._pools[field, degree].reserve(count)
+    def reserve_pads(self, pool_type: type[PadPool], field: Field, degree: int, width: int) -> Callable[[], Pads]:
+        key = pool_type, field, degree
+        if key not in self._pools:
+            self._pools[key] = pool_type(get_code(field, self.group), degree)
+            self._contributions.append(self._pools[key].contribution)
+        return self._pools[key].reserve(width)
 
     def reserve_contribution(self, generate: Generator, parts: list[Part]) -> Contribution:
         self._contributions.append(Contribution(generate, parts))
@@ -154,4 +109,4 @@ class Preprocessing:
                 messages = inboxes.pop(0).close()
                 contribution.messages.append({dealer: messages[dealer] for dealer in self.dealers})
         for pool in self._pools.values():
-            await session.channel.compute(pool.extract, byte_count)
+            await session.channel.compute(functools.partial(pool.prepare, session.position), byte_count)

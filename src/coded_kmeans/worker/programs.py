@@ -15,7 +15,7 @@ from coded_kmeans.lloyd.assignment import AssignmentPass
 from coded_kmeans.lloyd.update import CenterUpdate
 from coded_kmeans.mpc.preprocessing import Preprocessing
 from coded_kmeans.mpc.repair import Repair
-from coded_kmeans.mpc.reshare import Reshare
+from coded_kmeans.mpc.reshare import Transfer
 from coded_kmeans.mpc.session import Session
 from coded_kmeans.worker.shares import ShareStore
 
@@ -64,13 +64,13 @@ def _build_update(preprocessing: Preprocessing, plan: Plan, task: UpdateTask) ->
 
 
 def _build_transfer(preprocessing: Preprocessing, plan: Plan, task: TransferTask) -> Program:
-    reshare = Reshare(preprocessing, PRIME_FIELD, task.element_count)
+    transfer = Transfer(preprocessing, PRIME_FIELD, task.element_count)
 
     async def run(session: Session, store: ShareStore) -> dict[str, Array]:
         session.enter_stage("reshare")
         if session.position >= session.group.size:
-            return {_format_output_name(plan, task.kind): await reshare.receive(session)}
-        await reshare.send(session, await _read_sum(store, task.inputs, 1), first_receiver=session.group.size)
+            return {_format_output_name(plan, task.kind): await transfer.receive(session)}
+        await transfer.send(session, await _read_sum(store, task.inputs, 1))
         return {}
 
     return run
