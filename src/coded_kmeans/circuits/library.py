@@ -2,7 +2,7 @@
 
 import functools
 
-from coded_kmeans.circuits.arithmetic import add_words, select_word, subtract_words
+from coded_kmeans.circuits.arithmetic import add_words, compare_words, select_word, subtract_words
 from coded_kmeans.circuits.builder import ZERO, CircuitBuilder, Word
 from coded_kmeans.circuits.schedule import Circuit, compile_circuit
 from coded_kmeans.coding.group import GroupParameters
@@ -26,8 +26,8 @@ def build_argmin_circuit(score_count: int, score_bits: int) -> Circuit:
     while len(candidates) > 1:
         winners: list[Word] = []
         for left, right in zip(candidates[::2], candidates[1::2], strict=False):
-            keeps_left = subtract_words(builder, right[:score_bits], left[:score_bits])[1]
-            winners.append([*select_word(builder, keeps_left, left, right), builder.add_not(keeps_left)])
+            is_right_lower = compare_words(builder, left[:score_bits], right[:score_bits])
+            winners.append([*select_word(builder, is_right_lower, right, left), is_right_lower])
         if len(candidates) % 2:
             winners.append([*candidates[-1], ZERO])
         candidates = winners
