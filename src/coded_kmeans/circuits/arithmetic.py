@@ -6,22 +6,33 @@ from collections.abc import Sequence
 from coded_kmeans.circuits.builder import ONE, ZERO, CircuitBuilder, Wire, Word
 
 
-def add_words(builder: CircuitBuilder, left: Word, right: Word, carry: Wire = ZERO) -> tuple[Word, Wire]:
-    """Return the sum and the carry of a ripple adder: one AND per bit.
+def add_words(builder: CircuitBuilder, left: Word, right: Word) -> Word:
+    """Return the sum, without its last carry, by a ripple adder: one AND per bit.
 
     Sum bit `i` has depth `i` when operand bit `i` has at most that depth, so chained adders add no depth.
     """
-    total = []
+    total, carry = [], ZERO
     for left_bit, right_bit in zip(left, right, strict=True):
         left_term = builder.add_xor(left_bit, carry)
         total.append(builder.add_xor(left_term, right_bit))
         carry = builder.add_xor(carry, builder.add_and(left_term, builder.add_xor(right_bit, carry)))
-    return total, carry
+    return total
 
 
 def subtract_words(builder: CircuitBuilder, left: Word, right: Word) -> tuple[Word, Wire]:
-    """Return the difference and whether `left >= right`."""
-    return add_words(builder, left, [builder.add_not(bit) for bit in right], ONE)
+    """Return the difference and whether `left >= right`, in logarithmic depth (Sklansky's parallel prefix adder)."""
+    differs = list(map(builder.add_xor, left, right))
+    # Whether the bits of a span generate a borrow, and whether they pass one on.
+    generates = list(map(builder.add_and, differs, right))
+    propagates = list(map(builder.add_not, differs))
+    for level in range((len(left) - 1).bit_length()):
+        for index in range(len(left)):
+            if index >> level & 1:
+                lower = (index >> level << level) - 1
+                passed = builder.add_and(propagates[index], generates[lower])
+                generates[index] = builder.add_xor(generates[index], passed)
+                propagates[index] = builder.add_and(propagates[index], propagates[lower])
+    return list(map(builder.add_xor, differs, [ZERO, *generates])), builder.add_not(generates[-1])
 
 
 def _find_first_difference(builder: CircuitBuilder, items: Sequence[tuple[Wire, Wire]]) -> tuple[Wire, Wire]:

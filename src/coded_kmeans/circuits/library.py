@@ -14,7 +14,7 @@ def build_conversion_circuit(group: GroupParameters, bit_count: int) -> Circuit:
     """Multiply the coordinates, of `bit_count + g` bits each, by the conversion code and drop the g guard bits."""
     code, total_bits = get_conversion_code(group), bit_count + group.guard_bits
     builder = CircuitBuilder(code.length * total_bits)
-    sums = code.apply(builder.split_inputs(total_bits), lambda left, right: add_words(builder, left, right)[0])
+    sums = code.apply(builder.split_inputs(total_bits), functools.partial(add_words, builder))
     return compile_circuit(builder, [bit for word in sums for bit in word[group.guard_bits :]])
 
 
