@@ -1,0 +1,57 @@
+"""An in-memory disk with the interface of `ObjectStore`."""
+
+import errno
+import os
+
+CAPACITY_BYTES = 2**40
+
+
+class SimulatedDisk:
+    """`on_write` observes the name and the data of each object that becomes durable."""
+
+    def __init__(self, on_write):
+        self.objects = {}
+        """The data of each object, or None if its checksum is wrong."""
+        self.full_count = 0
+        """The number of active faults that fill the disk."""
+        self._on_write = on_write
+        self._snapshots = [{}]
+        self._unsynced_deletions = {}
+
+    def write(self, name, data):
+        if self.objects.get(name) is not None:
+            return
+        if self.full_count:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        self._snapshots.append(dict(self.objects))
+        self.objects[name] = bytes(data)
+        self._on_write(name, self.objects[name])
+
+    def read(self, name):
+        if (data := self.objects.get(name)) is None:
+            self.objects.pop(name, None)
+            return None
+        return memoryview(data)
+
+    def list_names(self):
+        return sorted(self.objects)
+
+    def delete(self, names):
+        self._unsynced_deletions |= {name: self.objects.pop(name) for name in names if name in self.objects}
+
+    def get_free_bytes(self):
+        return 0 if self.full_count else CAPACITY_BYTES
+
+    def wipe(self):
+        self.objects, self._unsynced_deletions = {}, {}
+
+    def roll_back(self, random):
+        self.objects = dict(random.choice(self._snapshots))
+
+    def damage_objects(self, random):
+        self.objects |= {name: None for name in self.objects if random.random() < 0.5}
+
+    def lose_power(self):
+        """Writes are durable when they return. Deletions are not."""
+        self.objects = self._unsynced_deletions | self.objects
+        self._unsynced_deletions = {}

@@ -1,0 +1,118 @@
+"""Invariants of the metadata, the disks and the processes' memory."""
+
+from collections import Counter, defaultdict
+
+from coded_kmeans.api.records import Commit, JobRecord, Manifest, decode_record, format_commit_name, list_batches
+from coded_kmeans.coordinator.catalog import JOB_PREFIX, TOMBSTONE_PREFIX, format_data_prefix
+
+
+class StorageMonitor:
+    """Checks every transaction and every disk write."""
+
+    def __init__(self, cluster):
+        self._cluster = cluster
+        self._shares = defaultdict(dict)
+        """The data of each object that each worker has ever stored."""
+        self._positions = {}
+
+    def _check(self, condition, message):
+        if not condition:
+            self._cluster.scheduler.report_violation(message)
+
+    def _update_positions(self):
+        """A replaced worker keeps its entry."""
+        for members in self._cluster.read_groups():
+            self._positions |= {worker_index: position for position, worker_index in enumerate(members)}
+
+    def check_write(self, worker_index, name, data):
+        self._update_positions()
+        if "/commit-" in name:
+            job_id, iteration = name.split("/commit-")
+            job = self._cluster.read_record(JOB_PREFIX + job_id, JobRecord)
+            is_committed = job is None or (job.sealed_at is not None and job.committed_iteration >= int(iteration))
+            self._check(is_committed, f"worker {worker_index} stored {name} before its transaction")
+            return
+        for other_index, other_data in self._shares[name].items():
+            if self._positions[other_index] == self._positions[worker_index]:
+                self._check(data == other_data, f"worker {worker_index} stored a different share of {name}")
+        self._shares[name][worker_index] = data
+
+    def _check_quorum(self, key, names):
+        for name in names:
+            count = len({self._positions[worker_index] for worker_index in self._shares[name]})
+            self._check(count >= self._cluster.config.group.quorum, f"{key} names {name}, stored by {count} workers")
+
+    def check_transaction(self, writes):
+        entries = self._cluster.database.entries
+        self._update_positions()
+        for key, value in writes.items():
+            if key.startswith(JOB_PREFIX) and value is not None:
+                self._check_job_change(self._cluster.read_record(key, JobRecord), decode_record(value, JobRecord))
+            if not key.startswith("data/") or "/allocation/" in key:
+                continue
+            job_id = key.split("/")[1]
+            if value is None:
+                self._check(TOMBSTONE_PREFIX + job_id in entries, f"{key} was deleted without a tombstone")
+                continue
+            self._check(key not in entries, f"{key} was overwritten")
+            if "/manifest/" in key:
+                job = self._cluster.read_record(JOB_PREFIX + job_id, JobRecord)
+                self._check(job.state == "open", f"{key} was written in state {job.state}")
+                self._check_quorum(key, [segment.object_name for segment in decode_record(value, Manifest).segments])
+            elif "/commit/" in key:
+                commit = decode_record(value, Commit)
+                self._check_quorum(key, commit.centers + commit.labels)
+
+    def _check_job_change(self, old, new):
+        if old is not None:
+            self._check(new.committed_iteration - old.committed_iteration in (0, 1), f"{old} became {new}")
+            self._check(old.state != "succeeded", f"{old} became {new}")
+            if old.state != "open":
+                self._check(new.state != "open" and new.row_count == old.row_count, f"{old} became {new}")
+
+
+def read_manifests(cluster, job_id):
+    manifests = cluster.read_records(format_data_prefix(job_id, "manifest/"), Manifest)
+    return tuple(sorted(manifests, key=lambda manifest: manifest.sequence))
+
+
+def list_storage_differences(cluster, job_id):
+    """Compare each group member's disk with what a succeeded or deleted job should leave on it."""
+    expected_names = defaultdict(set)
+    if job := cluster.read_record(JOB_PREFIX + job_id, JobRecord):
+        batches = list_batches(job, read_manifests(cluster, job_id), cluster.config.group)
+        for commit in cluster.read_records(format_data_prefix(job_id, "commit/"), Commit):
+            for group_index, name in enumerate(commit.centers):
+                record_names = format_commit_name(job_id, 0), format_commit_name(job_id, commit.iteration)
+                expected_names[group_index] |= {name, *record_names}
+            for batch in batches:
+                expected_names[batch.group_index].add(commit.labels[batch.index])
+    differences = [] if job else [f"{each.key} remains" for each in cluster.database.get_range(f"data/{job_id}/")]
+    for group_index, members in enumerate(cluster.read_groups()):
+        for index in members:
+            objects = {name: data for name, data in cluster.disks[index].objects.items() if name.startswith(job_id)}
+            expected = expected_names[group_index]
+            differences += [f"worker {index} lacks {name}" for name in sorted(expected) if objects.get(name) is None]
+            differences += [f"worker {index} keeps {name}" for name in objects if name not in expected]
+    return differences
+
+
+def list_leaks(cluster):
+    """Describe the state that an idle cluster should not have."""
+    config, leaks = cluster.config, []
+    worker_count, coordinator_count = len(config.worker_addresses), len(config.coordinator_addresses)
+    for machine in filter(lambda machine: machine.is_up, cluster.workers):
+        if attempts := machine.service._router.attempts:
+            leaks.append(f"{machine.host} keeps {[attempt.plan for attempt in attempts.values()]}")
+        if (task_count := len(machine.loop.list_tasks())) > 2 + coordinator_count + worker_count:
+            leaks.append(f"{machine.host} has {task_count} tasks")
+    for machine in cluster.coordinators:
+        context = machine.service._context
+        if context.registry.attempt_handlers or context.stalls:
+            leaks.append(f"{machine.host} keeps {len(context.registry.attempt_handlers)} attempts and {context.stalls}")
+        if (task_count := len(machine.loop.list_tasks())) > 12 + 3 * config.group_count:
+            leaks.append(f"{machine.host} has {task_count} tasks")
+    connections = cluster.fabric.connections
+    leaks += [f"{each.identity} queues {each.queued_bytes} bytes" for each in connections if each.queued_bytes]
+    pairs = Counter((each.identity, each.peer) for each in connections if not each.remote.is_closed)
+    return leaks + [f"{pair} has {count} connections" for pair, count in pairs.items() if count > 3]

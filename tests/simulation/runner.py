@@ -1,0 +1,109 @@
+"""Runs the schedule of one seed."""
+
+import asyncio
+import contextlib
+import gc
+import logging
+import time
+from collections import Counter
+from dataclasses import dataclass
+from random import Random
+from unittest import mock
+
+from coded_kmeans.api.control import RepairTask
+from coded_kmeans.worker.attempt import WorkerAttempt
+from tests.simulation.cluster import SimulatedCluster
+from tests.simulation.faults import FaultInjector
+from tests.simulation.scenario import draw_scenario
+from tests.simulation.scheduler import Scheduler
+from tests.simulation.workload import Workload
+
+LIVENESS_TIMEOUT_SECONDS = 120.0
+"""Virtual time from the end of the last fault to the end of the workload."""
+ROTATION_TIMEOUT_SECONDS = 600.0
+"""The same under rotating pauses, whose schedules have a network latency of up to 0.12 s."""
+
+
+@dataclass(frozen=True)
+class Outcome:
+    seed: int
+    violations: list[str]
+    trace_digest: str
+    virtual_seconds: float
+    cpu_seconds: float
+    coverage: Counter
+
+
+class _LogMonitor(logging.Handler):
+    """An error record is an unexpected exception or an inconsistent share."""
+
+    def __init__(self, cluster, scenario):
+        super().__init__()
+        self._cluster, self._scenario = cluster, scenario
+
+    def emit(self, record):
+        loop = asyncio.get_running_loop()
+        if not loop.is_killed:
+            message = f"{loop.name}: {record.getMessage()}"
+            self._cluster.log_event(message)
+            is_abandoned_by_pauses = self._scenario.mode == "rotation" and "attempt abandoned" in message
+            if record.levelno >= logging.ERROR or is_abandoned_by_pauses:
+                self._cluster.scheduler.report_violation(message)
+
+
+@contextlib.contextmanager
+def _patch_environment(cluster, scenario, seed):
+    """Seed the random bytes, capture the log, shrink the batches and observe the protocol stages."""
+    read_random_bytes, enter_stage = Random(f"bytes {seed}").randbytes, WorkerAttempt.enter_stage
+    entered_stages = set()
+
+    def observe_stage(attempt, stage):
+        enter_stage(attempt, stage)
+        plan = attempt.plan
+        if (plan.attempt_id, stage) not in entered_stages:
+            entered_stages.add((plan.attempt_id, stage))
+            phase = "repair" if isinstance(plan.task, RepairTask) else "protocol"
+            description = f"{phase}:{plan.task.__struct_config__.tag}/{stage}"
+            cluster.log_event(f"group {plan.group_index} attempt {plan.attempt_id.hex()[:6]} {description}")
+            cluster.on_phase(description)
+
+    logger = logging.getLogger("coded_kmeans")
+    with (
+        mock.patch("os.urandom", read_random_bytes),
+        mock.patch("secrets.token_bytes", read_random_bytes),
+        mock.patch(
+            "coded_kmeans.coordinator.lifecycle.choose_batch_block_limit", lambda *_: scenario.batch_block_limit
+        ),
+        mock.patch.object(WorkerAttempt, "enter_stage", observe_stage),
+        mock.patch.multiple(logger, handlers=[_LogMonitor(cluster, scenario)], propagate=False),
+    ):
+        level = logger.level
+        logger.setLevel(logging.INFO)
+        try:
+            yield
+        finally:
+            logger.setLevel(level)
+
+
+def run_seed(seed, is_verbose=False):
+    start_time = time.process_time()
+    scenario, scheduler = draw_scenario(seed), Scheduler(Random(f"schedule {seed}"))
+    cluster = SimulatedCluster(scheduler, scenario, is_verbose)
+    cluster.log_event(scenario)
+    workload = Workload(cluster, scenario)
+    workload.injector = injector = FaultInjector(cluster, workload, scenario.faults)
+    cluster.on_phase = injector.observe_phase
+    timeout_seconds = ROTATION_TIMEOUT_SECONDS if scenario.mode == "rotation" else LIVENESS_TIMEOUT_SECONDS
+    with _patch_environment(cluster, scenario, seed):
+        if scenario.mode == "rotation":
+            injector.coverage["rotate_pauses", f"{scenario.rotation_seconds} s"] += 1
+            scheduler.call_later(scheduler.random.random(), injector.rotate_pauses, scenario.rotation_seconds)
+        scheduler.run_until(lambda: workload.is_finished or scheduler.now > injector.end_time + timeout_seconds)
+        gc.collect()  # Reports the tasks whose exception was never retrieved.
+        if not workload.is_finished and not scheduler.violations:
+            scheduler.report_violation(f"timeout in step {workload.step!r}")
+        digest = cluster.trace_hash.hexdigest()
+        for machine in cluster.machines:
+            machine.kill()
+    cpu_seconds = time.process_time() - start_time
+    return Outcome(seed, scheduler.violations, digest, scheduler.now, cpu_seconds, injector.coverage)

@@ -1,0 +1,123 @@
+"""Everything that a seed decides before the run: the cluster, the job, the uploads and the faults."""
+
+from dataclasses import dataclass, field
+from random import Random
+
+import numpy as np
+
+from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.coding.group import GroupParameters
+from tests.simulation.faults import FAULT_KINDS
+
+ROTATION_PERIODS = (0.2, 1.0, 5.0, 30.0)
+PHASE_EVENT_COUNTS = {
+    "create": 1,
+    "upload": 25,
+    "acknowledgement": 3,
+    "seal": 1,
+    "protocol": 45,
+    "repair": 2,
+    "commit": 4,
+    "download": 12,
+    "delete": 1,
+}
+"""A fault starts at one of the first so many events of its phase."""
+_PHASE_WEIGHTS = (1, 4, 3, 3, 10, 2, 4, 3, 1)
+_GROUP_WEIGHTS = {
+    GroupParameters(4, 1, 1): 24,
+    GroupParameters(5, 1, 1): 3,
+    GroupParameters(6, 1, 1): 1,
+    GroupParameters(7, 1, 2): 1,
+    GroupParameters(7, 2, 2): 1,
+}
+
+
+@dataclass(frozen=True)
+class Upload:
+    holder: str
+    name: str
+    start_seconds: float
+    """Since the creation of the job."""
+    rows: np.ndarray = field(repr=False)
+
+
+@dataclass(frozen=True)
+class Fault:
+    kind: str
+    phase: str
+    event_number: int
+    delay_seconds: float
+    duration_seconds: float
+
+
+@dataclass(frozen=True)
+class Scenario:
+    cluster: ClusterConfig
+    latency_seconds: float
+    socket_buffer_bytes: int
+    batch_block_limit: int
+    iteration_count: int
+    precision_bits: int
+    initial_centers: np.ndarray = field(repr=False)
+    uploads: tuple[Upload, ...]
+    seal_seconds: float
+    has_cutoff: bool
+    mode: str
+    """`faults`: any `faults`. `rotation`: S workers always paused. `outage`: S + 1 workers down once."""
+    rotation_seconds: float
+    faults: tuple[Fault, ...]
+
+
+def _draw_fault(random, kind, phase):
+    delay_seconds = random.choice([0.0, random.uniform(0, 0.05), random.uniform(0, 0.3)])
+    duration_seconds = random.choice([0.1, 1.0, 1.0, 4.0, 4.0, 8.0, 15.0]) * random.uniform(0.7, 1.3)
+    return Fault(kind, phase, random.randint(1, PHASE_EVENT_COUNTS[phase]), delay_seconds, duration_seconds)
+
+
+def draw_scenario(seed):
+    random, generator = Random(f"scenario {seed}"), np.random.default_rng(seed)
+    (group,) = random.choices(list(_GROUP_WEIGHTS), list(_GROUP_WEIGHTS.values()))
+    group_count = random.choice([1, 1, 1, 2, 2, 3] if group.size == 4 else [1, 1, 1, 1, 2])
+    worker_count = group_count * group.size + random.randint(0, 2)
+    cluster = ClusterConfig(
+        cluster_id="simulation",
+        privacy_threshold=group.privacy_threshold,
+        fault_threshold=group.fault_threshold,
+        group_size=group.size,
+        group_count=group_count,
+        worker_addresses=tuple(f"worker-{index}:1" for index in range(worker_count)),
+        coordinator_addresses=tuple(f"coordinator-{index}:1" for index in range(random.choice([2, 2, 3]))),
+    )
+    feature_count, seal_seconds = random.randint(1, 2), random.uniform(1.0, 4.0)
+    uploads = []
+    for index in range(random.randint(2, 4)):
+        start_seconds = random.choice([0.0, seal_seconds - random.uniform(-0.1, 0.6)]) if index else 0.0
+        rows = generator.random((random.randint(1, 3 * group.block_row_count), feature_count))
+        uploads.append(Upload(random.choice("abc"), f"upload-{index}", start_seconds, rows))
+
+    mode = {0: "rotation", 1: "rotation", 2: "outage"}.get(seed % 10, "faults")
+    rotation_seconds = ROTATION_PERIODS[(seed // 10 * 2 + seed % 10) % len(ROTATION_PERIODS)]
+    latency_seconds = random.choice([0.001, 0.004, 0.01])
+    faults = []
+    if mode == "rotation":  # The job must last for several periods.
+        latency_seconds = min(max(latency_seconds, rotation_seconds * random.uniform(0.002, 0.006)), 0.12)
+    elif mode == "outage":
+        faults = [_draw_fault(random, "exceed_fault_threshold", "protocol")]
+    else:
+        phases = random.choices(list(PHASE_EVENT_COUNTS), _PHASE_WEIGHTS, k=random.randint(2, 10))
+        faults = [_draw_fault(random, random.choice(FAULT_KINDS), phase) for phase in phases]
+    return Scenario(
+        cluster=cluster,
+        latency_seconds=latency_seconds,
+        socket_buffer_bytes=random.choice([128, 1024, 65536]),
+        batch_block_limit=random.choice([3, 4, 8]),
+        iteration_count=random.choice([1, 2, 2]),
+        precision_bits=random.randint(2, 3),
+        initial_centers=generator.random((random.choice([1, 2, 2, 2, 2, 3, 3]), feature_count)),
+        uploads=tuple(uploads),
+        seal_seconds=seal_seconds,
+        has_cutoff=mode == "faults" and random.random() < 0.3,
+        mode=mode,
+        rotation_seconds=rotation_seconds,
+        faults=tuple(faults),
+    )

@@ -1,0 +1,241 @@
+"""An administrator and several holders that use the production client, and check every answer that they get."""
+
+import asyncio
+import contextlib
+import functools
+from collections import deque
+from datetime import UTC, datetime
+
+import numpy as np
+
+from coded_kmeans.api.records import JobRecord
+from coded_kmeans.client.async_client import AsyncClient
+from coded_kmeans.client.job_file import JobSpec
+from coded_kmeans.coordinator.catalog import JOB_PREFIX
+from coded_kmeans.errors import InvalidInputError, RefusedError, UnavailableError
+from coded_kmeans.lloyd.reference import Reference
+from tests.simulation.invariants import list_leaks, list_storage_differences, read_manifests
+
+POLL_SECONDS = 0.5
+PAUSE_REPORT_TIMEOUT_SECONDS = 10.0
+CONVERGENCE_TIMEOUT_SECONDS = 30.0
+
+
+async def call_until_answered(operation, *arguments, **options):
+    while True:
+        with contextlib.suppress(UnavailableError):
+            return await operation(*arguments, **options)
+        await asyncio.sleep(POLL_SECONDS)
+
+
+async def wait_until(condition):
+    while not condition():
+        await asyncio.sleep(0.1)
+
+
+class Workload:
+    """Its attributes are what the users remember when their processes are killed."""
+
+    def __init__(self, cluster, scenario):
+        self._cluster, self._scenario, self._scheduler = cluster, scenario, cluster.scheduler
+        self._random = cluster.scheduler.random
+        self.injector = None
+        self.job_id = None
+        self.step = "create the job"
+        self.is_finished = False
+        self._created_at = None
+        self._is_acknowledged = {}
+        """By upload name. False for a refused upload."""
+        self._committed_iteration = 0
+        self._finished_holders = set()
+        self._admin_operations = deque()
+        self._is_admin_idle = True
+        self._timeout_seconds = self._random.choice([5.0, 60.0]) if scenario.mode == "faults" else 60.0
+        names = sorted({upload.holder for upload in scenario.uploads})
+        self.holders = [cluster.add_machine("holder", name, self._run_holder) for name in names]
+        cluster.add_machine("admin", "admin", self._run_admin)
+
+    def request_replacement(self, worker_index):
+        self._admin_operations.append(functools.partial(self._replace_worker, worker_index))
+
+    def request_cancellation(self):
+        self._admin_operations.append(self._cancel_job)
+
+    def expect_pause(self, end_fault):
+        self._admin_operations.append(functools.partial(self._wait_for_pause, end_fault))
+
+    def _create_client(self, machine, network):
+        return AsyncClient(self._cluster.config, network, machine.host.encode(), self._timeout_seconds)
+
+    def _read_job(self):
+        return self._cluster.read_record(JOB_PREFIX + str(self.job_id), JobRecord)
+
+    def _has_job_ended(self):
+        job = self._read_job()
+        assert job.state != "failed" or not job.row_count, f"the job failed: {job.reason}"
+        return job.state in ("succeeded", "failed")
+
+    async def _get_status(self, client):
+        """Check that the status includes every acknowledgement and commit that any client saw before the request."""
+        acknowledged_names = {name for name, is_acknowledged in self._is_acknowledged.items() if is_acknowledged}
+        committed_iteration = self._committed_iteration
+        status = await call_until_answered(client.get_status, self.job_id)
+        assert status.committed_iteration >= committed_iteration, f"{status} precedes iteration {committed_iteration}"
+        self._committed_iteration = max(self._committed_iteration, status.committed_iteration)
+        names = [receipt.name for receipt in status.uploads]
+        assert len(set(names)) == len(names) and acknowledged_names <= set(names), f"{status}: {acknowledged_names}"
+        assert all(self._is_acknowledged.get(name, True) for name in names), f"{status} includes a refused upload"
+        assert status.row_count == sum(len(upload.rows) for upload in self._scenario.uploads if upload.name in names)
+        assert status.state != "paused" or self._scenario.mode != "rotation", f"S paused workers caused {status}"
+        return status
+
+    async def _upload_rows(self, client, upload):
+        await asyncio.sleep(self._created_at + upload.start_seconds - self._scheduler.now)
+        if self._is_acknowledged.get(upload.name) is False:
+            return
+        try:
+            receipt = await call_until_answered(client.upload, self.job_id, upload.rows, name=upload.name)
+        except RefusedError as error:
+            self._cluster.log_event(f"{upload.name} was refused: {error}")
+            assert upload.name not in self._is_acknowledged, f"{upload.name} was refused after its acknowledgement"
+            self._is_acknowledged[upload.name] = False
+        else:
+            self._cluster.log_event(f"{upload.name} was acknowledged")
+            assert (receipt.holder, receipt.name, receipt.row_count) == (upload.holder, upload.name, len(upload.rows))
+            self._is_acknowledged[upload.name] = True
+
+    async def _check_iteration(self, client, uploads, iteration):
+        result = await call_until_answered(client.download, self.job_id, iteration=iteration)
+        names = [manifest.name for manifest in read_manifests(self._cluster, self.job_id)]
+        rows = np.concatenate([upload.rows for upload in self._scenario.uploads if upload.name in names])
+        reference = Reference(self._read_job().parameters, self._scenario.initial_centers)
+        for _ in range(iteration):
+            reference.update(reference.compute_totals(rows))
+        assert result.iteration == iteration
+        np.testing.assert_array_equal(result.quantized_centers, reference.quantized_centers, "wrong centers")
+        expected_labels = {
+            each.name: reference.assign(each.rows) for each in uploads if self._is_acknowledged[each.name]
+        }
+        np.testing.assert_equal(result.labels_by_upload, expected_labels, "wrong labels")
+
+    async def _run_holder(self, machine, network):
+        """A restarted holder repeats its uploads."""
+        name = machine.identity.name
+        if name in self._finished_holders:
+            return
+        uploads = [upload for upload in self._scenario.uploads if upload.holder == name]
+        await wait_until(lambda: self.job_id)
+        async with self._create_client(machine, network) as client:
+            await asyncio.gather(*(self._upload_rows(client, upload) for upload in uploads))
+            checked_count, status = 0, None
+            while status is None or status.state not in ("succeeded", "failed"):
+                await asyncio.sleep(POLL_SECONDS)
+                status = await self._get_status(client)
+                for iteration in range(checked_count + 1, status.committed_iteration + 1):
+                    await self._check_iteration(client, uploads, iteration)
+                checked_count = status.committed_iteration
+            await self._upload_rows(client, uploads[0])
+            if checked_count > 1:
+                await self._check_iteration(client, uploads, 1)
+        self._finished_holders.add(name)
+
+    async def _replace_worker(self, worker_index, client):
+        with contextlib.suppress(RefusedError):
+            await call_until_answered(client.replace_worker, worker_index)
+
+    async def _cancel_job(self, client):
+        if (job := self._read_job()) and job.state == "running":
+            with contextlib.suppress(RefusedError):
+                await call_until_answered(client.cancel_job, self.job_id)
+
+    async def _wait_for_pause(self, end_fault, client):
+        deadline = self._scheduler.now + PAUSE_REPORT_TIMEOUT_SECONDS
+        while (status := await self._get_status(client)).state not in ("paused", "succeeded"):
+            assert self._scheduler.now < deadline, f"S + 1 workers are down, and the status is {status}"
+            await asyncio.sleep(POLL_SECONDS)
+        await asyncio.sleep(self._random.uniform(0, 12))
+        later_status = await self._get_status(client)
+        assert (later_status.state, later_status.committed_iteration) == (status.state, status.committed_iteration)
+        self._scheduler.call_later(0, end_fault)
+
+    async def _run_admin_operations(self, client):
+        """Also retry a cancelled job. A cancellation whose request timed out may take effect at any later time."""
+        while True:
+            self._is_admin_idle = True
+            await wait_until(lambda: self._admin_operations or getattr(self._read_job(), "state", "") == "cancelled")
+            self._is_admin_idle = False
+            if self._admin_operations:
+                await self._admin_operations.popleft()(client)
+            else:
+                await call_until_answered(client.retry_job, self.job_id)
+
+    async def _create_job(self, machine, client):
+        scenario = self._scenario
+        while True:
+            cutoff = datetime.fromtimestamp(machine.get_wall_time() + scenario.seal_seconds + 0.2, UTC)
+            job = JobSpec.create(
+                initial_centers=scenario.initial_centers,
+                lower_bounds=0,
+                upper_bounds=1,
+                iteration_count=scenario.iteration_count,
+                precision_bits=scenario.precision_bits,
+                cutoff=cutoff if scenario.has_cutoff else None,
+            )
+            try:
+                self.job_id, self._created_at = await client.create_job(job), self._scheduler.now
+                return
+            except (UnavailableError, RefusedError, InvalidInputError) as error:
+                assert not isinstance(error, InvalidInputError) or "cutoff" in str(error), error
+            await asyncio.sleep(POLL_SECONDS)
+
+    async def _seal_job(self, client):
+        """Return False if the job stays open because every upload was refused."""
+        await asyncio.sleep(self._scenario.seal_seconds)
+        if self._scenario.has_cutoff:
+            self._cluster.on_phase("seal")
+            return True
+        await wait_until(
+            lambda: self._read_job().row_count or len(self._is_acknowledged) == len(self._scenario.uploads)
+        )
+        if self._read_job().row_count:
+            await call_until_answered(client.seal_job, self.job_id)
+        return bool(self._read_job().row_count)
+
+    async def _wait_for_convergence(self):
+        """Wait for repair and garbage collection, which have a timeout from the end of the last fault."""
+        start_time = self._scheduler.now
+        while True:
+            await wait_until(lambda: self._scheduler.now > self.injector.end_time and self._is_admin_idle)
+            if not (problems := list_storage_differences(self._cluster, self.job_id) + list_leaks(self._cluster)):
+                return
+            elapsed_seconds = self._scheduler.now - max(start_time, self.injector.end_time)
+            assert elapsed_seconds < CONVERGENCE_TIMEOUT_SECONDS, problems
+            await asyncio.sleep(POLL_SECONDS)
+
+    async def _run_job(self, machine, client):
+        await self._create_job(machine, client)
+        self.step = "seal the job"
+        if await self._seal_job(client):
+            self.step = "run the job"
+            await wait_until(self._has_job_ended)
+            self.step = "download the results"
+            await wait_until(lambda: len(self._finished_holders) == len(self.holders))
+            await self._get_status(client)
+        else:
+            self._finished_holders.update(holder.identity.name for holder in self.holders)
+            for holder in self.holders:
+                self._scheduler.call_later(0, holder.kill)
+        self.injector.is_rotating = False
+        if self._read_job().state == "succeeded":
+            self.step = "repair and collect garbage"
+            await self._wait_for_convergence()
+        self.step = "delete the job"
+        await call_until_answered(client.delete_job, self.job_id)
+        await self._wait_for_convergence()
+
+    async def _run_admin(self, machine, network):
+        async with self._create_client(machine, network) as client, asyncio.TaskGroup() as tasks:
+            operations = tasks.create_task(self._run_admin_operations(client))
+            await self._run_job(machine, client)
+            operations.cancel()
+        self.is_finished = True
