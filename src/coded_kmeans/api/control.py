@@ -90,7 +90,13 @@ class ConnectPeers(Message, frozen=True):
 
 
 class StoreRecord(Message, frozen=True):
-    """The payload is an encoded Seal or Commit."""
+    """The payload is an encoded record."""
+
+    name: str
+
+
+class ReadRecord(Message, frozen=True):
+    """Answered by RecordContent."""
 
     name: str
 
@@ -99,7 +105,7 @@ class DeleteObjects(Message, frozen=True):
     names: list[str]
 
 
-CoordinatorMessage: TypeAlias = Plan | Decided | EndAttempt | ConnectPeers | StoreRecord | DeleteObjects
+CoordinatorMessage: TypeAlias = Plan | Decided | EndAttempt | ConnectPeers | StoreRecord | ReadRecord | DeleteObjects
 
 
 # From a worker.
@@ -141,4 +147,10 @@ class Failed(Message, frozen=True):
     suspect_position: int | None = None
 
 
-WorkerMessage: TypeAlias = InventoryChange | Heartbeat | Reported | Finished | Failed
+class RecordContent(Message, frozen=True):
+    """The payload is the record, or empty if the worker lacks it or `name` is not that of a record."""
+
+    name: str
+
+
+WorkerMessage: TypeAlias = RecordContent | InventoryChange | Heartbeat | Reported | Finished | Failed

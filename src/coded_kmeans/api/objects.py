@@ -10,7 +10,9 @@ from coded_kmeans.net.interface import Identity
 JobId: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{16}\Z")]
 Token: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 """128 bits in hexadecimal."""
-ObjectKind: TypeAlias = Literal["rows", "centers", "labels", "totals", "commit"]
+ObjectKind: TypeAlias = Literal[
+    "rows", "centers", "labels", "totals", "commit", "job", "manifest", "placement", "tombstone"
+]
 
 
 def compute_token(*parts: str | int) -> str:

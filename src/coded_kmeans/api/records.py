@@ -1,5 +1,6 @@
-"""Stored records. The metadata store holds them, and workers keep copies of those that release results."""
+"""Stored records. The metadata store holds them, and workers keep copies of those that cannot be recomputed."""
 
+import re
 from collections.abc import Iterable
 from dataclasses import dataclass
 from itertools import islice
@@ -7,7 +8,7 @@ from typing import Literal, TypeVar
 
 import msgspec
 
-from coded_kmeans.api.objects import format_object_name
+from coded_kmeans.api.objects import compute_token, format_object_name
 from coded_kmeans.api.requests import Segment
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.errors import CodedKMeansError
@@ -15,6 +16,11 @@ from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.shares import count_blocks
 
 RECORD_FORMAT_VERSION = 1
+CLUSTER_SCOPE = "cluster"
+"""Takes the job id's position in the names of placements and tombstones."""
+_RECORD_NAME_PATTERN = re.compile(
+    r"[0-9a-f]{16}/(commit-\d+|job-\d+|manifest-[0-9a-f]{32})|cluster/(placement-\d+|tombstone-[0-9a-f]{16})"
+)
 
 
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -35,6 +41,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     committed_iteration: int = 0
     sealed_at: float | None = None
     ended_at: float | None = None
+    state_version: int = 0
+    """The number of times that the job has failed, been cancelled or been retried."""
 
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True):
@@ -97,6 +105,27 @@ def list_batches(job: JobRecord, manifests: tuple[Manifest, ...], group: GroupPa
 
 def format_commit_name(job_id: str, iteration: int) -> str:
     return format_object_name(job_id, "commit", iteration)
+
+
+def format_job_name(job_id: str, state_version: int) -> str:
+    return format_object_name(job_id, "job", state_version)
+
+
+def format_manifest_name(job_id: str, manifest: Manifest) -> str:
+    return format_object_name(job_id, "manifest", compute_token(manifest.holder, manifest.name))
+
+
+def format_placement_name(spare_count: int) -> str:
+    return format_object_name(CLUSTER_SCOPE, "placement", spare_count)
+
+
+def format_tombstone_name(job_id: str) -> str:
+    return format_object_name(CLUSTER_SCOPE, "tombstone", job_id)
+
+
+def is_record_name(name: str) -> bool:
+    """Records are public. They are the only objects that a coordinator may write or read."""
+    return _RECORD_NAME_PATTERN.fullmatch(name) is not None
 
 
 Record = TypeVar("Record")

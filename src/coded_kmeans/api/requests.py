@@ -106,6 +106,8 @@ class ResultLocation(Message, frozen=True):
     groups: Groups
     uploads: dict[str, tuple[Segment, ...]]
     """The caller's uploads by name, in the order of their acknowledgement, with segments in row order."""
+    unverified_workers: tuple[int, ...] = ()
+    """Not to be read from: they missed a reconciliation, so their commit records may name other objects."""
 
 
 # Requests to a coordinator, from a holder.

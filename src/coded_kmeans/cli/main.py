@@ -10,7 +10,7 @@ from typing import NoReturn
 
 import typer
 
-from coded_kmeans.cli import cluster_commands, holder_commands, job_commands, local_commands
+from coded_kmeans.cli import cluster_commands, holder_commands, job_commands, local_commands, metadata_commands
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 
 PROGRAM_NAME = "coded-kmeans"
@@ -29,6 +29,7 @@ app.add_typer(holder_commands.app)
 app.add_typer(cluster_commands.process_app)
 app.add_typer(cluster_commands.app, name="cluster")
 app.add_typer(job_commands.app, name="job")
+app.add_typer(metadata_commands.app, name="metadata")
 
 
 def main() -> NoReturn:

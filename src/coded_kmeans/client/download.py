@@ -141,6 +141,9 @@ class _Download:
         shares: dict[int, bytes | bytearray | memoryview] = {}
 
         async def read_share(position: int, call: WorkerCall) -> None:
+            if self._location.groups[group_index][position] in self._location.unverified_workers:
+                call.error = UnavailableError("its commit records have not been verified since a metadata recovery")
+                return
             await call.run(request, scope.notify_waiters)
             if (share := call.response_payload) is None:
                 return

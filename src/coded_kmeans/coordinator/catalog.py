@@ -11,13 +11,14 @@ from coded_kmeans.api.records import JobRecord, Manifest, decode_record, encode_
 from coded_kmeans.api.requests import Groups
 from coded_kmeans.coordinator.waiting import ChangeSignal
 from coded_kmeans.errors import NotFoundError
-from coded_kmeans.metadata.interface import MetadataStore
+from coded_kmeans.metadata.interface import MAXIMUM_VALUE_BYTES, MetadataStore
 
 Record = TypeVar("Record")
 TaskKind: TypeAlias = Literal["assign", "gather", "update", "scatter"]
 
 VERSION_KEY = "version"
 """Every transaction writes it, so that one read tells whether anything has changed."""
+GENERATION_KEY = "generation"
 PLACEMENT_KEY = "placement"
 JOB_PREFIX = "job/"
 TOMBSTONE_PREFIX = "tombstone/"
@@ -76,6 +77,15 @@ class Placement(msgspec.Struct, frozen=True):
         return cls(groups, workers[cluster.group_count * size :])
 
 
+class Generation(msgspec.Struct, frozen=True):
+    """One period without a loss of metadata. The defaults describe a new or wiped store."""
+
+    generation_id: str = ""
+    state: Literal["restoring", "reconciling", "active"] = "reconciling"
+    unverified_workers: tuple[int, ...] = ()
+    """The workers that took no part in a reconciliation, and whose record copies have not been replaced since."""
+
+
 class CoordinatorRecord(msgspec.Struct, frozen=True):
     """What a live coordinator tells the others. It expires with the coordinator's lease."""
 
@@ -83,6 +93,11 @@ class CoordinatorRecord(msgspec.Struct, frozen=True):
     """The groups in which a quorum answers this coordinator."""
     stalls: dict[str, str]
     """The reason for each job that one of its tasks holds up."""
+    is_reconciled: bool
+
+
+def encode_records(records: Mapping[str, object | None]) -> dict[str, bytes | None]:
+    return {key: None if record is None else encode_record(record) for key, record in records.items()}
 
 
 class Catalog:
@@ -107,7 +122,25 @@ class Catalog:
         self, conditions: Mapping[str, int], records: Mapping[str, object | None], lease: int | None = None
     ) -> int | None:
         """Write `records` if `conditions` hold, and return the new revision. A record of None deletes its key."""
-        values = {key: None if record is None else encode_record(record) for key, record in records.items()}
+        return await self._write_values(conditions, encode_records(records), lease)
+
+    async def write_in_chunks(self, conditions: Mapping[str, int], values: Mapping[str, bytes | None]) -> bool:
+        """Write encoded `values` in order, in as many transactions as they need. Stop when `conditions` fail."""
+        chunk: dict[str, bytes | None] = {}
+        byte_count = 0
+        for key, value in values.items():
+            entry_bytes = len(key) + len(value or b"")
+            if len(chunk) == TRANSACTION_SIZE or (chunk and byte_count + entry_bytes > MAXIMUM_VALUE_BYTES):
+                if await self._write_values(conditions, chunk) is None:
+                    return False
+                chunk, byte_count = {}, 0
+            chunk[key] = value
+            byte_count += entry_bytes
+        return not chunk or await self._write_values(conditions, chunk) is not None
+
+    async def _write_values(
+        self, conditions: Mapping[str, int], values: Mapping[str, bytes | None], lease: int | None = None
+    ) -> int | None:
         try:
             return await self.store.transact(conditions, {**values, VERSION_KEY: b""}, lease)
         finally:
@@ -133,6 +166,10 @@ class Catalog:
     async def read_manifests(self, job_id: str) -> tuple[Manifest, ...]:
         manifests = await self.read_records(format_data_prefix(job_id, "manifest/"), Manifest)
         return tuple(sorted(manifests, key=lambda manifest: manifest.sequence))
+
+    async def read_generation(self) -> tuple[Generation, int]:
+        generation, revision = await self.read(GENERATION_KEY, Generation)
+        return generation or Generation(), revision
 
     async def read_placement(self, cluster: ClusterConfig) -> tuple[Placement, int]:
         placement, revision = await self.read(PLACEMENT_KEY, Placement)

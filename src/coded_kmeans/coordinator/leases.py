@@ -57,7 +57,8 @@ class LeaseKeeper:
     async def _publish_record(self) -> None:
         context = self._context
         reachable_groups = tuple(filter(context.has_quorum, range(context.cluster.group_count)))
-        record = CoordinatorRecord(reachable_groups, {key.job_id: reason for key, reason in context.stalls.items()})
+        stalls = {key.job_id: reason for key, reason in context.stalls.items()}
+        record = CoordinatorRecord(reachable_groups, stalls, context.view.is_reconciled)
         if record != self._published:
             self._published = None
             if await context.catalog.write({}, {f"{COORDINATOR_PREFIX}{context.index}": record}, self._lease):
@@ -66,7 +67,7 @@ class LeaseKeeper:
     def _choose_owners(self) -> dict[str, int | None]:
         """Return the coordinator that should hold each resource. A busy lease moves only if its owner cannot work."""
         view = self._context.view
-        live = sorted(view.coordinators)
+        live = sorted(index for index, record in view.coordinators.items() if record.is_reconciled)
         active_jobs = [job_id for job_id, progress in view.jobs.items() if progress.job.state == "running"]
         candidates = {f"job/{job_id}": (int(job_id, 16), live) for job_id in active_jobs}
         for group_index in range(self._context.cluster.group_count):

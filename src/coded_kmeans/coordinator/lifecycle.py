@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Mapping
+from typing import Literal
 
 from msgspec.structs import replace
 
@@ -12,7 +13,6 @@ from coded_kmeans.api.requests import INITIAL_CENTERS_KEY, CreateJob
 from coded_kmeans.coordinator.catalog import (
     JOB_PREFIX,
     TOMBSTONE_PREFIX,
-    TRANSACTION_SIZE,
     format_commit_key,
     format_data_prefix,
 )
@@ -58,11 +58,17 @@ async def create_job(context: Context, creator: Identity, request: CreateJob) ->
     await context.catalog.write_job(job, 0, fence={TOMBSTONE_PREFIX + job_id: 0})
 
 
+def _change_state(
+    job: JobRecord, state: Literal["running", "failed", "cancelled"], ended_at: float | None, reason: str | None = None
+) -> JobRecord:
+    return replace(job, state=state, reason=reason, ended_at=ended_at, state_version=job.state_version + 1)
+
+
 async def _seal_record(context: Context, job: JobRecord) -> JobRecord:
     """The manifests are read after `job`, so they match it if its revision still holds."""
     now, group = context.get_time(), context.cluster.group
     if not job.row_count:
-        return replace(job, state="failed", reason="no rows were uploaded before the cutoff", ended_at=now)
+        return _change_state(job, "failed", reason="no rows were uploaded before the cutoff", ended_at=now)
     manifests = await context.catalog.read_manifests(job.job_id)
     batch_sizes = []
     for group_index in range(context.cluster.group_count):
@@ -94,9 +100,9 @@ async def _apply_action(context: Context, job: JobRecord, action: str) -> JobRec
         case "seal", _ if is_sealed:
             return job
         case "cancel", "open" | "running":
-            return replace(job, state="cancelled", ended_at=context.get_time())
+            return _change_state(job, "cancelled", ended_at=context.get_time())
         case "retry", "failed" | "cancelled" if is_sealed:
-            return replace(job, state="running", reason=None, ended_at=None)
+            return _change_state(job, "running", ended_at=None)
         case ("cancel", "cancelled") | ("retry", "running" | "succeeded"):
             return job
     detail = "" if is_sealed or job.state == "open" else " and was never sealed"
@@ -115,7 +121,7 @@ async def change_job(context: Context, job_id: str, action: str) -> None:
 async def fail_job(context: Context, job_id: str, reason: str, fence: Mapping[str, int]) -> None:
     job, revision = await context.catalog.read(JOB_PREFIX + job_id, JobRecord)
     if job and job.state == "running":
-        failed = replace(job, state="failed", reason=reason, ended_at=context.get_time())
+        failed = _change_state(job, "failed", reason=reason, ended_at=context.get_time())
         await context.catalog.write_job(failed, revision, fence=fence)
 
 
@@ -140,5 +146,4 @@ async def delete_job(context: Context, job_id: str, revision: int | None = None)
         if await catalog.write(conditions, {key: None, TOMBSTONE_PREFIX + job_id: context.get_time()}) is None:
             return
     keys = [entry.key for entry in await catalog.store.get_range(format_data_prefix(job_id))]
-    for start in range(0, len(keys), TRANSACTION_SIZE):
-        await catalog.write({}, dict.fromkeys(keys[start : start + TRANSACTION_SIZE]))
+    await catalog.write_in_chunks({}, dict.fromkeys(keys))

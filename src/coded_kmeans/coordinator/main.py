@@ -1,12 +1,25 @@
 """The coordinator process."""
 
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from pathlib import Path
 
 from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, load_config
 from coded_kmeans.api.process import run_service
 from coded_kmeans.coordinator.service import Coordinator
 from coded_kmeans.metadata.factory import open_store
+from coded_kmeans.metadata.interface import MetadataStore
 from coded_kmeans.net.tls import TlsNetwork
+
+
+@asynccontextmanager
+async def open_configured_store(config: CoordinatorConfig) -> AsyncIterator[MetadataStore]:
+    credentials = config.etcd_ca_certificate, config.etcd_certificate, config.etcd_private_key
+    store = open_store(config.data_directory, config.etcd_endpoints, *credentials)
+    try:
+        yield store
+    finally:
+        await store.close()
 
 
 def run_coordinator(config_path: Path) -> None:
@@ -15,12 +28,8 @@ def run_coordinator(config_path: Path) -> None:
     network = TlsNetwork(config.ca_certificate, config.certificate, config.private_key)
 
     async def serve() -> None:
-        credentials = config.etcd_ca_certificate, config.etcd_certificate, config.etcd_private_key
-        store = open_store(config.data_directory, config.etcd_endpoints, *credentials)
-        try:
+        async with open_configured_store(config) as store:
             coordinator = Coordinator(cluster, config.index, network, store, config.retention_seconds)
             await coordinator.serve(config.listen_address)
-        finally:
-            await store.close()
 
     run_service(serve)

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.control import AssignTask, JobTask, TransferTask, UpdateTask
 from coded_kmeans.api.objects import ObjectKind, format_object_name
-from coded_kmeans.api.records import Batch, Commit, JobRecord, Manifest, list_batches
+from coded_kmeans.api.records import Batch, Commit, JobRecord, Manifest, format_manifest_name, list_batches
 from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.coordinator.catalog import TaskKey, TaskKind, TaskResult
 from coded_kmeans.lloyd.shares import count_blocks
@@ -49,6 +49,10 @@ class JobProgress:
     @functools.cached_property
     def batches(self) -> list[Batch]:
         return list_batches(self.job, self.manifests, self.cluster.group)
+
+    @functools.cached_property
+    def manifest_names(self) -> frozenset[str]:
+        return frozenset(format_manifest_name(self.job.job_id, manifest) for manifest in self.manifests)
 
     @property
     def _center_size(self) -> int:

@@ -13,6 +13,8 @@ from coded_kmeans.api.control import (
     Finished,
     Heartbeat,
     InventoryChange,
+    ReadRecord,
+    RecordContent,
     Reported,
     WorkerMessage,
 )
@@ -34,12 +36,21 @@ class WorkerLink:
     heartbeat: Heartbeat = field(default_factory=lambda: Heartbeat(b"", 0, b"", {}))
     last_seen: float = 0.0
     objects: set[str] = field(default_factory=set)
+    record_reads: dict[str, asyncio.Future[bytes]] = field(default_factory=dict)
 
     def send(self, message: CoordinatorMessage | bytes, payload: Buffer = b"", key: Hashable = None) -> None:
         """`message` may be encoded already."""
         if self.connection.queued_bytes > MAXIMUM_BACKLOG_BYTES:
             self.connection.close()
         self.connection.send(message if isinstance(message, bytes) else msgspec.msgpack.encode(message), payload, key)
+
+    async def read_record(self, name: str, timeout_seconds: float) -> bytes:
+        """Return no bytes if the worker lacks the record or does not answer."""
+        future = self.record_reads[name] = asyncio.get_running_loop().create_future()
+        self.send(ReadRecord(name))
+        await asyncio.wait([future], timeout=timeout_seconds)
+        self.record_reads.pop(name, None)
+        return future.result() if future.done() else b""
 
 
 class WorkerRegistry:
@@ -69,7 +80,7 @@ class WorkerRegistry:
         """Return a mask of worker indexes."""
         return build_mask(self.get_responsive_workers(workers))
 
-    def _handle_message(self, link: WorkerLink, header: bytes, _: Buffer) -> None:
+    def _handle_message(self, link: WorkerLink, header: bytes, payload: Buffer) -> None:
         link.last_seen = self._loop.time()
         match message := _decoder.decode(header):
             case Heartbeat():
@@ -81,6 +92,9 @@ class WorkerRegistry:
                 link.objects.difference_update(message.removed)
                 if self.links.get(link.index) is link:
                     self._update_holders(link.index, message.added, message.removed)
+            case RecordContent():
+                if future := link.record_reads.pop(message.name, None):
+                    future.set_result(bytes(payload))
             case _:
                 if handler := self.attempt_handlers.get(message.attempt_id):
                     handler(link, message)

@@ -20,11 +20,14 @@ from coded_kmeans.api.requests import (
     ResultLocation,
     TaskList,
     TaskTiming,
+    UploadReceipt,
 )
 from coded_kmeans.coordinator import lifecycle
 from coded_kmeans.coordinator.catalog import PLACEMENT_KEY, Placement, TaskResult, format_data_prefix
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.progress import JobProgress
+from coded_kmeans.coordinator.record_copies import RecordPublisher
+from coded_kmeans.coordinator.recovery import Recovery
 from coded_kmeans.coordinator.uploads import UploadService, get_receipt
 from coded_kmeans.errors import InvalidInputError, NotFoundError, PermissionDeniedError, RefusedError, UnavailableError
 from coded_kmeans.mpc.messages import decode_mask
@@ -32,12 +35,27 @@ from coded_kmeans.net.interface import Buffer, Identity
 
 
 class RequestHandler:
-    def __init__(self, context: Context) -> None:
-        self._context = context
+    def __init__(self, context: Context, recovery: Recovery, publisher: RecordPublisher) -> None:
+        self._context, self._recovery, self._publisher = context, recovery, publisher
         self._uploads = UploadService(context)
 
     async def handle_request(self, peer: Identity, request: CoordinatorRequest, _: Buffer) -> tuple[Message, Buffer]:
-        return await self._answer_request(peer, request), b""
+        if peer.role in ("holder", "admin") and not isinstance(request, GetClusterStatus):
+            await self._recovery.check_available()
+        response = await self._answer_request(peer, request)
+        await self._wait_for_record_copies(request, response)
+        return response, b""
+
+    async def _wait_for_record_copies(self, request: CoordinatorRequest, response: Message) -> None:
+        """Delay `response` until what it reports would survive a loss of the metadata."""
+        match request, response:
+            case (BeginUpload() as upload) | CommitUpload(upload), UploadReceipt():
+                if not await self._publisher.wait_for_copies(upload.job_id):
+                    raise UnavailableError(f"too few workers have stored the manifest of upload {upload.name!r}")
+            case GetJobStatus(job_id) | LocateResult(job_id) | CreateJob(job_id) | ChangeJob(job_id), _:
+                await self._publisher.wait_for_copies(job_id)
+            case ReplaceWorker(), _:
+                await self._publisher.wait_for_copies(job_id="")
 
     async def _answer_request(self, peer: Identity, request: CoordinatorRequest) -> Message:
         context = self._context
@@ -47,7 +65,6 @@ class RequestHandler:
             case "holder" | "admin", GetJobStatus(job_id):
                 return self._describe_job(await self._get_progress(job_id))
             case "holder" | "admin", ListJobs():
-                await context.view.refresh()
                 jobs = sorted(context.view.jobs.values(), key=lambda progress: progress.job.created_at)
                 return JobList(tuple(map(self._describe_job, jobs)))
             case "holder", LocateResult(job_id, iteration):
@@ -120,7 +137,9 @@ class RequestHandler:
         if iteration > job.committed_iteration:
             raise RefusedError(f"job {job.job_id} has not committed iteration {iteration}; its state is {job.state}")
         uploads = {manifest.name: manifest.segments for manifest in progress.manifests if manifest.holder == holder}
-        return ResultLocation(iteration, job.parameters, self._context.view.placement.groups, uploads)
+        view = self._context.view
+        unverified_workers = view.generation.unverified_workers
+        return ResultLocation(iteration, job.parameters, view.placement.groups, uploads, unverified_workers)
 
     async def _list_tasks(self, job_id: str) -> TaskList:
         await self._context.catalog.read_job(job_id)
@@ -157,8 +176,10 @@ class RequestHandler:
                 raise InvalidInputError(f"worker {worker_index} is a spare")
             if not any(worker_index in members for members in placement.groups):
                 return
-            if not (spares := context.registry.get_responsive_workers(placement.spare_workers)):
-                raise RefusedError("no spare worker is responsive")
+            # A spare with objects had a position under a placement that the metadata has lost.
+            responsive = context.registry.get_responsive_workers(placement.spare_workers)
+            if not (spares := [index for index in responsive if not context.registry.links[index].objects]):
+                raise RefusedError("no spare worker with an empty data directory is responsive")
             groups = tuple(
                 tuple(spares[0] if each == worker_index else each for each in row) for row in placement.groups
             )

@@ -13,6 +13,8 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.group_driver import GroupDriver
 from coded_kmeans.coordinator.leases import RENEWAL_SECONDS, LeaseKeeper
 from coded_kmeans.coordinator.reconciler import PERIOD_SECONDS, Reconciler
+from coded_kmeans.coordinator.record_copies import RecordPublisher
+from coded_kmeans.coordinator.recovery import Recovery
 from coded_kmeans.coordinator.registry import WorkerRegistry
 from coded_kmeans.coordinator.requests import RequestHandler
 from coded_kmeans.coordinator.view import POLL_SECONDS, MetadataView
@@ -38,19 +40,22 @@ class Coordinator:
         catalog, registry = Catalog(store), WorkerRegistry(len(cluster.worker_addresses))
         self._context = Context(cluster, index, catalog, MetadataView(cluster, catalog), registry, get_time)
         self._network, self._retention_seconds = network, retention_seconds
-        self._handler = RequestHandler(self._context)
+        self._recovery, self._publisher = Recovery(self._context), RecordPublisher(self._context)
+        self._handler = RequestHandler(self._context, self._recovery, self._publisher)
 
     async def serve(self, listen_address: str) -> None:
         """Run until cancelled."""
         context, tasks = self._context, asyncio.TaskGroup()
         view, leases = context.view, LeaseKeeper(context, tasks, self._drive_resource)
+        reconciler = Reconciler(context, self._publisher)
         listener = await self._network.listen(listen_address, self._accept_connection)
         try:
             async with tasks:
                 tasks.create_task(repeat_forever(leases.renew_lease, ChangeSignal(), RENEWAL_SECONDS))
                 tasks.create_task(repeat_forever(view.refresh, context.catalog.written, POLL_SECONDS))
                 tasks.create_task(repeat_forever(leases.update_leases, view.changed, PERIOD_SECONDS))
-                tasks.create_task(repeat_forever(Reconciler(context).reconcile_workers, view.changed, PERIOD_SECONDS))
+                tasks.create_task(repeat_forever(self._recovery.advance_recovery, ChangeSignal(), POLL_SECONDS))
+                tasks.create_task(repeat_forever(reconciler.reconcile_workers, view.changed, PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(self._apply_deadlines, view.changed, PERIOD_SECONDS))
         finally:
             listener.close()

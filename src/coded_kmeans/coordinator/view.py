@@ -13,6 +13,7 @@ from coded_kmeans.coordinator.catalog import (
     VERSION_KEY,
     Catalog,
     CoordinatorRecord,
+    Generation,
     Placement,
     TaskKey,
     TaskResult,
@@ -36,12 +37,30 @@ class MetadataView:
         self._lock = asyncio.Lock()
         self.changed = ChangeSignal()
         self.version: int | None = None
+        self._highest_version = 0
         self.placement = Placement.create_initial(cluster)
-        self.jobs: dict[str, JobProgress] = {}
+        self.generation, self.generation_revision = Generation(), 0
+        self._confirmed_generation_id: str | None = None
+        self.stored_jobs: dict[str, JobProgress] = {}
         self.tombstones: dict[str, int] = {}
         """The revision of each deleted job's tombstone."""
         self.leases: dict[str, Lease] = {}
         self.coordinators: dict[int, CoordinatorRecord] = {}
+
+    @property
+    def is_reconciled(self) -> bool:
+        return self.generation.state == "active" and self.generation.generation_id == self._confirmed_generation_id
+
+    @property
+    def jobs(self) -> dict[str, JobProgress]:
+        """The jobs to act on: none while the metadata may lack records that the workers hold."""
+        return self.stored_jobs if self.is_reconciled else {}
+
+    def confirm_generation(self) -> None:
+        """Record that the workers hold no record that the current generation lacks."""
+        if not self.is_reconciled:
+            self._confirmed_generation_id = self.generation.generation_id
+            self.changed.notify()
 
     async def refresh(self) -> None:
         """Afterwards the view includes every transaction that completed before the call."""
@@ -51,6 +70,11 @@ class MetadataView:
             version = entry.revision if entry else 0
             if version == self.version:
                 return
+            # Read first: a reconciliation activates its generation after its other writes.
+            generation, generation_revision = await catalog.read_generation()
+            if version < self._highest_version:  # The store was rolled back, so revisions may repeat.
+                self.stored_jobs, self._confirmed_generation_id = {}, None
+            self._highest_version = version
             (placement, _), jobs, tombstones, leases, coordinators = await asyncio.gather(
                 catalog.read_placement(self._cluster),
                 catalog.read_range(JOB_PREFIX, JobRecord),
@@ -60,7 +84,8 @@ class MetadataView:
             )
             loaded = [await self._load_job(job, revision) for job, revision in jobs.values()]
             ordered = sorted(filter(None, loaded), key=lambda each: each.job.sealed_at or each.job.created_at)
-            self.jobs = {progress.job.job_id: progress for progress in ordered}
+            self.generation, self.generation_revision = generation, generation_revision
+            self.stored_jobs = {progress.job.job_id: progress for progress in ordered}
             self.tombstones = {job_id: revision for job_id, (_, revision) in tombstones.items()}
             self.leases = {resource: Lease(*lease) for resource, lease in leases.items()}
             self.coordinators = {int(index): record for index, (record, _) in coordinators.items()}
@@ -73,7 +98,7 @@ class MetadataView:
 
     async def _load_job(self, job: JobRecord, revision: int) -> JobProgress | None:
         """Return None for a job that has been deleted meanwhile."""
-        catalog, job_id, cached = self._catalog, job.job_id, self.jobs.get(job.job_id)
+        catalog, job_id, cached = self._catalog, job.job_id, self.stored_jobs.get(job.job_id)
         if cached and cached.revision == revision and job.state != "running":
             return cached
         if cached and cached.job.sealed_at is not None and cached.job.sealed_at == job.sealed_at:

@@ -22,9 +22,12 @@ from coded_kmeans.api.control import (
     Heartbeat,
     InventoryChange,
     Plan,
+    ReadRecord,
+    RecordContent,
     StoreRecord,
     WorkerMessage,
 )
+from coded_kmeans.api.records import is_record_name
 from coded_kmeans.api.requests import StageMetrics, WorkerRequest
 from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.mpc.messages import build_mask, encode_mask
@@ -51,8 +54,8 @@ class _CoordinatorLink:
     connection: Connection
     incarnation: bytes = field(default_factory=lambda: secrets.token_bytes(8))
 
-    def send(self, message: WorkerMessage) -> None:
-        self.connection.send(msgspec.msgpack.encode(message))
+    def send(self, message: WorkerMessage, payload: Buffer = b"") -> None:
+        self.connection.send(msgspec.msgpack.encode(message), payload)
         if self.connection.queued_bytes > MAXIMUM_BACKLOG_BYTES:
             self.connection.close()
 
@@ -136,10 +139,16 @@ class Worker:
                 self._router.end_attempt(message.attempt_id)
             case ConnectPeers():
                 self._mesh.maintain(message.worker_indexes)
-            case StoreRecord():
+            case StoreRecord() if is_record_name(message.name):
                 self._tasks.create_task(_log_disk_error(self._store.write(message.name, payload)))
+            case ReadRecord():
+                self._tasks.create_task(_log_disk_error(self._send_record(link, message.name)))
             case DeleteObjects():
                 self._tasks.create_task(_log_disk_error(self._store.delete(message.names)))
+
+    async def _send_record(self, link: _CoordinatorLink, name: str) -> None:
+        content = await self._store.read(name) if is_record_name(name) else None
+        link.send(RecordContent(name), content or b"")
 
     def _start_attempt(self, link: _CoordinatorLink, plan: Plan) -> None:
         position = plan.workers.index(self._index)
@@ -165,5 +174,5 @@ async def _log_disk_error(operation: Awaitable[None]) -> None:
     """The coordinator repeats its request until the inventory shows the effect."""
     try:
         await operation
-    except OSError as error:
+    except (OSError, CodedKMeansError) as error:
         logger.warning("disk operation failed: %s", error)

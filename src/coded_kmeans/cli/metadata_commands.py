@@ -1,0 +1,68 @@
+"""`coded-kmeans metadata ...`."""
+
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, TypeVar
+
+import typer
+
+from coded_kmeans.cli.output import format_value
+from coded_kmeans.errors import InvalidInputError, RefusedError
+
+if TYPE_CHECKING:
+    from coded_kmeans.api.config import ClusterConfig
+    from coded_kmeans.metadata.interface import MetadataStore
+
+Result = TypeVar("Result")
+SnapshotFile = Annotated[Path, typer.Argument(metavar="FILE", help="The snapshot file.")]
+CoordinatorConfigFile = Annotated[Path, typer.Option("--config", help="A coordinator's configuration file.")]
+
+app = typer.Typer(help="Back up and restore the metadata store.")
+
+
+@app.command("backup")
+def back_up_metadata(snapshot_file: SnapshotFile, config_file: CoordinatorConfigFile) -> None:
+    """Write a consistent snapshot of the metadata. The cluster may be running."""
+    from coded_kmeans.coordinator.snapshot import create_snapshot, write_snapshot
+
+    if snapshot_file.is_dir() or not snapshot_file.parent.is_dir():
+        raise InvalidInputError(f"{snapshot_file} must be a file in an existing directory")
+    snapshot = _run_with_store(config_file, lambda store, cluster: create_snapshot(store, cluster.cluster_id))
+    write_snapshot(snapshot_file, snapshot)
+    print(f"Wrote {format_value(snapshot_file)}; jobs: {snapshot.job_count}")
+
+
+@app.command("restore")
+def restore_metadata(snapshot_file: SnapshotFile, config_file: CoordinatorConfigFile) -> None:
+    """Replace the metadata by a snapshot. Every coordinator must be stopped."""
+    from coded_kmeans.cluster.addresses import is_listening
+    from coded_kmeans.coordinator.snapshot import read_snapshot, restore_snapshot
+
+    snapshot = read_snapshot(snapshot_file)
+
+    async def restore(store: "MetadataStore", cluster: "ClusterConfig") -> str:
+        # A paused coordinator, or one whose SQLite file was deleted, has no lease in the store.
+        if indexes := [index for index, address in enumerate(cluster.coordinator_addresses) if is_listening(address)]:
+            raise RefusedError(f"coordinators {indexes} are running; stop every coordinator before a restore")
+        return await restore_snapshot(store, cluster.cluster_id, snapshot)
+
+    generation_id = _run_with_store(config_file, restore)
+    print(f"Restored as generation {generation_id}; jobs: {snapshot.job_count}. Start the coordinators to reconcile.")
+
+
+def _run_with_store(
+    config_file: Path, operation: Callable[["MetadataStore", "ClusterConfig"], Awaitable[Result]]
+) -> Result:
+    import asyncio
+
+    from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, load_config
+    from coded_kmeans.coordinator.main import open_configured_store
+
+    config = load_config(config_file, CoordinatorConfig)
+    cluster = load_config(config.cluster, ClusterConfig)
+
+    async def run_operation() -> Result:
+        async with open_configured_store(config) as store:
+            return await operation(store, cluster)
+
+    return asyncio.run(run_operation())
