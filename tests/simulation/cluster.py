@@ -61,9 +61,12 @@ class Machine:
         loop = self.loop
         try:
             await self._run_process(self, SimulatedNetwork(self._cluster.fabric, loop, self.identity))
-        except Exception:
+        except Exception as error:
+            while isinstance(error, ExceptionGroup):
+                error = error.exceptions[0]
             if not loop.is_killed:
-                self._cluster.scheduler.report_violation(f"{self.host} exited:\n{traceback.format_exc()}")
+                details = "".join(traceback.format_exception(error, limit=-3))
+                self._cluster.scheduler.report_violation(f"{self.host} exited:\n{details}")
 
 
 class SimulatedCluster:

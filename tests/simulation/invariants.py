@@ -2,8 +2,11 @@
 
 from collections import Counter, defaultdict
 
+from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.records import Commit, JobRecord, Manifest, decode_record, format_commit_name, list_batches
 from coded_kmeans.coordinator.catalog import JOB_PREFIX, TOMBSTONE_PREFIX, format_data_prefix
+
+SHARE_KINDS = ("rows", "centers", "labels", "totals")
 
 
 class StorageMonitor:
@@ -31,6 +34,7 @@ class StorageMonitor:
             job = self._cluster.read_record(JOB_PREFIX + job_id, JobRecord)
             is_committed = job is None or (job.sealed_at is not None and job.committed_iteration >= int(iteration))
             self._check(is_committed, f"worker {worker_index} stored {name} before its transaction")
+        if parse_object_name(name)[1] not in SHARE_KINDS:
             return
         for other_index, other_data in self._shares[name].items():
             if self._positions[other_index] == self._positions[worker_index]:

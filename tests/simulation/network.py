@@ -7,6 +7,7 @@ from coded_kmeans.errors import UnavailableError
 from tests.simulation.scheduler import complete_future
 
 CONNECT_TIMEOUT_SECONDS = 10.0
+HANDSHAKE_TIMEOUT_SECONDS = 120.0
 KEEPALIVE_TIMEOUT_SECONDS = 60.0
 RECORDED_FRAME_COUNT = 512
 
@@ -225,16 +226,20 @@ class SimulatedNetwork:
     async def connect(self, address, expected_peer):
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+                await self._wait_for_route(expected_peer)
+            async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
                 return await self._open_connection(address, expected_peer)
         except TimeoutError:
             raise UnavailableError(f"cannot connect to {address}: timeout") from None
 
-    async def _open_connection(self, address, expected_peer):
-        fabric, hosts = self.fabric, (format_host(self.identity), format_host(expected_peer))
+    async def _wait_for_route(self, peer):
+        fabric, hosts = self.fabric, (format_host(self.identity), format_host(peer))
         await asyncio.sleep(2 * fabric.draw_latency())
         while fabric.is_blocked(*hosts) or fabric.is_blocked(*hosts[::-1]):
             await asyncio.sleep(1.0)
-        if self.loop.is_killed or (listener := fabric.listeners.get(address)) is None:
+
+    async def _open_connection(self, address, expected_peer):
+        if self.loop.is_killed or (listener := self.fabric.listeners.get(address)) is None:
             raise UnavailableError(f"cannot connect to {address}: connection refused")
         local, remote = SimulatedConnection(self, expected_peer), SimulatedConnection(listener.network, self.identity)
         local.remote, remote.remote = remote, local

@@ -69,6 +69,10 @@ class WorkerAttempt:
         self._is_active = False
         self._task.cancel()
         self._mesh.discard(self.plan.attempt_id)
+        # Not at once: a duty that is already runnable reads its inbox before the cancellation reaches it.
+        self._task.add_done_callback(lambda _: self._close_inboxes())
+
+    def _close_inboxes(self) -> None:
         # Session and channel refer to each other, so the garbage collector would free these buffers late.
         for inbox in self.session.inboxes.values():
             inbox.close()

@@ -1,7 +1,9 @@
 """A worker's objects, seen from the event loop: asynchronous access and an inventory that reports its changes."""
 
 import asyncio
+import contextlib
 import logging
+import weakref
 from collections.abc import Callable
 
 from coded_kmeans.api.control import InventoryChange
@@ -21,13 +23,19 @@ class ShareStore:
         self.names = set(objects.list_names())
         self.free_bytes = objects.get_free_bytes()
         self._added = asyncio.Event()
+        self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
+
+    def _get_lock(self, name: str) -> asyncio.Lock:
+        """Threads return in any order, so `names` follows the disk only if one operation per name runs at a time."""
+        return self._locks.setdefault(name, asyncio.Lock())
 
     def _record_missing(self, names: list[str]) -> None:
         self.names.difference_update(names)
         self._on_change(InventoryChange(removed=names))
 
     async def _write_and_record(self, name: str, data: Buffer) -> None:
-        await asyncio.to_thread(self._objects.write, name, data)
+        async with self._get_lock(name):
+            await asyncio.to_thread(self._objects.write, name, data)
         self.names.add(name)
         self._on_change(InventoryChange(added=[name]))
         self._added.set()
@@ -39,7 +47,8 @@ class ShareStore:
 
     async def read(self, name: str) -> memoryview | None:
         """Return None if the object is missing or damaged."""
-        data = await asyncio.to_thread(self._objects.read, name)
+        async with self._get_lock(name):
+            data = await asyncio.to_thread(self._objects.read, name)
         if data is None and name in self.names:
             logger.warning("object %s is missing or damaged", name)
             self._record_missing([name])
@@ -53,7 +62,10 @@ class ShareStore:
         return data
 
     async def delete(self, names: list[str]) -> None:
-        await asyncio.to_thread(self._objects.delete, names)
+        async with contextlib.AsyncExitStack() as locks:
+            for name in sorted(set(names)):
+                await locks.enter_async_context(self._get_lock(name))
+            await asyncio.to_thread(self._objects.delete, names)
         self._record_missing(names)
 
     async def scan_forever(self) -> None:
