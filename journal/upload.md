@@ -40,6 +40,16 @@ The figures include the scan, the handshakes and the first encoding, during whic
 than I expected, because the last 15 shares of a segment overlap the next encoding. It has little margin on a slower
 CPU, so the depth is what fits 1,280 MiB, at most 8.
 
+## Against real workers
+
+The same 4M-row upload to 150 worker processes with their disk writes, on the same machine at a load average of 109
+to 173. One client process ran the four uploads in this order, so its peak RSS is cumulative.
+
+| Paused workers | Rows/s | Rows per client core-second | Receipts per segment | Peak RSS |
+|---|---|---|---|---|
+| 0 | 452,000; 327,000; 458,000 | 383,000; 288,000; 439,000 | 150 | 1,341 MiB |
+| 15, from the start | 446,000 | 290,000 | 135 | 1,341 MiB |
+
 ## Options rejected without measurement
 
 - **Waiting for stragglers when the background window is full.** One slow worker would set the upload's rate. The

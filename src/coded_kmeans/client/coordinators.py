@@ -7,7 +7,7 @@ from typing import Generic, TypeVar
 from coded_kmeans.api.requests import ChangeJob, CommitUpload, CoordinatorRequest, CreateJob, ReplaceWorker
 from coded_kmeans.client.peers import Peer, generate_backoff_delays
 from coded_kmeans.client.task_scope import TaskScope
-from coded_kmeans.errors import CodedKMeansError, NotFoundError, UnavailableError
+from coded_kmeans.errors import CodedKMeansError, RefusedError, UnavailableError
 
 FAILOVER_SECONDS = 1.0
 """A request that is unanswered after this time is also sent to the next coordinator."""
@@ -83,11 +83,10 @@ class _CoordinatorCall(Generic[R]):
         return UnavailableError(f"{summary}: {causes}")
 
     def translate_refusal(self, error: CodedKMeansError) -> CodedKMeansError:
-        """Return the error to raise. A repeated state change may be refused because its first attempt succeeded."""
+        """Return the error to raise. An unanswered attempt of a state change may succeed in another state."""
         request = self._request
-        if self._sent_count == 1 or not isinstance(request, ChangeJob | ReplaceWorker):
-            return error
-        if isinstance(error, NotFoundError) and not (isinstance(request, ChangeJob) and request.action == "delete"):
+        is_repeated_change = self._sent_count > 1 and isinstance(request, ChangeJob | ReplaceWorker)
+        if not is_repeated_change or type(error) is not RefusedError:
             return error
         return UnavailableError(
             f"the outcome of {type(request).__name__} is unknown: an unanswered attempt may have succeeded, "
