@@ -24,9 +24,14 @@ def format_object_name(job_id: str, kind: ObjectKind, suffix: str | int) -> str:
     return f"{job_id}/{kind}-{suffix}"
 
 
-def format_uploaded_name(job_id: str, kind: ObjectKind, owner: Identity, key: str, encoding_id: str) -> str:
-    """Return the name of a client's object. It is bound to `owner`, so no client can write or claim another's."""
-    return format_object_name(job_id, kind, f"{compute_token(*owner, key)}-{encoding_id}")
+def format_uploaded_name(
+    job_id: str, kind: ObjectKind, owner: Identity, key: str, byte_count: int, encoding_id: str
+) -> str:
+    """Return the name of a client's object.
+
+    It is bound to `owner` and `byte_count`, so no client can write or claim another's, or commit one of the wrong size.
+    """
+    return format_object_name(job_id, kind, f"{compute_token(*owner, key, byte_count)}-{encoding_id}")
 
 
 def parse_object_name(name: str) -> tuple[str, str, str]:

@@ -8,6 +8,7 @@ from typing import Annotated, Literal, TypeAlias
 import msgspec
 
 from coded_kmeans.api.objects import JobId, Token
+from coded_kmeans.coding.group import POINT_COUNT
 from coded_kmeans.lloyd.parameters import JobParameters
 
 JobState: TypeAlias = Literal["open", "running", "paused", "succeeded", "failed", "cancelled"]
@@ -28,7 +29,7 @@ class Encoding(Message, frozen=True):
     """One encoding of a segment or of the initial centers, stored under `StoreShare.encoding_id`."""
 
     encoding_id: Token
-    receipts: bytes
+    receipts: Annotated[bytes, msgspec.Meta(max_length=POINT_COUNT // 8)]
     """Little-endian bitmap of the positions that confirmed a durable write."""
 
 

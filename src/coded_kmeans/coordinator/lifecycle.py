@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Mapping
+from datetime import UTC, datetime
 from typing import Literal
 
 from msgspec.structs import replace
@@ -19,11 +20,14 @@ from coded_kmeans.coordinator.catalog import (
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.progress import JobProgress
 from coded_kmeans.coordinator.sizing import choose_batch_block_limit, choose_batch_sizes, choose_segment_block_count
-from coded_kmeans.coordinator.storage_checks import check_free_disk, has_receipt_quorum
+from coded_kmeans.coordinator.storage_checks import check_free_disk, find_missing_objects, has_receipt_quorum
 from coded_kmeans.errors import InvalidInputError, RefusedError
 from coded_kmeans.lloyd.limits import check_job_limits
 from coded_kmeans.lloyd.shares import count_blocks
 from coded_kmeans.net.interface import Identity
+
+LATEST_CUTOFF = datetime(9999, 1, 1, tzinfo=UTC).timestamp()
+"""Every client must be able to convert a listed job's cutoff to a date."""
 
 logger = logging.getLogger(__name__)
 
@@ -33,6 +37,8 @@ async def create_job(context: Context, creator: Identity, request: CreateJob) ->
     if (await context.catalog.read(JOB_PREFIX + job_id, JobRecord))[0]:
         return
     check_job_limits(parameters, cluster.group, row_count=1)
+    if request.cutoff is not None and not request.cutoff < LATEST_CUTOFF:
+        raise InvalidInputError(f"cutoff must be a time before the year 9999, got {request.cutoff}")
     if request.cutoff is not None and not request.cutoff > context.get_time():
         raise InvalidInputError("the cutoff has already passed")
     encodings = request.initial_centers
@@ -42,14 +48,20 @@ async def create_job(context: Context, creator: Identity, request: CreateJob) ->
         )
     for group_index in range(cluster.group_count):
         check_free_disk(context, group_index, parameters, block_count=0)
+    byte_count = 8 * parameters.cluster_count * parameters.feature_count
+    names = tuple(
+        format_uploaded_name(job_id, "centers", creator, INITIAL_CENTERS_KEY, byte_count, each.encoding_id)
+        for each in encodings
+    )
+    if missing := await find_missing_objects(
+        context, [(index, names[index], each) for index, each in enumerate(encodings)]
+    ):
+        raise RefusedError(f"groups {missing} do not hold initial center shares of {byte_count} bytes on a quorum")
     batch_block_limit = await asyncio.to_thread(choose_batch_block_limit, cluster, parameters)
     job = JobRecord(
         job_id=job_id,
         parameters=parameters,
-        initial_centers=tuple(
-            format_uploaded_name(job_id, "centers", creator, INITIAL_CENTERS_KEY, each.encoding_id)
-            for each in encodings
-        ),
+        initial_centers=names,
         segment_row_count=choose_segment_block_count(parameters, batch_block_limit) * cluster.group.block_row_count,
         batch_block_limit=batch_block_limit,
         cutoff=request.cutoff,

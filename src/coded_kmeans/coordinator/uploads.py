@@ -19,7 +19,8 @@ from coded_kmeans.api.requests import (
 from coded_kmeans.coordinator.catalog import JOB_PREFIX, format_data_prefix, format_upload_key
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.lifecycle import read_current_job
-from coded_kmeans.coordinator.storage_checks import check_free_disk, count_copies, has_receipt_quorum
+from coded_kmeans.coordinator.sizing import count_block_bytes
+from coded_kmeans.coordinator.storage_checks import check_free_disk, find_missing_objects, has_receipt_quorum
 from coded_kmeans.errors import InvalidInputError, RefusedError
 from coded_kmeans.lloyd.limits import check_job_limits
 from coded_kmeans.lloyd.shares import count_blocks
@@ -29,8 +30,6 @@ from coded_kmeans.net.interface import Identity
 MAXIMUM_UPLOAD_COUNT = 4096
 MAXIMUM_UPLOAD_SEGMENTS = 4096
 """Keeps a manifest within one metadata value."""
-INVENTORY_WAIT_SECONDS = 5.0
-"""A worker's receipt may reach the holder before its inventory change reaches the coordinator."""
 
 
 class Allocation(msgspec.Struct, frozen=True):
@@ -119,29 +118,19 @@ class UploadService:
         segments = []
         for index, (group_index, row_count) in enumerate(allocation.segments):
             segment_key = _compute_segment_key(upload, index)
-            prefix = format_uploaded_name(job.job_id, "rows", holder, segment_key, encoding_id="")
+            prefix = self._format_segment_name(job, holder, segment_key, row_count, encoding_id="")
             segments.append(PlannedSegment(segment_key, group_index, row_count, stored.get((prefix, group_index))))
         return UploadPlan(context.view.placement.groups, tuple(segments))
 
-    async def _wait_for_copies(self, segments: list[Segment], encodings: tuple[Encoding, ...]) -> list[int]:
-        """Return the indexes of the segments that fewer than Q workers hold."""
-        context, loop = self._context, asyncio.get_running_loop()
-        deadline, missing = loop.time() + INVENTORY_WAIT_SECONDS, list(range(len(segments)))
-        while True:
-            missing = [
-                index
-                for index in missing
-                if count_copies(context, segments[index].group_index, segments[index].object_name, encodings[index])
-                < context.cluster.group.quorum
-            ]
-            if not missing or loop.time() > deadline:
-                return missing
-            await asyncio.sleep(0.02)
+    def _format_segment_name(self, job: JobRecord, holder: Identity, key: str, row_count: int, encoding_id: str) -> str:
+        byte_count = count_blocks(row_count, self._context.cluster.group) * count_block_bytes(job.parameters)
+        return format_uploaded_name(job.job_id, "rows", holder, key, byte_count, encoding_id)
 
     async def commit_upload(self, holder: Identity, request: CommitUpload) -> UploadReceipt | MissingSegments:
         context, upload, encodings = self._context, request.upload, request.encodings
         if isinstance(state := await self._read_state(holder, upload), UploadReceipt):
             return state
+        job, _ = state
         allocation_key = format_upload_key(upload.job_id, "allocation/", holder.name, upload.name)
         allocation, allocation_revision = await context.catalog.read(allocation_key, Allocation)
         if not allocation or not _is_allocation_of(allocation, upload) or len(allocation.segments) != len(encodings):
@@ -150,13 +139,13 @@ class UploadService:
             raise RefusedError(f"upload {upload.name!r} has not begun, or another one of that name has replaced it")
         if not all(has_receipt_quorum(context.cluster, encoding) for encoding in encodings):
             raise InvalidInputError(f"every segment needs {context.cluster.group.quorum} receipts")
-        segments = []
-        for index, (encoding, layout) in enumerate(zip(encodings, allocation.segments, strict=True)):
+        segments, objects = [], []
+        for index, (encoding, (group_index, row_count)) in enumerate(zip(encodings, allocation.segments, strict=True)):
             key = _compute_segment_key(upload, index)
-            segments.append(
-                Segment(format_uploaded_name(upload.job_id, "rows", holder, key, encoding.encoding_id), *layout)
-            )
-        if missing := await self._wait_for_copies(segments, encodings):
+            name = self._format_segment_name(job, holder, key, row_count, encoding.encoding_id)
+            segments.append(Segment(name, group_index, row_count))
+            objects.append((group_index, name, encoding))
+        if missing := await find_missing_objects(context, objects):
             return MissingSegments(tuple(missing))
 
         async with self._lock:

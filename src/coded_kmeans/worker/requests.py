@@ -22,8 +22,9 @@ from coded_kmeans.api.requests import (
     WorkerMetrics,
     WorkerRequest,
 )
-from coded_kmeans.errors import PermissionDeniedError, UnavailableError
+from coded_kmeans.errors import InvalidInputError, PermissionDeniedError, UnavailableError
 from coded_kmeans.fields.field import Array
+from coded_kmeans.fields.prime import PRIME, PRIME_FIELD
 from coded_kmeans.net.interface import Buffer, Identity
 from coded_kmeans.worker.shares import ShareStore
 
@@ -52,7 +53,9 @@ class RequestHandler:
         raise PermissionDeniedError(f"{peer.role} {peer.name!r} may not send this {type(request).__name__} request")
 
     async def _store_share(self, owner: Identity, request: StoreShare, payload: Buffer) -> None:
-        name = format_uploaded_name(request.job_id, request.kind, owner, request.key, request.encoding_id)
+        if not payload or len(payload) % 8 or np.frombuffer(payload, PRIME_FIELD.dtype).max() >= PRIME:
+            raise InvalidInputError(f"the payload of {len(payload)} bytes is not an array of 8-byte field elements")
+        name = format_uploaded_name(request.job_id, request.kind, owner, request.key, len(payload), request.encoding_id)
         try:
             await self._store.write(name, payload)
         except OSError as error:
@@ -81,6 +84,8 @@ class RequestHandler:
         requested = set(segment_names)
         if not requested <= {segment.object_name for manifest in manifests for segment in manifest.segments}:
             raise PermissionDeniedError(f"holder {holder!r} does not own every requested segment")
+        if len(requested) < len(segment_names):
+            raise InvalidInputError("segment_names contains a duplicate")
         labels: dict[str, Array] = {}
         for batch in list_batches(seal.job, seal.manifests, self._cluster.group):
             names = [segment.object_name for segment in batch.segments]
