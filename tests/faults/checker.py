@@ -1,0 +1,311 @@
+"""Checks a history against the five promises. It shares no arithmetic and no protocol logic with the system.
+
+Usage: python -m tests.faults.checker FILE. The exit status is 1 if a promise is violated or nothing was verified.
+"""
+
+import argparse
+import bisect
+import itertools
+import json
+import math
+import sys
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from tests.faults.history import decode_array, read_history
+
+PROMISES = {
+    1: "acknowledged uploads are kept, and others are wholly in or wholly out",
+    2: "committed results never change or vanish, and holders see only their own",
+    3: "results are bit-identical to centralized Lloyd",
+    4: "colluding workers and listeners see only random elements",
+    5: "iterations finish with at most S workers down; with more, jobs pause and resume",
+}
+UNOBSERVABLE_PROMISE = 4
+DEFAULT_CLOCK_SKEW_SECONDS = 1.0
+PRINTED_VIOLATION_COUNT = 5
+STATE_RANKS = {"open": 0, "running": 1, "paused": 1, "succeeded": 2, "failed": 2, "cancelled": 2}
+
+
+@dataclass
+class Report:
+    violations: defaultdict = field(default_factory=lambda: defaultdict(list))
+    check_counts: Counter = field(default_factory=Counter)
+    counts: Counter = field(default_factory=Counter)
+
+    @property
+    def is_valid(self):
+        return not self.violations and self.check_counts[3] > 0
+
+    def check_condition(self, promise, condition, message):
+        self.check_counts[promise] += 1
+        if not condition:
+            self.violations[promise].append(message)
+
+    def format_text(self):
+        lines = []
+        for promise, description in PROMISES.items():
+            violations, check_count = self.violations.get(promise, []), self.check_counts[promise]
+            if promise == UNOBSERVABLE_PROMISE:
+                verdict = "NOT CHECKED (not observable by clients)"
+            elif violations:
+                verdict = f"VIOLATED ({len(violations)} of {check_count} checks)"
+            else:
+                verdict = f"OK ({check_count} checks)" if check_count else "NOT CHECKED (no evidence)"
+            lines.append(f"promise {promise}: {verdict}: {description}")
+            lines += [f"    {violation}" for violation in violations[:PRINTED_VIOLATION_COUNT]]
+        return "\n".join(lines + [f"{name}: {count}" for name, count in sorted(self.counts.items())])
+
+
+def quantize_values(values, job):
+    step = (job["upper_bounds"] - job["lower_bounds"]) / (2 ** job["precision_bits"] - 1)
+    return np.rint((np.asarray(values, np.float64) - job["lower_bounds"]) / step).astype(np.int64)
+
+
+def assign_labels(rows, centers):
+    """A tie goes to the lowest index."""
+    return ((rows[:, None] - centers) ** 2).sum(axis=2).argmin(axis=1)
+
+
+def update_centers(rows, centers):
+    """Means are rounded half up. An empty cluster keeps its center."""
+    labels, updated = assign_labels(rows, centers), centers.copy()
+    for index in np.unique(labels):
+        members = rows[labels == index]
+        updated[index] = (2 * members.sum(axis=0) + len(members)) // (2 * len(members))
+    return updated
+
+
+def create_lower_bound(observations):
+    """Return a function from a time to the highest value among the (time, value) `observations` before it."""
+    ordered = sorted(observations)
+    times = [time for time, _ in ordered]
+    maxima = list(itertools.accumulate((value for _, value in ordered), max, initial=0))
+    return lambda time: maxima[bisect.bisect_left(times, time)]
+
+
+def select_operations(operations, name, outcome=None):
+    return [each for each in operations if each.name == name and outcome in (None, each.outcome)]
+
+
+def list_upload_keys(status):
+    return [(each["holder"], each["name"], each["row_count"]) for each in status.response["uploads"]]
+
+
+class JobChecker:
+    """An upload's key is its holder, name and row count. The workload never reuses a key for other rows."""
+
+    def __init__(self, report, creation, operations, events, clock_skew_seconds):
+        self._report, self._job, self._job_id = report, creation.arguments, creation.response["job_id"]
+        self._operations, self._clock_skew_seconds = operations, clock_skew_seconds
+        self._holders = next(event["holders"] for event in events if event["type"] == "workload")
+        self._final_time = next((event["time"] for event in events if event["type"] == "final_reads"), math.inf)
+        self._rows = {
+            (event["holder"], event["name"], event["rows"]["shape"][0]): event["rows"]
+            for event in events
+            if event["type"] == "rows" and event["job_id"] == self._job_id
+        }
+        self._statuses = select_operations(operations, "get_status", "ok")
+        self._downloads = select_operations(operations, "download", "ok")
+        self._uploads = defaultdict(list)
+        for upload in select_operations(operations, "upload"):
+            self._uploads[upload.client, upload.arguments["name"], upload.arguments["row_count"]].append(upload)
+        self._included = list_upload_keys(self._statuses[-1]) if self._statuses else []
+
+    def check_job(self):
+        for status in select_operations(self._operations, "get_status", "refused"):
+            self._check(2, False, f"the job vanished: {status.error}", status)
+        has_final_status = bool(self._statuses) and self._statuses[-1].started_at > self._final_time
+        self._check(5, has_final_status, "no status was readable after the workload ended")
+        if self._statuses:
+            self._check_membership()
+            self._check_upload_outcomes()
+            self._check_read_order()
+            self._check_results()
+            self._check_final_state()
+
+    def _check(self, promise, condition, message, operation=None):
+        location = f", operation {operation.id} of {operation.client}" if operation else ""
+        self._report.check_condition(promise, condition, f"job {self._job_id}{location}: {message}")
+
+    def _check_membership(self):
+        """Every status lists a prefix of the final uploads, and all of them once the job is closed."""
+        get_known_count = create_lower_bound(
+            [(status.finished_at, len(status.response["uploads"])) for status in self._statuses]
+            + [
+                (upload.finished_at, index + 1)
+                for index, key in enumerate(self._included)
+                for upload in select_operations(self._uploads.get(key, []), "upload", "ok")
+            ]
+        )
+        for status in self._statuses:
+            keys, is_open = list_upload_keys(status), status.response["state"] == "open"
+            expected = self._included[: len(keys)] if is_open else self._included
+            self._check(1, keys == expected, f"uploads are {keys}, expected {expected}", status)
+            self._check(1, len(keys) >= get_known_count(status.started_at), f"uploads {keys} are stale", status)
+            self._check(1, len({key[:2] for key in keys}) == len(keys), f"duplicate upload in {keys}", status)
+            row_count = status.response["row_count"]
+            self._check(1, row_count == sum(key[2] for key in keys), f"row_count {row_count} != sum of {keys}", status)
+        for key in self._included:
+            self._check(1, key in self._uploads, f"upload {key} is included, but no holder sent it")
+
+    def _check_upload_outcomes(self):
+        closing_times = [status.finished_at for status in self._statuses if status.response["state"] != "open"]
+        closing_times += [seal.finished_at for seal in select_operations(self._operations, "seal_job", "ok")]
+        closing_time = min([*closing_times, (self._job["cutoff"] or math.inf) + self._clock_skew_seconds])
+        for key, uploads in self._uploads.items():
+            is_included = key in self._included
+            if uploads[0].started_at > closing_time:
+                self._check(1, not is_included, f"upload {key} began after the cutoff and is included", uploads[0])
+            if uploads[0].outcome == "unknown":
+                self._report.counts[f"uploads first unknown, finally {'included' if is_included else 'excluded'}"] += 1
+            if key[1] == "race":
+                self._report.counts[f"uploads racing the cutoff, {'included' if is_included else 'excluded'}"] += 1
+            for upload in uploads:
+                if upload.outcome == "ok":
+                    receipt = tuple(upload.response[name] for name in ("holder", "name", "row_count"))
+                    self._check(1, receipt == key, f"the receipt is {receipt}, expected {key}", upload)
+                    self._check(1, is_included, f"acknowledged upload {key} is not included", upload)
+                elif upload.outcome == "refused":
+                    # A refusal while the job is open, such as for a full disk, does not bind other attempts.
+                    has_other_attempt = upload.started_at < closing_time and any(
+                        other.outcome != "refused" and other.finished_at > upload.started_at for other in uploads
+                    )
+                    is_acknowledged = any(
+                        other.outcome == "ok" and other.finished_at < upload.started_at for other in uploads
+                    )
+                    is_valid = not is_acknowledged and (has_other_attempt or not is_included)
+                    self._check(1, is_valid, f"included upload {key} was refused: {upload.error}", upload)
+
+    def _check_read_order(self):
+        """Each read reflects every read that completed before it began."""
+        get_known_iteration = create_lower_bound(
+            [(status.finished_at, status.response["committed_iteration"]) for status in self._statuses]
+            + [(download.finished_at, download.response["iteration"]) for download in self._downloads]
+        )
+        get_known_rank = create_lower_bound(
+            [(status.finished_at, STATE_RANKS[status.response["state"]]) for status in self._statuses]
+            + [(seal.finished_at, 1) for seal in select_operations(self._operations, "seal_job", "ok")]
+        )
+        for status in self._statuses:
+            state, committed = status.response["state"], status.response["committed_iteration"]
+            known = get_known_iteration(status.started_at)
+            self._check(2, committed >= known, f"committed_iteration is {committed} after a read of {known}", status)
+            self._check(2, STATE_RANKS[state] >= get_known_rank(status.started_at), f"state {state} is stale", status)
+            is_complete = committed == self._job["iteration_count"]
+            self._check(2, is_complete == (state == "succeeded"), f"state {state} at iteration {committed}", status)
+        for download in select_operations(self._operations, "download"):
+            requested, known = download.arguments["iteration"], get_known_iteration(download.started_at)
+            if download.client not in self._holders:
+                self._check(2, download.outcome != "ok", "a client that is no holder received a result", download)
+            elif download.outcome == "refused":
+                self._check(2, (requested or 1) > known, f"iteration {known} is committed: {download.error}", download)
+            elif download.outcome == "ok":
+                iteration = download.response["iteration"]
+                is_valid = iteration == requested if requested else iteration >= max(known, 1)
+                self._check(2, is_valid, f"received iteration {iteration} for {requested}; {known} is known", download)
+
+    def _check_results(self):
+        rows = {
+            key: quantize_values(decode_array(self._rows[key]), self._job)
+            for key in self._included
+            if key in self._rows
+        }
+        centers, first_values = [quantize_values(self._job["initial_centers"], self._job)], {}
+        for download in self._downloads:
+            response, iteration = download.response, download.response["iteration"]
+            for owner, name in ((None, "quantized_centers"), (download.client, "labels")):
+                is_unchanged = first_values.setdefault((iteration, owner), response[name]) == response[name]
+                self._check(2, is_unchanged, f"{name} of iteration {iteration} changed", download)
+            is_final = iteration == self._job["iteration_count"]
+            self._check(2, response["is_final"] == is_final, f"is_final is wrong in iteration {iteration}", download)
+            keys = [(download.client, name, labels["shape"][0]) for name, labels in response["labels"].items()]
+            expected_keys = [key for key in self._included if key[0] == download.client]
+            self._check(2, keys == expected_keys, f"received labels of {keys}, expected {expected_keys}", download)
+            if not rows:
+                self._check(3, False, "a job without rows has a result", download)
+                continue
+            while len(centers) <= iteration:
+                centers.append(update_centers(np.concatenate(list(rows.values())), centers[-1]))
+            is_equal = response["quantized_centers"] == centers[iteration].tolist()
+            self._check(3, is_equal, f"the centers of iteration {iteration} differ from Lloyd", download)
+            for key in filter(rows.__contains__, keys):
+                labels = decode_array(response["labels"][key[1]])
+                is_equal = np.array_equal(labels, assign_labels(rows[key], centers[iteration]))
+                self._check(3, is_equal, f"the labels of {key} in iteration {iteration} differ from Lloyd", download)
+                self._report.counts["labels compared"] += len(labels)
+
+    def _check_final_state(self):
+        """The final reads take place after all faults have ended."""
+        status = self._statuses[-1].response
+        state, committed = status["state"], status["committed_iteration"]
+        self._report.counts[f"jobs {state}"] += 1
+        self._report.counts["iterations committed"] += committed
+        self._report.counts["jobs seen paused"] += any(each.response["state"] == "paused" for each in self._statuses)
+        is_cancelled = state == "cancelled" and bool(select_operations(self._operations, "cancel_job"))
+        has_ended = state == "succeeded" or is_cancelled or (state == "failed" and not self._included)
+        description = f"state {state} at iteration {committed}: {status['reason']}"
+        self._check(5, has_ended, f"the job did not finish; {description}")
+        if self._included:
+            self._check(1, has_ended or committed > 0, f"acknowledged rows never reached a result; {description}")
+        final_downloads = {
+            (download.client, download.response["iteration"])
+            for download in self._downloads
+            if download.started_at > self._final_time
+        }
+        for holder, iteration in itertools.product(self._holders, range(1, committed + 1)):
+            is_readable = (holder, iteration) in final_downloads
+            self._check(2, is_readable, f"holder {holder} has no final read of committed iteration {iteration}")
+
+
+def check_window(report, window, statuses):
+    """`progress`: an iteration was committed. `paused`: a job paused, and committed only what was already stored."""
+    iterations, paused_job_ids = defaultdict(list), set()
+    for status in statuses:
+        if window["started_at"] <= status.started_at and status.finished_at <= window["time"]:
+            iterations[status.job_id].append(status.response["committed_iteration"])
+            if status.response["state"] == "paused":
+                paused_job_ids.add(status.job_id)
+    commit_count = max((max(values) - min(values) for values in iterations.values()), default=0)
+    is_valid = commit_count > 0 if window["expected"] == "progress" else bool(paused_job_ids) and commit_count <= 1
+    message = f"window {json.dumps(window)} has {commit_count} commits and {len(paused_job_ids)} paused jobs"
+    report.check_condition(5, is_valid, message)
+
+
+def check_history(path, clock_skew_seconds=DEFAULT_CLOCK_SKEW_SECONDS):
+    operations, events = read_history(path)
+    report, operations_by_job = Report(), defaultdict(list)
+    for operation in operations:
+        operations_by_job[operation.job_id].append(operation)
+        report.counts[f"{operation.name} {operation.outcome}"] += 1
+    for creation in select_operations(operations, "create_job", "ok"):
+        job_operations = operations_by_job[creation.response["job_id"]]
+        JobChecker(report, creation, job_operations, events, clock_skew_seconds).check_job()
+    statuses = select_operations(operations, "get_status", "ok")
+    for event in events:
+        if event["type"] == "window":
+            check_window(report, event, statuses)
+        elif event["type"] == "fault":
+            report.counts[f"faults: {event['action']}"] += 1
+    return report
+
+
+def run_command():
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("history")
+    parser.add_argument(
+        "--clock-skew",
+        type=float,
+        default=DEFAULT_CLOCK_SKEW_SECONDS,
+        help="seconds by which a coordinator's clock may lag behind the workload's",
+    )
+    arguments = parser.parse_args()
+    report = check_history(arguments.history, arguments.clock_skew)
+    print(report.format_text())
+    sys.exit(0 if report.is_valid else 1)
+
+
+if __name__ == "__main__":
+    run_command()
