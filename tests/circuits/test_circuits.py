@@ -1,0 +1,99 @@
+"""Compiled circuits, evaluated on plain bits, against integer arithmetic."""
+
+import itertools
+
+import numpy as np
+import pytest
+from hypothesis import given, settings, strategies
+
+from coded_kmeans.circuits.builder import FIRST_INPUT, ONE, ZERO, CircuitBuilder
+from coded_kmeans.circuits.library import build_argmin_circuit, build_conversion_circuit, build_division_circuit
+from coded_kmeans.circuits.schedule import compile_circuit
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.coding.reed_muller import get_conversion_code
+from coded_kmeans.fields.binary import BINARY_FIELD
+from tests.support.sharing import SEEDS
+
+
+def evaluate_circuit(circuit, words, input_bits, output_bits):
+    """Return outputs[word, sample] for words[word, sample]. Rows start with noise, to expose reads of stale rows."""
+    words = np.array(words, np.int64)
+    wires = np.random.default_rng(0).integers(256, size=(circuit.row_count, words.shape[1]), dtype=np.uint8)
+    wires[ZERO], wires[ONE] = 0, 1
+    inputs = words[:, None] >> np.arange(input_bits)[:, None] & 1
+    wires[FIRST_INPUT:][: circuit.input_count] = inputs.reshape(circuit.input_count, -1)
+    for layer in circuit.layers:
+        BINARY_FIELD.run_gates(wires, layer.gates)
+        wires[layer.destinations] = wires[circuit.product_start :][: len(layer.destinations)].copy()
+    outputs = wires[circuit.outputs].astype(np.int64).reshape(-1, output_bits, words.shape[1])
+    return (outputs << np.arange(output_bits)[:, None]).sum(axis=1)
+
+
+def check_argmin(scores, score_bits):
+    circuit = build_argmin_circuit(len(scores), score_bits)
+    (labels,) = evaluate_circuit(circuit, scores, score_bits, (len(scores) - 1).bit_length())
+    np.testing.assert_array_equal(labels, np.argmin(scores, axis=0))
+
+
+@pytest.mark.parametrize("score_count", range(2, 8))
+def test_argmin_of_all_two_bit_scores(score_count):
+    check_argmin(np.indices([4] * score_count).reshape(score_count, -1), 2)
+
+
+@settings(max_examples=25, deadline=None)
+@given(score_count=strategies.integers(2, 70), score_bits=strategies.integers(1, 60), seed=SEEDS)
+def test_argmin_of_scores_that_are_equal_or_differ_in_few_bits(score_count, score_bits, seed):
+    generator = np.random.default_rng(seed)
+    flips = generator.integers(2, size=(score_count, 500)) << generator.integers(score_bits, size=(score_count, 500))
+    check_argmin(generator.integers(2**score_bits, size=500) ^ flips, score_bits)
+
+
+def check_division(numerators, divisors, fallbacks, bit_count, quotient_bits):
+    circuit = build_division_circuit(bit_count, quotient_bits)
+    (quotients,) = evaluate_circuit(circuit, [numerators, divisors, fallbacks], bit_count, quotient_bits)
+    np.testing.assert_array_equal(quotients, np.where(divisors, numerators // np.maximum(divisors, 1), fallbacks))
+
+
+def test_division_of_all_small_operands():
+    operands = [(n, d, f) for d, f in itertools.product(range(16), range(8)) for n in range(max(d << 3, 1))]
+    check_division(*np.array(operands).T, bit_count=7, quotient_bits=3)
+
+
+@settings(max_examples=25, deadline=None)
+@given(divisor_bits=strategies.integers(1, 36), quotient_bits=strategies.integers(1, 24), seed=SEEDS)
+def test_division_with_extreme_remainders(divisor_bits, quotient_bits, seed):
+    generator = np.random.default_rng(seed)
+    divisors = generator.integers(2**divisor_bits, size=600) >> generator.integers(divisor_bits, size=600)
+    quotients, fallbacks = generator.integers(2**quotient_bits, size=(2, 600))
+    divisors[:10], divisors[10:20], quotients[::2] = 0, 2**divisor_bits - 1, 2**quotient_bits - 1
+    numerators = quotients * divisors + np.maximum(divisors - 1, 0) * generator.integers(2, size=600)
+    check_division(numerators, divisors, fallbacks, divisor_bits + quotient_bits, quotient_bits)
+
+
+@pytest.mark.parametrize("group", [(3, 1, 0), (12, 3, 2), (24, 4, 3), (150, 15, 15)])
+@pytest.mark.parametrize("bit_count", [1, 37])
+def test_conversion_circuit_multiplies_by_the_generator(group, bit_count):
+    group = GroupParameters(*group)
+    code, total_bits = get_conversion_code(group), bit_count + group.guard_bits
+    coordinates = np.random.default_rng(0).integers(2**total_bits, size=(code.length, 200))
+    coordinates[:, 0], coordinates[:, 1] = 0, 2**total_bits - 1
+    sums = evaluate_circuit(build_conversion_circuit(group, bit_count), coordinates, total_bits, bit_count)
+    np.testing.assert_array_equal(sums, code.generator @ coordinates % 2**total_bits >> group.guard_bits)
+
+
+@settings(max_examples=200, deadline=None)
+@given(seed=SEEDS)
+def test_scheduler_preserves_random_circuits(seed):
+    generator, builder = np.random.default_rng(seed), CircuitBuilder(4)
+    inputs = np.indices([2] * 4).reshape(4, -1)
+    values = {ZERO: np.zeros(16, int), ONE: np.ones(16, int), **dict(zip(builder.inputs, inputs, strict=True))}
+    for _ in range(40):
+        pairs = generator.choice(list(values), (generator.integers(1, 4), 2)).tolist()
+        if generator.integers(2):
+            wire, value = builder.add_xor(*pairs[0]), values[pairs[0][0]] ^ values[pairs[0][1]]
+        else:
+            wire, value = builder.add_products(pairs), sum(values[left] & values[right] for left, right in pairs) % 2
+        np.testing.assert_array_equal(values.setdefault(wire, value), value)
+    outputs = generator.choice(list(values), 6).tolist()
+    actual = evaluate_circuit(compile_circuit(builder, outputs), inputs, 1, 1)
+    np.testing.assert_array_equal(actual, [values[wire] for wire in outputs])

@@ -1,0 +1,63 @@
+import random
+
+from hypothesis import given, settings
+
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.coding.reed_muller import get_conversion_code
+from coded_kmeans.mpc.arbiter import Arbiter
+from coded_kmeans.mpc.messages import NO_OWNER, DealReport, PivotAssignment, PivotReport, build_mask, encode_mask
+from coded_kmeans.mpc.preprocessing import DEAL_STEP
+from tests.support.sharing import SEEDS, draw_groups
+
+GROUP = GroupParameters(7, 2, 2)
+PIVOT_STEP = 5
+
+
+def report_dealers(arbiter, positions, dealers):
+    for position in positions:
+        arbiter.record_report(position, DealReport(DEAL_STEP, encode_mask(build_mask(dealers))))
+
+
+def test_deal_needs_a_responsive_quorum_that_holds_a_quorum_of_dealers():
+    arbiter, all_positions = Arbiter(GROUP), build_mask(range(7))
+    report_dealers(arbiter, range(7), [2, 3, 4, 5])
+    report_dealers(arbiter, range(4), [2, 3, 4, 5, 6])
+    assert arbiter.decide(0, all_positions) == []
+    assert (6, 4) in arbiter.find_failing_links(all_positions)
+    report_dealers(arbiter, [4], [2, 3, 4, 5, 6])
+    assert arbiter.decide(0, build_mask(range(1, 7))) == []
+    assert [decision.dealers for decision in arbiter.decide(0, all_positions)] == [(2, 3, 4, 5, 6)]
+
+
+def test_deal_is_decided_once():
+    arbiter = Arbiter(GROUP)
+    report_dealers(arbiter, range(2, 7), range(2, 7))
+    assert len(arbiter.decide(0, build_mask(range(7)))) == 1
+    report_dealers(arbiter, range(7), range(7))
+    assert arbiter.decide(1000, build_mask(range(5))) == []
+
+
+@settings(max_examples=200, deadline=None)
+@given(group=draw_groups(24, min_fault_threshold=1), seed=SEEDS)
+def test_no_worker_ever_has_two_roles_in_a_rotation(group, seed):
+    """One owner of each round stays silent, so its pivots are reassigned until no eligible worker remains."""
+    arbiter, code, generator = Arbiter(group), get_conversion_code(group), random.Random(seed)
+    positions, all_positions = list(range(group.size)), build_mask(range(group.size))
+    report_dealers(arbiter, positions, generator.sample(positions, group.quorum))
+    (deal,) = arbiter.decide(0, all_positions)
+    roles = [list(code.get_free_owners(deal.dealers, rotation)) for rotation in range(code.rotation_count)]
+    heard_owners = []
+    for now in range(4 * group.size):
+        for position in generator.sample(positions, group.size):
+            arbiter.record_report(position, PivotReport(PIVOT_STEP, tuple(heard_owners)))
+        decisions = arbiter.decide(10 * now, all_positions)
+        if decisions and not isinstance(decisions[0], PivotAssignment):
+            break
+        for assignment in decisions:
+            owners = {pivot: owner for pivot, owner in enumerate(assignment.owners) if owner != NO_OWNER}
+            for pivot, owner in owners.items():
+                roles[pivot // len(code.pivots)].append(owner)
+            silent_owner = generator.choice(list(owners.values()))
+            heard_owners.append(encode_mask(build_mask(set(owners.values()) - {silent_owner})))
+    assert len(heard_owners) >= 2
+    assert all(len(set(owners)) == len(owners) for owners in roles)

@@ -1,0 +1,268 @@
+"""A seeded in-memory network on a virtual clock, which runs production sessions and the production arbiter."""
+
+import asyncio
+import contextvars
+import random
+import selectors
+from dataclasses import dataclass, replace
+
+from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.mpc.arbiter import Arbiter
+from coded_kmeans.mpc.messages import PivotAssignment, PivotDecision, build_mask
+from coded_kmeans.mpc.preprocessing import Preprocessing
+from coded_kmeans.mpc.reshare import Reshare
+from coded_kmeans.mpc.session import Session
+
+TICK_SECONDS = 0.001
+ARBITER_PERIOD_SECONDS = 0.005
+LATE_DELIVERY_SECONDS = 0.3
+TIMEOUT_SECONDS = 600.0
+OPERATION_STAGE = "operation"
+"""The stage after the deal, until the program enters one of its own."""
+LOSS_TOLERANT_STAGES = frozenset(
+    [OPERATION_STAGE, "scores", "adders", "argmin", "one-hot", "sums", "count check", "division", "exchange"]
+)
+"""Stages without an agreement. In the others a worker needs every agreed deal, so a dropped message arrives late."""
+
+CURRENT_POSITION = contextvars.ContextVar("CURRENT_POSITION", default=None)
+"""The position of the worker whose code is running."""
+
+
+@dataclass(frozen=True)
+class Faults:
+    max_delay_ticks: int = 0
+    duplicate_probability: float = 0.0
+    drops_messages: bool = False
+    """Each receiver loses the messages of S senders under each tag, stopped workers included."""
+    pause_seconds: float = 0.0
+    """The period after which another S workers of each group are paused."""
+    stopped_positions: frozenset = frozenset()
+
+
+NO_FAULTS = Faults()
+ALL_FAULTS = Faults(max_delay_ticks=4, duplicate_probability=0.1, drops_messages=True, pause_seconds=0.15)
+
+
+@dataclass(frozen=True)
+class Message:
+    sender: int
+    receiver: int
+    tag: bytes
+    stage: str
+    conversion_count: int
+    """The number of pivot decisions that the sender had received."""
+    payload: bytes
+
+
+class _VirtualSelector(selectors.SelectSelector):
+    now = 0.0
+
+    def select(self, timeout=None):
+        self.now += timeout
+        return []
+
+
+class _VirtualLoop(asyncio.SelectorEventLoop):
+    """Advances its clock to the next timer whenever no task is runnable."""
+
+    def __init__(self):
+        self._virtual_selector = _VirtualSelector()
+        super().__init__(self._virtual_selector)
+
+    def time(self):
+        return self._virtual_selector.now
+
+
+class _MemoryChannel:
+    def __init__(self, network, position):
+        self._network, self._position = network, position
+        self.conversion_count = 0
+
+    def send(self, tag, messages, stage):
+        for receiver, payload in messages:
+            message = Message(self._position, receiver, bytes(tag), stage, self.conversion_count, bytes(payload))
+            self._network.send_message(message)
+
+    def report(self, report, is_urgent):
+        self._network.send_report(self._position, report)
+
+    def enter_stage(self, stage):
+        pass
+
+    async def compute(self, kernel, byte_count):
+        return kernel()
+
+
+class Network:
+    """Runs one attempt. The seed determines the schedule, which is independent of all payloads.
+
+    `intercept_message(message)` returns the payload to deliver, or None to drop it. `on_decision(decision)` runs before
+    a decision is broadcast. `should_suspend(message)` suspends the sender's output from that message on, and the
+    attempt ends once every worker has finished or is suspended.
+    """
+
+    def __init__(self, group, seed=0, faults=NO_FAULTS, group_count=1):
+        self.group, self.faults = group, faults
+        self.positions = range(group_count * group.size)
+        self.stopped_positions = set(faults.stopped_positions)
+        self.messages, self.reports, self.decisions = [], [], []
+        self.intercept_message = lambda message: message.payload
+        self.on_decision = lambda decision: None
+        self.should_suspend = lambda message: False
+        self._random = random.Random(seed)
+        self._arbiter = Arbiter(group)
+        self._sessions, self._contexts, self._results = {}, {}, {}
+        self._suspended_positions = set()
+        self._paused_callbacks = {}
+        self._dropped_senders = {}
+        self._control_times = {}
+
+    def run(self, build_program):
+        """Return each worker's result by position. `build_program(preprocessing)` returns `async program(session)`."""
+        with asyncio.Runner(loop_factory=_VirtualLoop) as runner:
+            try:
+                runner.run(self._run_attempt(build_program))
+            except ExceptionGroup as errors:
+                raise errors.exceptions[0] from None
+        return dict(sorted(self._results.items()))
+
+    def run_operation(self, build_operation, *inputs):
+        """Return each worker's result of `operation.run(session, *shares)` for `inputs` of shares[worker, ...]."""
+
+        def build_program(preprocessing):
+            operation = build_operation(preprocessing)
+            return lambda session: operation.run(session, *(shares[session.position] for shares in inputs))
+
+        return self.run(build_program)
+
+    def send_message(self, message):
+        if message.sender in self._suspended_positions or self.should_suspend(message):
+            self._suspended_positions.add(message.sender)
+            return
+        if message.sender in self.stopped_positions:
+            return
+        self.messages.append(message)
+        is_dropped = self.faults.drops_messages and message.sender in self._choose_dropped_senders(message)
+        payload = self.intercept_message(message)
+        if payload is None or (is_dropped and message.stage in LOSS_TOLERANT_STAGES):
+            return
+        for _ in range(1 + (self._random.random() < self.faults.duplicate_probability)):
+            delay = self._choose_delay() + LATE_DELIVERY_SECONDS * is_dropped
+            self._schedule(delay, message.receiver, self._deliver_message, replace(message, payload=payload))
+
+    def send_report(self, position, report):
+        if position not in self.stopped_positions:
+            self.reports.append((position, report))
+            delay = self._choose_ordered_delay("report", position)
+            self._loop.call_later(delay, self._arbiter.record_report, position, report)
+
+    def _choose_dropped_senders(self, message):
+        key = message.tag, message.receiver
+        if key not in self._dropped_senders:
+            running = [sender for sender in range(self.group.size) if sender not in self.stopped_positions]
+            self._dropped_senders[key] = self._random.sample(running, max(len(running) - self.group.quorum, 0))
+        return self._dropped_senders[key]
+
+    def _choose_delay(self):
+        return TICK_SECONDS * self._random.randint(1, 1 + self.faults.max_delay_ticks)
+
+    def _choose_ordered_delay(self, *connection):
+        """A connection to the coordinator delivers in order."""
+        now = self._loop.time()
+        time = max(now + self._choose_delay(), self._control_times.get(connection, 0) + 1e-6)
+        self._control_times[connection] = time
+        return time - now
+
+    def _schedule(self, delay, position, *callback):
+        self._loop.call_later(delay, self._dispatch, position, *callback)
+
+    def _dispatch(self, position, *callback):
+        if position in self._paused_callbacks:
+            self._paused_callbacks[position].append(callback)
+        elif position not in self.stopped_positions:
+            self._contexts[position].run(*callback)
+
+    def _deliver_message(self, message):
+        self._sessions[message.receiver].inboxes[message.tag].add(message.sender, message.payload)
+
+    def _deliver_decision(self, session, decision):
+        session.channel.conversion_count += isinstance(decision, PivotDecision)
+        session.add_decision(decision)
+
+    def _rotate_pauses(self):
+        resumed, self._paused_callbacks = self._paused_callbacks, {}
+        for position, callbacks in resumed.items():
+            for callback in callbacks:
+                self._dispatch(position, *callback)
+        for start in self.positions[:: self.group.size]:
+            running = sorted(set(self.positions[start:][: self.group.size]) - self.stopped_positions)
+            for position in self._random.sample(running, max(len(running) - self.group.quorum, 0)):
+                self._paused_callbacks[position] = []
+        self._loop.call_later(self.faults.pause_seconds, self._rotate_pauses)
+
+    def _broadcast_decisions(self):
+        responsive = set(range(self.group.size)).difference(self.stopped_positions, self._paused_callbacks)
+        for decision in self._arbiter.decide(self._loop.time(), build_mask(responsive)):
+            self.decisions.append(decision)
+            self.on_decision(decision)
+            for position, session in self._sessions.items():
+                delay = self._choose_ordered_delay("decision", position)
+                self._schedule(delay, position, self._deliver_decision, session, decision)
+
+    async def _run_worker(self, session, build_program):
+        preprocessing = Preprocessing(self.group)
+        program = build_program(preprocessing)
+        await preprocessing.run(session)
+        session.enter_stage(OPERATION_STAGE)
+        result = await program(session)
+        session.check_surplus_answers()
+        self._results[session.position] = result
+
+    def _list_pending_positions(self):
+        return sorted(set(self.positions).difference(self.stopped_positions, self._suspended_positions, self._results))
+
+    async def _run_attempt(self, build_program):
+        self._loop = asyncio.get_running_loop()
+        async with asyncio.TaskGroup() as tasks:
+            for position in self.positions:
+                if position not in self.stopped_positions:
+                    context = self._contexts[position] = contextvars.copy_context()
+                    context.run(CURRENT_POSITION.set, position)
+                    channel = _MemoryChannel(self, position)
+                    session = context.run(Session, self.group, position, bytes(32), channel, tasks)
+                    self._sessions[position] = session
+                    tasks.create_task(self._run_worker(session, build_program), context=context.copy())
+            if self.faults.pause_seconds:
+                self._rotate_pauses()
+            while pending_positions := self._list_pending_positions():
+                if self._loop.time() > TIMEOUT_SECONDS:
+                    raise TimeoutError(f"positions {pending_positions} did not finish in {TIMEOUT_SECONDS} s")
+                await asyncio.sleep(ARBITER_PERIOD_SECONDS)
+                self._broadcast_decisions()
+            for task in asyncio.all_tasks() - {asyncio.current_task()}:
+                task.cancel()
+
+
+def build_transfer(preprocessing, shares):
+    """Return the program that reshares F_p shares[worker, :] from the first group to the second."""
+    reshare = Reshare(preprocessing, PRIME_FIELD, shares.shape[1])
+
+    def run_transfer(session):
+        if session.position >= session.group.size:
+            return reshare.receive(session)
+        return reshare.send(session, shares[session.position], first_receiver=session.group.size)
+
+    return run_transfer
+
+
+def stop_first_pivot_owners(network, owner_count=1):
+    """Make `owner_count` owners of the first pivot assignment crash after they are assigned. Return their list."""
+    owners = []
+
+    def stop_owners(decision):
+        if isinstance(decision, PivotAssignment) and not owners:
+            owners.extend(list(dict.fromkeys(decision.owners))[:owner_count])
+            network.stopped_positions.update(owners)
+
+    network.on_decision = stop_owners
+    return owners
