@@ -37,6 +37,7 @@ class JobSpec:
         iteration_count: int,
         cluster_count: int | None = None,
         precision_bits: int = DEFAULT_PRECISION_BITS,
+        minimum_cluster_size: int = 1,
         cutoff: datetime | None = None,
     ) -> Self:
         """Validate the arguments. Each bound is a number or one number per feature.
@@ -56,6 +57,7 @@ class JobSpec:
             precision_bits=_convert_integer("precision_bits", precision_bits),
             lower_bounds=_expand_bounds("lower_bounds", lower_bounds, centers.shape[1]),
             upper_bounds=_expand_bounds("upper_bounds", upper_bounds, centers.shape[1]),
+            minimum_cluster_size=_convert_integer("minimum_cluster_size", minimum_cluster_size),
         )
         check_parameters(parameters)
         if len(centers) != parameters.cluster_count:
@@ -79,6 +81,7 @@ class _JobFile(msgspec.Struct, forbid_unknown_fields=True):
     iteration_count: int
     cluster_count: int | None = None
     precision_bits: int = DEFAULT_PRECISION_BITS
+    minimum_cluster_size: int = 1
     cutoff: datetime | None = None
 
 

@@ -14,6 +14,7 @@ MAX_CLUSTER_COUNT = 1024
 MAX_FEATURE_COUNT = 4096
 MAX_CENTER_VALUE_COUNT = 65536
 MAX_ITERATION_COUNT = 1000
+MAX_MINIMUM_CLUSTER_SIZE = 2**31 - 1
 MAX_BOUND_MAGNITUDE = 1e300
 """Keeps feature ranges and dequantized centers finite in float64."""
 
@@ -24,6 +25,7 @@ def check_parameters(parameters: JobParameters) -> None:
         ("cluster_count", parameters.cluster_count, MAX_CLUSTER_COUNT),
         ("feature_count", parameters.feature_count, MAX_FEATURE_COUNT),
         ("iteration_count", parameters.iteration_count, MAX_ITERATION_COUNT),
+        ("minimum_cluster_size", parameters.minimum_cluster_size, MAX_MINIMUM_CLUSTER_SIZE),
     ):
         if not 1 <= value <= maximum:
             raise InvalidInputError(f"{name} must be between 1 and {maximum}, got {value}")

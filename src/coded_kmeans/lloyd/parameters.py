@@ -10,6 +10,8 @@ class JobParameters(msgspec.Struct, frozen=True, kw_only=True):
     lower_bounds: tuple[float, ...]
     upper_bounds: tuple[float, ...]
     """One bound per feature."""
+    minimum_cluster_size: int = 1
+    """A cluster with fewer rows keeps its previous center."""
 
     @property
     def feature_count(self) -> int:

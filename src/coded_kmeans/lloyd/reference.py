@@ -41,6 +41,7 @@ class Reference:
         self._lower_bounds = np.array(parameters.lower_bounds, np.float64)
         self._step = float(np.max(np.array(parameters.upper_bounds) - self._lower_bounds)) / self._max_coordinate
         self._shape = (parameters.cluster_count, parameters.feature_count)
+        self._minimum_cluster_size = parameters.minimum_cluster_size
         max_magnitude = 2 * parameters.feature_count * self._max_coordinate**2
         if max_magnitude >= 2**63:
             raise InvalidInputError(f"squared distances at precision_bits {parameters.precision_bits} overflow int64")
@@ -69,12 +70,13 @@ class Reference:
         return totals
 
     def update(self, totals: Totals) -> None:
-        """Move each center to its cluster's mean, rounded half up. An empty cluster keeps its center."""
+        """Move the center of each cluster of at least `minimum_cluster_size` rows to its mean, rounded half up."""
         sums, counts = totals[:, :-1], totals[:, -1:]
         if int(counts.max()) * self._max_coordinate >= 2**63:
             raise InvalidInputError(f"the sums of {counts.max()} rows overflow int64: lower precision_bits")
         quotients, remainders = np.divmod(sums, np.maximum(counts, 1))
-        self.quantized_centers = np.where(counts > 0, quotients + (2 * remainders >= counts), self.quantized_centers)
+        means = quotients + (2 * remainders >= counts)
+        self.quantized_centers = np.where(counts >= self._minimum_cluster_size, means, self.quantized_centers)
 
     def run_iteration(self, chunks: Iterable[NDArray[Any]]) -> None:
         """Make one pass over `chunks` and update the centers. At most one chunk per thread, plus one, is in memory."""
