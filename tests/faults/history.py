@@ -35,6 +35,10 @@ class Operation:
     response: dict | None = None
     error: str | None = None
 
+    @property
+    def is_pending(self):
+        return self.finished_at == math.inf
+
 
 def encode_array(array):
     data = base64.b64encode(zlib.compress(np.ascontiguousarray(array).tobytes(), 1)).decode()

@@ -15,7 +15,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -65,8 +65,9 @@ class Workload:
         self._stop_requested, self._jobs_ended = threading.Event(), threading.Event()
         self._progress_time = time.monotonic()
 
-    def request_stop(self):
+    def request_stop(self, **changed_options):
         """Start no further job."""
+        self._options = replace(self._options, **changed_options)
         self._record_progress()
         self._stop_requested.set()
 

@@ -1,0 +1,278 @@
+"""A local cluster under the recorded workload, with fault injection and triggers on what its clients observe."""
+
+import random
+import resource
+import shutil
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import psutil
+import pytest
+
+from coded_kmeans import Client
+from coded_kmeans.cluster.directory import initialize_cluster
+from coded_kmeans.cluster.launcher import LocalCluster
+from coded_kmeans.cluster.temporary import wait_until_ready
+from tests.faults.checker import DEFAULT_CLOCK_SKEW_SECONDS, check_history
+from tests.faults.history import Recorder
+from tests.faults.patches import CLOCK_OFFSET_FILE_NAME, install_patches
+from tests.faults.workload import Workload, WorkloadOptions
+
+FAULT_THRESHOLD = 2
+GROUP_SIZE = 7
+"""Q = 5 and D = 2, so S losses out of Q copies leave exactly the D + 1 that repair needs."""
+GROUP_COUNT = 2
+MEMORY_BUDGET_BYTES = 2**20
+ROW_COUNT = 5000
+TIMEOUT_SECONDS = 300
+STAGES = ("upload", "seal", "protocol", "commit", "download")
+
+
+@dataclass(frozen=True)
+class Scenario:
+    inject_faults: object
+    """A function of a FaultRun. The workload ends when it returns."""
+    workload_options: dict = field(default_factory=dict)
+    patches: tuple = ()
+    clock_skew_seconds: float = DEFAULT_CLOCK_SKEW_SECONDS
+
+
+class FaultRun:
+    def __init__(self, cluster, recorder, seed):
+        self.cluster, self.recorder, self.generator = cluster, recorder, random.Random(seed)
+        self.workload_future = None
+        self._stopped_handles = {}
+
+    # Triggers.
+
+    def wait_for_operation(self, predicate, action=lambda: None, timeout_seconds=TIMEOUT_SECONDS):
+        """Return the next matching operation, or None after the timeout. Its client waits while `action` runs."""
+        matches, lock, is_done = [], threading.Lock(), threading.Event()
+
+        def handle_operation(operation):
+            with lock:
+                if not is_done.is_set() and predicate(operation):
+                    action()
+                    matches.append(operation)
+                    is_done.set()
+
+        self.recorder.listeners.append(handle_operation)
+        deadline = time.monotonic() + timeout_seconds
+        while not is_done.wait(0.2) and time.monotonic() < deadline:
+            if self.workload_future.done():
+                self.workload_future.result()
+        with lock:
+            is_done.set()
+        self.recorder.listeners.remove(handle_operation)
+        return matches[0] if matches else None
+
+    def require_operation(self, description, predicate, action=lambda: None):
+        operation = self.wait_for_operation(predicate, action)
+        assert operation, f"no {description} within {TIMEOUT_SECONDS} seconds"
+        return operation
+
+    def require_status(self, description, predicate, action=lambda: None):
+        """Wait for a matching status whose request begins after this call."""
+        started_at = self.recorder.get_time()
+
+        def is_match(operation):
+            is_new_status = is_successful(operation, "get_status") and operation.started_at > started_at
+            return is_new_status and predicate(operation.response)
+
+        return self.require_operation(description, is_match, action)
+
+    def wait_for_commits(self, commit_count=1, action=lambda: None):
+        """Wait until one job has committed `commit_count` iterations since its first status after this call."""
+        first_iterations = {}
+
+        def has_advanced(status):
+            first_iteration = first_iterations.setdefault(status["job_id"], status["committed_iteration"])
+            return status["committed_iteration"] >= first_iteration + commit_count
+
+        self.require_status("commit", has_advanced, action)
+
+    def wait_for_running_job(self, action=lambda: None):
+        """Wait for a job that cannot finish without new attempts."""
+
+        def is_running(status):
+            remaining_count = status["parameters"]["iteration_count"] - status["committed_iteration"]
+            return status["state"] == "running" and remaining_count >= 3
+
+        self.require_status("running job", is_running, action)
+
+    def wait_for_stage(self, stage):
+        """Return at a random time within an occurrence of `stage`, or directly after a commit."""
+        if stage == "protocol":
+            self.wait_for_running_job()
+            time.sleep(self.generator.uniform(0, 0.5))
+            return
+        if stage == "commit":
+            self.wait_for_commits()
+            return
+        committed = {}
+
+        def is_match(operation):
+            if is_successful(operation, "get_status"):
+                committed[operation.job_id] = operation.response["committed_iteration"]
+            elif operation.is_pending and stage == "download" == operation.name and operation.client != "admin":
+                return (operation.arguments["iteration"] or 1) <= committed.get(operation.job_id, 0)
+            elif is_successful(operation, "create_job"):
+                committed[operation.response["job_id"]] = 0
+            elif operation.is_pending and committed.get(operation.job_id) == 0:
+                return operation.name == {"upload": "upload", "seal": "seal_job"}.get(stage)
+            return False
+
+        self.require_operation(stage, is_match)
+        time.sleep(self.generator.uniform(0, 0.1 if stage == "upload" else 0.01))
+
+    @contextmanager
+    def record_window(self, expected):
+        started_at = self.recorder.get_time()
+        try:
+            yield
+        finally:
+            self.recorder.record_event("window", started_at=started_at, expected=expected)
+
+    def require_progress(self, commit_count=1):
+        with self.record_window("progress"):
+            self.wait_for_commits(commit_count)
+
+    def require_pause(self, hold_seconds=2):
+        with self.record_window("paused"):
+            self.require_status("paused job", lambda status: status["state"] == "paused")
+            time.sleep(hold_seconds)
+
+    # Faults. `kind` is "workers", "coordinators" or "metadata".
+
+    def create_admin_client(self):
+        return Client(self.cluster.directory / "profiles/admin.toml", TIMEOUT_SECONDS)
+
+    def choose_workers(self, count=FAULT_THRESHOLD, group_indexes=range(GROUP_COUNT), excluded=()):
+        """Return `count` random workers of each of the initial groups `group_indexes`."""
+        groups = [range(index * GROUP_SIZE, (index + 1) * GROUP_SIZE) for index in group_indexes]
+        candidates = [sorted(set(group).difference(excluded)) for group in groups]
+        return [index for group in candidates for index in self.generator.sample(group, count)]
+
+    def get_data_directory(self, kind, index):
+        return self.cluster.directory / kind / str(index) / "data"
+
+    def _get_handles(self, action, kind, indexes):
+        """Record the fault, and return the processes from their pid files, which is quicker than the launcher."""
+        self.recorder.record_event("fault", action=f"{action} {kind}", indexes=list(indexes))
+        paths = [self.cluster.directory / kind / str(index) / "process.pid" for index in indexes]
+        handles = [psutil.Process(int(path.read_text())) for path in paths]
+        for path, handle in zip(paths, handles, strict=True):
+            is_own_process = str(path.parent) in " ".join(handle.cmdline())
+            assert is_own_process, f"{path.parent} has exited without an injected fault"
+        return handles
+
+    def pause_processes(self, kind, indexes):
+        for index, handle in zip(indexes, self._get_handles("pause", kind, indexes), strict=True):
+            self._stopped_handles[kind, index] = handle
+            handle.suspend()
+
+    def resume_processes(self):
+        if self._stopped_handles:
+            self.recorder.record_event("fault", action="resume")
+        while self._stopped_handles:
+            self._stopped_handles.popitem()[1].resume()
+
+    def kill_processes(self, **indexes_by_kind):
+        handles = [
+            each for kind, indexes in indexes_by_kind.items() for each in self._get_handles("kill", kind, indexes)
+        ]
+        for handle in handles:
+            handle.kill()
+        psutil.wait_procs(handles, TIMEOUT_SECONDS)
+
+    def kill_all_processes(self):
+        self.kill_processes(**{kind: range(len(each)) for kind, each in self.cluster.get_processes().items()})
+
+    def wipe_processes(self, kind, indexes):
+        self.kill_processes(**{kind: indexes})
+        self.recorder.record_event("fault", action=f"wipe {kind}", indexes=list(indexes))
+        for index in indexes:
+            shutil.rmtree(self.get_data_directory(kind, index))
+
+    def restart_processes(self):
+        self.recorder.record_event("fault", action="restart")
+        self.cluster.start(detach=False)
+
+    @contextmanager
+    def fail_disk_writes(self, worker_indexes):
+        """RLIMIT_FSIZE makes each write fail, as on a full disk, and needs no privileges."""
+        handles = self._get_handles("fail the writes of", "workers", worker_indexes)
+        limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+        for handle in handles:
+            handle.rlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
+        yield
+        for handle in handles:
+            handle.rlimit(resource.RLIMIT_FSIZE, limits)
+
+    def flip_bits(self, worker_indexes):
+        """Flip one random bit in each file of the workers, while they run."""
+        self.recorder.record_event("fault", action="flip bits of workers", indexes=worker_indexes)
+        self.pause_processes("workers", worker_indexes)
+        for index in worker_indexes:
+            for path in filter(Path.is_file, sorted(self.get_data_directory("workers", index).rglob("*"))):
+                if content := bytearray(path.read_bytes()):
+                    content[self.generator.randrange(len(content))] ^= 1 << self.generator.randrange(8)
+                    path.write_bytes(content)
+        self.resume_processes()
+
+    def set_clock_offset(self, coordinator_index, offset_seconds):
+        self.recorder.record_event("fault", action="skew clock", index=coordinator_index, seconds=offset_seconds)
+        path = self.cluster.directory / "coordinators" / str(coordinator_index) / CLOCK_OFFSET_FILE_NAME
+        path.with_suffix(".tmp").write_text(str(offset_seconds))
+        path.with_suffix(".tmp").replace(path)
+
+
+def is_successful(operation, name):
+    return operation.name == name and operation.outcome == "ok"
+
+
+def run_scenario(scenario, directory, seed=0):
+    """Return the checker's report. The history and the processes' logs remain in `directory`."""
+    cluster_directory, history_path = directory / "cluster", directory / "history.jsonl"
+    initialize_cluster(
+        cluster_directory,
+        worker_count=GROUP_COUNT * GROUP_SIZE + 1,
+        privacy_threshold=1,
+        fault_threshold=FAULT_THRESHOLD,
+        holders=["a", "b", "c"],
+        group_size=GROUP_SIZE,
+        metadata="etcd",
+        worker_memory_budget_bytes=MEMORY_BUDGET_BYTES,
+    )
+    cluster = LocalCluster(cluster_directory)
+    with pytest.MonkeyPatch.context() as monkeypatch, closing(Recorder(history_path)) as recorder:
+        if scenario.patches:
+            install_patches(monkeypatch, scenario.patches)
+        try:
+            cluster.start(detach=False)
+            wait_until_ready(cluster_directory)
+            options = WorkloadOptions(seed=seed, row_count=ROW_COUNT, **scenario.workload_options)
+            workload = Workload(cluster_directory / "profiles", recorder, options)
+            _run_workload_with_faults(workload, FaultRun(cluster, recorder, seed), scenario)
+        finally:
+            cluster.stop()
+            for index in range(3):  # etcd preallocates 128 MiB per member.
+                shutil.rmtree(cluster_directory / "metadata" / str(index) / "data", ignore_errors=True)
+    return check_history(history_path, scenario.clock_skew_seconds)
+
+
+def _run_workload_with_faults(workload, run, scenario):
+    with ThreadPoolExecutor(1) as executor:
+        run.workload_future = executor.submit(workload.run_clients)
+        try:
+            scenario.inject_faults(run)
+            run.resume_processes()
+        except BaseException:
+            workload.request_stop(stall_timeout_seconds=0, cancels_last_job=True)
+            raise
+        workload.request_stop()
+    run.workload_future.result()

@@ -1,0 +1,287 @@
+"""The fault scenarios. Each injects faults into a FaultRun and states what must happen meanwhile."""
+
+import functools
+import shutil
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from tests.faults.harness import FAULT_THRESHOLD, GROUP_COUNT, GROUP_SIZE, STAGES, Scenario, is_successful
+
+ROTATION_SECONDS = (0.2, 1, 5, 30)
+CLOCK_OFFSETS_SECONDS = (-3600, 3600, -3, 3)
+UNACKNOWLEDGED_SECONDS = 6
+LONG_JOB = {"iteration_count": 1000, "cancels_last_job": True, "cutoff_probability": 0}
+
+
+def rotate_pauses(run, pause_seconds, is_one_group):
+    """Keep a different S workers paused from the upload on. One job spans at least three sets of them."""
+    is_finished, rotated = threading.Event(), threading.Semaphore(0)
+
+    def rotate_until_finished():
+        paused = []
+        while True:
+            candidates = sorted(set(range(GROUP_SIZE * (1 if is_one_group else GROUP_COUNT))).difference(paused))
+            paused = run.generator.sample(candidates, FAULT_THRESHOLD)
+            run.resume_processes()
+            run.pause_processes("workers", paused)
+            rotated.release()
+            if is_finished.wait(pause_seconds):
+                return
+
+    with ThreadPoolExecutor(1) as executor:
+        rotation = executor.submit(rotate_until_finished)
+        try:
+            run.wait_for_running_job()
+            while rotated.acquire(blocking=False):
+                pass
+            for _ in range(2):
+                run.require_progress(commit_count=2)
+                assert rotated.acquire(timeout=10 * pause_seconds + 60), rotation.exception(0)
+            run.require_progress(commit_count=2)
+        finally:
+            is_finished.set()
+    rotation.result()
+
+
+def is_first_acknowledgement(operation):
+    return is_successful(operation, "upload") and operation.arguments["name"] == "first"
+
+
+def kill_after_acknowledgement(run):
+    """With S killed and S others paused, the job pauses. It then finishes without the killed workers."""
+    killed = run.choose_workers()
+    run.require_operation("acknowledgement", is_first_acknowledgement, lambda: run.kill_processes(workers=killed))
+    run.wait_for_running_job(lambda: run.pause_processes("workers", run.choose_workers(excluded=killed)))
+    run.require_pause()
+    run.resume_processes()
+    run.require_progress()
+
+
+def wipe_after_acknowledgement(run):
+    """Only D + 1 workers of each group hold the rows and respond, so repair must feed the wiped ones."""
+    wiped = run.choose_workers()
+    run.require_operation("acknowledgement", is_first_acknowledgement, lambda: run.wipe_processes("workers", wiped))
+    run.pause_processes("workers", run.choose_workers(excluded=wiped))
+    run.restart_processes()
+    run.require_progress(commit_count=2)
+
+
+def wipe_after_upload_without_quorum(run):
+    """Uploads begin with D + 1 workers per group. S of these are wiped directly after the first acknowledgement."""
+    killed = run.choose_workers(2 * FAULT_THRESHOLD)
+    wipe = functools.partial(run.wipe_processes, "workers", run.choose_workers(excluded=killed))
+    is_creation = functools.partial(is_successful, name="create_job")
+    run.require_operation("job", is_creation, lambda: run.kill_processes(workers=killed))
+    if not run.wait_for_operation(is_first_acknowledgement, wipe, UNACKNOWLEDGED_SECONDS):
+        restarted = threading.Event()
+        with ThreadPoolExecutor(1) as executor:
+            wiping = executor.submit(
+                run.require_operation, "acknowledgement", is_first_acknowledgement, lambda: restarted.wait() and wipe()
+            )
+            try:
+                run.restart_processes()
+            finally:
+                restarted.set()
+        wiping.result()
+    run.restart_processes()
+
+
+def exceed_fault_threshold(run):
+    """S + 1 workers of one group are paused, and later S + 1 of the other are killed."""
+    paused, killed = (run.choose_workers(FAULT_THRESHOLD + 1, [index]) for index in range(GROUP_COUNT))
+    run.wait_for_running_job(lambda: run.pause_processes("workers", paused))
+    run.require_pause()
+    run.resume_processes()
+    run.require_progress()
+    run.wait_for_running_job(lambda: run.kill_processes(workers=killed))
+    run.require_pause()
+    run.restart_processes()
+    run.require_progress()
+
+
+def inject_in_each_stage(inject_fault):
+    """Return a function of a FaultRun that calls `inject_fault(run)` in each stage, and requires progress after it."""
+
+    def inject_faults(run):
+        for stage in STAGES:
+            run.wait_for_stage(stage)
+            run.recorder.record_event("stage", stage=stage)
+            inject_fault(run)
+            run.require_progress()
+
+    return inject_faults
+
+
+def kill_workers(run):
+    run.kill_processes(workers=run.choose_workers())
+    run.require_progress()
+    run.restart_processes()
+
+
+def pause_too_many_workers(run):
+    run.pause_processes("workers", run.choose_workers(FAULT_THRESHOLD + 1))
+    time.sleep(4)
+    run.resume_processes()
+
+
+def roll_back_disks(run):
+    """S workers per group restart with their disks as they were before the previous rollback."""
+    workers = run.choose_workers()
+    directories = [run.get_data_directory("workers", index) for index in workers]
+
+    def roll_back(run):
+        run.kill_processes(workers=workers)
+        run.recorder.record_event("fault", action="roll back workers", indexes=workers)
+        for directory in directories:
+            current = directory.rename(directory.with_name("current"))
+            directory.with_name("snapshot").rename(directory)
+            current.rename(directory.with_name("snapshot"))
+        run.restart_processes()
+
+    run.wait_for_running_job()
+    run.kill_processes(workers=workers)
+    for directory in directories:
+        shutil.copytree(directory, directory.with_name("snapshot"))
+    run.restart_processes()
+    inject_in_each_stage(roll_back)(run)
+
+
+def fill_disks(run):
+    with run.fail_disk_writes(run.choose_workers()):
+        run.require_progress()
+
+
+def fill_too_many_disks(run):
+    run.wait_for_running_job()
+    with run.fail_disk_writes(run.choose_workers(FAULT_THRESHOLD + 1)):
+        run.require_pause()
+    run.require_progress()
+
+
+def flip_bits(run):
+    workers = run.choose_workers()
+    inject_in_each_stage(lambda run: run.flip_bits(workers))(run)
+
+
+def kill_all_processes(run):
+    run.kill_all_processes()
+    run.restart_processes()
+
+
+def kill_all_processes_after_commit(run):
+    run.wait_for_commits(action=run.kill_all_processes)
+    run.restart_processes()
+
+
+def kill_coordinator(run):
+    run.kill_processes(coordinators=[run.generator.randrange(2)])
+    run.require_progress()
+    run.restart_processes()
+
+
+def pause_coordinator(run):
+    """The coordinator wakes after its successor has committed."""
+    run.pause_processes("coordinators", [run.generator.randrange(2)])
+    run.require_progress(commit_count=2)
+    run.resume_processes()
+
+
+def kill_etcd_member(run):
+    run.kill_processes(metadata=[run.generator.randrange(3)])
+    run.require_progress()
+    run.restart_processes()
+
+
+def wipe_etcd_members(run):
+    """Each member is wiped in turn, so one of them is the leader and no original disk remains."""
+    for index, stage in enumerate(("upload", "commit", "seal")):
+        run.wait_for_stage(stage)
+        run.wipe_processes("metadata", [index])
+        run.require_progress()
+        run.restart_processes()
+        run.require_progress()
+
+
+def lose_etcd_quorum(run):
+    """The outage is longer than a coordinator's lease."""
+    members = run.generator.sample(range(3), 2)
+    run.kill_processes(metadata=members[:1])
+    run.pause_processes("metadata", members[1:])
+    time.sleep(7)
+    run.resume_processes()
+    run.restart_processes()
+
+
+def replace_worker_by_spare(run):
+    """After the replacement S others are killed, so the group has its quorum only with the spare."""
+    run.wait_for_commits()
+    replaced = run.choose_workers(1, [0])
+    run.wait_for_running_job(lambda: run.wipe_processes("workers", replaced))
+    with run.create_admin_client() as admin:
+        run.recorder.record_event("fault", action="replace worker", indexes=replaced)
+        assert GROUP_COUNT * GROUP_SIZE in admin.replace_worker(*replaced).groups[0]
+    run.restart_processes()
+    run.require_progress()
+    run.kill_processes(workers=run.choose_workers(group_indexes=[0], excluded=replaced))
+    run.require_progress(commit_count=2)
+
+
+def skew_coordinator_clock(run):
+    for index, offset_seconds in enumerate(CLOCK_OFFSETS_SECONDS):
+        run.wait_for_stage("upload")
+        run.set_clock_offset(index % 2, offset_seconds)
+        run.require_progress()
+        run.set_clock_offset(index % 2, 0)
+
+
+def replay_messages(run):
+    """The `replay_frames` patch is the fault. Paused workers add messages that are late by themselves."""
+    run.wait_for_running_job()
+    for _ in range(3):
+        run.pause_processes("workers", run.choose_workers())
+        run.require_progress()
+        run.resume_processes()
+
+
+SCENARIOS = {
+    **{
+        f"rotate_pauses_{seconds}s_{scope}": Scenario(
+            functools.partial(rotate_pauses, pause_seconds=seconds, is_one_group=scope == "one_group"), LONG_JOB
+        )
+        for seconds in ROTATION_SECONDS
+        for scope in ("anywhere", "one_group")
+    },
+    **{
+        inject_fault.__name__: Scenario(inject_in_each_stage(inject_fault))
+        for inject_fault in (
+            kill_workers,
+            pause_too_many_workers,
+            fill_disks,
+            kill_all_processes,
+            kill_coordinator,
+            pause_coordinator,
+            kill_etcd_member,
+            lose_etcd_quorum,
+        )
+    },
+    **{
+        inject_faults.__name__: Scenario(inject_faults)
+        for inject_faults in (
+            kill_after_acknowledgement,
+            wipe_after_acknowledgement,
+            wipe_after_upload_without_quorum,
+            exceed_fault_threshold,
+            roll_back_disks,
+            fill_too_many_disks,
+            flip_bits,
+            kill_all_processes_after_commit,
+            wipe_etcd_members,
+            replace_worker_by_spare,
+        )
+    },
+    "skew_coordinator_clock": Scenario(
+        skew_coordinator_clock, {"cutoff_probability": 0.7}, ("skew_clock",), max(CLOCK_OFFSETS_SECONDS)
+    ),
+    "replay_messages": Scenario(replay_messages, patches=("replay_frames",)),
+}
