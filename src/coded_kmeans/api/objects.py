@@ -10,7 +10,9 @@ from coded_kmeans.net.interface import Identity
 JobId: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{16}\Z")]
 Token: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 """128 bits in hexadecimal."""
-ObjectKind: TypeAlias = Literal["rows", "centers", "labels", "totals", "commit"]
+ObjectKind: TypeAlias = Literal[
+    "rows", "centers", "labels", "totals", "commit", "job", "manifest", "placement", "tombstone"
+]
 
 
 def compute_token(*parts: str | int) -> str:
@@ -22,9 +24,14 @@ def format_object_name(job_id: str, kind: ObjectKind, suffix: str | int) -> str:
     return f"{job_id}/{kind}-{suffix}"
 
 
-def format_uploaded_name(job_id: str, kind: ObjectKind, owner: Identity, key: str, encoding_id: str) -> str:
-    """Return the name of a client's object. It is bound to `owner`, so no client can write or claim another's."""
-    return format_object_name(job_id, kind, f"{compute_token(*owner, key)}-{encoding_id}")
+def format_uploaded_name(
+    job_id: str, kind: ObjectKind, owner: Identity, key: str, byte_count: int, encoding_id: str
+) -> str:
+    """Return the name of a client's object.
+
+    It is bound to `owner` and `byte_count`, so no client can write or claim another's, or commit one of the wrong size.
+    """
+    return format_object_name(job_id, kind, f"{compute_token(*owner, key, byte_count)}-{encoding_id}")
 
 
 def parse_object_name(name: str) -> tuple[str, str, str]:

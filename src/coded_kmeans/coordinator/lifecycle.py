@@ -3,6 +3,8 @@
 import asyncio
 import logging
 from collections.abc import Mapping
+from datetime import UTC, datetime
+from typing import Literal
 
 from msgspec.structs import replace
 
@@ -12,18 +14,20 @@ from coded_kmeans.api.requests import INITIAL_CENTERS_KEY, CreateJob
 from coded_kmeans.coordinator.catalog import (
     JOB_PREFIX,
     TOMBSTONE_PREFIX,
-    TRANSACTION_SIZE,
     format_commit_key,
     format_data_prefix,
 )
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.progress import JobProgress
 from coded_kmeans.coordinator.sizing import choose_batch_block_limit, choose_batch_sizes, choose_segment_block_count
-from coded_kmeans.coordinator.storage_checks import check_free_disk, has_receipt_quorum
+from coded_kmeans.coordinator.storage_checks import check_free_disk, find_missing_objects, has_receipt_quorum
 from coded_kmeans.errors import InvalidInputError, RefusedError
 from coded_kmeans.lloyd.limits import check_job_limits
 from coded_kmeans.lloyd.shares import count_blocks
 from coded_kmeans.net.interface import Identity
+
+LATEST_CUTOFF = datetime(9999, 1, 1, tzinfo=UTC).timestamp()
+"""Every client must be able to convert a listed job's cutoff to a date."""
 
 logger = logging.getLogger(__name__)
 
@@ -33,6 +37,8 @@ async def create_job(context: Context, creator: Identity, request: CreateJob) ->
     if (await context.catalog.read(JOB_PREFIX + job_id, JobRecord))[0]:
         return
     check_job_limits(parameters, cluster.group, row_count=1)
+    if request.cutoff is not None and not request.cutoff < LATEST_CUTOFF:
+        raise InvalidInputError(f"cutoff must be a time before the year 9999, got {request.cutoff}")
     if request.cutoff is not None and not request.cutoff > context.get_time():
         raise InvalidInputError("the cutoff has already passed")
     encodings = request.initial_centers
@@ -42,14 +48,20 @@ async def create_job(context: Context, creator: Identity, request: CreateJob) ->
         )
     for group_index in range(cluster.group_count):
         check_free_disk(context, group_index, parameters, block_count=0)
+    byte_count = 8 * parameters.cluster_count * parameters.feature_count
+    names = tuple(
+        format_uploaded_name(job_id, "centers", creator, INITIAL_CENTERS_KEY, byte_count, each.encoding_id)
+        for each in encodings
+    )
+    if missing := await find_missing_objects(
+        context, [(index, names[index], each) for index, each in enumerate(encodings)]
+    ):
+        raise RefusedError(f"groups {missing} do not hold initial center shares of {byte_count} bytes on a quorum")
     batch_block_limit = await asyncio.to_thread(choose_batch_block_limit, cluster, parameters)
     job = JobRecord(
         job_id=job_id,
         parameters=parameters,
-        initial_centers=tuple(
-            format_uploaded_name(job_id, "centers", creator, INITIAL_CENTERS_KEY, each.encoding_id)
-            for each in encodings
-        ),
+        initial_centers=names,
         segment_row_count=choose_segment_block_count(parameters, batch_block_limit) * cluster.group.block_row_count,
         batch_block_limit=batch_block_limit,
         cutoff=request.cutoff,
@@ -58,11 +70,17 @@ async def create_job(context: Context, creator: Identity, request: CreateJob) ->
     await context.catalog.write_job(job, 0, fence={TOMBSTONE_PREFIX + job_id: 0})
 
 
+def _change_state(
+    job: JobRecord, state: Literal["running", "failed", "cancelled"], ended_at: float | None, reason: str | None = None
+) -> JobRecord:
+    return replace(job, state=state, reason=reason, ended_at=ended_at, state_version=job.state_version + 1)
+
+
 async def _seal_record(context: Context, job: JobRecord) -> JobRecord:
     """The manifests are read after `job`, so they match it if its revision still holds."""
     now, group = context.get_time(), context.cluster.group
     if not job.row_count:
-        return replace(job, state="failed", reason="no rows were uploaded before the cutoff", ended_at=now)
+        return _change_state(job, "failed", reason="no rows were uploaded before the cutoff", ended_at=now)
     manifests = await context.catalog.read_manifests(job.job_id)
     batch_sizes = []
     for group_index in range(context.cluster.group_count):
@@ -94,9 +112,9 @@ async def _apply_action(context: Context, job: JobRecord, action: str) -> JobRec
         case "seal", _ if is_sealed:
             return job
         case "cancel", "open" | "running":
-            return replace(job, state="cancelled", ended_at=context.get_time())
+            return _change_state(job, "cancelled", ended_at=context.get_time())
         case "retry", "failed" | "cancelled" if is_sealed:
-            return replace(job, state="running", reason=None, ended_at=None)
+            return _change_state(job, "running", ended_at=None)
         case ("cancel", "cancelled") | ("retry", "running" | "succeeded"):
             return job
     detail = "" if is_sealed or job.state == "open" else " and was never sealed"
@@ -115,7 +133,7 @@ async def change_job(context: Context, job_id: str, action: str) -> None:
 async def fail_job(context: Context, job_id: str, reason: str, fence: Mapping[str, int]) -> None:
     job, revision = await context.catalog.read(JOB_PREFIX + job_id, JobRecord)
     if job and job.state == "running":
-        failed = replace(job, state="failed", reason=reason, ended_at=context.get_time())
+        failed = _change_state(job, "failed", reason=reason, ended_at=context.get_time())
         await context.catalog.write_job(failed, revision, fence=fence)
 
 
@@ -140,5 +158,4 @@ async def delete_job(context: Context, job_id: str, revision: int | None = None)
         if await catalog.write(conditions, {key: None, TOMBSTONE_PREFIX + job_id: context.get_time()}) is None:
             return
     keys = [entry.key for entry in await catalog.store.get_range(format_data_prefix(job_id))]
-    for start in range(0, len(keys), TRANSACTION_SIZE):
-        await catalog.write({}, dict.fromkeys(keys[start : start + TRANSACTION_SIZE]))
+    await catalog.write_in_chunks({}, dict.fromkeys(keys))
