@@ -183,7 +183,7 @@ class Network:
             self._contexts[position].run(*callback)
 
     def _deliver_message(self, message):
-        self._sessions[message.receiver].inboxes[message.tag].add(message.sender, message.payload)
+        self._sessions[message.receiver].add_message(message.sender, message.tag, message.payload)
 
     def _deliver_decision(self, session, decision):
         session.channel.conversion_count += isinstance(decision, PivotDecision)

@@ -1,7 +1,8 @@
 """Deal and agree: all the randomness of one attempt, dealt before its first step.
 
-An operation reserves its steps and randomness when it is constructed, and runs once. Construction depends only on
-public parameters, so all workers reserve the same, and a coordinator can construct a program to learn its cost.
+An operation reserves its steps and randomness when it is constructed. Operations run once each, in that order.
+Construction depends only on public parameters, so all workers reserve the same, and a coordinator can construct a
+program to learn its cost.
 """
 
 import functools
@@ -96,6 +97,8 @@ class Preprocessing:
         byte_count = self.predict_cost().sent_bytes // 8
         hops = iter(range(part_count))
         for contribution in self._contributions:
+            if session.has_decision(DEAL_STEP):  # This worker is too late to be an agreed dealer.
+                break
             generate = functools.partial(contribution.generate, session.position, session.stream)
             for dealing in await session.channel.compute(generate, byte_count):
                 session.send(step, next(hops), enumerate(dealing.messages))

@@ -38,12 +38,18 @@ class _DegreeReduction:
         async def serve_as_king() -> None:
             inbox = await exchange.receive_as_king(session, step, input_pads)
 
+            receivers = {
+                first_receiver + point: row
+                for row, point in enumerate(output_pads.receivers)
+                if not session.has_passed(first_receiver + point, step)
+            }
+
             def encode_slots() -> Array:
                 slots = self._transform(code.decode(inbox, exchange.degree))
                 rows = [*np.ascontiguousarray(slots), *code.field.transpose_bits(np.stack(output_pads.shares))]
-                return code.evaluate(code.slot_points + output_pads.anchors, output_pads.receivers, rows)
+                encoder = code.get_interpolation(code.slot_points + output_pads.anchors, output_pads.receivers)
+                return code.field.matmul(encoder[list(receivers.values())], rows)
 
-            receivers = [first_receiver + position for position in output_pads.receivers]
             session.send(step, FROM_KINGS, zip(receivers, await exchange.compute(session, encode_slots), strict=True))
 
         session.start_duty(serve_as_king())

@@ -2,7 +2,6 @@
 
 import asyncio
 import hashlib
-import struct
 from collections import defaultdict, deque
 from collections.abc import Callable, Coroutine, Iterable
 from typing import Any, NamedTuple, Protocol, TypeAlias, TypeVar
@@ -20,6 +19,7 @@ Payload: TypeAlias = bytes | bytearray | memoryview
 Result = TypeVar("Result")
 
 DIGEST_BYTES = 14
+HOP_BYTES = 2
 SAMPLED_COLUMN_COUNT = 64
 DEFERRED_CHECK_COUNT = 2
 """An inbox stays open for surplus answers until this many later ones have been decoded."""
@@ -55,7 +55,7 @@ class Step(NamedTuple):
     stage: str
 
     def get_tag(self, hop: int) -> bytes:
-        return self.prefix + struct.pack("<H", hop)
+        return self.prefix + hop.to_bytes(HOP_BYTES)
 
 
 class Inbox:
@@ -109,6 +109,7 @@ class Session:
         self.group, self.position, self.channel = group, position, channel
         self.stream = RandomStream()
         self.inboxes: defaultdict[bytes, Inbox] = defaultdict(Inbox)
+        self._latest_steps = [b""] * (2 * group.size)
         self._digest = plan_digest[:DIGEST_BYTES]
         self._stage = ""
         self._tasks = tasks
@@ -121,7 +122,17 @@ class Session:
 
     def begin_step(self, index: int) -> Step:
         """Tags cover the plan and every agreement so far, so workers that disagree never mix their messages."""
-        return Step(self._digest + struct.pack("<I", index), self._stage)
+        self._latest_steps[self.position] = index.to_bytes(4)
+        return Step(self._digest + self._latest_steps[self.position], self._stage)
+
+    def add_message(self, sender: int, tag: bytes, payload: Payload) -> None:
+        if (step := tag[DIGEST_BYTES:-HOP_BYTES]) > self._latest_steps[sender]:
+            self._latest_steps[sender] = step
+        self.inboxes[tag].add(sender, payload)
+
+    def has_passed(self, position: int, step: Step) -> bool:
+        """Return whether that worker is known to have begun a later step. Steps run in the order of their indexes."""
+        return self._latest_steps[position] > step.prefix[DIGEST_BYTES:]
 
     def start_duty(self, duty: Coroutine[Any, Any, None]) -> None:
         """Run work for other workers in the background, until the attempt ends."""
@@ -129,6 +140,9 @@ class Session:
 
     def add_decision(self, decision: Decision) -> None:
         self._decisions[decision.step].put_nowait(decision)
+
+    def has_decision(self, step_index: int) -> bool:
+        return not self._decisions[step_index].empty()
 
     async def receive_decision(self, step_index: int) -> Decision:
         decision = await self._decisions[step_index].get()

@@ -44,16 +44,20 @@ class StripeExchange:
         return preprocessing.reserve_pads(pool_type, self.code.field, self.degree, self.width)
 
     async def send_to_kings(self, session: Session, step: Step, pads: Pads, shares: Array) -> None:
+        """A king that has answered needs nothing more, so a worker that is catching up sends very little."""
+        answered = session.inboxes[step.get_tag(FROM_KINGS)].messages
+        kings = {king: row for row, king in enumerate(pads.receivers) if king not in answered}
+
         def encode_stripes() -> Array:
             flat = np.ascontiguousarray(shares).reshape(self.count)
             full_count = self.count // self.width
             padded = np.zeros((self.group.stripe_count - full_count, self.width), flat.dtype)
             padded.reshape(-1)[: self.count % self.width] = flat[full_count * self.width :]
             rows = [*pads.shares, *flat[: full_count * self.width].reshape(-1, self.width), *padded]
-            encoder = self.code.get_stripe_encoder(pads.anchors, pads.receivers)
+            encoder = self.code.get_stripe_encoder(pads.anchors, pads.receivers)[list(kings.values())]
             return self.code.field.matmul(encoder, rows, bit_transposed=self._bit_transposed)
 
-        session.send(step, TO_KINGS, zip(pads.receivers, await self.compute(session, encode_stripes), strict=True))
+        session.send(step, TO_KINGS, zip(kings, await self.compute(session, encode_stripes), strict=True))
 
     async def receive_as_king(self, session: Session, step: Step, pads: Pads) -> Shares:
         return pads.own_inbox or await session.receive_codeword(step, TO_KINGS, self.code, self.degree)

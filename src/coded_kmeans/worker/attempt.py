@@ -59,7 +59,7 @@ class WorkerAttempt:
     def receive(self, worker_index: int, tag: bytes, payload: Payload) -> None:
         if self._is_active and (position := self._positions.get(worker_index)) is not None:
             self._progress += 1
-            self.session.inboxes[tag].add(position, payload)
+            self.session.add_message(position, tag, payload)
 
     def measure_progress(self) -> int:
         self._progress += self._kernel_count
