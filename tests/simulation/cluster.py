@@ -16,6 +16,7 @@ from tests.simulation.network import Fabric, SimulatedNetwork, format_host
 from tests.simulation.scheduler import ProcessLoop
 
 EPOCH_SECONDS = 1_800_000_000.0
+RETENTION_SECONDS = 100 * 86400
 
 _REQUEST_PHASES = {
     b"CreateJob": "create",
@@ -119,7 +120,7 @@ class SimulatedCluster:
     async def _run_coordinator(self, machine, network):
         index = int(machine.identity.name)
         store = SimulatedStore(self.database, self.fabric, network.loop, self._get_metadata_failure_probability)
-        machine.service = Coordinator(self.config, index, network, store, get_time=machine.get_wall_time)
+        machine.service = Coordinator(self.config, index, network, store, RETENTION_SECONDS, machine.get_wall_time)
         await machine.service.serve(self.config.coordinator_addresses[index])
 
     def _get_metadata_failure_probability(self, is_transaction):

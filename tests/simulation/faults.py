@@ -5,19 +5,34 @@ Any number of machines may be unavailable for a while. Only the workers at S fix
 
 import functools
 import itertools
+import math
 from collections import Counter
 
 from tests.simulation import metadata
 
-FAULT_KINDS = (
-    "pause_workers",
-    "kill_workers",
+DATA_LOSS_KINDS = (
     "wipe_and_pause_workers",
     "wipe_running_worker",
     "roll_back_disk",
     "damage_objects",
-    "fill_disks",
     "replace_worker",
+)
+PERMANENT_FAULT_KINDS = (
+    "stop_tolerated_workers",
+    "fill_tolerated_disks",
+    "isolate_tolerated_workers",
+    "kill_coordinator",
+    "pause_coordinator",
+    "isolate_coordinator",
+)
+"""The job must finish while one of these lasts."""
+FAULT_KINDS = (
+    *DATA_LOSS_KINDS,
+    "pause_workers",
+    "kill_workers",
+    "fill_disks",
+    "isolate_tolerated_workers",
+    "isolate_coordinator",
     "cut_worker_power",
     "cut_all_power",
     "kill_coordinator",
@@ -47,8 +62,15 @@ class FaultInjector:
         self.coverage = Counter()
         """The number of started faults by kind and phase. A protocol phase includes the task kind and the stage."""
         self.end_time = 0.0
-        """When the last fault that has started ends."""
-        self.is_rotating = False
+        """When the last fault that has started ends, or when it started if it is permanent."""
+        self._is_rotating = False
+        self._permanent_faults = []
+        self._allows_permanent_faults = True
+
+    def end_permanent_faults(self):
+        self._is_rotating = self._allows_permanent_faults = False
+        for fault, steps in self._permanent_faults:
+            self._scheduler.call_later(0, self._end_fault, fault, steps)
 
     def observe_phase(self, description):
         phase = description.partition(":")[0]
@@ -56,13 +78,19 @@ class FaultInjector:
         for fault in self._pending_faults:
             if (fault.phase, fault.event_number) == (phase, self._event_counts[phase]):
                 self.coverage[fault.kind, description] += 1
-                self.end_time = max(self.end_time, self._scheduler.now + fault.delay_seconds + fault.duration_seconds)
+                duration_seconds = fault.duration_seconds if fault.duration_seconds < math.inf else 0
+                self.end_time = max(self.end_time, self._scheduler.now + fault.delay_seconds + duration_seconds)
                 self._scheduler.call_later(fault.delay_seconds, self._start_fault, fault)
 
     def _start_fault(self, fault):
         steps = getattr(self, fault.kind)()
         self._cluster.log_event(f"start {fault}: {next(steps)}")
-        self._scheduler.call_later(fault.duration_seconds, self._end_fault, fault, steps)
+        if fault.duration_seconds < math.inf:
+            self._scheduler.call_later(fault.duration_seconds, self._end_fault, fault, steps)
+        elif self._allows_permanent_faults:
+            self._permanent_faults.append((fault, steps))
+        else:
+            self._end_fault(fault, steps)
 
     def _end_fault(self, fault, steps):
         self._cluster.log_event(f"end {fault.kind}")
@@ -76,7 +104,7 @@ class FaultInjector:
         def pause_next_workers(previous_indexes):
             for index in previous_indexes:
                 self._cluster.workers[index].loop.resume()
-            if self.is_rotating:
+            if self._is_rotating:
                 candidates = [[index for index in each if index not in previous_indexes] for each in populations]
                 indexes = [index for each in candidates for index in self._random.sample(each, count)]
                 self._cluster.log_event(f"pause workers {indexes}")
@@ -84,13 +112,18 @@ class FaultInjector:
                     self._cluster.workers[index].loop.pause()
                 self._scheduler.call_later(period_seconds, pause_next_workers, indexes)
 
-        self.is_rotating = True
+        self._is_rotating = True
         pause_next_workers([])
 
     def _choose_workers(self, count=None):
         count = count or self._random.choice([1, self._group.fault_threshold, self._group.fault_threshold + 1])
         members = self._random.choice(self._cluster.read_groups())
         return [self._cluster.workers[index] for index in self._random.sample(members, count)]
+
+    def _choose_tolerated_workers(self):
+        """Return S workers of every group."""
+        groups, count = self._cluster.read_groups(), self._group.fault_threshold
+        return [self._cluster.workers[index] for members in groups for index in self._random.sample(members, count)]
 
     def _choose_lossy_indexes(self):
         members = self._random.choice(self._cluster.read_groups())
@@ -131,6 +164,37 @@ class FaultInjector:
         side = self._random.choice([side, side, [self._choose_coordinator().host]])
         sides = self._random.sample([side, [host for host in hosts if host not in side]], 2)
         return list(itertools.product(*sides))
+
+    def _isolate_machines(self, machines):
+        """Block one or both directions between `machines` and the other hosts of one or all roles."""
+        isolated_hosts = [machine.host for machine in machines]
+        prefix = self._random.choice(["", "worker", ("coordinator", "metadata"), ("holder", "admin")])
+        other_hosts = [host for host in self._list_hosts() if host.startswith(prefix) and host not in isolated_hosts]
+        outbound = list(itertools.product(isolated_hosts, other_hosts))
+        inbound = [link[::-1] for link in outbound]
+        return self._block_links(self._random.choice([outbound, inbound, outbound + inbound]))
+
+    def _fill_disks(self, machines):
+        disks = [self._cluster.disks[int(machine.identity.name)] for machine in machines]
+        for disk in disks:
+            disk.full_count += 1
+        yield [machine.host for machine in machines]
+        for disk in disks:
+            disk.full_count -= 1
+
+    def stop_tolerated_workers(self):
+        cut_power = functools.partial(self._kill_machines, is_power_loss=True)
+        stop_machines = self._random.choice([self._pause_machines, self._kill_machines, cut_power])
+        return stop_machines(self._choose_tolerated_workers())
+
+    def fill_tolerated_disks(self):
+        return self._fill_disks(self._choose_tolerated_workers())
+
+    def isolate_tolerated_workers(self):
+        return self._isolate_machines(self._choose_tolerated_workers())
+
+    def isolate_coordinator(self):
+        return self._isolate_machines([self._choose_coordinator()])
 
     def pause_workers(self):
         return self._pause_machines(self._choose_workers())
@@ -174,12 +238,7 @@ class FaultInjector:
         yield indexes
 
     def fill_disks(self):
-        indexes = [int(machine.identity.name) for machine in self._choose_workers()]
-        for index in indexes:
-            self._cluster.disks[index].full_count += 1
-        yield indexes
-        for index in indexes:
-            self._cluster.disks[index].full_count -= 1
+        return self._fill_disks(self._choose_workers())
 
     def replace_worker(self):
         """The replaced worker is killed or keeps running, and returns with its disk."""

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import logging
+import signal
 import time
 from collections import Counter
 from dataclasses import dataclass
@@ -22,6 +23,9 @@ LIVENESS_TIMEOUT_SECONDS = 120.0
 """Virtual time from the end of the last fault to the end of the workload."""
 ROTATION_TIMEOUT_SECONDS = 600.0
 """The same under rotating pauses, whose schedules have a network latency of up to 0.12 s."""
+
+CPU_TIMEOUT_SECONDS = 60.0
+"""Ends a callback that never returns."""
 
 
 @dataclass(frozen=True)
@@ -85,6 +89,20 @@ def _patch_environment(cluster, scenario, seed):
             logger.setLevel(level)
 
 
+@contextlib.contextmanager
+def _limit_cpu_time():
+    def raise_timeout(*_):
+        raise TimeoutError(f"the schedule has used {CPU_TIMEOUT_SECONDS} CPU seconds")
+
+    previous_handler = signal.signal(signal.SIGVTALRM, raise_timeout)
+    signal.setitimer(signal.ITIMER_VIRTUAL, CPU_TIMEOUT_SECONDS)
+    try:
+        yield
+    finally:
+        signal.setitimer(signal.ITIMER_VIRTUAL, 0)
+        signal.signal(signal.SIGVTALRM, previous_handler)
+
+
 def run_seed(seed, is_verbose=False):
     start_time = time.process_time()
     scenario, scheduler = draw_scenario(seed), Scheduler(Random(f"schedule {seed}"))
@@ -94,12 +112,12 @@ def run_seed(seed, is_verbose=False):
     workload.injector = injector = FaultInjector(cluster, workload, scenario.faults)
     cluster.on_phase = injector.observe_phase
     timeout_seconds = ROTATION_TIMEOUT_SECONDS if scenario.mode == "rotation" else LIVENESS_TIMEOUT_SECONDS
-    with _patch_environment(cluster, scenario, seed):
+    with _patch_environment(cluster, scenario, seed), _limit_cpu_time():
         if scenario.mode == "rotation":
             injector.coverage["rotate_pauses", f"{scenario.rotation_seconds} s"] += 1
             # A worker that has never connected is not paused but down: it cannot join an attempt when it resumes.
-            start_time = 30 * scenario.latency_seconds + scheduler.random.uniform(0, 0.5)
-            scheduler.call_at(start_time, injector.rotate_pauses, scenario.rotation_seconds)
+            rotation_start_time = 30 * scenario.latency_seconds + scheduler.random.uniform(0, 0.5)
+            scheduler.call_at(rotation_start_time, injector.rotate_pauses, scenario.rotation_seconds)
         scheduler.run_until(lambda: workload.is_finished or scheduler.now > injector.end_time + timeout_seconds)
         gc.collect()  # Reports the tasks whose exception was never retrieved.
         if not workload.is_finished and not scheduler.violations:

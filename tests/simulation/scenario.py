@@ -1,13 +1,14 @@
 """Everything that a seed decides before the run: the cluster, the job, the uploads and the faults."""
 
-from dataclasses import dataclass, field
+import math
+from dataclasses import dataclass, field, replace
 from random import Random
 
 import numpy as np
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.coding.group import GroupParameters
-from tests.simulation.faults import FAULT_KINDS
+from tests.simulation.faults import DATA_LOSS_KINDS, FAULT_KINDS, PERMANENT_FAULT_KINDS
 
 ROTATION_PERIODS = (0.2, 1.0, 5.0, 30.0)
 PHASE_EVENT_COUNTS = {
@@ -62,8 +63,10 @@ class Scenario:
     uploads: tuple[Upload, ...]
     seal_seconds: float
     has_cutoff: bool
+    is_deleted_by_retention: bool
     mode: str
-    """`faults`: any `faults`. `rotation`: S workers always paused. `outage`: S + 1 workers down once."""
+    """`faults`: any `faults`. `rotation`: S workers always paused. `outage`: S + 1 workers down once.
+    `permanent`: one fault that lasts until every holder has its results, and short ones that lose no data."""
     rotation_seconds: float
     faults: tuple[Fault, ...]
 
@@ -95,7 +98,7 @@ def draw_scenario(seed):
         rows = generator.random((random.randint(1, 3 * group.block_row_count), feature_count))
         uploads.append(Upload(random.choice("abc"), f"upload-{index}", start_seconds, rows))
 
-    mode = {0: "rotation", 1: "rotation", 2: "outage"}.get(seed % 10, "faults")
+    mode = {0: "rotation", 1: "rotation", 2: "outage", 3: "permanent", 4: "permanent"}.get(seed % 10, "faults")
     rotation_seconds = ROTATION_PERIODS[(seed // 10 * 2 + seed % 10) % len(ROTATION_PERIODS)]
     latency_seconds = random.choice([0.001, 0.004, 0.01])
     faults = []
@@ -103,6 +106,13 @@ def draw_scenario(seed):
         latency_seconds = min(max(latency_seconds, rotation_seconds * random.uniform(0.002, 0.006)), 0.12)
     elif mode == "outage":
         faults = [_draw_fault(random, "exceed_fault_threshold", "protocol")]
+    elif mode == "permanent":
+        phases = random.choices(list(PHASE_EVENT_COUNTS), _PHASE_WEIGHTS, k=random.randint(1, 4))
+        faults = [
+            replace(_draw_fault(random, random.choice(PERMANENT_FAULT_KINDS), phases[0]), duration_seconds=math.inf)
+        ]
+        kinds = [kind for kind in FAULT_KINDS if kind not in DATA_LOSS_KINDS]
+        faults += [_draw_fault(random, random.choice(kinds), phase) for phase in phases[1:]]
     else:
         phases = random.choices(list(PHASE_EVENT_COUNTS), _PHASE_WEIGHTS, k=random.randint(2, 10))
         faults = [_draw_fault(random, random.choice(FAULT_KINDS), phase) for phase in phases]
@@ -117,6 +127,7 @@ def draw_scenario(seed):
         uploads=tuple(uploads),
         seal_seconds=seal_seconds,
         has_cutoff=mode == "faults" and random.random() < 0.3,
+        is_deleted_by_retention=random.random() < 0.3,
         mode=mode,
         rotation_seconds=rotation_seconds,
         faults=tuple(faults),

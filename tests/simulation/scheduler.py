@@ -7,6 +7,8 @@ import itertools
 import traceback
 from collections import deque
 
+MAXIMUM_ITERATIONS_PER_EVENT = 10_000
+
 
 class Scheduler:
     def __init__(self, random):
@@ -29,8 +31,11 @@ class Scheduler:
         self.violations.append(f"at {self.now:.3f} s: {message}")
 
     def run_ready_callbacks(self):
-        while self.runnable_loops:
-            self.runnable_loops.popleft().run_ready_callbacks()
+        for _ in range(MAXIMUM_ITERATIONS_PER_EVENT):
+            if not self.runnable_loops:
+                return
+            (loop := self.runnable_loops.popleft()).run_ready_callbacks()
+        self.report_violation(f"{loop.name} is in a busy loop: {loop.list_tasks()}")
 
     def run_until(self, condition):
         """Return when `condition()` is true or a violation has been reported."""

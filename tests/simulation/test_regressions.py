@@ -1,19 +1,34 @@
 """Races that the simulation found, reproduced directly, because a seed's schedule changes with the code."""
 
 import asyncio
+import gc
 from collections import defaultdict
 from random import Random
 from unittest import mock
 
+import msgspec
 import pytest
 
-from coded_kmeans.api.control import Plan, RepairTask
+from coded_kmeans.api.control import Heartbeat, Plan, RepairTask
+from coded_kmeans.api.records import JobRecord, encode_record
 from coded_kmeans.api.requests import StageMetrics
 from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.coordinator import lifecycle
+from coded_kmeans.coordinator.attempt import STALL_SECONDS, Attempt, AttemptLostError
+from coded_kmeans.coordinator.catalog import Catalog
+from coded_kmeans.coordinator.registry import WorkerRegistry
+from coded_kmeans.coordinator.service import Coordinator
+from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.net.interface import Identity
 from coded_kmeans.worker.attempt import WorkerAttempt
 from coded_kmeans.worker.shares import ShareStore
 from tests.simulation.disk import SimulatedDisk
+from tests.simulation.metadata import MemoryDatabase, MemoryStore
+from tests.simulation.scenario import draw_scenario
 from tests.simulation.scheduler import ProcessLoop, Scheduler
+
+GROUP = GroupParameters(4, 1, 1)
+REPAIR_TASK = RepairTask(False, {"job/rows-0": 8}, (0,))
 
 
 def run_in_virtual_time(coroutine, seed=0):
@@ -21,6 +36,7 @@ def run_in_virtual_time(coroutine, seed=0):
     loop = ProcessLoop(scheduler, "test")
     task = loop.create_task(coroutine)
     scheduler.run_until(task.done)
+    gc.collect(1)
     loop.kill()
     assert not scheduler.violations
     return task.result()
@@ -40,7 +56,6 @@ def test_inventory_matches_disk_after_write_races_with_operation(operation):
 
 def test_ended_attempt_reports_no_failure_from_duty_that_was_already_runnable():
     async def end_attempt():
-        task = RepairTask(False, {"job/rows-0": 8}, (0,))
         plan = Plan(
             attempt_id=bytes(16),
             job_id="",
@@ -49,10 +64,10 @@ def test_ended_attempt_reports_no_failure_from_duty_that_was_already_runnable():
             fence=1,
             workers=(0, 1, 2, 3),
             incarnations=(b"1",) * 4,
-            task=task,
+            task=REPAIR_TASK,
         )
         notify, payloads = mock.Mock(), []
-        attempt = WorkerAttempt(plan, GroupParameters(4, 1, 1), 0, mock.Mock(), None, notify, defaultdict(StageMetrics))
+        attempt = WorkerAttempt(plan, GROUP, 0, mock.Mock(), None, notify, defaultdict(StageMetrics))
         inbox = attempt.session.inboxes[b"tag"]
 
         async def read_message():
@@ -70,3 +85,119 @@ def test_ended_attempt_reports_no_failure_from_duty_that_was_already_runnable():
         assert not inbox.messages
 
     run_in_virtual_time(end_attempt())
+
+
+def test_failed_write_of_cancelled_caller_leaves_no_unretrieved_exception():
+    async def cancel_write():
+        disk = SimulatedDisk(lambda *_: None)
+        disk.full_count = 1
+        task = asyncio.create_task(ShareStore(disk, lambda change: None).write("job/totals-0", b"1"))
+        await asyncio.sleep(0)
+        task.cancel()
+        await asyncio.sleep(1)
+        del task
+        asyncio.get_running_loop().list_tasks()  # Releases the finished tasks.
+
+    run_in_virtual_time(cancel_write())
+
+
+class HeartbeatSenders:
+    """Four workers that are connected to `registry` and only send heartbeats."""
+
+    def __init__(self):
+        self.registry = WorkerRegistry(GROUP.size)
+        self.silent_workers, self.progress = set(), {}
+        self.connections = [
+            mock.Mock(peer=Identity("worker", str(index)), is_closed=False, queued_bytes=0) for index in range(4)
+        ]
+        for connection in self.connections:
+            self.registry.accept(connection)
+        self.send_heartbeats()
+
+    def send_heartbeats(self):
+        for index, connection in enumerate(self.connections):
+            if index not in self.silent_workers:
+                on_frame, _ = connection.start.call_args.args
+                on_frame(msgspec.msgpack.encode(Heartbeat(b"1", 0, b"", self.progress)), b"")
+        asyncio.get_running_loop().call_later(0.5, self.send_heartbeats)
+
+    def create_attempt(self):
+        return Attempt(self.registry, GROUP, task=REPAIR_TASK, group_index=0, fence=1, workers=(0, 1, 2, 3))
+
+
+def test_worker_is_unresponsive_before_its_close_callback_runs():
+    """Otherwise the repairer starts repairs that return at once, and never yields to that callback."""
+
+    async def close_connection():
+        workers = HeartbeatSenders()
+        workers.connections[0].is_closed = True
+        assert workers.registry.get_responsive_workers(range(4)) == [1, 2, 3]
+
+    run_in_virtual_time(close_connection())
+
+
+def test_attempt_is_not_abandoned_when_awaited_worker_resumes():
+    async def resume_worker():
+        workers = HeartbeatSenders()
+        attempt = workers.create_attempt()
+        workers.silent_workers, workers.progress = {3}, {attempt.plan.attempt_id: 0}
+        task = asyncio.create_task(attempt.run(timeout_factor=1))
+        await asyncio.sleep(30)
+        workers.silent_workers = set()
+        await asyncio.sleep(1)
+        assert not task.done()
+        with pytest.raises(AttemptLostError):
+            await asyncio.wait_for(task, STALL_SECONDS)
+        assert not any(connection.close.called for connection in workers.connections)
+
+    run_in_virtual_time(resume_worker())
+
+
+def test_stalled_attempt_disconnects_workers_that_never_received_its_plan():
+    async def run_attempt():
+        workers = HeartbeatSenders()
+        with pytest.raises(AttemptLostError):
+            await workers.create_attempt().run(timeout_factor=1)
+        assert all(connection.close.called for connection in workers.connections)
+
+    run_in_virtual_time(run_attempt())
+
+
+@pytest.mark.parametrize("delay_step_count", range(6))
+def test_concurrent_deletions_both_succeed(delay_step_count):
+    async def delete_twice():
+        catalog = Catalog(MemoryStore(MemoryDatabase(asyncio.get_running_loop().time)))
+        context = mock.Mock(catalog=catalog, get_time=lambda: 1.0)
+        parameters = JobParameters(
+            cluster_count=1, iteration_count=1, precision_bits=1, lower_bounds=(0,), upper_bounds=(1,)
+        )
+        job = JobRecord(
+            job_id="0",
+            parameters=parameters,
+            initial_centers=(),
+            segment_row_count=1,
+            batch_block_limit=1,
+            cutoff=None,
+            created_at=0,
+        )
+        await catalog.write_job(job, 0)
+        first_deletion = asyncio.create_task(lifecycle.delete_job(context, "0"))
+        for _ in range(delay_step_count):
+            await asyncio.sleep(0)
+        await lifecycle.delete_job(context, "0")
+        await first_deletion
+
+    run_in_virtual_time(delete_twice())
+
+
+def test_coordinator_finishes_interrupted_deletion():
+    async def start_coordinator():
+        database = MemoryDatabase(asyncio.get_running_loop().time)
+        database.transact({}, {"version": b"", "tombstone/0": encode_record(1.0), "data/0/commit/000001": b""}, None)
+        network = mock.Mock(listen=mock.AsyncMock(return_value=mock.Mock()))
+        coordinator = Coordinator(draw_scenario(0).cluster, 0, network, MemoryStore(database))
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(coordinator.serve("coordinator-0:1"), 5)
+        assert database.get_range("data/") == []
+
+    run_in_virtual_time(start_coordinator())

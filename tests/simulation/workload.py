@@ -14,6 +14,7 @@ from coded_kmeans.client.job_file import JobSpec
 from coded_kmeans.coordinator.catalog import JOB_PREFIX
 from coded_kmeans.errors import InvalidInputError, RefusedError, UnavailableError
 from coded_kmeans.lloyd.reference import Reference
+from tests.simulation.cluster import RETENTION_SECONDS
 from tests.simulation.invariants import list_leaks, list_storage_differences, read_manifests
 
 POLL_SECONDS = 0.5
@@ -212,6 +213,17 @@ class Workload:
             assert elapsed_seconds < CONVERGENCE_TIMEOUT_SECONDS, problems
             await asyncio.sleep(POLL_SECONDS)
 
+    async def _delete_job(self, client):
+        """Nobody repeats a deletion that has taken effect."""
+        if self._scenario.is_deleted_by_retention and self._read_job().ended_at:
+            for coordinator in self._cluster.coordinators:
+                coordinator.clock_skew_seconds += 2 * RETENTION_SECONDS
+            self._cluster.on_phase("delete")
+            await wait_until(lambda: self._read_job() is None)
+        while self._read_job():
+            with contextlib.suppress(UnavailableError):
+                await client.delete_job(self.job_id)
+
     async def _run_job(self, machine, client):
         await self._create_job(machine, client)
         self.step = "seal the job"
@@ -225,12 +237,12 @@ class Workload:
             self._finished_holders.update(holder.identity.name for holder in self.holders)
             for holder in self.holders:
                 self._scheduler.call_later(0, holder.kill)
-        self.injector.is_rotating = False
+        self.injector.end_permanent_faults()
         if self._read_job().state == "succeeded":
             self.step = "repair and collect garbage"
             await self._wait_for_convergence()
         self.step = "delete the job"
-        await call_until_answered(client.delete_job, self.job_id)
+        await self._delete_job(client)
         await self._wait_for_convergence()
 
     async def _run_admin(self, machine, network):

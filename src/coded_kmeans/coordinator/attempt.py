@@ -135,12 +135,18 @@ class Attempt:
         names = ", ".join(f"{workers[sender]} -> {workers[to]}" for sender, to in links[:REPORTED_LINK_COUNT])
         return f"group {self.plan.group_index} cannot agree: {len(links)} links between workers fail, such as {names}"
 
+    def _close_one_way_links(self, responsive: int) -> None:
+        """Disconnect members whose heartbeats arrive but omit the attempt. They must not count towards a quorum."""
+        for position in iterate_mask(responsive):
+            if self.plan.attempt_id not in self._links[position].heartbeat.progress:
+                self._links[position].connection.close()
+
     async def run(self, timeout_factor: float, on_agreement: Callable[[], object] = lambda: None) -> None:
         """Return once the outputs are durable on a quorum, or raise AttemptLostError. Call `end` in either case."""
         attempt_id = self.plan.attempt_id
         self._registry.attempt_handlers[attempt_id] = self._handle_message
         self._broadcast(self.plan)
-        progress, stalled_seconds, checked_at = -1, 0.0, self._loop.time()
+        progress, timeout_fraction, checked_at = -1, 0.0, self._loop.time()
         while True:
             if self._error:
                 raise self._error
@@ -155,13 +161,16 @@ class Attempt:
                 on_agreement()
 
             previous, progress = progress, sum(link.heartbeat.progress.get(attempt_id, 0) for link in self._positions)
-            if progress != previous or not self._has_quorums(self._get_responsive_positions()):
-                stalled_seconds = 0.0
-            else:  # A long gap means that this process was paused, which says nothing about the workers.
-                stalled_seconds += min(now - checked_at, 10 * TICK_SECONDS)
-            checked_at = now
+            # The time spent waiting for a silent member must not exhaust the shorter timeout when that member resumes.
             can_waiting_help = live != responsive and self._has_quorums(responsive)
-            if stalled_seconds > timeout_factor * (PAUSED_STALL_SECONDS if can_waiting_help else STALL_SECONDS):
+            timeout_seconds = timeout_factor * (PAUSED_STALL_SECONDS if can_waiting_help else STALL_SECONDS)
+            if progress != previous or not self._has_quorums(self._get_responsive_positions()):
+                timeout_fraction = 0.0
+            else:  # A long gap means that this process was paused, which says nothing about the workers.
+                timeout_fraction += min(now - checked_at, 10 * TICK_SECONDS) / timeout_seconds
+            checked_at = now
+            if timeout_fraction > 1:
+                self._close_one_way_links(responsive)
                 raise AttemptLostError(self._describe_stall(responsive), is_stalled=True)
             await self._changed.wait(TICK_SECONDS)
 

@@ -21,7 +21,7 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.progress import JobProgress
 from coded_kmeans.coordinator.sizing import choose_batch_block_limit, choose_batch_sizes, choose_segment_block_count
 from coded_kmeans.coordinator.storage_checks import check_free_disk, find_missing_objects, has_receipt_quorum
-from coded_kmeans.errors import InvalidInputError, RefusedError
+from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError
 from coded_kmeans.lloyd.limits import check_job_limits
 from coded_kmeans.lloyd.shares import count_blocks
 from coded_kmeans.net.interface import Identity
@@ -152,10 +152,19 @@ async def commit_iteration(context: Context, progress: JobProgress, fence: Mappi
 async def delete_job(context: Context, job_id: str, revision: int | None = None) -> None:
     """Replace the job by a tombstone, which releases its objects on the workers. `revision` makes it conditional."""
     catalog, key = context.catalog, JOB_PREFIX + job_id
-    if not await catalog.store.get(TOMBSTONE_PREFIX + job_id):
+    try:
         await catalog.read_job(job_id)
+    except NotFoundError:  # The tombstone is read second, so that a concurrent deletion cannot be missed.
+        if not await catalog.store.get(TOMBSTONE_PREFIX + job_id):
+            raise
+    else:
         conditions = {} if revision is None else {key: revision}
         if await catalog.write(conditions, {key: None, TOMBSTONE_PREFIX + job_id: context.get_time()}) is None:
             return
-    keys = [entry.key for entry in await catalog.store.get_range(format_data_prefix(job_id))]
-    await catalog.write_in_chunks({}, dict.fromkeys(keys))
+    await delete_job_data(context, job_id)
+
+
+async def delete_job_data(context: Context, job_id: str) -> None:
+    """Delete the remaining records of a job that has a tombstone."""
+    keys = [entry.key for entry in await context.catalog.store.get_range(format_data_prefix(job_id))]
+    await context.catalog.write_in_chunks({}, dict.fromkeys(keys))

@@ -74,7 +74,9 @@ class WorkerRegistry:
 
     def get_responsive_workers(self, workers: Sequence[int]) -> list[int]:
         oldest = self._loop.time() - RESPONSIVE_SECONDS
-        return [index for index in workers if (link := self.links.get(index)) and link.last_seen > oldest]
+        links = filter(None, map(self.links.get, workers))
+        # A closed connection stays in `links` until the event loop runs its callback.
+        return [link.index for link in links if link.last_seen > oldest and not link.connection.is_closed]
 
     def get_responsive_mask(self, workers: Sequence[int]) -> int:
         """Return a mask of worker indexes."""

@@ -42,6 +42,7 @@ class Coordinator:
         self._network, self._retention_seconds = network, retention_seconds
         self._recovery, self._publisher = Recovery(self._context), RecordPublisher(self._context)
         self._handler = RequestHandler(self._context, self._recovery, self._publisher)
+        self._deleted_jobs: set[str] = set()
 
     async def serve(self, listen_address: str) -> None:
         """Run until cancelled."""
@@ -57,6 +58,7 @@ class Coordinator:
                 tasks.create_task(repeat_forever(self._recovery.advance_recovery, ChangeSignal(), POLL_SECONDS))
                 tasks.create_task(repeat_forever(reconciler.reconcile_workers, view.changed, PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(self._apply_deadlines, view.changed, PERIOD_SECONDS))
+                tasks.create_task(repeat_forever(self._finish_deletions, ChangeSignal(), RENEWAL_SECONDS))
         finally:
             listener.close()
             context.registry.close()
@@ -81,6 +83,12 @@ class Coordinator:
             await GroupDriver(context, int(name), fence).run()
         else:
             await repeat_forever(commit_iteration, context.view.changed, PERIOD_SECONDS)
+
+    async def _finish_deletions(self) -> None:
+        """The coordinator that wrote a tombstone may have failed before it deleted the job's records."""
+        for job_id in sorted(self._context.view.tombstones.keys() - self._deleted_jobs):
+            await lifecycle.delete_job_data(self._context, job_id)
+            self._deleted_jobs.add(job_id)
 
     async def _apply_deadlines(self) -> None:
         """Seal the jobs whose cutoff has passed, and delete those whose retention period has ended."""

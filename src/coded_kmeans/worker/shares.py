@@ -43,7 +43,9 @@ class ShareStore:
 
     async def write(self, name: str, data: Buffer) -> None:
         """Store `data` durably. The inventory learns of it even if the caller is cancelled."""
-        await asyncio.shield(self._write_and_record(name, data))
+        task = asyncio.create_task(self._write_and_record(name, data))
+        task.add_done_callback(lambda _: task.cancelled() or task.exception())  # A cancelled caller retrieves no error.
+        await asyncio.shield(task)
 
     async def read(self, name: str) -> memoryview | None:
         """Return None if the object is missing or damaged."""
