@@ -44,6 +44,8 @@ INVENTORY_CHUNK_SIZE = 10_000
 MAXIMUM_BACKLOG_BYTES = 64 * 2**20
 """A connection to a coordinator that has stopped reading is closed at this backlog."""
 MAXIMUM_RECONNECT_SECONDS = 1.0
+PEER_BACKLOG_BYTES = 8 * 2**20
+"""About the socket buffers of one connection. A resumed worker may read all of them before it reads a plan."""
 
 _decoder: msgspec.msgpack.Decoder[CoordinatorMessage] = msgspec.msgpack.Decoder(CoordinatorMessage)
 logger = logging.getLogger(__name__)
@@ -66,7 +68,9 @@ class Worker:
         self._links: list[_CoordinatorLink] = []
         self._stages: defaultdict[str, StageMetrics] = defaultdict(StageMetrics)
         self._store = ShareStore(objects, self._broadcast_change)
-        self._router = FrameRouter(cluster.worker_memory_budget_bytes // 2)
+        self._router = FrameRouter(
+            max(cluster.worker_memory_budget_bytes // 2, cluster.group_size * PEER_BACKLOG_BYTES)
+        )
         self._mesh = Mesh(network, index, cluster.worker_addresses, self._router.route_frame)
         self._handler = RequestHandler(cluster, self._store, self._stages, lambda: self._mesh.sent_bytes)
         self._tasks = asyncio.TaskGroup()
