@@ -244,6 +244,10 @@ class JobChecker:
         self._report.counts[f"jobs {state}"] += 1
         self._report.counts["iterations committed"] += committed
         self._report.counts["jobs seen paused"] += any(each.response["state"] == "paused" for each in self._statuses)
+        for listing in select_operations(self._operations, "list_tasks", "ok"):
+            tasks = [task for task in listing.response["tasks"] if (task["kind"], task["pass_index"]) == ("assign", 0)]
+            group_count = len({task["group_index"] for task in tasks})
+            self._report.counts["jobs with several batches per group"] += len(tasks) > group_count
         is_cancelled = state == "cancelled" and bool(select_operations(self._operations, "cancel_job"))
         has_ended = state == "succeeded" or is_cancelled or (state == "failed" and not self._included)
         description = f"state {state} at iteration {committed}: {status['reason']}"

@@ -26,10 +26,12 @@ FAULT_THRESHOLD = 2
 GROUP_SIZE = 7
 """Q = 5 and D = 2, so S losses out of Q copies leave exactly the D + 1 that repair needs."""
 GROUP_COUNT = 2
-MEMORY_BUDGET_BYTES = 2**20
+MEMORY_BUDGET_BYTES = 768 * 2**10
 ROW_COUNT = 5000
+PRECISION_BITS = (4, 6)
+"""The time of a small attempt is proportional to its circuit depth, and so to the precision."""
 TIMEOUT_SECONDS = 300
-STAGES = ("upload", "seal", "protocol", "commit", "download")
+STAGES = ("upload", "commit", "download", "seal", "protocol")
 
 
 @dataclass(frozen=True)
@@ -255,7 +257,9 @@ def run_scenario(scenario, directory, seed=0):
         try:
             cluster.start(detach=False)
             wait_until_ready(cluster_directory)
-            options = WorkloadOptions(seed=seed, row_count=ROW_COUNT, **scenario.workload_options)
+            options = WorkloadOptions(
+                seed=seed, row_count=ROW_COUNT, precision_bits=PRECISION_BITS, **scenario.workload_options
+            )
             workload = Workload(cluster_directory / "profiles", recorder, options)
             _run_workload_with_faults(workload, FaultRun(cluster, recorder, seed), scenario)
         finally:

@@ -39,6 +39,8 @@ class WorkloadOptions:
     row_count: int = 1000
     """The largest upload."""
     iteration_count: int = 4
+    precision_bits: tuple = (4, 10, 16)
+    """Each job uses one of these. 4 bits cause many ties."""
     cutoff_probability: float = 0.3
     cancels_last_job: bool = False
     client_timeout_seconds: float = 20.0
@@ -175,10 +177,10 @@ class Workload:
     def _run_job(self, job_index):
         generator = self._create_generator(job_index)
         arguments = {
-            "initial_centers": generate_rows(generator, generator.randint(3, 5), generator.randint(2, 4)).tolist(),
+            "initial_centers": generate_rows(generator, generator.randint(3, 4), generator.randint(2, 3)).tolist(),
             "lower_bounds": BOUNDS[0],
             "upper_bounds": BOUNDS[1],
-            "precision_bits": generator.choice([4, 10, 16]),  # 4 bits cause many ties.
+            "precision_bits": generator.choice(self._options.precision_bits),
             "iteration_count": self._options.iteration_count,
         }
         cutoff_delay_seconds = (
@@ -219,6 +221,7 @@ class Workload:
             late_uploads = executor.submit(run_concurrently, upload_late, uploads_by_holder)
             self._wait_for_job_end(job_id)
         late_uploads.result()
+        self._call_client(ADMIN, "list_tasks", job_id, {}, lambda api: {"tasks": api.list_tasks(job_id)})
 
     def _upload_early(self, job, job_index, holder):
         """Send one upload twice concurrently, and one from a faulty process that is not always retried."""
