@@ -127,13 +127,7 @@ class Network:
         return dict(sorted(self._results.items()))
 
     def run_operation(self, build_operation, *inputs):
-        """Return each worker's result of `operation.run(session, *shares)` for `inputs` of shares[worker, ...]."""
-
-        def build_program(preprocessing):
-            operation = build_operation(preprocessing)
-            return lambda session: operation.run(session, *(shares[session.position] for shares in inputs))
-
-        return self.run(build_program)
+        return self.run(bind_operation(build_operation, *inputs))
 
     def send_message(self, message):
         if message.sender in self._suspended_positions or self.should_suspend(message):
@@ -241,6 +235,16 @@ class Network:
                 self._broadcast_decisions()
             for task in asyncio.all_tasks() - {asyncio.current_task()}:
                 task.cancel()
+
+
+def bind_operation(build_operation, *inputs):
+    """Return the builder of the program `operation.run(session, *shares)` for `inputs` of shares[worker, ...]."""
+
+    def build_program(preprocessing):
+        operation = build_operation(preprocessing)
+        return lambda session: operation.run(session, *(shares[session.position] for shares in inputs))
+
+    return build_program
 
 
 def build_transfer(preprocessing, shares):

@@ -1,0 +1,167 @@
+"""Negative controls: each breaks one condition of the privacy argument, and the rank test must report a leak."""
+
+import os
+from functools import partial
+
+import numpy as np
+import pytest
+
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.coding.lagrange import LagrangeCode
+from coded_kmeans.fields.binary import BINARY_FIELD
+from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.fields.random import SEED_BYTES, RandomStream
+from coded_kmeans.lloyd.shares import encode_rows
+from coded_kmeans.mpc import arbiter
+from coded_kmeans.mpc.preprocessing import PadPool, Preprocessing
+from tests.support import scenarios
+from tests.support.audit import RankTest
+from tests.support.protocol import NO_FAULTS, Faults, Network
+from tests.support.sharing import FIELDS
+
+GROUP = GroupParameters(6, 2, 1)
+PACKED_GROUP = GroupParameters(8, 2, 1)
+SINGLE_COLLUDER_GROUP = GroupParameters(6, 1, 1)
+parametrize_fields = pytest.mark.parametrize("field", FIELDS, ids=lambda field: field.name)
+
+
+def test_one_colluder_too_many_in_an_upload():
+    def run_scenario(recorder, variant):
+        recorder.upload_shares(encode_rows, np.array([[variant]], np.uint64), PACKED_GROUP)
+
+    assert RankTest(run_scenario, (0, 3, 7)).measure_leak(PRIME_FIELD) == 1
+
+
+@parametrize_fields
+def test_one_colluder_too_many_in_a_reshare(field):
+    group, coalition = GroupParameters(4, 1, 0), (0, 2)
+    assert RankTest(scenarios.create_reshare_scenario(field, group, coalition), coalition).measure_leak(field) > 0
+
+
+def test_one_colluder_too_many_in_a_receiving_group():
+    coalition = (0, 1, 7, 8, 9)
+    assert RankTest(scenarios.create_transfer_scenario(GROUP, coalition), coalition).measure_leak(PRIME_FIELD) > 0
+
+
+def test_one_colluder_too_many_in_a_repair():
+    scenario = scenarios.create_repair_scenario(PRIME_FIELD, PACKED_GROUP, (0, 1, 2), targets=(5,))
+    assert RankTest(scenario, (0, 1, 2)).measure_leak(PRIME_FIELD) > 0
+
+
+@parametrize_fields
+def test_one_colluder_too_many_in_a_conversion(field):
+    scenario = partial(scenarios.run_conversion, source_field=field, group=SINGLE_COLLUDER_GROUP, coalition=(0, 1))
+    assert RankTest(scenario, (0, 1)).measure_field_leak(field) > 0
+
+
+@parametrize_fields
+def test_zeroed_pads_in_a_reshare(field):
+    scenario = scenarios.create_reshare_scenario(field, GROUP, (0, 3))
+    assert RankTest(scenario, (0, 3), is_zeroed=True).measure_leak(field) > 0
+
+
+def test_zeroed_pads_in_a_whole_iteration():
+    scenario = scenarios.create_iteration_scenario(GroupParameters(3, 1, 0), (1,))
+    assert RankTest(scenario, (1,), is_zeroed=True).measure_field_leak(PRIME_FIELD) > 0
+
+
+def test_reused_pads():
+    scenario = scenarios.create_two_attempt_scenario(GROUP, (0, 1), [NO_FAULTS] * 2, True, randomness_scope="reused")
+    assert RankTest(scenario, (0, 1)).measure_leak(PRIME_FIELD) > 0
+
+
+def test_second_agreement_on_the_same_dealt_values():
+    attempt_faults = [Faults(stopped_positions=frozenset({position})) for position in (2, 5)]
+    scenario = scenarios.create_two_attempt_scenario(GROUP, (0, 1), attempt_faults, False, randomness_scope="reused")
+    assert RankTest(scenario, (0, 1)).measure_leak(PRIME_FIELD) > 0
+
+
+def test_same_pads_for_two_receiving_groups():
+    coalition = (0, 1, 6, 7, 14, 15)
+    scenario = scenarios.create_transfer_scenario(GROUP, coalition, randomness_scope="reused")
+    assert RankTest(scenario, coalition).measure_leak(PRIME_FIELD) > 0
+
+
+def test_count_opening_without_a_reshare():
+    scenario = scenarios.create_count_scenario(PACKED_GROUP, (0, 1), is_reshared=False)
+    assert RankTest(scenario, (0, 1)).measure_field_leak(PRIME_FIELD) > 0
+
+
+@pytest.mark.parametrize(
+    ("seed_receivers", "reuses_stream", "expected_dimensions"), [((1,), False, 0), ((1, 2), False, 2), ((1,), True, 1)]
+)
+@pytest.mark.parametrize(
+    "create_seed", [lambda: os.urandom(SEED_BYTES), lambda: RandomStream().read(SEED_BYTES).tobytes()]
+)
+def test_seeded_streams(create_seed, seed_receivers, reuses_stream, expected_dimensions):
+    """Worker 2 receives two masked values. It learns both if it gets the seed, and one if they share a stream."""
+
+    def run_scenario(recorder, variant):
+        async def send_masked_values(session):
+            if session.position == 0:
+                seed = create_seed()
+                session.channel.send(b"seed", [(receiver, seed) for receiver in seed_receivers], "")
+                stream = RandomStream(seed)
+                for value in (variant, variant**2):
+                    mask = PRIME_FIELD.sample(RandomStream(seed) if reuses_stream else stream, 1)
+                    session.channel.send(b"value", [(2, PRIME_FIELD.add(mask, value).tobytes())], "")
+
+        recorder.run_attempt(Network(GROUP), lambda _: send_masked_values)
+
+    assert RankTest(run_scenario, (2,)).measure_leak(PRIME_FIELD) == expected_dimensions
+
+
+# The remaining controls replace parts of the implementation.
+
+
+@parametrize_fields
+def test_dealers_index_the_exponents(monkeypatch, field):
+    extract_pads = PadPool.extract
+
+    def extract_with_transposed_matrix(pool):
+        code, pool.code = pool.code, LagrangeCode(field, GROUP)
+        pool.code.vandermonde = code.vandermonde[: GROUP.quorum].T
+        extract_pads(pool)
+        pool.code = code
+
+    monkeypatch.setattr(PadPool, "extract", extract_with_transposed_matrix)
+    scenario = scenarios.create_pad_scenario(
+        field, GROUP, (0, 1), GROUP.degree, Faults(stopped_positions=frozenset({5}))
+    )
+    assert RankTest(scenario, (0, 1)).measure_leak(field) > 0
+
+
+def test_repair_pads_of_lower_degree(monkeypatch):
+    reserve_pads = Preprocessing.reserve_pads
+    monkeypatch.setattr(
+        Preprocessing, "reserve_pads", lambda self, field, degree, count: reserve_pads(self, field, degree - 1, count)
+    )
+    scenario = scenarios.create_repair_scenario(PRIME_FIELD, PACKED_GROUP, (0, 1), targets=(5,))
+    assert RankTest(scenario, (0, 1)).measure_leak(PRIME_FIELD) > 0
+
+
+@parametrize_fields
+def test_failed_pivot_goes_to_a_worker_with_another_role(monkeypatch, field):
+    assign_pivots = arbiter._PivotAgreement._assign_pivots
+    colluder = scenarios.list_pivot_owners(field, SINGLE_COLLUDER_GROUP)[0][1]
+
+    def assign_to_colluder(agreement, pivots, workers, now):
+        if agreement.missing_owners:
+            agreement._role_holders, workers = [0] * len(agreement._role_holders), [colluder]
+        return assign_pivots(agreement, pivots, workers, now)
+
+    monkeypatch.setattr(arbiter._PivotAgreement, "_assign_pivots", assign_to_colluder)
+    options = {"source_field": field, "group": SINGLE_COLLUDER_GROUP, "coalition": (colluder,), "reassigns_pivot": True}
+    assert RankTest(partial(scenarios.run_conversion, **options), (colluder,)).measure_field_leak(field) > 0
+
+
+@pytest.mark.parametrize(("source_field", "target_field"), [(PRIME_FIELD, BINARY_FIELD), (BINARY_FIELD, PRIME_FIELD)])
+def test_coordinates_are_dealt_without_randomness(monkeypatch, source_field, target_field):
+    encode_with_pads = LagrangeCode.encode_with_pads
+
+    def encode_with_zeros(code, secrets, pads):
+        return encode_with_pads(code, secrets, np.zeros_like(pads) if code.field is target_field else pads)
+
+    monkeypatch.setattr(LagrangeCode, "encode_with_pads", encode_with_zeros)
+    scenario = partial(scenarios.run_conversion, source_field=source_field, group=SINGLE_COLLUDER_GROUP, coalition=(3,))
+    assert RankTest(scenario, (3,)).measure_target_field_leak(target_field) > 0

@@ -1,0 +1,97 @@
+"""A whole iteration, nonlinear steps included, on two very different data sets. All randomness is seeded."""
+
+import math
+from collections import defaultdict
+
+import numpy as np
+import pytest
+
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.coding.lagrange import get_code
+from coded_kmeans.lloyd.shares import encode_centers, encode_rows
+from tests.support.audit import Recorder, classify_messages
+from tests.support.protocol import ALL_FAULTS, NO_FAULTS
+from tests.support.randomness import IdealRandomness
+from tests.support.scenarios import run_iteration
+
+GROUP = GroupParameters(5, 2, 0)
+SAMPLE_COUNT = 150
+FALSE_ALARM_PROBABILITY = 1e-7
+DATA_SETS = [(0, (0, 0)), (3, (1, 2))]
+"""The value of every row, and the centers. Labels, sums, counts and next centers all differ, and only one has ties."""
+
+
+def record_iteration(data_set_index, key, group=GROUP, faults=NO_FAULTS, is_zeroed=False):
+    value, centers = DATA_SETS[data_set_index]
+    recorder = Recorder(IdealRandomness((data_set_index, key), is_zeroed=is_zeroed))
+    rows = recorder.upload_shares(encode_rows, np.full((group.block_row_count, 1), value, np.uint64), group)
+    centers = recorder.upload_shares(encode_centers, np.array(centers), group)
+    return recorder, run_iteration(recorder, group, rows, centers, faults)
+
+
+def record_samples(sample_count, is_zeroed=False):
+    """Return the executions of the first data set, followed by those of the second."""
+    return [record_iteration(index, key, is_zeroed=is_zeroed)[0] for index in range(2) for key in range(sample_count)]
+
+
+def list_observations(executions, coalition):
+    """Yield (stage, bytes[execution, :]) for each received message and each interpolation of several of them.
+
+    The interpolations are what a king, an owner, or the coalition with its pooled shares would decode.
+    """
+    fields, polynomials = classify_messages(executions), defaultdict(dict)
+    for key, message in executions[0].messages.items():
+        if message.receiver in coalition:
+            values = np.frombuffer(b"".join(other.messages[key].payload for other in executions), fields[key].dtype)
+            yield message.stage, values.view(np.uint8).reshape(len(executions), -1)
+            context = key[0], message.tag, message.stage, fields[key], len(values)
+            polynomials[*context, "from", message.sender][message.receiver] = values
+            polynomials[*context, "to", message.receiver][message.sender] = values
+    for (_, _, stage, field, *_), shares in polynomials.items():
+        if len(shares) > 1:
+            slots = get_code(field, GROUP).decode(shares, len(shares) - 1)
+            yield from ((stage, slot.view(np.uint8).reshape(len(executions), -1)) for slot in slots)
+
+
+def compute_largest_distance(statistics):
+    """Return the largest Kolmogorov-Smirnov distance between the two halves of statistics[execution, :]."""
+    order = np.argsort(statistics, axis=0)
+    is_step = np.diff(np.take_along_axis(statistics, order, axis=0), axis=0) != 0
+    differences = np.cumsum(np.where(order < len(order) // 2, 1, -1), axis=0)[:-1]
+    return np.abs(differences * is_step).max() / (len(order) // 2)
+
+
+def find_distinguishable_stages(executions, coalition):
+    """Compare every bit, and the number of set bits and of zero bytes, of every observation."""
+    distances, statistic_count = defaultdict(float), 0
+    for stage, observed in list_observations(executions, coalition):
+        bits = np.unpackbits(observed, axis=1)
+        counts = np.column_stack([bits.sum(axis=1, dtype=int), (observed == 0).sum(axis=1)])
+        first, second = (half.mean(axis=0) for half in np.split(bits, 2))
+        distances[stage] = max(distances[stage], np.abs(first - second).max(), compute_largest_distance(counts))
+        statistic_count += bits.shape[1] + counts.shape[1]
+    # For two samples of size N from one distribution, P(distance > t) <= e * exp(-N t**2). Apply the union bound.
+    threshold = math.sqrt(math.log(math.e * statistic_count / FALSE_ALARM_PROBABILITY) / (len(executions) // 2))
+    assert threshold < 0.9
+    return {stage for stage, distance in distances.items() if distance > threshold}
+
+
+def test_only_more_than_t_workers_distinguish_the_data_sets():
+    executions = record_samples(SAMPLE_COUNT)
+    for coalition in [(0, 1), (2, 3), (0, 4)]:
+        assert find_distinguishable_stages(executions, coalition) == set()
+    assert "stored" in find_distinguishable_stages(executions, (0, 2, 4))
+
+
+def test_zeroed_pads_are_detected_in_the_nonlinear_stages():
+    assert {"argmin", "division"} <= find_distinguishable_stages(record_samples(50, is_zeroed=True), (2, 3))
+
+
+@pytest.mark.parametrize("group", [GroupParameters(3, 1, 0), GroupParameters(9, 2, 2)], ids=["S0", "S2"])
+def test_traffic_and_the_coordinators_view_depend_on_neither_data_nor_randomness(group):
+    def record_metadata(data_set_index):
+        recorder, networks = record_iteration(data_set_index, 0, group, ALL_FAULTS)
+        traffic = [(key, message.stage, len(message.payload)) for key, message in recorder.messages.items()]
+        return traffic, [(network.reports, network.decisions) for network in networks]
+
+    assert record_metadata(0) == record_metadata(1)
