@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 
 from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.records import Commit, JobRecord, Manifest, decode_record, format_commit_name, list_batches
-from coded_kmeans.coordinator.catalog import JOB_PREFIX, TOMBSTONE_PREFIX, format_data_prefix
+from coded_kmeans.coordinator.catalog import JOB_PREFIX, TOMBSTONE_PREFIX, TaskResult, format_data_prefix
 
 SHARE_KINDS = ("rows", "centers", "labels", "totals")
 
@@ -63,6 +63,9 @@ class StorageMonitor:
                 job = self._cluster.read_record(JOB_PREFIX + job_id, JobRecord)
                 self._check(job.state == "open", f"{key} was written in state {job.state}")
                 self._check_quorum(key, [segment.object_name for segment in decode_record(value, Manifest).segments])
+            elif "/result/" in key:
+                attempt_id = decode_record(value, TaskResult).attempt_id
+                self._check_quorum(key, [name for name in self._shares if name.endswith(attempt_id)])
             elif "/commit/" in key:
                 commit = decode_record(value, Commit)
                 self._check_quorum(key, commit.centers + commit.labels)

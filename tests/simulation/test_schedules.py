@@ -1,0 +1,106 @@
+"""A fixed set of schedules, their determinism, and planted bugs that they must detect."""
+
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from coded_kmeans.coordinator.attempt import Attempt
+from coded_kmeans.coordinator.repairer import GroupRepairer
+from coded_kmeans.coordinator.requests import RequestHandler
+from coded_kmeans.worker.router import ATTEMPT_ID_BYTES, FrameRouter
+from tests.simulation.faults import FAULT_KINDS
+from tests.simulation.runner import run_seed
+from tests.simulation.scenario import PHASE_EVENT_COUNTS, ROTATION_PERIODS, draw_scenario
+
+SEEDS = range(120)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_schedule_keeps_promises(seed):
+    violations = run_seed(seed).violations
+    assert not violations, f"{violations[0]}\nreplay: python -m tests.simulation --seeds {seed} --verbose"
+
+
+def test_seeds_cover_every_fault_phase_and_rotation_period():
+    scenarios = [draw_scenario(seed) for seed in SEEDS]
+    faults = [fault for scenario in scenarios for fault in scenario.faults]
+    assert {fault.kind for fault in faults} >= set(FAULT_KINDS)
+    assert {fault.phase for fault in faults} == set(PHASE_EVENT_COUNTS)
+    assert {scenario.rotation_seconds for scenario in scenarios if scenario.mode == "rotation"} == set(ROTATION_PERIODS)
+
+
+def test_trace_depends_only_on_seed():
+    """The processes differ in their hash seed and in the schedules that ran before each seed."""
+    seeds = [0, 2, 3, 5, 6, 7, 8, 9]
+    expected_digests = {str(seed): run_seed(seed).trace_digest for seed in seeds}
+    assert len(set(expected_digests.values())) == len(seeds)
+    for hash_seed in ("1", "2"):
+        seeds.reverse()
+        output = subprocess.check_output(
+            [sys.executable, "-m", "tests.simulation", "--verbose", "--seeds", ",".join(map(str, seeds))],
+            cwd=Path(__file__).parents[2],
+            env=os.environ | {"PYTHONHASHSEED": hash_seed},
+            text=True,
+        )
+        assert dict(re.findall(r"seed (\d+) has trace digest (\w+)", output)) == expected_digests
+
+
+def ignore_attempt_tags(monkeypatch):
+    """Give a frame of an ended attempt to the running attempts, under a tag that they are waiting for."""
+    route_frame = FrameRouter.route_frame
+
+    def route_stale_frame(router, worker_index, header, payload):
+        route_frame(router, worker_index, header, payload)
+        if header[:ATTEMPT_ID_BYTES] not in router.attempts:
+            for attempt in router.attempts.values():
+                for tag in [tag for tag in attempt.session.inboxes if tag[-6:] == header[-6:]]:
+                    attempt.receive(worker_index, tag, payload)
+
+    monkeypatch.setattr(FrameRouter, "route_frame", route_stale_frame)
+
+
+def acknowledge_before_quorum(monkeypatch):
+    async def find_no_missing_objects(*_):
+        return []
+
+    monkeypatch.setattr("coded_kmeans.client.share_writer.is_quorum_decided", lambda *_: True)
+    monkeypatch.setattr("coded_kmeans.client.share_writer.check_quorum", lambda *_: None)
+    for module in ("uploads", "lifecycle"):
+        monkeypatch.setattr(f"coded_kmeans.coordinator.{module}.has_receipt_quorum", lambda *_: True)
+        monkeypatch.setattr(f"coded_kmeans.coordinator.{module}.find_missing_objects", find_no_missing_objects)
+
+
+def commit_before_storage(monkeypatch):
+    monkeypatch.setattr(Attempt, "_is_complete", lambda attempt, _: bool(attempt._finished))
+
+
+def disable_repair(monkeypatch):
+    monkeypatch.setattr(GroupRepairer, "_choose_task", lambda *_: None)
+
+
+def hide_pauses(monkeypatch):
+    monkeypatch.setattr(RequestHandler, "_find_pause_reason", lambda *_: None)
+
+
+def leak_attempts(monkeypatch):
+    monkeypatch.setattr(FrameRouter, "end_attempt", lambda *_: None)
+
+
+@pytest.mark.parametrize(
+    ("plant_bug", "expected_pattern"),
+    [
+        (ignore_attempt_tags, "ProtocolError|different share|wrong (centers|labels)"),
+        (acknowledge_before_quorum, r"/manifest/.* stored by \d workers"),
+        (commit_before_storage, r"stored by \d workers"),
+        (disable_repair, r"worker \d+ lacks"),
+        (hide_pauses, r"S \+ 1 workers are down"),
+        (leak_attempts, r"keeps \[Plan"),
+    ],
+)
+def test_planted_bug_is_detected(monkeypatch, plant_bug, expected_pattern):
+    plant_bug(monkeypatch)
+    assert any(re.search(expected_pattern, violation) for seed in SEEDS for violation in run_seed(seed).violations)
