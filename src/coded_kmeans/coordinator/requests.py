@@ -23,7 +23,7 @@ from coded_kmeans.api.requests import (
     UploadReceipt,
 )
 from coded_kmeans.coordinator import lifecycle
-from coded_kmeans.coordinator.catalog import PLACEMENT_KEY, Placement, TaskResult, format_data_prefix
+from coded_kmeans.coordinator.catalog import PLACEMENT_KEY, TaskResult, format_data_prefix
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.progress import JobProgress
 from coded_kmeans.coordinator.record_copies import RecordPublisher
@@ -156,13 +156,13 @@ class RequestHandler:
         context = self._context
         await context.view.refresh()
         placement, registry = context.view.placement, context.registry
-        ready = registry.get_responsive_workers(placement.spare_workers)
+        all_responsive = registry.get_responsive_workers(range(len(context.cluster.worker_addresses)))
+        ready = list(set(all_responsive).difference(*placement.groups))  # Spares and replaced workers have no peers.
         for members in placement.groups:
             responsive = registry.get_responsive_mask(members)
             for index in registry.get_responsive_workers(members):
                 if not responsive & ~decode_mask(registry.links[index].heartbeat.connected_peers) & ~(1 << index):
                     ready.append(index)
-        all_responsive = registry.get_responsive_workers(range(len(context.cluster.worker_addresses)))
         return ClusterStatus(placement.groups, placement.spare_workers, tuple(all_responsive), tuple(sorted(ready)))
 
     async def _replace_worker(self, worker_index: int) -> None:
@@ -180,9 +180,6 @@ class RequestHandler:
             responsive = context.registry.get_responsive_workers(placement.spare_workers)
             if not (spares := [index for index in responsive if not context.registry.links[index].objects]):
                 raise RefusedError("no spare worker with an empty data directory is responsive")
-            groups = tuple(
-                tuple(spares[0] if each == worker_index else each for each in row) for row in placement.groups
-            )
-            changed = Placement(groups, tuple(each for each in placement.spare_workers if each != spares[0]))
+            changed = placement.replace_worker(context.cluster, worker_index, spares)
             if await context.catalog.write({PLACEMENT_KEY: revision}, {PLACEMENT_KEY: changed}):
                 return
