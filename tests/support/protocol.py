@@ -10,7 +10,7 @@ from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.mpc.arbiter import Arbiter
 from coded_kmeans.mpc.messages import PivotAssignment, PivotDecision, build_mask
 from coded_kmeans.mpc.preprocessing import Preprocessing
-from coded_kmeans.mpc.reshare import Reshare
+from coded_kmeans.mpc.reshare import Transfer
 from coded_kmeans.mpc.session import Session
 
 TICK_SECONDS = 0.001
@@ -249,12 +249,12 @@ def bind_operation(build_operation, *inputs):
 
 def build_transfer(preprocessing, shares):
     """Return the program that reshares F_p shares[worker, :] from the first group to the second."""
-    reshare = Reshare(preprocessing, PRIME_FIELD, shares.shape[1])
+    transfer = Transfer(preprocessing, PRIME_FIELD, shares.shape[1])
 
     def run_transfer(session):
         if session.position >= session.group.size:
-            return reshare.receive(session)
-        return reshare.send(session, shares[session.position], first_receiver=session.group.size)
+            return transfer.receive(session)
+        return transfer.send(session, shares[session.position])
 
     return run_transfer
 

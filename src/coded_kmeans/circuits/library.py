@@ -3,7 +3,7 @@
 import functools
 
 from coded_kmeans.circuits.arithmetic import add_words, compare_words, select_word, subtract_words
-from coded_kmeans.circuits.builder import ZERO, CircuitBuilder, Word
+from coded_kmeans.circuits.builder import ONE, ZERO, CircuitBuilder, Word
 from coded_kmeans.circuits.schedule import Circuit, compile_circuit
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.reed_muller import get_conversion_code
@@ -35,8 +35,8 @@ def build_argmin_circuit(score_count: int, score_bits: int) -> Circuit:
 
 
 @functools.lru_cache(8)
-def build_division_circuit(bit_count: int, quotient_bits: int) -> Circuit:
-    """Return `numerator // divisor`, or `fallback` if the divisor is 0, by restoring division.
+def build_division_circuit(bit_count: int, quotient_bits: int, minimum_divisor: int = 1) -> Circuit:
+    """Return `numerator // divisor`, or `fallback` if the divisor is below `minimum_divisor`, by restoring division.
 
     The three inputs have `bit_count` bits. Requires `numerator < divisor << quotient_bits < 2**bit_count`.
     """
@@ -50,5 +50,6 @@ def build_division_circuit(bit_count: int, quotient_bits: int) -> Circuit:
         difference, fits = subtract_words(builder, shifted, divisor)
         remainder = select_word(builder, fits, difference, shifted)[:-1]
         quotient.insert(0, fits)
-    is_zero = subtract_words(builder, [ZERO] * len(divisor), divisor)[1]
-    return compile_circuit(builder, select_word(builder, is_zero, fallback[:quotient_bits], quotient))
+    minimum = min(minimum_divisor, 1 << len(remainder))
+    is_small = compare_words(builder, [ONE if minimum >> index & 1 else ZERO for index in range(len(divisor))], divisor)
+    return compile_circuit(builder, select_word(builder, is_small, fallback[:quotient_bits], quotient))

@@ -1,4 +1,4 @@
-"""The center update, on shares: `(2 * sum + count) // (2 * count)`, or the previous center if the count is 0."""
+"""The center update, on shares: `(2 * sum + count) // (2 * count)`, or the previous center of a small cluster."""
 
 import numpy as np
 
@@ -22,7 +22,7 @@ class CenterUpdate:
         self._count_step_index = preprocessing.reserve_step()
         preprocessing.record_messages(preprocessing.group.size - 1, PRIME_FIELD.dtype.itemsize)
         self._to_binary = BinaryConversion(preprocessing, 3 * unit_count, bit_count)
-        circuit = build_division_circuit(bit_count, self._precision_bits)
+        circuit = build_division_circuit(bit_count, self._precision_bits, 2 * parameters.minimum_cluster_size)
         self._division = CircuitEvaluation(preprocessing, circuit, unit_count)
         self._to_prime = PrimeConversion(preprocessing, self._precision_bits * unit_count)
 
