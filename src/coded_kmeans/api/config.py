@@ -28,6 +28,8 @@ class ClusterConfig(Config, frozen=True, kw_only=True):
     coordinator_addresses: tuple[str, ...]
     worker_memory_budget_bytes: int = DEFAULT_MEMORY_BUDGET_BYTES
     """Memory for the attempts that one worker runs at a time. It sets the batch size of new jobs."""
+    worker_operators: tuple[str, ...] = ()
+    """The operator of each worker. None may have more than T workers in a group. Empty for a single machine."""
 
     @property
     def group(self) -> GroupParameters:

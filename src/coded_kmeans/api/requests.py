@@ -47,6 +47,11 @@ class ClusterStatus(Message, frozen=True):
     ready_workers: tuple[int, ...]
     """Responsive workers that are connected to every responsive member of their group."""
 
+    @property
+    def worker_indexes(self) -> set[int]:
+        """The group members and the spares. Replaced workers are neither."""
+        return set(self.spare_workers).union(*self.groups)
+
 
 class GetJobStatus(Message, frozen=True):
     """Answered by JobStatus."""
@@ -262,6 +267,8 @@ class WorkerMetrics(Message, frozen=True):
     """Frame bytes sent to other workers."""
     stages: dict[str, StageMetrics]
     """Wall time and payload bytes, keyed `<task kind>/<stage>`, such as `assign/argmin`."""
+    started_at: float = 0.0
+    """Differs between two snapshots if the process was restarted."""
 
 
 WorkerRequest: TypeAlias = StoreShare | ReadCenters | ReadLabels | GetMetrics

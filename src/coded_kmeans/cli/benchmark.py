@@ -7,12 +7,14 @@ from pathlib import Path
 from typing import Any
 
 from coded_kmeans.api.requests import WorkerMetrics
-from coded_kmeans.cli.benchmark_report import summarize_tasks, summarize_workers
+from coded_kmeans.cli.benchmark_report import EMPTY_METRICS, summarize_tasks, summarize_workers
 from coded_kmeans.cli.comparison import compare_with_reference
 from coded_kmeans.cli.holders import ADMINISTRATOR_PROFILE_NAME, create_holders, download_all, seal_and_wait, upload_all
+from coded_kmeans.cli.output import read_json
 from coded_kmeans.client.job_file import JobSpec
 from coded_kmeans.client.sync_client import Client
 from coded_kmeans.client.synthetic import SyntheticData
+from coded_kmeans.errors import RefusedError
 
 METRICS_TIMEOUT_SECONDS = 30.0
 METRICS_POLL_SECONDS = 0.2
@@ -33,13 +35,13 @@ def measure_job(
     """
     holders = create_holders(profile_directory, [data.get_source(index) for index in range(data.holder_count)])
     with Client(profile_directory / ADMINISTRATOR_PROFILE_NAME) as client:
-        groups = client.get_cluster_status().groups
+        cluster = client.get_cluster_status()
         job_id = client.create_job(job)
         upload_started_at = time.monotonic()
         upload_all(holders, job_id)
         upload_seconds = time.monotonic() - upload_started_at
 
-        initial_metrics = client.get_worker_metrics()
+        initial_metrics = collect_metrics(client, cluster.worker_indexes)
         read_cpu_seconds = get_coordinator_cpu_seconds or (lambda: 0.0)
         with inject_faults():
             initial_cpu_seconds = read_cpu_seconds()
@@ -49,7 +51,7 @@ def measure_job(
             results = download_all(holders, job_id)
             downloaded_at = time.monotonic()
             coordinator_cpu_seconds = read_cpu_seconds() - initial_cpu_seconds
-        final_metrics = _collect_metrics(client, initial_metrics.keys())
+        final_metrics = collect_metrics(client, initial_metrics.keys())
         tasks = client.list_tasks(job_id)
 
     comparisons = compare_with_reference(job_id, job, holders, results)
@@ -74,14 +76,45 @@ def measure_job(
         "cluster_count": data.cluster_count,
         "precision_bits": job.parameters.precision_bits,
         "seed": data.seed,
-        "group_count": len(groups),
-        "group_size": len(groups[0]),
+        "group_count": len(cluster.groups),
+        "group_size": len(cluster.groups[0]),
     }
 
 
-def _collect_metrics(client: Client, worker_indexes: Set[int]) -> dict[int, WorkerMetrics]:
+def measure_finished_job(
+    client: Client, job_id: str, baseline_file: Path | None, timeout_seconds: float
+) -> dict[str, Any]:
+    """Return the report of a job that other commands ran. The timed window is from the seal to the last commit."""
+    job, cluster = client.get_status(job_id), client.get_cluster_status()
+    if job.state != "succeeded" or job.sealed_at is None or job.ended_at is None:
+        raise RefusedError(f"job {job_id} has not succeeded; its state is {job.state}")
+    initial_metrics = dict.fromkeys(cluster.worker_indexes, EMPTY_METRICS)
+    if baseline_file is not None:
+        initial_metrics = read_json(baseline_file, dict[int, WorkerMetrics])
+    final_metrics = collect_metrics(client, cluster.worker_indexes & initial_metrics.keys(), timeout_seconds)
+    row_pass_count = job.row_count * (job.parameters.iteration_count + 1)
+    return {
+        "job_id": job_id,
+        "row_passes_per_second": row_pass_count / (job.ended_at - job.sealed_at),
+        **summarize_workers(initial_metrics, final_metrics, 0.0, row_pass_count),
+        "unmeasured_workers": sorted(cluster.worker_indexes - (initial_metrics.keys() & final_metrics.keys())),
+        "sealed_at": job.sealed_at,
+        "ended_at": job.ended_at,
+        "seal_to_end_seconds": job.ended_at - job.sealed_at,
+        **summarize_tasks(client.list_tasks(job_id)),
+        "row_pass_count": row_pass_count,
+        "row_count": job.row_count,
+        "iteration_count": job.parameters.iteration_count,
+        "group_count": len(cluster.groups),
+        "group_size": len(cluster.groups[0]),
+    }
+
+
+def collect_metrics(
+    client: Client, worker_indexes: Set[int], timeout_seconds: float = METRICS_TIMEOUT_SECONDS
+) -> dict[int, WorkerMetrics]:
     """Return the earliest metrics of each worker. A resumed worker is queried only after its next heartbeat."""
-    deadline = time.monotonic() + METRICS_TIMEOUT_SECONDS
+    deadline = time.monotonic() + timeout_seconds
     metrics = client.get_worker_metrics()
     while worker_indexes - metrics.keys() and time.monotonic() < deadline:
         time.sleep(METRICS_POLL_SECONDS)

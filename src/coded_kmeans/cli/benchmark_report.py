@@ -10,6 +10,8 @@ from coded_kmeans.api.requests import StageMetrics, TaskTiming, WorkerMetrics
 from coded_kmeans.cli.output import print_table
 from coded_kmeans.errors import UnavailableError
 
+EMPTY_METRICS = WorkerMetrics(cpu_seconds=0.0, peak_memory_bytes=0, open_file_count=0, sent_bytes=0, stages={})
+
 
 def summarize_workers(
     initial_metrics: Mapping[int, WorkerMetrics],
@@ -17,8 +19,18 @@ def summarize_workers(
     coordinator_cpu_seconds: float,
     row_pass_count: int,
 ) -> dict[str, Any]:
-    """Summarize the differences between two snapshots, over the workers that are in both."""
-    pairs = [(initial_metrics[index], final) for index, final in final_metrics.items() if index in initial_metrics]
+    """Summarize the differences between two snapshots, over the workers that are in both.
+
+    A restarted worker counts from its restart, so its earlier work is missing from the totals.
+    """
+    measured_workers = sorted(initial_metrics.keys() & final_metrics.keys())
+    restarted_workers = [
+        index for index in measured_workers if 0 < initial_metrics[index].started_at != final_metrics[index].started_at
+    ]
+    pairs = [
+        (EMPTY_METRICS if index in restarted_workers else initial_metrics[index], final_metrics[index])
+        for index in measured_workers
+    ]
     if not pairs:
         raise UnavailableError("no worker reported its metrics both before and after the job")
     stages: defaultdict[str, StageMetrics] = defaultdict(StageMetrics)
@@ -32,6 +44,8 @@ def summarize_workers(
         "bytes_per_row_pass": sum(final.sent_bytes - initial.sent_bytes for initial, final in pairs) / row_pass_count,
         "core_seconds_per_row_pass": (worker_cpu_seconds + coordinator_cpu_seconds) / row_pass_count,
         "peak_worker_bytes": max(final.peak_memory_bytes for _, final in pairs),
+        "max_open_file_count": max(final.open_file_count for _, final in pairs),
+        "repair_bytes": sum(stage.sent_bytes for name, stage in stages.items() if name.startswith("repair/")),
         "stages": {
             name: {
                 "mean_worker_seconds": stage.seconds / len(pairs),
@@ -41,6 +55,7 @@ def summarize_workers(
             for name, stage in sorted(stages.items())
         },
         "measured_worker_count": len(pairs),
+        "restarted_workers": restarted_workers,
         "worker_cpu_seconds": worker_cpu_seconds,
     }
 

@@ -2,6 +2,7 @@
 
 import os
 import time
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
 
@@ -9,6 +10,7 @@ import typer
 
 from coded_kmeans.cli import options
 from coded_kmeans.cli.output import format_value, print_json, print_table
+from coded_kmeans.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from coded_kmeans.cluster.launcher import LocalCluster
@@ -26,32 +28,51 @@ process_app = typer.Typer()
 @app.command("init")
 def create_cluster(
     directory: ClusterDirectory,
-    worker_count: options.WorkerCount,
     privacy_threshold: options.PrivacyThreshold,
     fault_threshold: options.FaultThreshold,
     holders: Annotated[str, typer.Option(metavar="NAME,...", help="Comma-separated holder names.")],
+    worker_count: Annotated[
+        int | None, typer.Option("--workers", min=1, help="The number of worker processes on this machine.")
+    ] = None,
+    inventory_file: Annotated[
+        Path | None, typer.Option("--inventory", help="A TOML file of hosts. Each gets a bundle in DIR/hosts.")
+    ] = None,
     group_size: options.GroupSize = None,
     coordinator_count: Annotated[
         int | None, typer.Option("--coordinators", min=1, help="The number of coordinator processes.")
     ] = None,
-    metadata: Annotated[Literal["sqlite", "etcd"], typer.Option(help="The metadata store.")] = "sqlite",
+    metadata: Annotated[
+        Literal["sqlite", "etcd"] | None, typer.Option(help="The metadata store. Default: sqlite.")
+    ] = None,
     worker_memory: options.WorkerMemory = None,
     retention_days: Annotated[
         int | None, typer.Option(min=1, help="Delete jobs this many days after they ended. Default: keep them.")
     ] = None,
 ) -> None:
     """Write a cluster's certificates, configuration files and client profiles."""
-    from coded_kmeans.cluster.directory import initialize_cluster
+    from coded_kmeans.api.config import load_config
+    from coded_kmeans.cluster.directory import initialize_bundles, initialize_cluster
+    from coded_kmeans.cluster.inventory import Inventory
 
-    config = initialize_cluster(
-        directory,
-        worker_count=worker_count,
+    if inventory_file is not None and not (worker_count or coordinator_count or metadata):
+        initialize = partial(initialize_bundles, directory, load_config(inventory_file, Inventory))
+    elif inventory_file is None and worker_count:
+        initialize = partial(
+            initialize_cluster,
+            directory,
+            worker_count=worker_count,
+            coordinator_count=coordinator_count,
+            metadata=metadata or "sqlite",
+        )
+    else:
+        raise InvalidInputError(
+            "pass either --workers, or --inventory without --workers, --coordinators and --metadata"
+        )
+    config = initialize(
         privacy_threshold=privacy_threshold,
         fault_threshold=fault_threshold,
         holders=[holder.strip() for holder in holders.split(",")],
         group_size=group_size,
-        coordinator_count=coordinator_count,
-        metadata=metadata,
         worker_memory_budget_bytes=options.convert_mebibytes(worker_memory),
         retention_seconds=None if retention_days is None else retention_days * SECONDS_PER_DAY,
     )
@@ -59,7 +80,7 @@ def create_cluster(
         [
             ("groups", config.group_count),
             ("workers per group", config.group_size),
-            ("spare workers", worker_count - config.group_count * config.group_size),
+            ("spare workers", len(config.worker_addresses) - config.group_count * config.group_size),
             ("coordinators", len(config.coordinator_addresses)),
             ("profiles", directory / "profiles"),
         ]
@@ -77,17 +98,20 @@ def start_cluster(
     from coded_kmeans.cluster.temporary import wait_until_ready
 
     cluster = LocalCluster(directory)
+    is_bundle = not (directory / "profiles" / "admin.toml").exists()
     was_running = _has_live_process(cluster)
     try:
         with show_progress("Starting the cluster"):
             cluster.start(detach=detach)
-            wait_until_ready(directory)
+            if not is_bundle:
+                wait_until_ready(directory)
     except BaseException:
         if not was_running:
             cluster.stop()
         raise
     try:
-        print(f"Cluster {format_value(directory)} is ready" + ("" if detach else "; Ctrl-C stops it"), flush=True)
+        state = "listening" if is_bundle else "ready"
+        print(f"Cluster {format_value(directory)} is {state}" + ("" if detach else "; Ctrl-C stops it"), flush=True)
         while not detach and _has_live_process(cluster):
             time.sleep(FOREGROUND_POLL_SECONDS)
     except KeyboardInterrupt:
@@ -108,8 +132,25 @@ def stop_cluster(directory: ClusterDirectory) -> None:
 
 
 @app.command("status")
-def show_status(directory: ClusterDirectory, as_json: options.AsJson = False) -> None:
-    """Print the state of every local process."""
+def show_status(
+    directory: Annotated[Path | None, typer.Argument(metavar="[DIR]", help="A cluster directory or bundle.")] = None,
+    profile: Annotated[Path | None, typer.Option(help="Print a coordinator's view of all workers instead.")] = None,
+    timeout_seconds: Annotated[
+        float | None,
+        typer.Option(
+            "--wait-ready", metavar="SECONDS", min=0, help="With --profile: wait until all workers are ready."
+        ),
+    ] = None,
+    as_json: options.AsJson = False,
+) -> None:
+    """Print the state of every local process, or of the whole cluster."""
+    if profile is not None and directory is None:
+        from coded_kmeans.cli.cluster_status import print_cluster_status
+
+        print_cluster_status(profile, timeout_seconds, as_json)
+        return
+    if directory is None or profile is not None or timeout_seconds is not None:
+        raise InvalidInputError("pass either DIR, or --profile with an optional --wait-ready")
     from coded_kmeans.cluster.launcher import LocalCluster
 
     processes = LocalCluster(directory).get_processes()
@@ -122,6 +163,15 @@ def show_status(directory: ClusterDirectory, as_json: options.AsJson = False) ->
         for process in role_processes
     ]
     print_table([("ROLE", "INDEX", "PID", "STATE", "DATA DIRECTORY"), *rows])
+
+
+@app.command("metrics")
+def show_metrics(profile: options.Profile, timeout_seconds: options.MetricsTimeout = 30.0) -> None:
+    """Print every worker's counters as JSON, for `job metrics --baseline`."""
+    from coded_kmeans.cli.benchmark import collect_metrics
+
+    with options.open_client(profile) as client:
+        print_json(collect_metrics(client, client.get_cluster_status().worker_indexes, timeout_seconds))
 
 
 @app.command("replace-worker")

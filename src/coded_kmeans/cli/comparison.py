@@ -49,7 +49,7 @@ def compare_with_reference(
         holder = holders[index]
         result = final_results[index] if iteration == iteration_count else holder.download_result(job_id, iteration)
         chunks = read_chunks(job, holder.source)
-        return _count_center_mismatches(reference, result), _count_label_mismatches(reference, result, chunks)
+        return count_center_mismatches(reference, result), _count_label_mismatches(reference, result, chunks)
 
     comparisons = []
     with show_progress("Comparing with the reference") as progress:
@@ -72,7 +72,7 @@ def check_comparisons(comparisons: Sequence[Comparison]) -> None:
             )
 
 
-def _count_center_mismatches(reference: Reference, result: Result) -> int:
+def count_center_mismatches(reference: Reference, result: Result) -> int:
     differs = (result.quantized_centers != reference.quantized_centers) | (result.cluster_centers_ != reference.centers)
     return int(differs.any(axis=1).sum())
 

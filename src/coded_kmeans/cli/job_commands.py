@@ -1,11 +1,12 @@
 """`coded-kmeans job ...`"""
 
 from datetime import UTC, datetime
+from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from coded_kmeans.cli.options import AsJson, JobFile, JobId, Profile, open_client
+from coded_kmeans.cli.options import AsJson, JobFile, JobId, MetricsTimeout, Profile, open_client, resolve_job_id
 from coded_kmeans.cli.output import print_json, print_table
 
 if TYPE_CHECKING:
@@ -30,14 +31,14 @@ def create_job(job_file: JobFile, profile: Profile) -> None:
 def seal_job(job_id: JobId, profile: Profile) -> None:
     """Close a job to uploads and start its iterations."""
     with open_client(profile) as client:
-        client.seal_job(job_id)
+        client.seal_job(resolve_job_id(client, job_id))
 
 
 @app.command("status")
 def show_status(job_id: JobId, profile: Profile, as_json: AsJson = False) -> None:
     """Print a job's state, committed iteration and uploads."""
     with open_client(profile) as client:
-        status = client.get_status(job_id)
+        status = client.get_status(resolve_job_id(client, job_id))
     _print_status(status, as_json)
 
 
@@ -54,8 +55,29 @@ def wait_for_job(
     from coded_kmeans.cli.progress import show_progress
 
     with open_client(profile) as client, show_progress("Waiting for the job") as progress:
+        job_id = resolve_job_id(client, job_id)
         status = client.wait_for_job(job_id, timeout_seconds=timeout_seconds, on_status=progress.update_job)
     _print_status(status, as_json)
+
+
+@app.command("metrics")
+def show_metrics(
+    job_id: JobId,
+    profile: Profile,
+    baseline_file: Annotated[
+        Path | None,
+        typer.Option("--baseline", help="The output of `cluster metrics` before the seal. Default: all counters 0."),
+    ] = None,
+    timeout_seconds: MetricsTimeout = 30.0,
+    as_json: AsJson = False,
+) -> None:
+    """Print the times, traffic and resource use of a job that has succeeded."""
+    from coded_kmeans.cli.benchmark import measure_finished_job
+    from coded_kmeans.cli.benchmark_report import print_report
+
+    with open_client(profile) as client:
+        report = measure_finished_job(client, resolve_job_id(client, job_id), baseline_file, timeout_seconds)
+    (print_json if as_json else print_report)(report)
 
 
 @app.command("list")

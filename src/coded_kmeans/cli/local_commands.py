@@ -7,7 +7,17 @@ import typer
 
 from coded_kmeans.cli import options
 from coded_kmeans.cli.output import format_value, print_json
-from coded_kmeans.errors import CodedKMeansError
+from coded_kmeans.errors import CodedKMeansError, InvalidInputError
+
+LOCAL_BENCHMARK_PARAMETERS = (
+    "worker_count",
+    "privacy_threshold",
+    "fault_threshold",
+    "group_size",
+    "worker_memory",
+    "paused_worker_count",
+    "pause_seconds",
+)
 
 DataFiles = Annotated[list[Path], typer.Argument(metavar="FILE...", help="One .npy or .parquet file per holder.")]
 
@@ -73,16 +83,17 @@ def compute_reference(
 
 @app.command("benchmark")
 def start_benchmark(
-    row_count: Annotated[int, typer.Option("--rows", min=1, help="Rows of all holders together.")] = 100_000,
-    iteration_count: Annotated[int, typer.Option("--iterations", min=1)] = 1,
+    context: typer.Context,
+    row_count: options.RowCount = options.DEFAULT_ROW_COUNT,
+    iteration_count: options.IterationCount = 1,
     worker_count: options.WorkerCount = 24,
     privacy_threshold: options.PrivacyThreshold = 3,
     fault_threshold: options.FaultThreshold = 3,
-    holder_count: Annotated[int, typer.Option("--holders", min=1, help="At most one per row is used.")] = 40,
-    feature_count: Annotated[int, typer.Option("--features", min=1)] = 32,
-    cluster_count: Annotated[int, typer.Option("--clusters", min=1)] = 64,
-    precision_bits: Annotated[int, typer.Option(min=1)] = 16,
-    seed: Annotated[int, typer.Option(min=0, help="Seeds the data and the choice of paused workers.")] = 0,
+    holder_count: options.HolderCount = options.DEFAULT_HOLDER_COUNT,
+    feature_count: options.FeatureCount = options.DEFAULT_FEATURE_COUNT,
+    cluster_count: options.ClusterCount = options.DEFAULT_CLUSTER_COUNT,
+    precision_bits: options.PrecisionBits = 16,
+    seed: options.Seed = 0,
     group_size: options.GroupSize = None,
     worker_memory: options.WorkerMemory = None,
     paused_worker_count: Annotated[
@@ -91,21 +102,27 @@ def start_benchmark(
     pause_seconds: Annotated[
         float | None, typer.Option(min=0.01, help="Pause different workers at this interval. Default: never.")
     ] = None,
+    profile_directory: Annotated[
+        Path | None, typer.Option("--profiles", metavar="DIR", help="Use the running cluster of these profiles.")
+    ] = None,
     as_json: options.AsJson = False,
 ) -> None:
-    """Measure and verify a job on synthetic data. It runs on a temporary local cluster."""
+    """Measure and verify a job on synthetic data. Without --profiles, it runs on a temporary local cluster."""
+    from coded_kmeans.cli.benchmark import measure_job
     from coded_kmeans.cli.benchmark_report import print_report
     from coded_kmeans.cli.local_benchmark import PauseSchedule, run_local_benchmark
     from coded_kmeans.cli.local_cluster import LocalClusterOptions
-    from coded_kmeans.client.synthetic import SyntheticData
 
-    data = SyntheticData(seed, row_count, min(holder_count, row_count), feature_count, cluster_count)
-    report = run_local_benchmark(
-        LocalClusterOptions(worker_count, privacy_threshold, fault_threshold, group_size, worker_memory),
-        data,
-        data.create_job(iteration_count, precision_bits),
-        PauseSchedule(paused_worker_count, pause_seconds, seed),
-    )
+    data = options.create_data(seed, row_count, holder_count, feature_count, cluster_count)
+    job = data.create_job(iteration_count, precision_bits)
+    if profile_directory is None:
+        cluster = LocalClusterOptions(worker_count, privacy_threshold, fault_threshold, group_size, worker_memory)
+        report = run_local_benchmark(cluster, data, job, PauseSchedule(paused_worker_count, pause_seconds, seed))
+    else:
+        for parameter in context.command.params:
+            if parameter.name in LOCAL_BENCHMARK_PARAMETERS and context.params[parameter.name] != parameter.default:
+                raise InvalidInputError(f"{parameter.opts[0]} applies only to a temporary cluster, not to --profiles")
+        report = measure_job(profile_directory, data, job)
     (print_json if as_json else print_report)(report)
     if not report["verified"]:
         raise CodedKMeansError(f"iterations {report['mismatched_iterations']} differ from the reference")

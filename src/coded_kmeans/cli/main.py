@@ -10,7 +10,14 @@ from typing import NoReturn
 
 import typer
 
-from coded_kmeans.cli import cluster_commands, holder_commands, job_commands, local_commands, metadata_commands
+from coded_kmeans.cli import (
+    cluster_commands,
+    holder_commands,
+    job_commands,
+    local_commands,
+    metadata_commands,
+    synthetic_commands,
+)
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 
 PROGRAM_NAME = "coded-kmeans"
@@ -30,6 +37,7 @@ app.add_typer(cluster_commands.process_app)
 app.add_typer(cluster_commands.app, name="cluster")
 app.add_typer(job_commands.app, name="job")
 app.add_typer(metadata_commands.app, name="metadata")
+app.add_typer(synthetic_commands.app, name="synthetic")
 
 
 def main() -> NoReturn:

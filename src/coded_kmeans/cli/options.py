@@ -5,8 +5,11 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from coded_kmeans.errors import NotFoundError
+
 if TYPE_CHECKING:
     from coded_kmeans.client.sync_client import Client
+    from coded_kmeans.client.synthetic import SyntheticData
 
 JobFile = Annotated[Path, typer.Argument(metavar="JOB_FILE", help="The job's TOML file.")]
 JobId = Annotated[str, typer.Argument(metavar="JOB", help="The id that `job create` printed.")]
@@ -25,6 +28,39 @@ WorkerMemory = Annotated[
     int | None,
     typer.Option("--worker-memory", metavar="MIB", min=1, help="Each worker's memory budget. It sets the batch size."),
 ]
+ProfileDirectory = Annotated[
+    Path, typer.Option("--profiles", metavar="DIR", help="A directory with admin.toml and every holder's profile.")
+]
+MetricsTimeout = Annotated[
+    float, typer.Option("--timeout", metavar="SECONDS", min=0, help="How long to wait for unresponsive workers.")
+]
+
+# Synthetic data and its job.
+Seed = Annotated[int, typer.Option("--seed", min=0, help="The seed of the pseudorandom data.")]
+RowCount = Annotated[int, typer.Option("--rows", min=1, help="Rows of all holders together.")]
+HolderCount = Annotated[int, typer.Option("--holders", min=1, help="At most one per row is used.")]
+FeatureCount = Annotated[int, typer.Option("--features", min=1)]
+ClusterCount = Annotated[int, typer.Option("--clusters", min=1)]
+IterationCount = Annotated[int, typer.Option("--iterations", min=1)]
+PrecisionBits = Annotated[int, typer.Option("--precision-bits", min=1)]
+DEFAULT_ROW_COUNT, DEFAULT_HOLDER_COUNT, DEFAULT_FEATURE_COUNT, DEFAULT_CLUSTER_COUNT = 100_000, 40, 32, 64
+
+
+def create_data(
+    seed: int, row_count: int, holder_count: int, feature_count: int, cluster_count: int
+) -> "SyntheticData":
+    from coded_kmeans.client.synthetic import SyntheticData
+
+    return SyntheticData(seed, row_count, min(holder_count, row_count), feature_count, cluster_count)
+
+
+def resolve_job_id(client: "Client", job_id: str) -> str:
+    """Replace `latest` by the id of the most recently created job."""
+    if job_id != "latest":
+        return job_id
+    if not (jobs := client.list_jobs()):
+        raise NotFoundError("the cluster has no job")
+    return jobs[-1].job_id
 
 
 def convert_mebibytes(mebibytes: int | None) -> int | None:

@@ -1,9 +1,23 @@
-"""Results on stdout: JSON and plain aligned tables."""
+"""Results as JSON and as plain aligned tables."""
 
 import json
 from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import TypeVar
 
 import msgspec
+
+from coded_kmeans.errors import InvalidInputError
+
+Value = TypeVar("Value")
+
+
+def read_json(path: Path, value_type: type[Value]) -> Value:
+    """Read the JSON that another command wrote."""
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=value_type)
+    except (OSError, msgspec.DecodeError) as error:
+        raise InvalidInputError(f"{path}: {error}") from error
 
 
 def print_json(value: object) -> None:

@@ -31,9 +31,14 @@ def get_host(address: str) -> str:
     return address.rpartition(":")[0].strip("[]")
 
 
+def get_port(address: str) -> int:
+    return int(address.rpartition(":")[2])
+
+
 def is_listening(address: str) -> bool:
+    host = get_host(address)
     try:
-        socket.create_connection((get_host(address), int(address.rpartition(":")[2])), timeout=1).close()
+        socket.create_connection(("127.0.0.1" if host == "0.0.0.0" else host, get_port(address)), timeout=1).close()
     except OSError:
         return False
     return True

@@ -1,15 +1,20 @@
-"""Creates a cluster directory. Every path inside it is relative, so it can be moved or copied to other machines.
+"""Creates a cluster directory. Paths inside it are relative, so it can be moved or copied to other machines.
 
 cluster.toml, ca.crt, ca.key         public parameters and the cluster's CA
 etcd-ca.crt, etcd-ca.key             etcd's separate CA
 profiles/NAME.{toml,crt,key}         the administrator and each holder
 {workers,coordinators,metadata}/I/   config.toml, identity.{crt,key}, process.{log,pid}, data/
 metadata/sqlite/                     without etcd: the data directory that all coordinators share
+
+With an inventory, cluster.toml and the process directories are in one bundle per host, hosts/ADDRESS/, and
+profiles/cluster/ has the public files that the profiles refer to.
 """
 
 import re
 import secrets
+import shutil
 from collections.abc import Sequence
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal
 
@@ -27,7 +32,15 @@ from coded_kmeans.api.config import (
 from coded_kmeans.cluster.addresses import allocate_addresses, get_host
 from coded_kmeans.cluster.certificates import CertificateAuthority
 from coded_kmeans.cluster.etcd import MemberConfig
-from coded_kmeans.coding.group import choose_groups
+from coded_kmeans.cluster.inventory import (
+    COORDINATOR_PORT_OFFSET,
+    ETCD_CLIENT_PORT_OFFSET,
+    ETCD_PEER_PORT_OFFSET,
+    Host,
+    Inventory,
+    place_workers,
+)
+from coded_kmeans.coding.group import GroupParameters, choose_groups
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.net.interface import Identity
 
@@ -36,7 +49,27 @@ ETCD_MEMBER_COUNT = 3
 _HOLDER_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
 _WORKER_MEMORY_FRACTION = 0.6
 _ROOT = Path("../..")
-"""The cluster directory, relative to a process directory."""
+"""The cluster directory or bundle, relative to a process directory."""
+
+
+@dataclass(frozen=True)
+class _Endpoint:
+    root: Path
+    """The cluster directory or bundle that contains the process."""
+    address: str
+    listen_address: str
+    data_root: Path | None = None
+
+
+@dataclass(frozen=True)
+class _Layout:
+    workers: Sequence[_Endpoint]
+    coordinators: Sequence[_Endpoint]
+    members: Sequence[_Endpoint]
+    peer_addresses: tuple[str, ...]
+    public_directory: Path
+    """Holds the cluster.toml and ca.crt of the profiles. Relative to the profile directory."""
+    worker_operators: tuple[str, ...] = ()
 
 
 def initialize_cluster(
@@ -54,71 +87,129 @@ def initialize_cluster(
 ) -> ClusterConfig:
     """Write the configuration and keys of a cluster on loopback addresses into the new or empty `directory`."""
     group, group_count = choose_groups(worker_count, privacy_threshold, fault_threshold, group_size)
-    _check_holders(holders)
     if metadata not in ("sqlite", "etcd"):
         raise InvalidInputError(f"metadata must be 'sqlite' or 'etcd', got {metadata!r}")
     if coordinator_count is None:
         coordinator_count = 2 if metadata == "etcd" else 1
+    _check_minimum("coordinator_count", coordinator_count, 1)
     if worker_memory_budget_bytes is None:
         memory_bytes = int(_WORKER_MEMORY_FRACTION * psutil.virtual_memory().total)
         worker_memory_budget_bytes = min(DEFAULT_MEMORY_BUDGET_BYTES, memory_bytes // worker_count)
-    for name, value, minimum in (
-        ("coordinator_count", coordinator_count, 1),
-        ("worker_memory_budget_bytes", worker_memory_budget_bytes, 1),
-        ("retention_seconds", retention_seconds, 0),
-    ):
-        if value is not None and value < minimum:
-            raise InvalidInputError(f"{name} must be at least {minimum}, got {value}")
 
     member_count = ETCD_MEMBER_COUNT if metadata == "etcd" else 0
-    addresses = iter(allocate_addresses(worker_count + coordinator_count + 2 * member_count))
-    worker_addresses, coordinator_addresses, etcd_endpoints, peer_addresses = (
-        tuple(next(addresses) for _ in range(count))
+    addresses = allocate_addresses(worker_count + coordinator_count + 2 * member_count)
+    endpoints = (_Endpoint(directory, address, address) for address in addresses)
+    workers, coordinators, members, peers = (
+        [next(endpoints) for _ in range(count)]
         for count in (worker_count, coordinator_count, member_count, member_count)
     )
+    layout = _Layout(workers, coordinators, members, _get_addresses(peers), public_directory=Path(".."))
+    return _write_cluster(directory, layout, group, group_count, holders, worker_memory_budget_bytes, retention_seconds)
+
+
+def initialize_bundles(
+    directory: Path,
+    inventory: Inventory,
+    *,
+    privacy_threshold: int,
+    fault_threshold: int,
+    holders: Sequence[str],
+    group_size: int | None = None,
+    worker_memory_budget_bytes: int | None = None,
+    retention_seconds: int | None = None,
+) -> ClusterConfig:
+    """Write the profiles, and one bundle for each host of `inventory`, into the new or empty `directory`."""
+    hosts = inventory.hosts
+    worker_count = sum(host.workers for host in hosts)
+    group, group_count = choose_groups(worker_count, privacy_threshold, fault_threshold, group_size)
+    workers = place_workers(hosts, group, group_count)
+    if worker_memory_budget_bytes is None:
+        worker_memory_budget_bytes = DEFAULT_MEMORY_BUDGET_BYTES // max(host.workers for host in hosts)
+
+    def create_endpoint(host: Host, port_offset: int) -> _Endpoint:
+        port = host.base_port + port_offset
+        data_root = Path(host.data_directory) if host.data_directory else None
+        bundle = directory / "hosts" / host.address
+        return _Endpoint(bundle, f"{host.address}:{port}", f"{host.listen_address}:{port}", data_root)
+
+    layout = _Layout(
+        workers=[create_endpoint(host, port_offset) for host, port_offset in workers],
+        coordinators=[create_endpoint(host, COORDINATOR_PORT_OFFSET) for host in hosts if host.coordinator],
+        members=[create_endpoint(host, ETCD_CLIENT_PORT_OFFSET) for host in hosts if host.etcd],
+        peer_addresses=_get_addresses([create_endpoint(host, ETCD_PEER_PORT_OFFSET) for host in hosts if host.etcd]),
+        public_directory=Path("cluster"),
+        worker_operators=tuple(host.operator_name for host, _ in workers),
+    )
+    return _write_cluster(directory, layout, group, group_count, holders, worker_memory_budget_bytes, retention_seconds)
+
+
+def _write_cluster(
+    directory: Path,
+    layout: _Layout,
+    group: GroupParameters,
+    group_count: int,
+    holders: Sequence[str],
+    worker_memory_budget_bytes: int,
+    retention_seconds: int | None,
+) -> ClusterConfig:
+    _check_holders(holders)
+    _check_minimum("worker_memory_budget_bytes", worker_memory_budget_bytes, 1)
+    _check_minimum("retention_seconds", retention_seconds, 0)
     cluster = ClusterConfig(
         cluster_id=secrets.token_hex(8),
-        privacy_threshold=privacy_threshold,
-        fault_threshold=fault_threshold,
+        privacy_threshold=group.privacy_threshold,
+        fault_threshold=group.fault_threshold,
         group_size=group.size,
         group_count=group_count,
-        worker_addresses=worker_addresses,
-        coordinator_addresses=coordinator_addresses,
+        worker_addresses=_get_addresses(layout.workers),
+        coordinator_addresses=_get_addresses(layout.coordinators),
         worker_memory_budget_bytes=worker_memory_budget_bytes,
+        worker_operators=layout.worker_operators,
     )
 
     _claim_directory(directory)
     authority = CertificateAuthority.create(cluster.cluster_id)
     authority.save(directory / "ca.crt", directory / "ca.key")
-    _write_profile(directory, authority, Identity("admin", "admin"))
-    for holder in holders:
-        _write_profile(directory, authority, Identity("holder", holder))
-    for index, address in enumerate(worker_addresses):
-        process_directory = directory / "workers" / str(index)
-        fields = _create_process(process_directory, authority, Identity("worker", str(index)), address)
+    for identity in (Identity("admin", "admin"), *(Identity("holder", holder) for holder in holders)):
+        _write_profile(directory / "profiles", layout.public_directory, authority, identity)
+    for index, endpoint in enumerate(layout.workers):
+        process_directory, fields = _create_process(endpoint, "workers", authority, Identity("worker", str(index)))
         _write_config(process_directory / "config.toml", WorkerConfig(**fields))
 
-    etcd_authority = None
-    if metadata == "etcd":
-        etcd_authority = _write_members(directory, cluster.cluster_id, etcd_endpoints, peer_addresses)
-    for index, address in enumerate(coordinator_addresses):
-        process_directory = directory / "coordinators" / str(index)
+    etcd_authority = _write_members(directory, cluster.cluster_id, layout) if layout.members else None
+    for index, endpoint in enumerate(layout.coordinators):
         identity = Identity("coordinator", str(index))
         data_directory = Path("data") if etcd_authority else _ROOT / "metadata" / "sqlite"
-        fields = _create_process(process_directory, authority, identity, address, data_directory)
+        process_directory, fields = _create_process(endpoint, "coordinators", authority, identity, data_directory)
         if etcd_authority:
             etcd_authority.issue(identity, process_directory / "etcd.crt", process_directory / "etcd.key")
+            _copy_file(directory / "etcd-ca.crt", endpoint.root)
             fields.update(
-                etcd_endpoints=etcd_endpoints,
+                etcd_endpoints=_get_addresses(layout.members),
                 etcd_ca_certificate=_ROOT / "etcd-ca.crt",
                 etcd_certificate=Path("etcd.crt"),
                 etcd_private_key=Path("etcd.key"),
             )
         config = CoordinatorConfig(**fields, retention_seconds=retention_seconds)
         _write_config(process_directory / "config.toml", config)
+
     # Written last: a directory with a cluster.toml is complete.
-    _write_config(directory / "cluster.toml", cluster)
+    public_directory = directory / "profiles" / layout.public_directory
+    public_directory.mkdir(exist_ok=True)
+    _write_config(public_directory / "cluster.toml", cluster)
+    for root in {public_directory, *(each.root for each in (*layout.workers, *layout.coordinators, *layout.members))}:
+        _copy_file(directory / "ca.crt", root)
+        _copy_file(public_directory / "cluster.toml", root)
     return cluster
+
+
+def _get_addresses(endpoints: Sequence[_Endpoint]) -> tuple[str, ...]:
+    return tuple(endpoint.address for endpoint in endpoints)
+
+
+def _check_minimum(name: str, value: int | None, minimum: int) -> None:
+    if value is not None and value < minimum:
+        raise InvalidInputError(f"{name} must be at least {minimum}, got {value}")
 
 
 def _check_holders(holders: Sequence[str]) -> None:
@@ -150,54 +241,63 @@ def _claim_directory(directory: Path) -> None:
         raise InvalidInputError(f"cannot create cluster directory {directory}: {error.strerror}") from error
 
 
-def _write_profile(directory: Path, authority: CertificateAuthority, identity: Identity) -> None:
+def _write_profile(
+    profile_directory: Path, public_directory: Path, authority: CertificateAuthority, identity: Identity
+) -> None:
     profile = Profile(
-        cluster=Path("../cluster.toml"),
-        ca_certificate=Path("../ca.crt"),
+        cluster=public_directory / "cluster.toml",
+        ca_certificate=public_directory / "ca.crt",
         certificate=Path(f"{identity.name}.crt"),
         private_key=Path(f"{identity.name}.key"),
     )
-    profiles_directory = directory / "profiles"
-    authority.issue(identity, profiles_directory / profile.certificate, profiles_directory / profile.private_key)
-    _write_config(profiles_directory / f"{identity.name}.toml", profile)
+    authority.issue(identity, profile_directory / profile.certificate, profile_directory / profile.private_key)
+    _write_config(profile_directory / f"{identity.name}.toml", profile)
 
 
 def _create_process(
-    process_directory: Path,
+    endpoint: _Endpoint,
+    kind: str,
     authority: CertificateAuthority,
     identity: Identity,
-    address: str,
     data_directory: Path = Path("data"),
-) -> dict[str, Any]:
-    """Create a process's directories and key. Return the configuration fields that all processes have."""
+) -> tuple[Path, dict[str, Any]]:
+    """Create a process's directory and key. Return the directory and the configuration fields of all processes."""
+    process_directory = endpoint.root / kind / identity.name
     process_directory.mkdir(mode=0o700, parents=True)
-    (process_directory / data_directory).mkdir(mode=0o700, parents=True, exist_ok=True)
-    # An etcd member checks a peer's certificate against the connection's source address, which is 127.0.0.1.
-    hosts = sorted({get_host(address), "127.0.0.1"})
+    if endpoint.data_root:
+        data_directory = endpoint.data_root / kind / identity.name
+    else:
+        (process_directory / data_directory).mkdir(mode=0o700, parents=True, exist_ok=True)
+    # An etcd member checks a peer's certificate against the connection's source address: 127.0.0.1 on loopback.
+    hosts = sorted({get_host(endpoint.address), "127.0.0.1"})
     authority.issue(identity, process_directory / "identity.crt", process_directory / "identity.key", hosts=hosts)
-    return {
+    return process_directory, {
         "cluster": _ROOT / "cluster.toml",
         "ca_certificate": _ROOT / ("etcd-ca.crt" if identity.role == "metadata" else "ca.crt"),
         "certificate": Path("identity.crt"),
         "private_key": Path("identity.key"),
         "index": int(identity.name),
-        "listen_address": address,
+        "listen_address": endpoint.listen_address,
         "data_directory": data_directory,
     }
 
 
-def _write_members(
-    directory: Path, cluster_id: str, endpoints: tuple[str, ...], peer_addresses: tuple[str, ...]
-) -> CertificateAuthority:
+def _write_members(directory: Path, cluster_id: str, layout: _Layout) -> CertificateAuthority:
     """Write the etcd members' directories and return etcd's CA."""
     authority = CertificateAuthority.create(f"{cluster_id}-etcd")
     authority.save(directory / "etcd-ca.crt", directory / "etcd-ca.key")
-    for index, address in enumerate(endpoints):
-        process_directory = directory / "metadata" / str(index)
-        fields = _create_process(process_directory, authority, Identity("metadata", str(index)), address)
-        config = MemberConfig(**fields, endpoints=endpoints, peer_addresses=peer_addresses)
+    for index, endpoint in enumerate(layout.members):
+        process_directory, fields = _create_process(endpoint, "metadata", authority, Identity("metadata", str(index)))
+        _copy_file(directory / "etcd-ca.crt", endpoint.root)
+        config = MemberConfig(**fields, endpoints=_get_addresses(layout.members), peer_addresses=layout.peer_addresses)
         _write_config(process_directory / "config.toml", config)
     return authority
+
+
+def _copy_file(path: Path, directory: Path) -> None:
+    """Copy `path` into `directory`, unless it is already there."""
+    if not (directory / path.name).exists():
+        shutil.copy(path, directory)
 
 
 def _write_config(path: Path, config: Config) -> None:

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any, Literal
 
 from coded_kmeans.api.config import Profile
+from coded_kmeans.cluster.addresses import get_host, get_port
 from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.metadata.factory import create_etcd_ssl_context
 from coded_kmeans.metadata.interface import MAXIMUM_VALUE_BYTES
@@ -50,8 +51,8 @@ def build_member_command(member: MemberConfig, cluster_state: Literal["new", "ex
         "name": member.index,
         "data-dir": member.data_directory,
         "listen-client-urls": f"https://{member.listen_address}",
-        "advertise-client-urls": f"https://{member.listen_address}",
-        "listen-peer-urls": member.peer_url,
+        "advertise-client-urls": f"https://{member.endpoints[member.index]}",
+        "listen-peer-urls": f"https://{get_host(member.listen_address)}:{get_port(member.peer_url)}",
         "initial-advertise-peer-urls": member.peer_url,
         "initial-cluster": ",".join(f"{index}=https://{peer}" for index, peer in enumerate(member.peer_addresses)),
         "initial-cluster-state": cluster_state,
@@ -76,7 +77,7 @@ def replace_member(member: MemberConfig) -> None:
 
     A member without its log has forgotten its votes and acknowledgements, so its old id must never vote again.
     """
-    endpoints = [endpoint for endpoint in member.endpoints if endpoint != member.listen_address]
+    endpoints = [endpoint for index, endpoint in enumerate(member.endpoints) if index != member.index]
     deadline = time.monotonic() + _REPLACE_TIMEOUT_SECONDS
     while True:
         try:

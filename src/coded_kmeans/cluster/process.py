@@ -48,6 +48,7 @@ class LocalProcess:
 
     def spawn(self, command: Sequence[str], process_group: int | None) -> subprocess.Popen[bytes]:
         """Start `command` in `process_group`, or in a new session if that is None. The process must not be alive."""
+        self.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         with self.pid_path.open("w+b") as pid_file, self.log_path.open("ab") as log_file:
             fcntl.flock(pid_file, fcntl.LOCK_EX)
             return subprocess.Popen(

@@ -1,6 +1,7 @@
 """The layout of the metadata store: its keys, its records and typed access to them."""
 
-from collections.abc import Mapping
+from collections import Counter
+from collections.abc import Mapping, Sequence
 from typing import Literal, NamedTuple, TypeAlias, TypeVar
 from urllib.parse import quote
 
@@ -10,7 +11,7 @@ from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.records import JobRecord, Manifest, decode_record, encode_record
 from coded_kmeans.api.requests import Groups
 from coded_kmeans.coordinator.waiting import ChangeSignal
-from coded_kmeans.errors import NotFoundError
+from coded_kmeans.errors import NotFoundError, RefusedError
 from coded_kmeans.metadata.interface import MAXIMUM_VALUE_BYTES, MetadataStore
 
 Record = TypeVar("Record")
@@ -69,12 +70,35 @@ class TaskResult(msgspec.Struct, frozen=True):
 class Placement(msgspec.Struct, frozen=True):
     groups: Groups
     spare_workers: tuple[int, ...]
+    former_members: tuple[tuple[int, int], ...] = ()
+    """The group index and worker index of each replaced worker."""
 
     @classmethod
     def create_initial(cls, cluster: ClusterConfig) -> "Placement":
         workers, size = tuple(range(len(cluster.worker_addresses))), cluster.group_size
         groups = tuple(workers[index * size : (index + 1) * size] for index in range(cluster.group_count))
         return cls(groups, workers[cluster.group_count * size :])
+
+    def replace_worker(self, cluster: ClusterConfig, worker_index: int, candidates: Sequence[int]) -> "Placement":
+        """Give the position to the first spare in `candidates` whose operator stays within T workers of the group.
+
+        Former members count, because they may still hold their shares.
+        """
+        group_index = next(index for index, members in enumerate(self.groups) if worker_index in members)
+        if operators := cluster.worker_operators:
+            former_members = [worker for index, worker in self.former_members if index == group_index]
+            worker_counts = Counter(operators[worker] for worker in (*self.groups[group_index], *former_members))
+            candidates = [spare for spare in candidates if worker_counts[operators[spare]] < cluster.privacy_threshold]
+            if not candidates:
+                raise RefusedError(
+                    f"the operator of every available spare already has {cluster.privacy_threshold} current or former "
+                    f"workers in group {group_index}, which is the privacy threshold"
+                )
+        return Placement(
+            tuple(tuple(candidates[0] if each == worker_index else each for each in row) for row in self.groups),
+            tuple(each for each in self.spare_workers if each != candidates[0]),
+            (*self.former_members, (group_index, worker_index)),
+        )
 
 
 class Generation(msgspec.Struct, frozen=True):

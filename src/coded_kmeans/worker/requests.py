@@ -28,6 +28,8 @@ from coded_kmeans.fields.prime import PRIME, PRIME_FIELD
 from coded_kmeans.net.interface import Buffer, Identity
 from coded_kmeans.worker.shares import ShareStore
 
+_STARTED_AT = time.time()
+
 
 class RequestHandler:
     def __init__(
@@ -102,4 +104,5 @@ class RequestHandler:
             open_file_count=psutil.Process().num_fds(),
             sent_bytes=self._get_sent_bytes(),
             stages=dict(self._stages),
+            started_at=_STARTED_AT,
         )

@@ -1,0 +1,28 @@
+"""A coordinator's view of all workers."""
+
+from pathlib import Path
+
+from coded_kmeans.cli.output import print_json, print_table
+from coded_kmeans.client.sync_client import Client
+from coded_kmeans.cluster.temporary import wait_for_workers
+
+
+def print_cluster_status(profile: Path, timeout_seconds: float | None, as_json: bool) -> None:
+    """With `timeout_seconds`, first wait until every group member and spare is ready."""
+    with Client(profile) as client:
+        status = client.get_cluster_status() if timeout_seconds is None else wait_for_workers(client, timeout_seconds)
+    if as_json:
+        print_json(status)
+        return
+    responsive_workers, ready_workers = set(status.responsive_workers), set(status.ready_workers)
+    rows = [
+        (
+            name,
+            len(workers),
+            len(responsive_workers.intersection(workers)),
+            len(ready_workers.intersection(workers)),
+            sorted(set(workers) - responsive_workers) or None,
+        )
+        for name, workers in (*enumerate(status.groups), ("spares", status.spare_workers))
+    ]
+    print_table([("GROUP", "WORKERS", "RESPONSIVE", "READY", "UNRESPONSIVE INDEXES"), *rows])
