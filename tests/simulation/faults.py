@@ -17,7 +17,10 @@ DATA_LOSS_KINDS = (
     "damage_objects",
     "replace_worker",
 )
+ROTATION_PERIODS = (0.2, 1.0, 5.0, 30.0)
 PERMANENT_FAULT_KINDS = (
+    "rotate_pauses",
+    "isolate_coordinator_from_group",
     "stop_tolerated_workers",
     "fill_tolerated_disks",
     "isolate_tolerated_workers",
@@ -64,11 +67,13 @@ class FaultInjector:
         self.end_time = 0.0
         """When the last fault that has started ends, or when it started if it is permanent."""
         self._is_rotating = False
+        self._rotation_pause = iter(())
         self._permanent_faults = []
         self._allows_permanent_faults = True
 
     def end_permanent_faults(self):
-        self._is_rotating = self._allows_permanent_faults = False
+        self._allows_permanent_faults = False
+        self._stop_rotation()
         for fault, steps in self._permanent_faults:
             self._scheduler.call_later(0, self._end_fault, fault, steps)
 
@@ -96,24 +101,26 @@ class FaultInjector:
         self._cluster.log_event(f"end {fault.kind}")
         next(steps, None)
 
-    def rotate_pauses(self, period_seconds):
+    def start_rotation(self, period_seconds):
         """Keep S workers paused, different ones each period: anywhere, in one group, or in every group."""
         groups, count = self._cluster.read_groups(), self._group.fault_threshold
         populations = self._random.choice([[sum(groups, ())], [self._random.choice(groups)], groups])
 
         def pause_next_workers(previous_indexes):
-            for index in previous_indexes:
-                self._cluster.workers[index].loop.resume()
+            next(self._rotation_pause, None)
             if self._is_rotating:
                 candidates = [[index for index in each if index not in previous_indexes] for each in populations]
                 indexes = [index for each in candidates for index in self._random.sample(each, count)]
-                self._cluster.log_event(f"pause workers {indexes}")
-                for index in indexes:
-                    self._cluster.workers[index].loop.pause()
+                self._rotation_pause = self._pause_machines([self._cluster.workers[index] for index in indexes])
+                self._cluster.log_event(f"pause {next(self._rotation_pause)}")
                 self._scheduler.call_later(period_seconds, pause_next_workers, indexes)
 
         self._is_rotating = True
         pause_next_workers([])
+
+    def _stop_rotation(self):
+        self._is_rotating = False
+        next(self._rotation_pause, None)
 
     def _choose_workers(self, count=None):
         count = count or self._random.choice([1, self._group.fault_threshold, self._group.fault_threshold + 1])
@@ -165,11 +172,14 @@ class FaultInjector:
         sides = self._random.sample([side, [host for host in hosts if host not in side]], 2)
         return list(itertools.product(*sides))
 
-    def _isolate_machines(self, machines):
-        """Block one or both directions between `machines` and the other hosts of one or all roles."""
-        isolated_hosts = [machine.host for machine in machines]
+    def _choose_hosts_by_role(self):
         prefix = self._random.choice(["", "worker", ("coordinator", "metadata"), ("holder", "admin")])
-        other_hosts = [host for host in self._list_hosts() if host.startswith(prefix) and host not in isolated_hosts]
+        return [host for host in self._list_hosts() if host.startswith(prefix)]
+
+    def _isolate_machines(self, machines, hosts):
+        """Block one or both directions between `machines` and the others of `hosts`."""
+        isolated_hosts = [machine.host for machine in machines]
+        other_hosts = [host for host in hosts if host not in isolated_hosts]
         outbound = list(itertools.product(isolated_hosts, other_hosts))
         inbound = [link[::-1] for link in outbound]
         return self._block_links(self._random.choice([outbound, inbound, outbound + inbound]))
@@ -191,10 +201,19 @@ class FaultInjector:
         return self._fill_disks(self._choose_tolerated_workers())
 
     def isolate_tolerated_workers(self):
-        return self._isolate_machines(self._choose_tolerated_workers())
+        return self._isolate_machines(self._choose_tolerated_workers(), self._choose_hosts_by_role())
 
     def isolate_coordinator(self):
-        return self._isolate_machines([self._choose_coordinator()])
+        return self._isolate_machines([self._choose_coordinator()], self._choose_hosts_by_role())
+
+    def isolate_coordinator_from_group(self):
+        hosts = [machine.host for machine in self._choose_workers(self._group.size)]
+        return self._isolate_machines([self._choose_coordinator()], hosts)
+
+    def rotate_pauses(self):
+        self.start_rotation(period_seconds := self._random.choice(ROTATION_PERIODS))
+        yield period_seconds
+        self._stop_rotation()
 
     def pause_workers(self):
         return self._pause_machines(self._choose_workers())

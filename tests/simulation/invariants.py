@@ -111,6 +111,12 @@ def list_leaks(cluster):
     for machine in filter(lambda machine: machine.is_up, cluster.workers):
         if attempts := machine.service._router.attempts:
             leaks.append(f"{machine.host} keeps {[attempt.plan for attempt in attempts.values()]}")
+        early_frames = machine.service._router._early.values()
+        reserved_bytes = config.worker_memory_budget_bytes // 2 - machine.service._router._early_bytes_left
+        if reserved_bytes != sum(each.byte_count for each in early_frames) or any(
+            each.expiry.cancelled() or each.expiry.when() < cluster.scheduler.now for each in early_frames
+        ):
+            leaks.append(f"{machine.host} keeps {reserved_bytes} bytes of early frames that do not expire")
         if (task_count := len(machine.loop.list_tasks())) > 2 + coordinator_count + worker_count:
             leaks.append(f"{machine.host} has {task_count} tasks")
     for machine in cluster.coordinators:

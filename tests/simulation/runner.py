@@ -117,7 +117,7 @@ def run_seed(seed, is_verbose=False):
             injector.coverage["rotate_pauses", f"{scenario.rotation_seconds} s"] += 1
             # A worker that has never connected is not paused but down: it cannot join an attempt when it resumes.
             rotation_start_time = 30 * scenario.latency_seconds + scheduler.random.uniform(0, 0.5)
-            scheduler.call_at(rotation_start_time, injector.rotate_pauses, scenario.rotation_seconds)
+            scheduler.call_at(rotation_start_time, injector.start_rotation, scenario.rotation_seconds)
         scheduler.run_until(lambda: workload.is_finished or scheduler.now > injector.end_time + timeout_seconds)
         gc.collect()  # Reports the tasks whose exception was never retrieved.
         if not workload.is_finished and not scheduler.violations:

@@ -8,9 +8,8 @@ import numpy as np
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.coding.group import GroupParameters
-from tests.simulation.faults import DATA_LOSS_KINDS, FAULT_KINDS, PERMANENT_FAULT_KINDS
+from tests.simulation.faults import DATA_LOSS_KINDS, FAULT_KINDS, PERMANENT_FAULT_KINDS, ROTATION_PERIODS
 
-ROTATION_PERIODS = (0.2, 1.0, 5.0, 30.0)
 PHASE_EVENT_COUNTS = {
     "create": 1,
     "upload": 25,

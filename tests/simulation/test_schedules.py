@@ -12,11 +12,13 @@ from coded_kmeans.coordinator.attempt import Attempt
 from coded_kmeans.coordinator.repairer import GroupRepairer
 from coded_kmeans.coordinator.requests import RequestHandler
 from coded_kmeans.worker.router import ATTEMPT_ID_BYTES, FrameRouter
-from tests.simulation.faults import FAULT_KINDS
+from tests.simulation.faults import FAULT_KINDS, PERMANENT_FAULT_KINDS, ROTATION_PERIODS
 from tests.simulation.runner import run_seed
-from tests.simulation.scenario import PHASE_EVENT_COUNTS, ROTATION_PERIODS, draw_scenario
+from tests.simulation.scenario import PHASE_EVENT_COUNTS, draw_scenario
 
-SEEDS = range(120)
+REGRESSION_SEEDS = (644, 1023, 1413)
+"""A coordinator is cut off from one group and holds the lease of another."""
+SEEDS = (*range(120), *REGRESSION_SEEDS)
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -28,7 +30,7 @@ def test_schedule_keeps_promises(seed):
 def test_seeds_cover_every_fault_phase_and_rotation_period():
     scenarios = [draw_scenario(seed) for seed in SEEDS]
     faults = [fault for scenario in scenarios for fault in scenario.faults]
-    assert {fault.kind for fault in faults} >= set(FAULT_KINDS)
+    assert {fault.kind for fault in faults} >= {*FAULT_KINDS, *PERMANENT_FAULT_KINDS}
     assert {fault.phase for fault in faults} == set(PHASE_EVENT_COUNTS)
     assert {scenario.rotation_seconds for scenario in scenarios if scenario.mode == "rotation"} == set(ROTATION_PERIODS)
 

@@ -15,6 +15,8 @@ from coded_kmeans.coordinator.view import Lease
 
 LEASE_SECONDS = 5
 RENEWAL_SECONDS = 1.0
+PARTITION_SECONDS = 5.0
+"""Longer than coordinators may disagree on a group that loses or regains its quorum."""
 
 Driver: TypeAlias = Callable[[str, dict[str, int]], Coroutine[Any, Any, None]]
 """Runs a resource under a fence until it is cancelled."""
@@ -38,6 +40,7 @@ class LeaseKeeper:
         self._lease: int | None = None
         self._published: CoordinatorRecord | None = None
         self._held: dict[str, _HeldLease] = {}
+        self._partition_times: dict[int, float] = {}
 
     async def renew_lease(self) -> None:
         store = self._context.catalog.store
@@ -64,14 +67,23 @@ class LeaseKeeper:
             if await context.catalog.write({}, {f"{COORDINATOR_PREFIX}{context.index}": record}, self._lease):
                 self._published = record
 
+    def _exclude_partitioned(self, live: list[int]) -> list[int]:
+        """Drop the coordinators that reach only some of another one's groups: a transfer needs both of its groups."""
+        now = asyncio.get_running_loop().time()
+        groups = {index: set(self._context.view.coordinators[index].reachable_groups) for index in live}
+        partitioned = [index for index in live if any(groups[index] < other for other in groups.values())]
+        self._partition_times = {index: self._partition_times.get(index, now) for index in partitioned}
+        return [index for index in live if now - self._partition_times.get(index, now) < PARTITION_SECONDS]
+
     def _choose_owners(self) -> dict[str, int | None]:
         """Return the coordinator that should hold each resource. A busy lease moves only if its owner cannot work."""
         view = self._context.view
         live = sorted(index for index, record in view.coordinators.items() if record.is_reconciled)
         active_jobs = [job_id for job_id, progress in view.jobs.items() if progress.job.state == "running"]
         candidates = {f"job/{job_id}": (int(job_id, 16), live) for job_id in active_jobs}
+        connected = self._exclude_partitioned(live)
         for group_index in range(self._context.cluster.group_count):
-            capable = [index for index in live if group_index in view.coordinators[index].reachable_groups]
+            capable = [index for index in connected if group_index in view.coordinators[index].reachable_groups]
             candidates[format_group_resource(group_index)] = group_index, capable
         owners = {}
         for resource, (number, capable) in candidates.items():
