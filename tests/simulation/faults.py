@@ -150,10 +150,15 @@ class FaultInjector:
             loop.resume()
 
     def _kill_machines(self, machines, change_disks=lambda: None, is_power_loss=False):
+        hosts = [machine.host for machine in machines]
+        links = list(itertools.product(self._list_hosts(), hosts)) if is_power_loss else []
+        links += [link[::-1] for link in links]
+        self._fabric.block_links(links)
         for machine in machines:
             machine.kill(is_power_loss)
         change_disks()
-        yield [machine.host for machine in machines]
+        yield hosts
+        self._fabric.unblock_links(links)
         for machine in machines:
             machine.start()
 

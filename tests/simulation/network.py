@@ -69,14 +69,17 @@ class Fabric:
                 return
 
     def disconnect_process(self, loop, is_power_loss):
-        """After a power loss no FIN is sent: a peer learns of it from its next frame or from keepalive."""
+        """After a power loss no FIN is sent: a peer gets an RST for unacknowledged data, or a keepalive timeout."""
         self.listeners = {address: each for address, each in self.listeners.items() if each.network.loop is not loop}
         for connection in [each for each in self.connections if each.loop is loop]:
-            if is_power_loss:
-                connection.abort()
-                self.scheduler.call_later(KEEPALIVE_TIMEOUT_SECONDS, connection.remote.abort)
-            else:
+            if not is_power_loss:
                 connection.close()
+                continue
+            self.scheduler.call_later(KEEPALIVE_TIMEOUT_SECONDS, connection.remote.abort)
+            if connection.remote.unacknowledged_bytes:
+                connection.reset()
+            else:
+                connection.abort()
 
 
 class SimulatedConnection:
@@ -91,7 +94,7 @@ class SimulatedConnection:
         self._link = format_host(self.identity), format_host(peer)
         self._is_mesh = self.identity.role == peer.role == "worker"
         self._queue, self._in_flight, self._received = deque(), deque(), deque()
-        self._unacknowledged_bytes = self._read_bytes = self._due_count = 0
+        self.unacknowledged_bytes = self._read_bytes = self._due_count = 0
         self._arrival_time = 0.0
         self._on_frame = self._on_close = None
         self._fabric.connections[self] = None
@@ -135,7 +138,7 @@ class SimulatedConnection:
         self.close()
 
     def inject_frame(self, header, payload):
-        self.remote._unacknowledged_bytes += len(header) + len(payload)
+        self.remote.unacknowledged_bytes += len(header) + len(payload)
         self._receive((header, payload))
 
     def retransmit(self):
@@ -144,10 +147,10 @@ class SimulatedConnection:
 
     def _write_frames(self):
         fabric = self._fabric
-        while self._queue and self._unacknowledged_bytes < fabric.socket_buffer_bytes:
+        while self._queue and self.unacknowledged_bytes < fabric.socket_buffer_bytes:
             header, payload, _ = self._queue.popleft()
             self.queued_bytes -= len(header) + len(payload)
-            self._unacknowledged_bytes += len(header) + len(payload)
+            self.unacknowledged_bytes += len(header) + len(payload)
             self._transmit((header, payload))
             fabric.on_frame(self.identity, self.peer, header, payload)
             if self._is_mesh:
@@ -192,7 +195,7 @@ class SimulatedConnection:
         if self._link in self._fabric.blocked_links:
             self._fabric.record_stall(self)
             return
-        self.remote._unacknowledged_bytes -= self._read_bytes
+        self.remote.unacknowledged_bytes -= self._read_bytes
         self._read_bytes = 0
         if self.remote._queue:
             self.remote.loop.call_soon(self.remote._write_frames)
