@@ -18,6 +18,7 @@ from coded_kmeans.api.records import (
     format_commit_name,
     format_job_name,
     format_manifest_name,
+    format_placement_name,
 )
 from coded_kmeans.coordinator.catalog import (
     JOB_PREFIX,
@@ -58,7 +59,7 @@ def find_lost_scopes(view: MetadataView, names: Collection[str]) -> set[str]:
         if kind == "placement":
             is_lost = int(suffix) < len(view.placement.spare_workers)
         elif kind == "tombstone":
-            scope, is_lost = suffix, suffix not in view.tombstones
+            scope, is_lost = suffix, suffix not in view.tombstones or suffix in view.stored_jobs
         else:
             is_lost = scope not in view.tombstones and _is_job_record_lost(view.stored_jobs.get(scope), name)
         if is_lost:
@@ -74,7 +75,7 @@ def _list_suffixes(names: Collection[str], scope: str, kind: str) -> list[str]:
 async def merge_placement(names: Collection[str], read_record: RecordReader) -> Writes:
     """Each replacement uses up a spare, so the latest placement has the fewest."""
     spare_count = min(map(int, _list_suffixes(names, CLUSTER_SCOPE, "placement")))
-    return {PLACEMENT_KEY: await read_record(f"{CLUSTER_SCOPE}/placement-{spare_count}", Placement)}
+    return {PLACEMENT_KEY: await read_record(format_placement_name(spare_count), Placement)}
 
 
 async def _merge_manifests(
@@ -92,7 +93,7 @@ async def merge_job(context: Context, job_id: str, names: Collection[str], read_
     catalog, progress = context.catalog, context.view.stored_jobs.get(job_id)
     if job_id in _list_suffixes(names, CLUSTER_SCOPE, "tombstone"):
         data_keys = [entry.key for entry in await catalog.store.get_range(format_data_prefix(job_id))]
-        return dict.fromkeys([JOB_PREFIX + job_id, *data_keys]) | {TOMBSTONE_PREFIX + job_id: context.get_time()}
+        return {**dict.fromkeys(data_keys), TOMBSTONE_PREFIX + job_id: context.get_time(), JOB_PREFIX + job_id: None}
 
     versions: list[JobRecord] = [progress.job] if progress else []
     if state_versions := _list_suffixes(names, job_id, "job"):

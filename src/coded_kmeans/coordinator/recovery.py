@@ -7,7 +7,7 @@ coordinator has compared the current generation with such inventories, its view 
 import asyncio
 import logging
 import secrets
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from typing import Any
 
 from msgspec.structs import replace
@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from coded_kmeans.api.control import DeleteObjects
 from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.records import CLUSTER_SCOPE, decode_record, is_record_name
-from coded_kmeans.coordinator.catalog import GENERATION_KEY, Generation, encode_records
+from coded_kmeans.coordinator.catalog import GENERATION_KEY, JOB_PREFIX, Generation, encode_records
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.record_merge import Writes, find_lost_scopes, merge_job, merge_placement
 from coded_kmeans.errors import UnavailableError
@@ -140,20 +140,24 @@ class Recovery:
         async def read_record(name: str, record_type: type[Any]) -> Any:
             return decode_record(await self._fetch_record(name, list(iterate_mask(names[name]))), record_type)
 
-        async def apply_writes(writes: Writes) -> None:
-            if not await context.catalog.write_in_chunks({GENERATION_KEY: revision}, encode_records(writes)):
-                raise UnavailableError("another coordinator or a restore has taken over the reconciliation")
+        async def apply_writes(writes: Writes, conditions: Mapping[str, int]) -> None:
+            fence = {GENERATION_KEY: revision, **conditions}
+            if not await context.catalog.write_in_chunks(fence, encode_records(writes)):
+                raise UnavailableError("the metadata changed during the reconciliation")
 
+        # A request that began before the reconciliation may still change a job.
+        job_revisions = {entry.key: entry.revision for entry in await context.catalog.store.get_range(JOB_PREFIX)}
         await view.refresh()
         if is_placement_lost:  # The quorums are those of the latest placement, so they are counted in the next step.
-            await apply_writes(await merge_placement(names, read_record))
+            await apply_writes(await merge_placement(names, read_record), {})
             return
         for job_id in sorted(find_lost_scopes(view, names)):
-            await apply_writes(await merge_job(context, job_id, names, read_record))
+            key = JOB_PREFIX + job_id
+            await apply_writes(await merge_job(context, job_id, names, read_record), {key: job_revisions.get(key, 0)})
             logger.info("job %s: recovered from the workers' records", job_id)
         absent = {index for index in range(len(context.cluster.worker_addresses)) if not reporting >> index & 1}
         unverified = tuple(sorted(absent.union(generation.unverified_workers)))
-        await apply_writes({GENERATION_KEY: Generation(generation.generation_id, "active", unverified)})
+        await apply_writes({GENERATION_KEY: Generation(generation.generation_id, "active", unverified)}, {})
         logger.info("cluster generation %s is active", generation.generation_id)
         await view.refresh()
 

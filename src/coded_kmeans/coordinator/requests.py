@@ -23,7 +23,7 @@ from coded_kmeans.api.requests import (
     UploadReceipt,
 )
 from coded_kmeans.coordinator import lifecycle
-from coded_kmeans.coordinator.catalog import PLACEMENT_KEY, TaskResult, format_data_prefix
+from coded_kmeans.coordinator.catalog import PLACEMENT_KEY, Placement, TaskResult, format_data_prefix
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.progress import JobProgress
 from coded_kmeans.coordinator.record_copies import RecordPublisher
@@ -165,6 +165,15 @@ class RequestHandler:
                     ready.append(index)
         return ClusterStatus(placement.groups, placement.spare_workers, tuple(all_responsive), tuple(sorted(ready)))
 
+    def _list_usable_spares(self, placement: Placement) -> list[int]:
+        """A spare that holds shares had a position under a placement that was lost with the metadata."""
+        registry, jobs = self._context.registry, self._context.view.jobs.values()
+        return [
+            index
+            for index in registry.get_responsive_workers(placement.spare_workers)
+            if all(registry.links[index].objects.isdisjoint(progress.live_objects) for progress in jobs)
+        ]
+
     async def _replace_worker(self, worker_index: int) -> None:
         """A replaced worker never becomes a spare: it may still hold the shares of its position."""
         context = self._context
@@ -176,10 +185,8 @@ class RequestHandler:
                 raise InvalidInputError(f"worker {worker_index} is a spare")
             if not any(worker_index in members for members in placement.groups):
                 return
-            # A spare with objects had a position under a placement that the metadata has lost.
-            responsive = context.registry.get_responsive_workers(placement.spare_workers)
-            if not (spares := [index for index in responsive if not context.registry.links[index].objects]):
-                raise RefusedError("no spare worker with an empty data directory is responsive")
+            if not (spares := self._list_usable_spares(placement)):
+                raise RefusedError("no spare worker is responsive and free of the shares of current jobs")
             changed = placement.replace_worker(context.cluster, worker_index, spares)
             if await context.catalog.write({PLACEMENT_KEY: revision}, {PLACEMENT_KEY: changed}):
                 return
