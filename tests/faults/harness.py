@@ -115,18 +115,21 @@ class FaultRun:
         if stage == "commit":
             self.wait_for_commits()
             return
-        committed = {}
+        statuses = {}
 
         def is_match(operation):
             if is_successful(operation, "get_status"):
-                committed[operation.job_id] = operation.response["committed_iteration"]
-            elif operation.is_pending and stage == "download" == operation.name and operation.client != "admin":
-                return (operation.arguments["iteration"] or 1) <= committed.get(operation.job_id, 0)
+                statuses[operation.job_id] = operation.response
             elif is_successful(operation, "create_job"):
-                committed[operation.response["job_id"]] = 0
-            elif operation.is_pending and committed.get(operation.job_id) == 0:
-                return operation.name == {"upload": "upload", "seal": "seal_job"}.get(stage)
-            return False
+                statuses[operation.response["job_id"]] = {"state": "open", "cutoff": operation.arguments["cutoff"]}
+            if not operation.is_pending or not (status := statuses.get(operation.job_id)):
+                return False
+            if stage == operation.name == "download":
+                is_committed = (operation.arguments["iteration"] or 1) <= status.get("committed_iteration", 0)
+                return is_committed and operation.client != "admin"
+            if stage == "seal":
+                return operation.name == "seal_job" and status["state"] == "open" and not status["cutoff"]
+            return stage == operation.name == "upload" and status["state"] == "open"
 
         self.require_operation(stage, is_match)
         time.sleep(self.generator.uniform(0, 0.1 if stage == "upload" else 0.01))

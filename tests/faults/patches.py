@@ -9,8 +9,9 @@ from pathlib import Path
 
 from coded_kmeans.client import share_writer
 from coded_kmeans.coding.lagrange import LagrangeCode
-from coded_kmeans.coordinator import uploads
+from coded_kmeans.coordinator import storage_checks, uploads
 from coded_kmeans.coordinator.service import Coordinator
+from coded_kmeans.lloyd.update import CenterUpdate
 from coded_kmeans.mpc.session import DIGEST_BYTES
 from coded_kmeans.net.mesh import Mesh
 from coded_kmeans.worker.attempt import WorkerAttempt
@@ -58,7 +59,7 @@ def replay_frames(set_attribute):
 
 
 def ignore_tags(set_attribute):
-    """Bug: a frame's attempt id and digest are ignored, and so are inconsistent surplus answers."""
+    """Bug: a frame's attempt id and digest are ignored, and so are inconsistent surplus answers and row counts."""
 
     @wrap_attribute(set_attribute, FrameRouter, "route_frame")
     def route_frame(original, router, worker_index, header, payload):
@@ -79,6 +80,7 @@ def ignore_tags(set_attribute):
         attempt.session.begin_step = begin_step_without_digest
 
     wrap_attribute(set_attribute, LagrangeCode, "is_consistent")(lambda *_, **__: True)
+    wrap_attribute(set_attribute, CenterUpdate, "_check_row_count")(lambda *_: asyncio.sleep(0))
 
 
 def acknowledge_before_quorum(set_attribute):
@@ -86,7 +88,7 @@ def acknowledge_before_quorum(set_attribute):
     wrap_attribute(set_attribute, share_writer, "is_quorum_decided")(lambda original, calls, _: original(calls, 1))
     wrap_attribute(set_attribute, share_writer, "check_quorum")(lambda *_: None)
     wrap_attribute(set_attribute, uploads, "has_receipt_quorum")(lambda *_: True)
-    wrap_attribute(set_attribute, uploads, "count_copies")(lambda *_: sys.maxsize)
+    wrap_attribute(set_attribute, storage_checks, "_is_stored")(lambda *_: True)
 
 
 def commit_before_storage(set_attribute):

@@ -1,0 +1,102 @@
+"""The checker accepts a correct history that was computed by hand, and refuses each corruption of it."""
+
+from contextlib import closing
+
+import numpy as np
+import pytest
+
+from tests.faults.checker import check_history
+from tests.faults.history import Recorder, encode_array
+
+JOB = {
+    "initial_centers": [[0], [4], [15]],
+    "lower_bounds": 0,
+    "upper_bounds": 15,
+    "precision_bits": 4,
+    "iteration_count": 1,
+    "cutoff": None,
+}
+ROWS = [[1], [2], [6], [9]]
+"""Row 2 is a tie, both means are rounded up, and the last cluster is empty."""
+RECEIPT = {"holder": "a", "name": "first", "row_count": 4}
+LATE_RECEIPT = {"holder": "a", "name": "late", "row_count": 4}
+
+
+def create_status(state="succeeded", iteration=1, uploads=(RECEIPT,)):
+    row_count = sum(upload["row_count"] for upload in uploads)
+    status = {"state": state, "committed_iteration": iteration, "uploads": uploads, "row_count": row_count}
+    return "get_status", {}, {**status, "reason": None}
+
+
+def create_download(centers=(2, 8, 15), labels=(0, 0, 1, 1), name="first"):
+    response = {"iteration": 1, "is_final": True, "quantized_centers": [[center] for center in centers]}
+    return "download", {"iteration": 1}, {**response, "labels": {name: encode_array(np.array(labels))}}
+
+
+def create_upload(receipt, is_refused=False):
+    return "upload", {"name": receipt["name"], "row_count": receipt["row_count"]}, None if is_refused else receipt
+
+
+STEPS = {
+    "upload": create_upload(RECEIPT),
+    "open status": create_status("open", 0),
+    "seal": ("seal_job", {}, None),
+    "late upload": create_upload(LATE_RECEIPT, is_refused=True),
+    "download": create_download(),
+    "status": create_status(),
+    "second download": create_download(),
+    "final status": create_status(),
+    "final download": create_download(),
+}
+
+
+def check_steps(path, changed_steps, expected_behavior="progress"):
+    with closing(Recorder(path)) as recorder:
+        started_at = recorder.record_event("workload", holders=["a"])
+        for name in ("first", "late"):
+            recorder.record_event("rows", job_id="j", holder="a", name=name, rows=encode_array(np.array(ROWS)))
+        recorder.record_operation(
+            "admin", "create_job", None, JOB, lambda: {"outcome": "ok", "response": {"job_id": "j"}}
+        )
+        for step_name, (name, arguments, response) in (STEPS | changed_steps).items():
+            if step_name == "final status":
+                recorder.record_event("final_reads")
+            completion = {"outcome": "ok" if response or name == "seal_job" else "refused", "response": response}
+            recorder.record_operation("a", name, "j", arguments, completion.copy)
+        recorder.record_event("window", started_at=started_at, expected=expected_behavior)
+    return check_history(path)
+
+
+def test_correct_history_is_valid(tmp_path):
+    report = check_steps(tmp_path / "history", {})
+    assert report.is_valid, report.format_text()
+
+
+@pytest.mark.parametrize(
+    ("changed_steps", "promise", "expected_message"),
+    [
+        ({"late upload": create_upload(LATE_RECEIPT)}, 1, "is not included"),
+        ({"open status": create_status("open", 0, ())}, 1, "stale"),
+        ({"final status": create_status(uploads=(RECEIPT, RECEIPT))}, 1, "duplicate"),
+        ({"final status": create_status(uploads=(RECEIPT, LATE_RECEIPT))}, 1, "began after the cutoff"),
+        ({"upload": create_upload(RECEIPT, is_refused=True)}, 1, "was refused"),
+        ({"late upload": create_upload(RECEIPT, is_refused=True)}, 1, "was refused"),
+        ({"status": create_status("running", 0)}, 2, "committed_iteration is 0 after a read of 1"),
+        ({"status": ("get_status", {}, None)}, 2, "vanished"),
+        ({"second download": ("download", {"iteration": 1}, None)}, 2, "iteration 1 is committed"),
+        ({"second download": create_download(labels=(0, 1, 1, 1))}, 2, "changed"),
+        ({"download": create_download(name="other")}, 2, "received labels of"),
+        ({"final download": create_status()}, 2, "no final read"),
+        ({"download": create_download(centers=(1, 8, 15))}, 3, "centers of iteration 1 differ"),
+        ({"download": create_download(labels=(0, 0, 0, 1))}, 3, "labels of"),
+        ({"final status": create_status("paused", 0)}, 5, "did not finish"),
+        ({"open status": create_upload(RECEIPT)}, 5, "has 0 commits"),
+    ],
+)
+def test_corrupted_history_violates_promise(changed_steps, promise, expected_message, tmp_path):
+    report = check_steps(tmp_path / "history", changed_steps)
+    assert any(expected_message in message for message in report.violations[promise]), report.format_text()
+
+
+def test_outage_without_paused_state_violates_promise_5(tmp_path):
+    assert list(check_steps(tmp_path / "history", {}, expected_behavior="paused").violations) == [5]
