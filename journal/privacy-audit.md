@@ -1,0 +1,63 @@
+# The privacy audit
+
+## Problem
+
+A privacy defect changes no result: with all randomness zeroed, the 19 in-memory Lloyd tests still pass. The audit had
+to detect such defects in the production code, and to survive planned optimizations (seed-derived shares, self-dealt
+pads, fused circuits) that change which messages exist and what they contain. It was written by a model that had not
+written the protocol.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Rank tests on a separate algebraic model | Rejected: they say nothing about the code. |
+| Inject unit vectors, and extract the matrices of `view = A inputs + B randomness` | Rejected without building: it needs to know which stream bytes are elements of which field, and a changed seed byte is not a linear change. |
+| Statistical tests only | Too weak. At 150 samples per data set only a bit whose frequency moves by about 0.45 is detected, and a reused pad leaves every single message uniform. |
+| Sample the span of the view under resampled randomness, then change the inputs | Chosen. It needs only the bytes at the `Channel` boundary, and is exact for linear steps. |
+
+## How the rank test works
+
+1. `RandomStream` is replaced by an ideal generator. Streams that the coalition constructs, or whose seed it can see,
+   stay fixed.
+2. Each remaining read is resampled alone, to learn which messages it affects. A read that changes the set of streams
+   is a seed: it stays fixed, and the stream that it names is resampled instead.
+3. Only messages connected to the inputs through shared randomness are kept. One execution yields one dimension, and
+   GF(2**8) messages must be treated over F_2 because the RMFE is only F_2-linear, so every byte can cost 8 executions.
+4. Views are sampled until their span is complete. Dimensions that other inputs then add are the leak.
+
+A conversion is not linear in either field, so it is tested in two parts. The source field's messages must hide the
+inputs. The target field's messages must hide both the inputs and all source-field randomness.
+
+## Results
+
+No leak was found. To check the audit itself, defects that no negative control imitates were planted in copies of the
+source, one at a time:
+
+| Planted defect | First failing test | Dimensions leaked |
+|---|---|---|
+| The same pads in both hops of a reshare | F_p reshare | 3 |
+| K + 1 pads extracted from Q dealt polynomials | F_p reshare | 3 |
+| One first-hop pad of a GF(2**8) reshare is zero | Binary reshare | 32 |
+| Free coordinates have degree D instead of Q - 1 | Conversion to binary | 24 |
+| A dealer gives two receivers the same seed | Pad extraction | 10 |
+| The arbiter forgets the roles of pivot owners | Arbiter property test | |
+
+Three planted exactness defects (ties to the highest index, rounding down, no guard offset) also failed their tests.
+A prototype that deals pads as 32-byte seeds passed all 82 in-memory privacy tests unchanged.
+
+## Wrong guesses
+
+- The rank test first required that the inputs affect some message to the coalition. Three correct cases failed it: the
+  first T workers' uploaded shares are the pads themselves, and a coalition that owns only free coordinates receives
+  nothing that depends on the values. It now requires an effect on any message; negative controls guard against vacuity.
+- The control for the count opening cannot use the production one-hot vectors. By reading: they add up to the constant
+  polynomial 1, so their counts add up to a degree-D sharing even before the reshare. The control uses arbitrary
+  polynomials of degree Q - 1 with the right total.
+
+## Found by reading
+
+- Every holder can read every job's centers, upload names and row counts. The threat model says so.
+- A failed pivot needs a worker with no role in its rotation, and a group has only `n - code length` of those. Owners
+  that are merely slow use them up too. With n = 6, T = 1 and S = 2, one slow owner and two crashes leave a conversion
+  without a decision, until the coordinator abandons the attempt. This costs time, never privacy or a right result.
