@@ -1,0 +1,103 @@
+"""Inventories, bundles and the limit of T workers per operator and group. No process is started."""
+
+import ssl
+from collections import Counter
+
+import msgspec
+import pytest
+
+from coded_kmeans.api.config import ClusterConfig, Profile, WorkerConfig, load_config
+from coded_kmeans.cluster.directory import initialize_bundles
+from coded_kmeans.cluster.etcd import MemberConfig, build_member_command
+from coded_kmeans.cluster.inventory import Inventory
+from coded_kmeans.coordinator.catalog import Placement
+from coded_kmeans.errors import InvalidInputError, RefusedError
+
+
+def create_cluster(tmp_path, hosts, **options):
+    """The first host runs the coordinator, and host I has the address 127.0.0.(I + 2)."""
+    hosts = [{"address": f"127.0.0.{index + 2}", "coordinator": index == 0} | host for index, host in enumerate(hosts)]
+    (tmp_path / "inventory.toml").write_bytes(msgspec.toml.encode({"hosts": hosts}))
+    options = {"privacy_threshold": 1, "fault_threshold": 1, "holders": ["cluster", "ca"]} | options
+    return initialize_bundles(tmp_path / "cluster", load_config(tmp_path / "inventory.toml", Inventory), **options)
+
+
+def test_bundles_and_profiles_are_self_contained(tmp_path):
+    cluster = create_cluster(tmp_path, [{"etcd": True}, {"data_directory": "/disk"}, {}, {}])
+    first, second, profiles = (
+        (tmp_path / "cluster" / path).rename(tmp_path / path.replace("/", "-"))
+        for path in ("hosts/127.0.0.2", "hosts/127.0.0.3", "profiles")
+    )
+    assert [str(path.relative_to(second)) for path in second.rglob("*.key")] == ["workers/1/identity.key"]
+    assert len(list(first.rglob("*.key"))) == 4 and not list(first.glob("*.key"))
+    worker = load_config(second / "workers/1/config.toml", WorkerConfig)
+    member = load_config(first / "metadata/0/config.toml", MemberConfig)
+    for config in (worker, member, *(load_config(path, Profile) for path in profiles.glob("*.toml"))):
+        assert load_config(config.cluster, ClusterConfig) == cluster
+        ssl.create_default_context(cafile=config.ca_certificate).load_cert_chain(config.certificate, config.private_key)
+    assert (worker.listen_address, cluster.worker_addresses[1]) == ("0.0.0.0:7403", "127.0.0.3:7403")
+    assert str(worker.data_directory) == "/disk/workers/1"
+    assert {
+        "--listen-peer-urls=https://0.0.0.0:7401",
+        "--initial-advertise-peer-urls=https://127.0.0.2:7401",
+        "--advertise-client-urls=https://127.0.0.2:7400",
+    } <= set(build_member_command(member, "new"))
+
+
+def test_operators_are_spread_evenly_and_the_largest_supplies_the_spares(tmp_path):
+    operators = "abcdabcdabcabcabaadeeea"
+    hosts = [{"operator": operator} for operator in operators]
+    cluster = create_cluster(tmp_path, hosts, privacy_threshold=2, fault_threshold=2, group_size=7)
+    assert cluster.worker_operators[21:] == ("a", "a")
+    groups = [Counter(cluster.worker_operators[start : start + 7]) for start in (0, 7, 14)]
+    for operator in set(operators):
+        counts = [group[operator] for group in groups]
+        assert max(counts) <= min(min(counts) + 1, 2)
+    for address, operator in zip(cluster.worker_addresses, cluster.worker_operators, strict=True):
+        assert operators[int(address.split(":")[0].split(".")[3]) - 2] == operator
+
+
+@pytest.mark.parametrize(
+    ("first_hosts", "message"),
+    [
+        ([{"operator": "a"}, {"operator": "a"}], "operator 'a' would have 2"),
+        ([{"workers": 2}], "operator '127.0.0.2' would have 2"),
+        ([{"address": "../a"}], "address must be"),
+        ([{"address": "127.0.0.2:80"}], "without a port"),
+        ([{}, {"address": "127.0.0.2"}], "listed 2 times"),
+        ([{"coordinator": False}], "at least one host"),
+        ([{}, {"coordinator": True}], "etcd = true"),
+        ([{}, {"workers": 0}], "has no worker"),
+        ([{"data_directory": "disk"}], "absolute path"),
+        ([{"listen_address": "name"}], "IPv4"),
+        ([{"base_port": 65533}], "above 65535"),
+        ([{"worker": 1}], "unknown field"),
+    ],
+)
+def test_invalid_inventory_creates_nothing(tmp_path, first_hosts, message):
+    remaining_count = 4 - sum(host.get("workers", 1) for host in first_hosts)
+    with pytest.raises(InvalidInputError, match=message):
+        create_cluster(tmp_path, first_hosts + [{}] * remaining_count)
+    assert not (tmp_path / "cluster").exists()
+
+
+def test_replacement_counts_current_and_former_members():
+    cluster = ClusterConfig(
+        cluster_id="0",
+        privacy_threshold=1,
+        fault_threshold=1,
+        group_size=4,
+        group_count=2,
+        worker_addresses=("",) * 12,
+        coordinator_addresses=(),
+        worker_operators=(*"abcd", *"fghi", *"aeej"),
+    )
+
+    def replace_worker(placement, worker_index):
+        return placement.replace_worker(cluster, worker_index, placement.spare_workers)
+
+    placement = replace_worker(replace_worker(Placement.create_initial(cluster), 0), 9)
+    assert (placement.groups[0], placement.spare_workers) == ((11, 1, 2, 3), (8, 10))
+    with pytest.raises(RefusedError, match="current or former workers in group 0"):
+        replace_worker(placement, 1)
+    assert replace_worker(placement, 4).groups[1] == (8, 5, 6, 7)
