@@ -16,7 +16,7 @@ PHASE_EVENT_COUNTS = {
     "acknowledgement": 3,
     "seal": 1,
     "protocol": 45,
-    "repair": 2,
+    "repair": 5,
     "commit": 4,
     "download": 12,
     "delete": 1,

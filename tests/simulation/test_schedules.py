@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from coded_kmeans.coordinator.attempt import Attempt
+from coded_kmeans.coordinator.leases import LeaseKeeper
 from coded_kmeans.coordinator.repairer import GroupRepairer
 from coded_kmeans.coordinator.requests import RequestHandler
 from coded_kmeans.worker.router import ATTEMPT_ID_BYTES, FrameRouter
@@ -18,7 +19,7 @@ from tests.simulation.scenario import PHASE_EVENT_COUNTS, draw_scenario
 
 REGRESSION_SEEDS = (644, 1023, 1413)
 """A coordinator is cut off from one group and holds the lease of another."""
-SEEDS = (*range(120), *REGRESSION_SEEDS)
+SEEDS = (*REGRESSION_SEEDS, *range(120))
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -88,6 +89,10 @@ def hide_pauses(monkeypatch):
     monkeypatch.setattr(RequestHandler, "_find_pause_reason", lambda *_: None)
 
 
+def keep_leases_of_partitioned_coordinator(monkeypatch):
+    monkeypatch.setattr(LeaseKeeper, "_exclude_partitioned", lambda _, live: live)
+
+
 def leak_attempts(monkeypatch):
     monkeypatch.setattr(FrameRouter, "end_attempt", lambda *_: None)
 
@@ -100,6 +105,7 @@ def leak_attempts(monkeypatch):
         (commit_before_storage, r"stored by \d workers"),
         (disable_repair, r"worker \d+ lacks"),
         (hide_pauses, r"S \+ 1 workers are down"),
+        (keep_leases_of_partitioned_coordinator, "timeout in step 'run the job'"),
         (leak_attempts, r"keeps \[Plan"),
     ],
 )
