@@ -5,6 +5,7 @@ import re
 import subprocess
 import sys
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -67,14 +68,12 @@ def ignore_attempt_tags(monkeypatch):
 
 
 def acknowledge_before_quorum(monkeypatch):
-    async def find_no_missing_objects(*_):
-        return []
-
     monkeypatch.setattr("coded_kmeans.client.share_writer.is_quorum_decided", lambda *_: True)
     monkeypatch.setattr("coded_kmeans.client.share_writer.check_quorum", lambda *_: None)
+    monkeypatch.setattr("coded_kmeans.client.share_writer.ShareWriter.wait_for_background_writes", mock.AsyncMock())
     for module in ("uploads", "lifecycle"):
         monkeypatch.setattr(f"coded_kmeans.coordinator.{module}.has_receipt_quorum", lambda *_: True)
-        monkeypatch.setattr(f"coded_kmeans.coordinator.{module}.find_missing_objects", find_no_missing_objects)
+        monkeypatch.setattr(f"coded_kmeans.coordinator.{module}.find_missing_objects", mock.AsyncMock(return_value=[]))
 
 
 def commit_before_storage(monkeypatch):
