@@ -7,4 +7,5 @@ from tests.faults.scenarios import SCENARIOS
 @pytest.mark.parametrize("name", SCENARIOS)
 def test_promises_hold_under_faults(name, tmp_path):
     report = run_scenario(SCENARIOS[name], tmp_path)
-    assert report.is_valid, report.format_text()
+    print(report.format_text())
+    assert report.is_valid

@@ -152,9 +152,9 @@ class Workload:
         self._recorder.record_event("rows", job_id=job_id, holder=holder, name=name, rows=encode_array(rows))
         return Upload(job_id, holder, name, rows)
 
-    def _send_upload(self, upload):
+    def _send_upload(self, upload, on_progress=None):
         def send(api):
-            return api.upload(upload.job_id, upload.rows, name=upload.name)
+            return api.upload(upload.job_id, upload.rows, name=upload.name, on_progress=on_progress)
 
         arguments = {"name": upload.name, "row_count": len(upload.rows)}
         return self._call_client(upload.holder, "upload", upload.job_id, arguments, send)
@@ -184,7 +184,7 @@ class Workload:
             "iteration_count": self._options.iteration_count,
         }
         cutoff_delay_seconds = (
-            generator.uniform(2, 5) if generator.random() < self._options.cutoff_probability else None
+            generator.uniform(2, 6) if generator.random() < self._options.cutoff_probability else None
         )
         job = self._retry_while_unknown(self._create_job, arguments, cutoff_delay_seconds)
         if job.outcome != "ok":
@@ -194,16 +194,7 @@ class Workload:
         self._job_ids.append(job_id)
 
         uploads_by_holder = run_concurrently(lambda holder: self._upload_early(job, job_index, holder), self._holders)
-        if cutoff := job.arguments["cutoff"]:
-            time.sleep(max(0, cutoff - time.time() - 0.3))
-
-        def race_closing(client):
-            client_generator = self._create_generator(job_index, client, "race")
-            time.sleep(client_generator.uniform(0, 0.4))
-            if client != ADMIN:
-                self._retry_while_unknown(self._send_upload, self._create_upload(job, client, "race", client_generator))
-            elif not cutoff:
-                self._retry_while_unknown(self._change_job, "seal_job", job_id)
+        self._race_closing(job, job_index)
 
         def upload_late(uploads):
             """Repeat earlier uploads, add a new one, and reuse a name with other rows."""
@@ -214,7 +205,6 @@ class Workload:
             for upload in (*uploads, late, conflicting):
                 self._retry_while_unknown(self._send_upload, upload)
 
-        run_concurrently(race_closing, self._profiles)
         if self._retry_while_unknown(self._change_job, "seal_job", job_id).outcome == "refused":  # It has no uploads.
             self._retry_while_unknown(self._change_job, "cancel_job", job_id)
         with ThreadPoolExecutor(1) as executor:
@@ -222,6 +212,30 @@ class Workload:
             self._wait_for_job_end(job_id)
         late_uploads.result()
         self._call_client(ADMIN, "list_tasks", job_id, {}, lambda api: {"tasks": api.list_tasks(job_id)})
+
+    def _race_closing(self, job, job_index):
+        """Every holder uploads just before the cutoff. Without one, the seal is sent when one is about to commit."""
+        cutoff, is_committing = job.arguments["cutoff"], threading.Event()
+
+        def report_progress(completed_row_count, row_count):
+            if completed_row_count == row_count:
+                is_committing.set()
+
+        def run_client(client):
+            generator = self._create_generator(job_index, client, "race")
+            if client != ADMIN:
+                upload = self._create_upload(job, client, "race", generator)
+                time.sleep(max(0, cutoff - time.time() - generator.uniform(0, 1)) if cutoff else 0)
+                try:
+                    self._retry_while_unknown(self._send_upload, upload, report_progress)
+                finally:
+                    is_committing.set()
+            elif not cutoff:
+                is_committing.wait()
+                time.sleep(generator.uniform(0, 0.15))
+                self._retry_while_unknown(self._change_job, "seal_job", job.response["job_id"])
+
+        run_concurrently(run_client, self._profiles)
 
     def _upload_early(self, job, job_index, holder):
         """Send one upload twice concurrently, and one from a faulty process that is not always retried."""
