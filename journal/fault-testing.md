@@ -1,0 +1,109 @@
+# Fault testing on real processes
+
+## Problem
+
+The system ran end to end, but no fault had been injected into real processes. The harness in `tests/faults/` was
+written by a model that had not written the system, from the design and the docs.
+
+```sh
+pytest tests/faults -n 8                                  # every scenario once, and the planted bugs
+python -m tests.faults.soak --output-directory DIR --seeds 10 --processes 4 [SCENARIO ...]
+python -m tests.faults.workload --profiles DIR --history FILE --seconds 300 --seed 1   # any cluster
+python -m tests.faults.checker FILE
+```
+
+## What is promised, and the check for it
+
+| Promise | Check |
+|---|---|
+| 1. An acknowledged upload is saved and survives S losses | It is in every later status, and its rows are in the results. |
+| 1. An upload is wholly in or wholly out, never twice; a retry returns the receipt, even after the seal | Every status lists a prefix of the final uploads, without duplicates. No acknowledged upload is later refused. |
+| 1. The cutoff is atomic; an unknown outcome is never reported as a refusal | Every status of a closed job has the same uploads. A refused upload, or one begun after the closing, is absent. |
+| 2. Reads are linearizable | No status or download is older than a read that completed before it began. Clients prefer different coordinators. |
+| 2. Results never change or vanish | Repeated downloads are equal. After the faults, each holder reads each iteration of each job. |
+| 2. Holders see only committed iterations and their own labels | The labels' names and lengths are the holder's included uploads. The administrator gets no result. |
+| 3. Bit-identical to Lloyd | Every download is compared with the checker's own quantization and integer Lloyd. |
+| 4. Privacy | Not observable by clients. The checker prints `NOT CHECKED`; the privacy audit covers it. |
+| 5. Iterations finish with at most S workers down | A job commits inside each `progress` window, while the fault is still in effect. Every job ends. |
+| 5. With more, the job pauses and resumes | A `paused` window has that state and at most one commit, whose objects may have been stored before. |
+
+The design also promises that pauses alone never abandon an attempt, that late workers can fetch the agreed deals, and
+that repair is small and not needed to finish a job. Logs and `benchmarks/repair.py` cover those below.
+
+## Design
+
+- **History.** Each operation has an `invoke` and a `complete` line, so a killed client leaves an unknown outcome. The
+  rows are in the file, so the checker needs nothing else. No search over orders is needed: a job's observable state
+  only grows, so each read is compared with the maximum of the reads that preceded it.
+- **Cluster.** Two groups of 7 (T = 1, S = 2), a spare, 2 coordinators and 3 etcd members. With Q = 5 and D = 2, S
+  losses out of Q copies leave exactly D + 1, so there is no slack that could hide a lost copy.
+- **Triggers.** Faults follow the clients' operations, not a timer: during an upload, a seal, a running pass or a
+  download, or directly after a client sees a commit. A protocol stage is hit at random, not selected.
+- **Patches.** A `sitecustomize` module patches the processes for a skewed clock, replayed frames and planted bugs. A
+  patch whose target was renamed stops the process, so it cannot become a silent no-op.
+- **Full disk.** `RLIMIT_FSIZE = 0` fails every write without privileges. It gives `EFBIG`, not `ENOSPC`, and does not
+  exercise the free-space check. SIGKILL of every process keeps the page cache, so it is not a power loss.
+
+Wrong guesses in the harness:
+
+| First version | Result | Change |
+|---|---|---|
+| Up to 16 bits of precision in the scenarios | About 16 s per iteration, against 3 s at low precision | The scenarios use 4 and 6 bits; the standalone workload uses 4, 10 and 16. |
+| The seal and the racing uploads each start after a random delay of up to 0.4 s | 149 of 150 uploads were refused, so there was no race | The seal is sent when one upload has stored its last segment. |
+| The seal trigger matched any `seal_job` | It sometimes fired on the repeated seal of a running job | It requires an open job without a cutoff. |
+
+## Planted bugs
+
+Each runs under a scenario that passes without it.
+
+| Bug | Defenses that had to be disabled | Verdict |
+|---|---|---|
+| Tags ignored | Attempt id, digest, surplus-answer check, row count check | Promise 3: results differ from Lloyd. |
+| Acknowledgement before the quorum | The client's quorum, the coordinator's receipt count and its inventory check | Promise 1: the acknowledged rows have one copy left and never reach a result. |
+| Commit before storage | The worker's durable write before it reports | Promise 2: committed iteration 1 is unreadable after SIGKILL. |
+
+With only the row count check left, the jobs with ignored tags failed before their first commit.
+
+## Findings
+
+No history of the unpatched system violated a promise. Two defects cost up to a minute each, which the checker
+tolerates; they showed in the timelines.
+
+### Dropped early frames (fixed)
+
+- **Symptom.** With S workers rotated every 1 or 5 s, iterations of 3 s stalled for 40 to 60 s. Sometimes the job was
+  `paused` with "2 links between workers fail", although no link had failed.
+- **Cause.** A resumed worker reads its peers' socket backlog before the coordinator's plans. Frames without a plan
+  were kept up to half the memory budget, and then dropped silently. The backlog of 23 ended attempts filled that
+  limit, so frames of the live attempt were lost: 6,347 frames on each of two workers in one run. It needs a memory
+  budget that is small against the socket buffers.
+- **Fix.** The limit is at least 8 MiB per group member. The next 20 runs dropped no frame.
+
+### Deals queued in a paused dealer (open)
+
+- **Symptom.** S workers resume, S others are paused at the same moment and stay paused. The attempt stalls, and is
+  abandoned after 60 s with "made no progress". The next attempt succeeds. Seen in 3 of 3 runs of `replay_messages`
+  after the fix above, whose repeated frames fill the socket buffers.
+- **Cause.** A temporary log line showed that the resumed workers lacked the deals of the newly paused dealers. Those
+  deals were still in the dealers' send queues, behind the backlog. Only the dealer has a deal, so a late worker cannot
+  fetch it, and the group has fewer than Q usable members until the dealer resumes.
+- **Prediction.** Deals of full-size batches exceed the socket buffers, so most rotations will stall the running attempt
+  until those dealers resume, or for 60 s.
+- **Options, not tried.** Abandon the attempt after a time proportional to its age when a responsive worker reports
+  that it lacks the deal of a silent dealer; or relay deals, encrypted for their receiver, through other workers.
+
+### A fast clock closes jobs early (by design)
+
+Any coordinator seals a job whose cutoff has passed on its own clock. With one clock 3 s fast, jobs with a near cutoff
+failed with "no rows were uploaded before the cutoff". No acknowledged upload was lost, but such a job cannot be retried.
+
+## Repair
+
+`python benchmarks/repair.py`: one group of 48, T = S = 5, 200,000 rows, d = 32, k = 64, one run. All three results
+equal the reference.
+
+| Quantity | Bytes |
+|---|---|
+| One assignment pass (the mean of a pass with totals and one without) | 6,543,417,164 |
+| Repair of S wiped workers | 198,673,888, or 3.04% of a pass (target: at most 5%) |
+| Repair while the job finishes with S workers down | 0 |
