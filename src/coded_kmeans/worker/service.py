@@ -72,8 +72,11 @@ class Worker:
             max(cluster.worker_memory_budget_bytes // 2, cluster.group_size * PEER_BACKLOG_BYTES)
         )
         self._mesh = Mesh(network, index, cluster.worker_addresses, self._router.route_frame)
-        self._handler = RequestHandler(cluster, self._store, self._stages, lambda: self._mesh.sent_bytes)
+        self._handler = RequestHandler(cluster, self._store, self._stages, self.get_sent_bytes)
         self._tasks = asyncio.TaskGroup()
+
+    def get_sent_bytes(self) -> int:
+        return self._mesh.sent_bytes
 
     async def serve(self, listen_address: str) -> None:
         """Run until cancelled."""
