@@ -71,15 +71,17 @@ class Summation:
             return one_hot
         bits = (await self._conversion.run(session, labels)).reshape(len(labels), -1)
         session.enter_stage("one-hot")
+
+        def split_rows(index: int, upper: Array) -> None:
+            one_hot[1 << index :][: len(upper)] = upper
+            one_hot[: len(upper)] = PRIME_FIELD.subtract(one_hot[: len(upper)], upper)
+
         for index, bit in enumerate(bits):
             lower = one_hot[: self._count_splits(index)]
-            upper = await session.channel.compute(functools.partial(PRIME_FIELD.multiply, lower, bit), lower.size)
+            upper = await session.channel.compute(functools.partial(PRIME_FIELD.multiply, lower, bit), lower.nbytes)
             if index:
                 upper = await self._splits[index - 1].run(session, upper)
-            one_hot[1 << index :][: len(lower)] = upper
-            lower[...] = await session.channel.compute(
-                functools.partial(PRIME_FIELD.subtract, lower, upper), lower.size
-            )
+            await session.channel.compute(functools.partial(split_rows, index, upper), upper.nbytes)
         return one_hot
 
     async def run(self, session: Session, rows: Array, labels: Array) -> Array:

@@ -55,7 +55,7 @@ class BinaryConversion:
     async def run(self, session: Session, shares: Array) -> Array:
         sums = await self._adders.run(session, await self._exchange_coordinates(session, shares))
         bits = sums.reshape(len(self._exchange.code.pivots), self._bit_count, -1).swapaxes(0, 1)
-        return bits.reshape(self._bit_count, -1)[:, : self._unit_count]
+        return await session.channel.compute(lambda: bits.reshape(len(bits), -1)[:, : self._unit_count], bits.nbytes)
 
 
 @functools.cache

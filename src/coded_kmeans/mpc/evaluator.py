@@ -25,17 +25,25 @@ class CircuitEvaluation:
             for layer in circuit.layers[:-1]
         ]
 
-    async def run(self, session: Session, inputs: Array) -> Array:
-        """Return outputs[wire, polynomial] for inputs[..., polynomial]."""
-        circuit = self._circuit
-        wires = np.empty((circuit.row_count, self._width), np.uint8)
-        wires[ZERO], wires[ONE] = 0, ONES
-        wires[FIRST_INPUT : FIRST_INPUT + circuit.input_count].reshape(inputs.shape)[...] = inputs
-        del inputs
-        for index, layer in enumerate(circuit.layers):
-            run_gates = functools.partial(BINARY_FIELD.run_gates, wires, layer.gates)
-            await session.channel.compute(run_gates, len(layer.gates) * self._width // 8)
-            if index < circuit.depth:
-                products = wires[circuit.product_start :][: len(layer.destinations)]
-                wires[layer.destinations] = await self._reshares[index].run(session, products)
-        return wires[circuit.outputs]
+    def _run_layer(self, wires: Array, index: int, values: Array) -> Array:
+        """Store the inputs or the previous layer's products. Return this layer's products, or finally the outputs."""
+        circuit, layer = self._circuit, self._circuit.layers[index]
+        if index:
+            wires[circuit.layers[index - 1].destinations] = values
+        else:
+            wires[ZERO], wires[ONE] = 0, ONES
+            wires[FIRST_INPUT : FIRST_INPUT + circuit.input_count].reshape(values.shape)[...] = values
+        BINARY_FIELD.run_gates(wires, layer.gates)
+        if index == circuit.depth:
+            return np.take(wires, circuit.outputs, axis=0)
+        return wires[circuit.product_start :][: len(layer.destinations)]
+
+    async def run(self, session: Session, values: Array) -> Array:
+        """Return outputs[wire, polynomial] for the inputs values[..., polynomial]."""
+        wires = np.empty((self._circuit.row_count, self._width), np.uint8)
+        for index, layer in enumerate(self._circuit.layers):
+            byte_count = values.nbytes + len(layer.gates) * self._width // 8
+            values = await session.channel.compute(functools.partial(self._run_layer, wires, index, values), byte_count)
+            if index < self._circuit.depth:
+                values = await self._reshares[index].run(session, values)
+        return values
