@@ -8,7 +8,7 @@ import msgspec
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.errors import InvalidInputError
 
-DEFAULT_MEMORY_BUDGET_BYTES = 4 * 2**30
+DEFAULT_MEMORY_BUDGET_BYTES = 5 * 2**30
 
 
 class Config(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -29,6 +29,8 @@ STALL_SECONDS = 8.0
 """How long an attempt may go without progress when waiting cannot help, for example after a lost message."""
 PAUSED_STALL_SECONDS = 60.0
 """The same when a silent member may still resume and deliver what the others are waiting for."""
+BLOCKED_SECONDS = 1.25
+"""Without progress for this long, an attempt is not using the links."""
 LINGER_SECONDS = 1.0
 REPORTED_LINK_COUNT = 8
 
@@ -85,7 +87,11 @@ class Attempt:
         self._finished = self._failed = 0
         self._last_failure = "their connections closed"
         self._error: AttemptLostError | None = None
-        self._started_at = self._loop.time()
+        self._started_at = self._progressed_at = self._loop.time()
+
+    @property
+    def is_blocked(self) -> bool:
+        return self._loop.time() > self._progressed_at + BLOCKED_SECONDS
 
     def _broadcast(self, message: CoordinatorMessage) -> None:
         header = msgspec.msgpack.encode(message)
@@ -165,7 +171,7 @@ class Attempt:
             can_waiting_help = live != responsive and self._has_quorums(responsive)
             timeout_seconds = timeout_factor * (PAUSED_STALL_SECONDS if can_waiting_help else STALL_SECONDS)
             if progress != previous or not self._has_quorums(self._get_responsive_positions()):
-                timeout_fraction = 0.0
+                timeout_fraction, self._progressed_at = 0.0, now
             else:  # A long gap means that this process was paused, which says nothing about the workers.
                 timeout_fraction += min(now - checked_at, 10 * TICK_SECONDS) / timeout_seconds
             checked_at = now

@@ -6,12 +6,12 @@ from collections.abc import Collection
 
 from coded_kmeans.api.control import TransferTask
 from coded_kmeans.coordinator.attempt import Attempt, AttemptLostError
-from coded_kmeans.coordinator.catalog import TOMBSTONE_PREFIX, TaskKey, TaskResult
+from coded_kmeans.coordinator.catalog import TOMBSTONE_PREFIX, TaskKey, TaskKind, TaskResult
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.lifecycle import fail_job
 from coded_kmeans.coordinator.progress import ReadyTask
 from coded_kmeans.coordinator.repairer import GroupRepairer
-from coded_kmeans.coordinator.sizing import BATCHES_IN_FLIGHT
+from coded_kmeans.coordinator.sizing import BATCHES_IN_FLIGHT, SPARE_BATCH_COUNT
 from coded_kmeans.coordinator.waiting import RETRY_SECONDS, repeat_forever
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.mpc.messages import build_mask
@@ -33,12 +33,13 @@ class GroupDriver:
         self._repairer = GroupRepairer(context, group_index, self._fence_revision)
         self._tasks = asyncio.TaskGroup()
         self._running: dict[TaskKey, asyncio.Task[None]] = {}
+        self._attempts: dict[TaskKey, Attempt] = {}
 
     async def run(self) -> None:
         async with self._tasks:
             self._tasks.create_task(self._repairer.repair_needed_forever())
             self._tasks.create_task(self._repairer.repair_background_forever())
-            await repeat_forever(self._schedule_tasks, self._context.view.changed, period_seconds=1.0)
+            await repeat_forever(self._schedule_tasks, self._context.view.changed, period_seconds=0.25)
 
     async def _schedule_tasks(self) -> None:
         ready = {
@@ -50,9 +51,14 @@ class GroupDriver:
         for key in [key for key, task in self._running.items() if key not in ready or task.done()]:
             self._running.pop(key).cancel()
         for key, task in ready.items():
-            peer_count = sum(running.kind == key.kind for running in self._running)
-            if key not in self._running and (key.kind == "scatter" or peer_count < BATCHES_IN_FLIGHT):
+            if key not in self._running and self._has_capacity(key.kind):
                 self._running[key] = self._tasks.create_task(self._run_task(task))
+
+    def _has_capacity(self, kind: TaskKind) -> bool:
+        """An attempt that waits for a paused worker is kept, and the others go on with a further batch meanwhile."""
+        peers = [key for key in self._running if key.kind == kind]
+        blocked_count = sum(key in self._attempts and self._attempts[key].is_blocked for key in peers)
+        return kind == "scatter" or len(peers) < BATCHES_IN_FLIGHT + min(blocked_count, SPARE_BATCH_COUNT)
 
     def _get_workers(self, ready: ReadyTask) -> list[tuple[int, ...]]:
         receivers = [ready.task.receiving_group_index] if isinstance(ready.task, TransferTask) else []
@@ -128,12 +134,15 @@ class GroupDriver:
             pass_index=key.pass_index,
             excluded_workers=excluded_workers,
         )
+        self._attempts[key] = attempt
         try:
             with self._repairer.prioritize(ready.task.inputs, is_blocking=False):
                 await attempt.run(timeout_factor, on_agreement=lambda: context.stalls.pop(key, None))
         except BaseException:
             attempt.end()
             raise
+        finally:
+            self._attempts.pop(key, None)
         self._tasks.create_task(attempt.linger()).add_done_callback(lambda _: attempt.end())
         return attempt.plan.attempt_id.hex()
 

@@ -11,6 +11,8 @@ from coded_kmeans.net.interface import MAXIMUM_PAYLOAD_BYTES
 
 BATCHES_IN_FLIGHT = 2
 """While one batch computes or waits for a quorum, the other uses the links."""
+SPARE_BATCH_COUNT = 1
+"""Further batches that may start while others are blocked."""
 MAXIMUM_SEGMENT_BLOCKS = 1024
 MAXIMUM_SEGMENT_BYTES = 2**20
 """Of one worker's share."""
@@ -29,7 +31,7 @@ def choose_batch_block_limit(cluster: ClusterConfig, parameters: JobParameters) 
     cost = preprocessing.predict_cost()
     memory_bytes = cost.sent_bytes + 2 * _PROBE_BLOCK_COUNT * count_block_bytes(parameters)
     scale = min(
-        cluster.worker_memory_budget_bytes / BATCHES_IN_FLIGHT / memory_bytes,
+        cluster.worker_memory_budget_bytes / (BATCHES_IN_FLIGHT + SPARE_BATCH_COUNT) / memory_bytes,
         MAXIMUM_PAYLOAD_BYTES / 8 / cost.largest_message_bytes,
     )
     return max(int(scale * _PROBE_BLOCK_COUNT), 1)
