@@ -14,6 +14,7 @@ from coded_kmeans.errors import (
 
 if TYPE_CHECKING:
     from coded_kmeans.client.async_client import AsyncClient
+    from coded_kmeans.client.initial_centers import fit_initial_centers
     from coded_kmeans.client.job_file import JobSpec, load_job
     from coded_kmeans.client.result import Result
     from coded_kmeans.client.sync_client import Client
@@ -23,6 +24,7 @@ else:
         "Client": "sync_client",
         "JobSpec": "job_file",
         "Result": "result",
+        "fit_initial_centers": "initial_centers",
         "load_job": "job_file",
     }
 
@@ -44,5 +46,6 @@ __all__ = [
     "RefusedError",
     "Result",
     "UnavailableError",
+    "fit_initial_centers",
     "load_job",
 ]

@@ -13,6 +13,10 @@ class NotFoundError(InvalidInputError):
     """The named job, upload or iteration does not exist."""
 
 
+class EmptySourceError(InvalidInputError):
+    """A valid file or table has no rows."""
+
+
 class RefusedError(CodedKMeansError):
     """The request is well formed, had no effect, and is not allowed in the current state."""
 

@@ -48,6 +48,8 @@ def test_comparison_finds_a_difference_in_any_iteration(iteration, field, corrup
         reference.run_iteration(read_chunks(job, *(holder.source for holder in holders)))
         for holder in holders:
             holder.results[index] = Result(
+                job_id="job",
+                parameters=job.parameters,
                 iteration=index,
                 is_final=index == 2,
                 cluster_centers_=reference.centers,

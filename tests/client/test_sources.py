@@ -72,7 +72,7 @@ def test_npy_versions_with_one_dimension(tmp_path, version):
 INVALID_FILES = {
     "missing.npy": (None, "No such file"),
     "missing.parquet": (None, "No such file"),
-    "text.csv": (b"1,2\n", "expected a .npy or .parquet file"),
+    "text.xlsx": (b"1,2\n", "unsupported file type"),
     "zero_bytes.npy": (b"", "not a .npy file"),
     "text.npy": (b"1,2,3,4,5,6\n", "not a .npy file"),
     "truncated_header.npy": (serialize_npy(ROWS)[:40], "not a .npy file"),

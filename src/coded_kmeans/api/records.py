@@ -23,6 +23,15 @@ _RECORD_NAME_PATTERN = re.compile(
 )
 
 
+class Withdrawal(msgspec.Struct, frozen=True):
+    """The tombstone of an upload. Its fields determine the names of the segments that it releases."""
+
+    upload_id: str
+    holder: str
+    fingerprint: str
+    row_count: int
+
+
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     job_id: str
     parameters: JobParameters
@@ -36,13 +45,22 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     reason: str | None = None
     row_count: int = 0
     upload_count: int = 0
+    """Includes withdrawn uploads. It is the next manifest's `sequence`."""
     batch_sizes: tuple[tuple[int, ...], ...] = ()
     """The segment count of each batch of each group. Set by the seal."""
     committed_iteration: int = 0
     sealed_at: float | None = None
     ended_at: float | None = None
     state_version: int = 0
-    """The number of times that the job has failed, been cancelled or been retried."""
+    """The number of times that the job has failed, been cancelled, been retried or had an upload withdrawn."""
+    name: str | None = None
+    required_holders: tuple[str, ...] = ()
+    withdrawals: tuple[Withdrawal, ...] = ()
+    """Append-only."""
+
+    @property
+    def withdrawn_ids(self) -> set[str]:
+        return {withdrawal.upload_id for withdrawal in self.withdrawals}
 
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True):
@@ -54,6 +72,12 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     fingerprint: str
     segments: tuple[Segment, ...]
     receipts: tuple[bytes, ...]
+    version: int = 0
+    """The number of withdrawn uploads that had the same holder and name."""
+
+    @property
+    def upload_id(self) -> str:
+        return compute_upload_id(self.holder, self.name, self.version)
 
     @property
     def row_count(self) -> int:
@@ -88,6 +112,15 @@ class Batch:
         return sum(segment.row_count for segment in self.segments)
 
 
+def compute_upload_id(holder: str, name: str, version: int) -> str:
+    return compute_token(holder, name, version)
+
+
+def list_missing_holders(job: JobRecord, manifests: Iterable[Manifest]) -> tuple[str, ...]:
+    holders = {manifest.holder for manifest in manifests}
+    return tuple(holder for holder in job.required_holders if holder not in holders)
+
+
 def list_group_segments(manifests: Iterable[Manifest], group_index: int) -> list[Segment]:
     return [segment for manifest in manifests for segment in manifest.segments if segment.group_index == group_index]
 
@@ -111,8 +144,8 @@ def format_job_name(job_id: str, state_version: int) -> str:
     return format_object_name(job_id, "job", state_version)
 
 
-def format_manifest_name(job_id: str, manifest: Manifest) -> str:
-    return format_object_name(job_id, "manifest", compute_token(manifest.holder, manifest.name))
+def format_manifest_name(job_id: str, upload: Manifest | Withdrawal) -> str:
+    return format_object_name(job_id, "manifest", upload.upload_id)
 
 
 def format_placement_name(spare_count: int) -> str:

@@ -13,6 +13,10 @@ from coded_kmeans.lloyd.parameters import JobParameters
 
 JobState: TypeAlias = Literal["open", "running", "paused", "succeeded", "failed", "cancelled"]
 Name: TypeAlias = Annotated[str, msgspec.Meta(min_length=1, max_length=255)]
+HolderName: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z")]
+HolderNames: TypeAlias = Annotated[tuple[HolderName, ...], msgspec.Meta(max_length=1024)]
+JobName: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A(?![0-9A-Fa-f]{16}\Z)[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z")]
+"""Never a job id, so one argument can be either."""
 Groups: TypeAlias = tuple[tuple[int, ...], ...]
 """The worker index at each position of each group."""
 
@@ -58,6 +62,8 @@ class UploadReceipt(Message, frozen=True):
     holder: str
     name: str
     row_count: int
+    clipped_value_count: int = 0
+    """Set by the uploading client in its return value. It is never sent to the service."""
 
 
 class JobStatus(Message, frozen=True, kw_only=True):
@@ -76,6 +82,10 @@ class JobStatus(Message, frozen=True, kw_only=True):
     created_at: float
     sealed_at: float | None
     ended_at: float | None
+    name: str | None = None
+    missing_holders: tuple[str, ...] = ()
+    """The required holders that have no upload."""
+    withdrawal_count: int = 0
 
 
 class ListJobs(Message, frozen=True):
@@ -122,6 +132,8 @@ class BeginUpload(Message, frozen=True):
     row_count: Annotated[int, msgspec.Meta(ge=1)]
     fingerprint: Token
     """A MAC of job id, name and quantized rows under a key that only the holder has. It identifies a retry."""
+    withdrawal_count: Annotated[int, msgspec.Meta(ge=0)] = 0
+    """From a JobStatus read at the start of the upload. A later withdrawal of `name` invalidates the request."""
 
 
 class PlannedSegment(Message, frozen=True):
@@ -153,6 +165,31 @@ class MissingSegments(Message, frozen=True):
     indexes: tuple[int, ...]
 
 
+class ListUploads(Message, frozen=True):
+    """Answered by UploadList."""
+
+    job_id: JobId
+
+
+class StoredUpload(Message, frozen=True):
+    upload_id: str
+    name: str
+    row_count: int
+    fingerprint: str
+
+
+class UploadList(Message, frozen=True):
+    uploads: tuple[StoredUpload, ...]
+    """The caller's uploads, in the order of their acknowledgement."""
+
+
+class WithdrawUpload(Message, frozen=True):
+    """Answered by Done. RefusedError if the job is closed and still contains the upload."""
+
+    job_id: JobId
+    upload_id: Token
+
+
 # Requests to a coordinator, from an administrator.
 
 
@@ -164,6 +201,8 @@ class CreateJob(Message, frozen=True):
     cutoff: float | None
     initial_centers: tuple[Encoding, ...]
     """One independent encoding per group, stored with key INITIAL_CENTERS_KEY."""
+    name: JobName | None = None
+    required_holders: HolderNames = ()
 
 
 INITIAL_CENTERS_KEY = "0" * 32
@@ -208,6 +247,8 @@ CoordinatorRequest: TypeAlias = (
     | LocateResult
     | BeginUpload
     | CommitUpload
+    | ListUploads
+    | WithdrawUpload
     | CreateJob
     | ChangeJob
     | ListTasks

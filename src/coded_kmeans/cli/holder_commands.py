@@ -1,12 +1,14 @@
-"""`coded-kmeans upload` and `coded-kmeans download`."""
+"""`coded-kmeans upload`, `uploads`, `withdraw` and `download`."""
 
+from dataclasses import astuple
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from coded_kmeans.cli.options import JobId, OutputDirectory, Profile, open_client
-from coded_kmeans.cli.output import format_value
+from coded_kmeans.cli.options import AsJson, DataPaths, JobId, OutputDirectory, Profile, open_client
+from coded_kmeans.cli.output import format_value, print_json, print_table
+from coded_kmeans.errors import InvalidInputError
 
 app = typer.Typer()
 
@@ -14,18 +16,53 @@ app = typer.Typer()
 @app.command("upload")
 def upload_rows(
     job_id: JobId,
-    data_file: Annotated[Path, typer.Argument(metavar="FILE", help="A .npy or .parquet file with one row per record.")],
+    data_paths: DataPaths,
     profile: Profile,
     name: Annotated[
         str | None, typer.Option(help="Identifies the upload among this holder's. Default: the file name.")
     ] = None,
+    is_dry_run: Annotated[
+        bool, typer.Option("--dry-run", help="Validate the rows and count their quantization levels. Send nothing.")
+    ] = False,
 ) -> None:
-    """Upload a holder's rows as shares. Repeating an upload never counts rows twice."""
+    """Upload a holder's rows as shares. All paths form one upload, and repeating it never counts rows twice."""
     from coded_kmeans.cli.progress import show_progress
 
+    if is_dry_run:
+        with open_client(profile) as client, show_progress("Validating the rows"):
+            check = client.check_upload(job_id, data_paths)
+        print_table([("FILE", "ROWS"), *check.row_counts.items()])
+        print()
+        print_table([("FEATURE", "AVAILABLE LEVELS", "USED LEVELS", "CLIPPED VALUES"), *map(astuple, check.features)])
+        print(f"\nAll {sum(check.row_counts.values())} rows are valid. Nothing was sent.")
+        return
     with open_client(profile) as client, show_progress("Uploading") as progress:
-        receipt = client.upload(job_id, data_file, name=name, on_progress=progress.update)
-    print(f"Saved {receipt.row_count} rows of holder {receipt.holder} as {format_value(receipt.name)}")
+        receipt = client.upload(job_id, data_paths, name=name, on_progress=progress.update)
+    clipping = f"; clipped {receipt.clipped_value_count} values" if receipt.clipped_value_count else ""
+    print(f"Saved {receipt.row_count} rows of holder {receipt.holder} as {format_value(receipt.name)}{clipping}")
+
+
+@app.command("uploads")
+def list_uploads(job_id: JobId, profile: Profile, as_json: AsJson = False) -> None:
+    """Print this holder's uploads, in the order of their labels."""
+    with open_client(profile) as client:
+        uploads = client.list_uploads(job_id)
+    if as_json:
+        print_json([{"name": upload.name, "row_count": upload.row_count} for upload in uploads])
+    else:
+        print_table([("NAME", "ROWS"), *((upload.name, upload.row_count) for upload in uploads)])
+
+
+@app.command("withdraw")
+def withdraw_upload(
+    job_id: JobId,
+    name: Annotated[str, typer.Argument(metavar="NAME", help="The upload's name, as `uploads` prints it.")],
+    profile: Profile,
+) -> None:
+    """Remove one of this holder's uploads from an open job."""
+    with open_client(profile) as client:
+        client.withdraw_upload(job_id, name)
+    print(f"Withdrew {format_value(name)}")
 
 
 @app.command("download")
@@ -34,12 +71,31 @@ def download_result(
     output_directory: OutputDirectory,
     profile: Profile,
     iteration: Annotated[int | None, typer.Option(min=1, help="Default: the latest committed iteration.")] = None,
+    data_paths: Annotated[
+        list[Path] | None,
+        typer.Option(
+            "--verify",
+            metavar="PATH",
+            help="Recompute the labels of one upload and write labels.parquet. Repeat it for each uploaded path.",
+        ),
+    ] = None,
+    id_column: Annotated[
+        str | None, typer.Option(help="A column of the --verify files to copy into labels.parquet.")
+    ] = None,
 ) -> None:
     """Download the centers and this holder's labels."""
     from coded_kmeans.cli.progress import show_progress
 
-    with open_client(profile) as client, show_progress("Downloading") as progress:
-        result = client.download(job_id, iteration=iteration, on_progress=progress.update)
-    result.save(output_directory)
+    if id_column is not None and not data_paths:
+        raise InvalidInputError("--id-column needs --verify with the uploaded files, which contain the ids")
+    with open_client(profile) as client:
+        with show_progress("Downloading") as progress:
+            result = client.download(job_id, iteration=iteration, on_progress=progress.update)
+        if data_paths:
+            with show_progress("Verifying"):
+                name = client.verify_result(result, data_paths, output_directory=output_directory, id_column=id_column)
+            print(f"Verified {len(result.labels_by_upload[name])} labels of upload {format_value(name)}")
+        else:
+            result.save(output_directory)
     finality = "final" if result.is_final else "not final"
-    print(f"Saved iteration {result.iteration} ({finality}) to {format_value(output_directory)}")
+    print(f"Saved iteration {result.iteration} ({finality}) of job {result.job_id} to {format_value(output_directory)}")

@@ -67,9 +67,10 @@ def list_jobs(profile: Profile, as_json: AsJson = False) -> None:
         print_json(jobs)
         return
     rows = [
-        (job.job_id, job.state, _format_iteration(job), job.row_count, _format_time(job.created_at)) for job in jobs
+        (job.job_id, job.state, _format_iteration(job), job.row_count, _format_time(job.created_at), job.name)
+        for job in jobs
     ]
-    print_table([("JOB", "STATE", "ITERATION", "ROWS", "CREATED"), *rows])
+    print_table([("JOB", "STATE", "ITERATION", "ROWS", "CREATED", "NAME"), *rows])
 
 
 @app.command("cancel")
@@ -99,10 +100,12 @@ def _print_status(status: "JobStatus", as_json: bool) -> None:
         return
     rows = [
         ("job", status.job_id),
+        ("name", status.name),
         ("state", status.state),
         ("reason", status.reason),
         ("committed iteration", _format_iteration(status)),
         ("rows", status.row_count),
+        ("missing holders", list(status.missing_holders) or None),
         ("created", _format_time(status.created_at)),
         ("cutoff", _format_time(status.cutoff)),
         ("sealed", _format_time(status.sealed_at)),

@@ -50,12 +50,12 @@ class LocalClusterOptions:
 def simulate_holders(
     options: LocalClusterOptions, job: JobSpec, sources: Sequence[RowSource]
 ) -> tuple[list[Result], list[Comparison]]:
-    """Run `job` with one holder per source, ignoring its cutoff. Return each holder's final result."""
+    """Run `job` with one holder per source, without cutoff or required holders. Return the final results."""
     with options.start_cluster(len(sources)) as cluster:
         profile_directory = cluster.directory / "profiles"
         holders = create_holders(profile_directory, sources)
         with Client(profile_directory / ADMINISTRATOR_PROFILE_NAME) as client:
-            job_id = client.create_job(replace(job, cutoff=None))
+            job_id = client.create_job(replace(job, cutoff=None, required_holders=()))
             upload_all(holders, job_id)
             seal_and_wait(client, job_id)
         results = download_all(holders, job_id)

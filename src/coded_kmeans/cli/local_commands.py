@@ -1,4 +1,4 @@
-"""Commands that need no existing cluster: `demo`, `simulate`, `reference` and `benchmark`."""
+"""Commands that need no existing cluster: `demo`, `simulate`, `reference`, `fit-centers` and `benchmark`."""
 
 from pathlib import Path
 from typing import Annotated
@@ -7,9 +7,9 @@ import typer
 
 from coded_kmeans.cli import options
 from coded_kmeans.cli.output import format_value, print_json
-from coded_kmeans.errors import CodedKMeansError
+from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 
-DataFiles = Annotated[list[Path], typer.Argument(metavar="FILE...", help="One .npy or .parquet file per holder.")]
+DataFiles = Annotated[list[Path], typer.Argument(metavar="FILE...", help="One .npy, .parquet or .csv file per holder.")]
 
 app = typer.Typer()
 
@@ -69,6 +69,38 @@ def compute_reference(
         labels = [map(reference.assign, read_chunks(job, input_file.source)) for input_file in inputs]
         save_results(output_directory, job, reference.centers, reference.quantized_centers, inputs, labels)
     print(f"Saved iteration {iteration_count} to {format_value(output_directory)}")
+
+
+@app.command("fit-centers")
+def fit_centers(
+    job_file: options.JobFile,
+    data_paths: options.DataPaths,
+    output_file: Annotated[Path, typer.Option("--output", help="The .npy file for the centers.")],
+    minimum_row_count: Annotated[int, typer.Option("--minimum-rows", min=2, help="Rows per mean.")] = 20,
+) -> None:
+    """Compute initial centers from one member's local rows. They are means, never single rows."""
+    import numpy as np
+
+    from coded_kmeans.client.initial_centers import fit_initial_centers
+    from coded_kmeans.client.job_file import open_job_file
+    from coded_kmeans.client.result import open_atomic_file
+
+    if output_file.suffix != ".npy" or output_file.resolve() in map(Path.resolve, data_paths):
+        raise InvalidInputError(f"--output must be a .npy file that is not an input, got {output_file}")
+    with open_job_file(job_file) as job:
+        if job.cluster_count is None:
+            raise InvalidInputError("fit-centers needs cluster_count")
+    centers = fit_initial_centers(
+        data_paths,
+        cluster_count=job.cluster_count,
+        feature_names=job.feature_names,
+        lower_bounds=job.lower_bounds,
+        upper_bounds=job.upper_bounds,
+        minimum_row_count=max(minimum_row_count, job.minimum_cluster_size),
+    )
+    with open_atomic_file(output_file) as file:
+        np.save(file, centers, allow_pickle=False)
+    print(f"Saved {len(centers)} centers to {format_value(output_file)}")
 
 
 @app.command("benchmark")

@@ -44,7 +44,7 @@ def load_inputs(job_file: Path, data_files: Sequence[Path], output_directory: Pa
     inputs: list[InputFile] = []
     with show_progress("Validating the input files") as progress:
         for labels_path, path in data_files_by_labels_path.items():
-            source, row_count = open_source(path), 0
+            source, row_count = open_source(path, job.parameters.feature_names), 0
             for chunk in read_chunks(job, source):
                 check_rows(chunk, job.parameters, source.name, row_count)
                 row_count += len(chunk)
@@ -76,8 +76,9 @@ def save_results(
         with open_atomic_file(output_directory / f"{name}.npy") as file:
             np.save(file, array, allow_pickle=False)
     summary = {"format_version": RESULT_FORMAT_VERSION, "iteration": job.parameters.iteration_count, "is_final": True}
+    summary_json = json.dumps(summary | {"feature_names": job.parameters.feature_names}, indent=2)
     with open_atomic_file(output_directory / "result.json") as file:
-        file.write(f"{json.dumps(summary, indent=2)}\n".encode())
+        file.write(f"{summary_json}\n".encode())
 
 
 def _save_labels(input_file: InputFile, chunks: Iterable[NDArray[Any]]) -> None:

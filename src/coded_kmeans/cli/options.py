@@ -9,7 +9,10 @@ if TYPE_CHECKING:
     from coded_kmeans.client.sync_client import Client
 
 JobFile = Annotated[Path, typer.Argument(metavar="JOB_FILE", help="The job's TOML file.")]
-JobId = Annotated[str, typer.Argument(metavar="JOB", help="The id that `job create` printed.")]
+JobId = Annotated[str, typer.Argument(metavar="JOB", help="A job id, or a name for the newest job that has it.")]
+DataPaths = Annotated[
+    list[Path], typer.Argument(metavar="PATH...", help=".npy, .parquet, .csv or .tsv files, or directories of them.")
+]
 Profile = Annotated[Path, typer.Option("--profile", help="A client profile, such as DIR/profiles/admin.toml.")]
 OutputDirectory = Annotated[Path, typer.Option("--output-directory", help="The directory for the result files.")]
 AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]

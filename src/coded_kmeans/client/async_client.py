@@ -9,7 +9,6 @@ from typing import Any, Literal, Self, TypeAlias
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from coded_kmeans.api import requests
 from coded_kmeans.api.config import ClusterConfig
@@ -19,12 +18,13 @@ from coded_kmeans.client.download import download_result
 from coded_kmeans.client.job_file import JobSpec, load_job
 from coded_kmeans.client.peers import generate_backoff_delays
 from coded_kmeans.client.result import Result
+from coded_kmeans.client.row_check import RowCheck, check_sources
 from coded_kmeans.client.session import ProgressCallback, Session
 from coded_kmeans.client.share_writer import ShareWriter, StoredEncoding
-from coded_kmeans.client.sources import RowSource, open_source
+from coded_kmeans.client.source_files import UploadData, open_sources
 from coded_kmeans.client.task_scope import TaskScope
 from coded_kmeans.client.upload import upload_rows
-from coded_kmeans.errors import CodedKMeansError, InvalidInputError, UnavailableError
+from coded_kmeans.errors import CodedKMeansError, InvalidInputError, NotFoundError, UnavailableError
 from coded_kmeans.lloyd.limits import check_job_limits
 from coded_kmeans.lloyd.quantization import quantize_rows
 from coded_kmeans.lloyd.shares import encode_centers
@@ -34,7 +34,6 @@ DEFAULT_TIMEOUT_SECONDS = 60.0
 MAXIMUM_POLL_INTERVAL_SECONDS = 0.2
 METRICS_TIMEOUT_SECONDS = 10.0
 
-UploadData: TypeAlias = str | os.PathLike[str] | NDArray[Any] | RowSource
 StatusCallback: TypeAlias = Callable[[JobStatus], None]
 
 
@@ -82,27 +81,56 @@ class AsyncClient:
             await writer.wait_for_background_writes()
         encodings = tuple(encoding.create_message() for encoding in stored_encodings)
         cutoff = job.cutoff.timestamp() if job.cutoff else None
-        request = requests.CreateJob(job_id, job.parameters, cutoff, encodings)
+        request = requests.CreateJob(job_id, job.parameters, cutoff, encodings, job.name, job.required_holders)
         await self._coordinators.call(request, JobStatus, fail_fast=False)
         return job_id
 
     async def upload(
         self, job_id: str, data: UploadData, *, name: str | None = None, on_progress: ProgressCallback | None = None
     ) -> UploadReceipt:
-        _check_job_id(job_id)
-        source = await asyncio.to_thread(open_source, data)
+        job_id = await self._resolve_job(job_id)
         on_progress = on_progress or _ignore_progress
-        return await upload_rows(self._session, self._fingerprint_key, job_id, source, name, on_progress)
+        return await upload_rows(self._session, self._fingerprint_key, job_id, data, name, on_progress)
+
+    async def check_upload(self, job_id: str, data: UploadData) -> RowCheck:
+        parameters = (await self.get_status(job_id)).parameters
+        return await asyncio.to_thread(lambda: check_sources(open_sources(data, parameters.feature_names), parameters))
+
+    async def list_uploads(self, job_id: str) -> list[requests.StoredUpload]:
+        request = requests.ListUploads(await self._resolve_job(job_id))
+        return list((await self._coordinators.call(request, requests.UploadList)).uploads)
+
+    async def withdraw_upload(self, job_id: str, name: str) -> None:
+        job_id = await self._resolve_job(job_id)
+        upload_ids = {upload.name: upload.upload_id for upload in await self.list_uploads(job_id)}
+        if name not in upload_ids:
+            raise NotFoundError(f"job {job_id} has no upload named {name!r}; this holder's are {list(upload_ids)}")
+        await self._coordinators.call(requests.WithdrawUpload(job_id, upload_ids[name]), requests.Done, fail_fast=False)
+
+    async def verify_result(
+        self,
+        result: Result,
+        data: UploadData,
+        *,
+        output_directory: str | os.PathLike[str] | None = None,
+        id_column: str | None = None,
+    ) -> str:
+        from coded_kmeans.client.verification import Verification  # Importing pyarrow is slow.
+
+        uploads = await self.list_uploads(result.job_id)
+        sources = await asyncio.to_thread(open_sources, data, result.parameters.feature_names)
+        verification = Verification(result, sources, uploads, self._fingerprint_key, id_column)
+        return await asyncio.to_thread(verification.run, output_directory)
 
     async def download(
         self, job_id: str, *, iteration: int | None = None, on_progress: ProgressCallback | None = None
     ) -> Result:
-        _check_job_id(job_id)
+        job_id = await self._resolve_job(job_id)
         iteration = None if iteration is None else _convert_index("iteration", iteration)
         return await download_result(self._session, job_id, iteration, on_progress or _ignore_progress)
 
     async def get_status(self, job_id: str) -> JobStatus:
-        _check_job_id(job_id)
+        job_id = await self._resolve_job(job_id)
         return await self._coordinators.call(requests.GetJobStatus(job_id), JobStatus)
 
     async def list_jobs(self) -> list[JobStatus]:
@@ -123,6 +151,7 @@ class AsyncClient:
     async def wait_for_job(
         self, job_id: str, *, timeout_seconds: float | None = None, on_status: StatusCallback | None = None
     ) -> JobStatus:
+        job_id = await self._resolve_job(job_id)
         status: JobStatus | None = None
         delays = generate_backoff_delays(MAXIMUM_POLL_INTERVAL_SECONDS)
         try:
@@ -144,7 +173,7 @@ class AsyncClient:
             raise UnavailableError(f"job {job_id} did not end within {timeout_seconds:g} seconds; {detail}") from None
 
     async def list_tasks(self, job_id: str) -> list[TaskTiming]:
-        _check_job_id(job_id)
+        job_id = await self._resolve_job(job_id)
         return list((await self._coordinators.call(requests.ListTasks(job_id), requests.TaskList)).tasks)
 
     async def get_cluster_status(self) -> ClusterStatus:
@@ -169,8 +198,20 @@ class AsyncClient:
             await scope.wait_while_progressing(lambda: scope.task_count == 0, lambda: len(metrics), timeout_seconds)
         return dict(sorted(metrics.items()))
 
+    async def _resolve_job(self, id_or_name: str) -> str:
+        """Return the job id. A name means the newest job that has it."""
+        if _has_type(id_or_name, JobId):
+            return id_or_name
+        if not _has_type(id_or_name, requests.JobName):
+            raise InvalidInputError(
+                f"invalid job id {id_or_name!r}: expected 16 lowercase hexadecimal digits or a job name"
+            )
+        if not (jobs := [job for job in await self.list_jobs() if job.name == id_or_name]):
+            raise NotFoundError(f"no job has the id or name {id_or_name!r}")
+        return jobs[-1].job_id
+
     async def _change_job(self, job_id: str, action: Literal["seal", "cancel", "retry", "delete"]) -> None:
-        _check_job_id(job_id)
+        job_id = await self._resolve_job(job_id)
         await self._coordinators.call(requests.ChangeJob(job_id, action), requests.Done)
 
     async def _poll_status(self, job_id: str) -> JobStatus | None:
@@ -183,11 +224,12 @@ class AsyncClient:
             return None
 
 
-def _check_job_id(job_id: str) -> None:
+def _has_type(value: object, value_type: Any) -> bool:
     try:
-        msgspec.convert(job_id, JobId)
+        msgspec.convert(value, value_type)
     except (msgspec.ValidationError, UnicodeEncodeError):
-        raise InvalidInputError(f"invalid job id {job_id!r}: expected 16 lowercase hexadecimal digits") from None
+        return False
+    return True
 
 
 def _convert_index(name: str, value: object) -> int:

@@ -4,7 +4,14 @@ import asyncio
 from collections.abc import Sequence
 from typing import Generic, TypeVar
 
-from coded_kmeans.api.requests import ChangeJob, CommitUpload, CoordinatorRequest, CreateJob, ReplaceWorker
+from coded_kmeans.api.requests import (
+    ChangeJob,
+    CommitUpload,
+    CoordinatorRequest,
+    CreateJob,
+    ReplaceWorker,
+    WithdrawUpload,
+)
 from coded_kmeans.client.peers import Peer, generate_backoff_delays
 from coded_kmeans.client.task_scope import TaskScope
 from coded_kmeans.errors import CodedKMeansError, RefusedError, UnavailableError
@@ -78,7 +85,9 @@ class _CoordinatorCall(Generic[R]):
         if self.is_unreachable:
             return UnavailableError(f"no coordinator is reachable; check that the cluster is running: {causes}")
         summary = f"{type(self._request).__name__} did not complete within {timeout_seconds:g} seconds"
-        if self._sent_count and isinstance(self._request, CommitUpload | CreateJob | ChangeJob | ReplaceWorker):
+        if self._sent_count and isinstance(
+            self._request, CommitUpload | CreateJob | ChangeJob | ReplaceWorker | WithdrawUpload
+        ):
             summary += ", and its outcome is unknown"
         return UnavailableError(f"{summary}: {causes}")
 

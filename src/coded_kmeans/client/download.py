@@ -67,6 +67,8 @@ class _Download:
                 await scope.wait_for_tasks()
         row_counts = [sum(segment.row_count for segment in segments) for segments in location.uploads.values()]
         return Result(
+            job_id=self._job_id,
+            parameters=location.parameters,
             iteration=location.iteration,
             is_final=location.iteration == location.parameters.iteration_count,
             cluster_centers_=dequantize_centers(quantized_centers, location.parameters),

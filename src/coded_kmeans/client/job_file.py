@@ -2,22 +2,26 @@
 
 import os
 import tomllib
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from datetime import datetime
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 import msgspec
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from coded_kmeans.api.requests import HolderNames, JobName
 from coded_kmeans.client.sources import open_source
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import MAX_CLUSTER_COUNT, check_parameters
 from coded_kmeans.lloyd.parameters import JobParameters
-from coded_kmeans.lloyd.quantization import NUMERIC_KINDS, check_rows
+from coded_kmeans.lloyd.quantization import NUMERIC_KINDS, check_rows, dequantize_centers, quantize_rows
 
 DEFAULT_PRECISION_BITS = 16
+_NAME_RULE = "1 to 64 ASCII letters, digits, '_', '.' or '-', starting with a letter or digit"
 
 
 @dataclass(frozen=True, eq=False)
@@ -26,6 +30,8 @@ class JobSpec:
     initial_centers: NDArray[np.float64] = field(repr=False)
     """Shape (cluster_count, feature_count). Secret, like rows."""
     cutoff: datetime | None = None
+    name: str | None = None
+    required_holders: tuple[str, ...] = ()
 
     @classmethod
     def create(
@@ -38,7 +44,11 @@ class JobSpec:
         cluster_count: int | None = None,
         precision_bits: int = DEFAULT_PRECISION_BITS,
         minimum_cluster_size: int = 1,
+        feature_names: Sequence[str] = (),
+        clip: bool = False,
         cutoff: datetime | None = None,
+        name: str | None = None,
+        required_holders: Sequence[str] = (),
     ) -> Self:
         """Validate the arguments. Each bound is a number or one number per feature.
 
@@ -58,23 +68,32 @@ class JobSpec:
             lower_bounds=_expand_bounds("lower_bounds", lower_bounds, centers.shape[1]),
             upper_bounds=_expand_bounds("upper_bounds", upper_bounds, centers.shape[1]),
             minimum_cluster_size=_convert_integer("minimum_cluster_size", minimum_cluster_size),
+            feature_names=_convert_value("feature_names", feature_names, tuple[str, ...], "a list of strings"),
+            clip=_convert_value("clip", clip, bool, "a boolean"),
         )
         check_parameters(parameters)
         if len(centers) != parameters.cluster_count:
             raise InvalidInputError(
                 f"initial_centers has {len(centers)} rows, but cluster_count is {parameters.cluster_count}"
             )
-        check_rows(centers, parameters, "initial_centers")
+        # A downloaded center can be at the grid point of an upper bound, which may exceed that bound.
+        upper = np.array([parameters.upper_bounds])
+        grid_upper = dequantize_centers(quantize_rows(upper, parameters, "upper_bounds"), parameters)
+        if (is_rounded_up := (upper < centers) & (grid_upper >= centers)).any():
+            centers = np.where(is_rounded_up, upper, centers)
+        check_rows(centers, msgspec.structs.replace(parameters, clip=False), "initial_centers")
+        name = _convert_value("name", name, JobName | None, f"{_NAME_RULE}, and not 16 hexadecimal digits")
+        holders = _convert_value("required_holders", required_holders, HolderNames, f"a list of names of {_NAME_RULE}")
         if cutoff is not None and (not isinstance(cutoff, datetime) or cutoff.utcoffset() is None):
             raise InvalidInputError(
                 f"cutoff must be a date and time with a UTC offset, such as 2027-03-01T01:00:00Z, got {cutoff}"
             )
         centers = centers.astype(np.float64, order="C")
         centers.flags.writeable = False
-        return cls(parameters, centers, cutoff)
+        return cls(parameters, centers, cutoff, name, tuple(dict.fromkeys(holders)))
 
 
-class _JobFile(msgspec.Struct, forbid_unknown_fields=True):
+class JobFile(msgspec.Struct, forbid_unknown_fields=True):
     initial_centers: str
     lower_bounds: float | list[float]
     upper_bounds: float | list[float]
@@ -82,17 +101,31 @@ class _JobFile(msgspec.Struct, forbid_unknown_fields=True):
     cluster_count: int | None = None
     precision_bits: int = DEFAULT_PRECISION_BITS
     minimum_cluster_size: int = 1
+    feature_names: tuple[str, ...] = ()
+    clip: bool = False
     cutoff: datetime | None = None
+    name: str | None = None
+    required_holders: tuple[str, ...] = ()
+
+
+class _ResultSummary(msgspec.Struct):
+    feature_names: tuple[str, ...] = ()
 
 
 def load_job(path: str | os.PathLike[str]) -> JobSpec:
     """Read and validate a job.toml. Its `initial_centers` path is relative to the directory of `path`."""
-    path = Path(path)
-    try:
-        job_file = msgspec.convert(tomllib.loads(path.read_text(encoding="utf-8-sig")), _JobFile)
+    with open_job_file(Path(path)) as job_file:
         arguments = msgspec.structs.asdict(job_file)
-        arguments["initial_centers"] = _read_centers(path.parent / job_file.initial_centers)
+        centers_path = Path(path).parent / job_file.initial_centers
+        arguments["initial_centers"] = _read_centers(centers_path, job_file.feature_names)
         return JobSpec.create(**arguments)
+
+
+@contextmanager
+def open_job_file(path: Path) -> Iterator[JobFile]:
+    """Yield the type-checked keys. Errors in the block are prefixed with `path`."""
+    try:
+        yield msgspec.convert(tomllib.loads(path.read_text(encoding="utf-8-sig")), JobFile)
     except OSError as error:
         raise InvalidInputError(f"{path}: cannot read the file: {error.strerror}") from error
     except (msgspec.ValidationError, InvalidInputError) as error:
@@ -101,14 +134,33 @@ def load_job(path: str | os.PathLike[str]) -> JobSpec:
         raise InvalidInputError(f"{path}: not a valid UTF-8 TOML file: {error}") from error
 
 
-def _read_centers(path: Path) -> NDArray[np.generic]:
+def _find_downloaded_centers(directory: Path, feature_names: tuple[str, ...]) -> Path:
     try:
-        centers = next(open_source(path).read_chunks(MAX_CLUSTER_COUNT + 1))
+        summary = msgspec.json.decode((directory / "result.json").read_bytes(), type=_ResultSummary)
+    except (OSError, msgspec.DecodeError) as error:
+        raise InvalidInputError(f"{directory} is not a complete download: it has no valid result.json") from error
+    if feature_names and summary.feature_names and feature_names != summary.feature_names:
+        raise InvalidInputError(f"{directory} has feature_names {list(summary.feature_names)}, unlike this job")
+    return directory / "centers.npy"
+
+
+def _read_centers(path: Path, feature_names: tuple[str, ...]) -> NDArray[np.generic]:
+    try:
+        if path.is_dir():
+            path = _find_downloaded_centers(path, feature_names)
+        centers = next(open_source(path, feature_names).read_chunks(MAX_CLUSTER_COUNT + 1))
     except InvalidInputError as error:
         raise InvalidInputError(f"initial_centers: {error}") from error
     if len(centers) > MAX_CLUSTER_COUNT:
         raise InvalidInputError(f"initial_centers: {path} has more rows than the cluster limit of {MAX_CLUSTER_COUNT}")
     return centers
+
+
+def _convert_value(name: str, value: object, value_type: Any, expected: str) -> Any:
+    try:
+        return msgspec.convert(value, value_type)
+    except (msgspec.ValidationError, UnicodeEncodeError):
+        raise InvalidInputError(f"{name} must be {expected}, got {value!r}") from None
 
 
 def _convert_integer(name: str, value: object) -> int:

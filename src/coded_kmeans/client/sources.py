@@ -1,17 +1,17 @@
-"""Streaming access to a holder's rows in an array, a .npy file or a .parquet file."""
+"""Streaming access to a holder's rows in an array, a data frame or a file."""
 
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from io import BufferedReader
 from pathlib import Path
 from tokenize import TokenError
-from typing import Any, Protocol, runtime_checkable
+from typing import Any, Protocol, TypeAlias, runtime_checkable
 
 import numpy as np
 from numpy.typing import NDArray
 
-from coded_kmeans.errors import InvalidInputError
+from coded_kmeans.errors import EmptySourceError, InvalidInputError
 from coded_kmeans.lloyd.quantization import NUMERIC_KINDS
 
 
@@ -24,22 +24,46 @@ class RowSource(Protocol):
         """Yield all rows as 2-D arrays of exactly `row_count` rows, except for the last. Each call starts at row 0."""
 
 
-def open_source(data: str | os.PathLike[str] | NDArray[Any] | RowSource) -> RowSource:
-    """Validate the format, type and shape of `data`. The values are validated by `check_rows`."""
+class DataFrame(Protocol):
+    """A pyarrow table, or a pandas or Polars data frame."""
+
+    def __arrow_c_stream__(self, requested_schema: Any = None) -> object: ...
+
+
+SourceData: TypeAlias = str | os.PathLike[str] | NDArray[Any] | DataFrame | RowSource
+
+
+def open_source(data: SourceData, feature_names: Sequence[str] = ()) -> RowSource:
+    """Validate the format, type and shape of `data`. The values are validated by `check_rows`.
+
+    `feature_names` selects the columns of a table. The columns of an array are matched by position.
+    """
     if isinstance(data, np.ndarray):
         return ArraySource(data)
     if isinstance(data, RowSource):
         return data
-    if not isinstance(data, str | os.PathLike):
-        raise InvalidInputError(f"expected a file path, a numpy array or a RowSource, got {type(data).__name__}")
-    path = Path(data)
-    if path.suffix.lower() == ".npy":
-        return NpySource(path)
-    if path.suffix.lower() == ".parquet":
-        from coded_kmeans.client.parquet_source import ParquetSource  # Importing pyarrow is slow.
+    if hasattr(data, "__arrow_c_stream__"):
+        from coded_kmeans.client.tables import FrameSource  # Importing pyarrow is slow.
 
-        return ParquetSource(path)
-    raise InvalidInputError(f"{path}: unsupported file type: expected a .npy or .parquet file")
+        return FrameSource(data, feature_names)
+    if not isinstance(data, str | os.PathLike):
+        raise InvalidInputError(
+            f"expected a file path, a numpy array, a data frame or a RowSource, got {type(data).__name__}"
+        )
+    path = Path(data)
+    match path.suffix.lower():
+        case ".npy":
+            return NpySource(path)
+        case ".parquet":
+            from coded_kmeans.client.tables import ParquetSource
+
+            return ParquetSource(path, feature_names)
+        case ".csv" | ".tsv":
+            from coded_kmeans.client.csv_source import CsvSource
+
+            return CsvSource(path, feature_names)
+    cause = "unsupported file type" if os.path.exists(path) else "no such file"
+    raise InvalidInputError(f"{path}: {cause}: expected a .npy, .parquet, .csv or .tsv file")
 
 
 class ArraySource:
@@ -116,5 +140,6 @@ def _get_table_shape(name: str, shape: tuple[int, ...], dtype: np.dtype[Any]) ->
         raise InvalidInputError(f"{name}: expected a 1-D or 2-D array, got shape {shape}")
     row_count, column_count = (*shape, 1)[:2]
     if row_count < 1 or column_count < 1:
-        raise InvalidInputError(f"{name}: the array is empty: {row_count} rows and {column_count} columns")
+        error_type = InvalidInputError if row_count else EmptySourceError
+        raise error_type(f"{name}: the array is empty: {row_count} rows and {column_count} columns")
     return row_count, column_count

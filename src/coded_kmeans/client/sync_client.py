@@ -16,11 +16,13 @@ from typing import Any, ParamSpec, Self, TypeAlias, TypeVar
 import uvloop
 
 from coded_kmeans.api.config import ClusterConfig, Profile, load_config
-from coded_kmeans.api.requests import ClusterStatus, JobStatus, TaskTiming, UploadReceipt, WorkerMetrics
-from coded_kmeans.client.async_client import DEFAULT_TIMEOUT_SECONDS, AsyncClient, StatusCallback, UploadData
+from coded_kmeans.api.requests import ClusterStatus, JobStatus, StoredUpload, TaskTiming, UploadReceipt, WorkerMetrics
+from coded_kmeans.client.async_client import DEFAULT_TIMEOUT_SECONDS, AsyncClient, StatusCallback
 from coded_kmeans.client.job_file import JobSpec
 from coded_kmeans.client.result import Result
+from coded_kmeans.client.row_check import RowCheck
 from coded_kmeans.client.session import ProgressCallback
+from coded_kmeans.client.source_files import UploadData
 from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.net.tls import TlsNetwork
 
@@ -35,6 +37,7 @@ class Client:
 
     `timeout_seconds` limits each coordinator request, and the time for which a transfer may make no progress.
     Callbacks run on the calling thread. An exception from one, or KeyboardInterrupt, cancels the operation.
+    A `job_id` argument may be a job name, which means the newest job with that name.
     """
 
     def __init__(self, profile: str | os.PathLike[str], timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> None:
@@ -75,14 +78,41 @@ class Client:
     def upload(
         self, job_id: str, data: UploadData, *, name: str | None = None, on_progress: ProgressCallback | None = None
     ) -> UploadReceipt:
-        """Add the rows of a .npy file, a .parquet file or an array to a job. They are saved once this returns.
+        """Add the rows of files, directories, an array or a data frame to a job. They are saved once this returns.
 
         Repeating an upload with the same `name` and rows resumes it or returns its receipt. `name` defaults to the
-        file's name, or for an array to a keyed hash of its rows. `on_progress` receives completed and total rows.
+        file names, or for data in memory to a keyed hash. `on_progress` receives completed and total rows.
         """
         callbacks: _CallbackQueue = queue.SimpleQueue()
         on_progress = _defer_callback(on_progress, callbacks)
         return self._run_operation(self._client.upload(job_id, data, name=name, on_progress=on_progress), callbacks)
+
+    def check_upload(self, job_id: str, data: UploadData) -> RowCheck:
+        """Validate `data` as `upload` does and count the used quantization levels. Nothing about `data` is sent."""
+        return self._run_operation(self._client.check_upload(job_id, data))
+
+    def list_uploads(self, job_id: str) -> list[StoredUpload]:
+        """Return this holder's uploads, in the order of their acknowledgement."""
+        return self._run_operation(self._client.list_uploads(job_id))
+
+    def withdraw_upload(self, job_id: str, name: str) -> None:
+        """Remove this holder's upload from an open job and delete its shares. `name` can then be used again."""
+        self._run_operation(self._client.withdraw_upload(job_id, name))
+
+    def verify_result(
+        self,
+        result: Result,
+        data: UploadData,
+        *,
+        output_directory: str | os.PathLike[str] | None = None,
+        id_column: str | None = None,
+    ) -> str:
+        """Check that `data` is one of this holder's uploads, recompute its labels, and return the upload's name.
+
+        With `output_directory`, then save `result` with labels.parquet, which includes `id_column` of `data`.
+        """
+        operation = self._client.verify_result(result, data, output_directory=output_directory, id_column=id_column)
+        return self._run_operation(operation)
 
     def download(
         self, job_id: str, *, iteration: int | None = None, on_progress: ProgressCallback | None = None

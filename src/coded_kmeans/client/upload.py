@@ -2,8 +2,6 @@
 
 import asyncio
 import functools
-import hmac
-from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -20,10 +18,10 @@ from coded_kmeans.api.requests import (
     UploadPlan,
     UploadReceipt,
 )
-from coded_kmeans.client.scanned_rows import ScannedRows
+from coded_kmeans.client.scanned_rows import ScannedRows, compute_fingerprint, compute_mac
 from coded_kmeans.client.session import ProgressCallback, Session
 from coded_kmeans.client.share_writer import ShareWriter, StoredEncoding
-from coded_kmeans.client.sources import ArraySource, RowSource
+from coded_kmeans.client.source_files import UploadData, get_default_name, open_sources
 from coded_kmeans.client.task_scope import TaskScope
 from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.errors import InvalidInputError, UnavailableError
@@ -43,22 +41,24 @@ async def upload_rows(
     session: Session,
     fingerprint_key: bytes,
     job_id: str,
-    source: RowSource,
+    data: UploadData,
     name: str | None,
     on_progress: ProgressCallback,
 ) -> UploadReceipt:
-    if name is None and not isinstance(source, ArraySource):
-        name = Path(source.name).name
+    if name is None:
+        name = get_default_name(data)
     if name is not None:
         _check_name(name)
     status = await session.coordinator_pool.call(GetJobStatus(job_id), JobStatus)
-    rows = await ScannedRows.scan_source(source, status.parameters)
+    sources = await asyncio.to_thread(open_sources, data, status.parameters.feature_names)
+    rows = await ScannedRows.scan_sources(sources, status.parameters)
     if name is None:
-        name = f"array-{_compute_mac(fingerprint_key, 'name', job_id, rows.digests[-1])}"
-    fingerprint = _compute_mac(fingerprint_key, "fingerprint", job_id, name, rows.digests[-1])
-    receipt = await _Upload(session, BeginUpload(job_id, name, rows.row_count, fingerprint), rows, on_progress).run()
+        name = f"array-{compute_mac(fingerprint_key, 'name', job_id, rows.digests[-1])}"
+    fingerprint = compute_fingerprint(fingerprint_key, job_id, name, rows.digests[-1])
+    request = BeginUpload(job_id, name, rows.row_count, fingerprint, status.withdrawal_count)
+    receipt = await _Upload(session, request, rows, on_progress).run()
     on_progress(rows.row_count, rows.row_count)
-    return receipt
+    return msgspec.structs.replace(receipt, clipped_value_count=rows.clipped_value_count)
 
 
 class _Upload:
@@ -129,8 +129,4 @@ def _check_name(name: str) -> None:
     try:
         msgspec.convert(name, Name).encode()
     except (msgspec.ValidationError, UnicodeEncodeError) as error:
-        raise InvalidInputError(f"invalid upload name {name!r}: {error}") from None
-
-
-def _compute_mac(key: bytes, *parts: str | bytes) -> str:
-    return hmac.digest(key, msgspec.msgpack.encode(parts), "sha256")[:16].hex()
+        raise InvalidInputError(f"invalid upload name {name!r}: {error}; pass another name") from None

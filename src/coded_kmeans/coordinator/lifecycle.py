@@ -9,7 +9,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from coded_kmeans.api.objects import format_uploaded_name
-from coded_kmeans.api.records import JobRecord, list_group_segments
+from coded_kmeans.api.records import JobRecord, list_group_segments, list_missing_holders
 from coded_kmeans.api.requests import INITIAL_CENTERS_KEY, CreateJob
 from coded_kmeans.coordinator.catalog import (
     JOB_PREFIX,
@@ -66,6 +66,8 @@ async def create_job(context: Context, creator: Identity, request: CreateJob) ->
         batch_block_limit=batch_block_limit,
         cutoff=request.cutoff,
         created_at=context.get_time(),
+        name=request.name,
+        required_holders=request.required_holders,
     )
     await context.catalog.write_job(job, 0, fence={TOMBSTONE_PREFIX + job_id: 0})
 
@@ -79,9 +81,12 @@ def _change_state(
 async def _seal_record(context: Context, job: JobRecord) -> JobRecord:
     """The manifests are read after `job`, so they match it if its revision still holds."""
     now, group = context.get_time(), context.cluster.group
+    manifests = await context.catalog.read_manifests(job.job_id)
+    if missing := list_missing_holders(job, manifests):
+        reason = f"required holders had no upload at the cutoff: {', '.join(missing)}"
+        return _change_state(job, "failed", reason=reason, ended_at=now)
     if not job.row_count:
         return _change_state(job, "failed", reason="no rows were uploaded before the cutoff", ended_at=now)
-    manifests = await context.catalog.read_manifests(job.job_id)
     batch_sizes = []
     for group_index in range(context.cluster.group_count):
         block_counts = [count_blocks(each.row_count, group) for each in list_group_segments(manifests, group_index)]
@@ -106,6 +111,10 @@ async def _apply_action(context: Context, job: JobRecord, action: str) -> JobRec
     is_sealed = job.sealed_at is not None
     match action, job.state:
         case "seal", "open":
+            if missing := list_missing_holders(job, await context.catalog.read_manifests(job.job_id)):
+                raise RefusedError(
+                    f"job {job.job_id} stays open: required holders have no upload: {', '.join(missing)}"
+                )
             if not job.row_count:
                 raise RefusedError(f"job {job.job_id} has no uploads, so it stays open")
             return await _seal_record(context, job)

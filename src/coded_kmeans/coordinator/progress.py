@@ -14,6 +14,7 @@ from coded_kmeans.api.objects import ObjectKind, format_object_name
 from coded_kmeans.api.records import Batch, Commit, JobRecord, Manifest, format_manifest_name, list_batches
 from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.coordinator.catalog import TaskKey, TaskKind, TaskResult
+from coded_kmeans.coordinator.segments import iterate_segment_names
 from coded_kmeans.lloyd.shares import count_blocks
 
 HOME_GROUP_INDEX = 0
@@ -52,7 +53,20 @@ class JobProgress:
 
     @functools.cached_property
     def manifest_names(self) -> frozenset[str]:
-        return frozenset(format_manifest_name(self.job.job_id, manifest) for manifest in self.manifests)
+        """Includes those of withdrawn uploads, whose copies remain on the workers."""
+        uploads = self.manifests + self.job.withdrawals
+        return frozenset(format_manifest_name(self.job.job_id, upload) for upload in uploads)
+
+    @functools.cached_property
+    def withdrawn_prefixes(self) -> frozenset[str]:
+        """The object names of the withdrawn segments, without the trailing encoding id."""
+        return frozenset(
+            prefix
+            for each in self.job.withdrawals
+            for _, prefix in iterate_segment_names(
+                self.job, self.cluster.group, each.holder, each.upload_id, each.fingerprint, each.row_count
+            )
+        )
 
     @property
     def _center_size(self) -> int:

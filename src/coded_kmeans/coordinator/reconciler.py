@@ -42,24 +42,28 @@ class Reconciler:
             self._next_collection_time = self._loop.time() + COLLECTION_SECONDS
             self._collect_garbage(build_mask(context.registry.get_responsive_workers(list(context.registry.links))))
 
-    def _is_released(self, name: str, succeeded_jobs: dict[str, JobProgress]) -> bool:
+    def _is_released(self, name: str, durable_jobs: dict[str, JobProgress]) -> bool:
         """Only a tombstone or a job's success releases an object. Absence from the metadata does not."""
         job_id, kind, _ = parse_object_name(name)
         if job_id in self._context.view.tombstones:
             return True
-        progress = succeeded_jobs.get(job_id)
-        return progress is not None and kind != "commit" and name not in progress.live_objects
+        if (progress := durable_jobs.get(job_id)) is None:
+            return False
+        if progress.job.state == "succeeded":
+            return kind != "commit" and name not in progress.live_objects
+        return name[: name.rfind("-") + 1] in progress.withdrawn_prefixes
 
     def _collect_garbage(self, workers: int) -> None:
         context, registry = self._context, self._context.registry
-        # The rows stay until the last commit would survive a loss of the metadata.
-        succeeded_jobs = {
+        # The rows stay until the last commit or their withdrawal would survive a loss of the metadata.
+        durable_jobs = {
             job_id: progress
             for job_id, progress in context.view.jobs.items()
-            if progress.job.state == "succeeded" and has_durable_records(context, progress)
+            if (progress.job.state == "succeeded" or progress.job.withdrawals)
+            and has_durable_records(context, progress)
         }
         held_names = (name for name, holders in registry.holders.items() if holders & workers)
-        released = {name for name in held_names if self._is_released(name, succeeded_jobs)}
+        released = {name for name in held_names if self._is_released(name, durable_jobs)}
         for index in iterate_mask(workers if released else 0):
             if names := sorted(released & registry.links[index].objects):
                 registry.links[index].send(DeleteObjects(names[:MAXIMUM_DELETIONS]))

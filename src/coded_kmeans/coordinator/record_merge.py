@@ -78,12 +78,14 @@ async def merge_placement(names: Collection[str], read_record: RecordReader) -> 
 
 
 async def _merge_manifests(
-    job_id: str, known: tuple[Manifest, ...], names: Collection[str], read_record: RecordReader
+    job: JobRecord, known: tuple[Manifest, ...], names: Collection[str], read_record: RecordReader
 ) -> tuple[Manifest, ...]:
+    job_id, withdrawn_ids = job.job_id, job.withdrawn_ids
     lost_names = {f"{job_id}/manifest-{suffix}" for suffix in _list_suffixes(names, job_id, "manifest")}
     lost_names -= {format_manifest_name(job_id, manifest) for manifest in known}
     lost = [await read_record(name, Manifest) for name in sorted(lost_names)]
     ordered = [*known, *sorted(lost, key=lambda manifest: manifest.sequence)]
+    ordered = [manifest for manifest in ordered if manifest.upload_id not in withdrawn_ids]
     return tuple(replace(manifest, sequence=sequence) for sequence, manifest in enumerate(ordered))
 
 
@@ -105,7 +107,7 @@ async def merge_job(context: Context, job_id: str, names: Collection[str], read_
     job = max([*versions, seal.job] if seal else versions, key=lambda version: version.state_version)
 
     known_manifests = progress.manifests if progress else ()
-    manifests = seal.manifests if seal else await _merge_manifests(job_id, known_manifests, names, read_record)
+    manifests = seal.manifests if seal else await _merge_manifests(job, known_manifests, names, read_record)
     manifest_entries = await catalog.store.get_range(format_data_prefix(job_id, "manifest/"))
     writes: Writes = dict.fromkeys(entry.key for entry in manifest_entries)
     writes |= {format_upload_key(job_id, "manifest/", each.holder, each.name): each for each in manifests}
@@ -121,7 +123,7 @@ async def merge_job(context: Context, job_id: str, names: Collection[str], read_
     writes[JOB_PREFIX + job_id] = replace(
         job,
         row_count=sum(manifest.row_count for manifest in manifests),
-        upload_count=len(manifests),
+        upload_count=manifests[-1].sequence + 1 if manifests else 0,
         batch_sizes=seal.job.batch_sizes if seal else (),
         sealed_at=seal.job.sealed_at if seal else None,
         committed_iteration=iteration,

@@ -1,5 +1,6 @@
 """A coordinator's answers to clients. Every read reflects all transactions that completed before it."""
 
+from coded_kmeans.api.records import list_missing_holders
 from coded_kmeans.api.requests import (
     BeginUpload,
     ChangeJob,
@@ -14,13 +15,18 @@ from coded_kmeans.api.requests import (
     JobStatus,
     ListJobs,
     ListTasks,
+    ListUploads,
     LocateResult,
     Message,
     ReplaceWorker,
     ResultLocation,
+    StoredUpload,
     TaskList,
     TaskTiming,
+    UploadList,
+    UploadPlan,
     UploadReceipt,
+    WithdrawUpload,
 )
 from coded_kmeans.coordinator import lifecycle
 from coded_kmeans.coordinator.catalog import PLACEMENT_KEY, TaskResult, format_data_prefix
@@ -29,6 +35,7 @@ from coded_kmeans.coordinator.progress import JobProgress
 from coded_kmeans.coordinator.record_copies import RecordPublisher
 from coded_kmeans.coordinator.recovery import Recovery
 from coded_kmeans.coordinator.uploads import UploadService, get_receipt
+from coded_kmeans.coordinator.withdrawals import withdraw_upload
 from coded_kmeans.errors import InvalidInputError, NotFoundError, PermissionDeniedError, RefusedError, UnavailableError
 from coded_kmeans.mpc.messages import decode_mask
 from coded_kmeans.net.interface import Buffer, Identity
@@ -52,6 +59,14 @@ class RequestHandler:
             case (BeginUpload() as upload) | CommitUpload(upload), UploadReceipt():
                 if not await self._publisher.wait_for_copies(upload.job_id):
                     raise UnavailableError(f"too few workers have stored the manifest of upload {upload.name!r}")
+            # A recovery must never find the manifest of a replacement without the withdrawal that preceded it.
+            case (WithdrawUpload(job_id), _) | (BeginUpload(job_id), UploadPlan()):
+                progress = self._context.view.jobs.get(job_id)
+                has_withdrawals = isinstance(request, WithdrawUpload) or not progress or progress.job.withdrawals
+                if has_withdrawals and not await self._publisher.wait_for_copies(job_id):
+                    raise UnavailableError(f"too few workers have stored the withdrawals of job {job_id}")
+            case ListUploads(job_id), _:
+                await self._publisher.wait_for_copies(job_id)
             case GetJobStatus(job_id) | LocateResult(job_id) | CreateJob(job_id) | ChangeJob(job_id), _:
                 await self._publisher.wait_for_copies(job_id)
             case ReplaceWorker(), _:
@@ -73,6 +88,14 @@ class RequestHandler:
                 return await self._uploads.begin_upload(peer, upload)
             case "holder", CommitUpload() as commit:
                 return await self._uploads.commit_upload(peer, commit)
+            case "holder", ListUploads(job_id):
+                own = [each for each in (await self._get_progress(job_id)).manifests if each.holder == peer.name]
+                return UploadList(
+                    tuple(StoredUpload(each.upload_id, each.name, each.row_count, each.fingerprint) for each in own)
+                )
+            case "holder", WithdrawUpload() as withdrawal:
+                await withdraw_upload(context, peer.name, withdrawal)
+                return Done()
             case "admin", CreateJob(job_id) as creation:
                 await lifecycle.create_job(context, peer, creation)
                 return self._describe_job(await self._get_progress(job_id))
@@ -124,6 +147,9 @@ class RequestHandler:
             created_at=job.created_at,
             sealed_at=job.sealed_at,
             ended_at=job.ended_at,
+            name=job.name,
+            missing_holders=list_missing_holders(job, progress.manifests),
+            withdrawal_count=len(job.withdrawals),
         )
 
     def _locate_result(self, holder: str, progress: JobProgress, iteration: int | None) -> ResultLocation:

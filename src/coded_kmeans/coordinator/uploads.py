@@ -1,11 +1,11 @@
 """Planning and acknowledging uploads. An upload is keyed by job, holder and name, so a retry never counts twice."""
 
 import asyncio
+import itertools
 
 import msgspec
 
-from coded_kmeans.api.objects import compute_token, format_uploaded_name
-from coded_kmeans.api.records import JobRecord, Manifest
+from coded_kmeans.api.records import JobRecord, Manifest, compute_upload_id
 from coded_kmeans.api.requests import (
     BeginUpload,
     CommitUpload,
@@ -19,7 +19,7 @@ from coded_kmeans.api.requests import (
 from coded_kmeans.coordinator.catalog import JOB_PREFIX, format_data_prefix, format_upload_key
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.lifecycle import read_current_job
-from coded_kmeans.coordinator.sizing import count_block_bytes
+from coded_kmeans.coordinator.segments import iterate_segment_names
 from coded_kmeans.coordinator.storage_checks import check_free_disk, find_missing_objects, has_receipt_quorum
 from coded_kmeans.errors import InvalidInputError, RefusedError
 from coded_kmeans.lloyd.limits import check_job_limits
@@ -54,10 +54,16 @@ class UploadService:
         job, revision = await read_current_job(context, upload.job_id)
         # Read after the job: if the job is closed, the absence of a manifest is final.
         key = format_upload_key(job.job_id, "manifest/", holder.name, upload.name)
-        if manifest := (await context.catalog.read(key, Manifest))[0]:
+        manifest, _ = await context.catalog.read(key, Manifest)
+        version = _get_version(job, holder, upload)
+        is_withdrawn = compute_upload_id(holder.name, upload.name, version) in job.withdrawn_ids
+        if is_withdrawn or (manifest and manifest.version != version):
+            raise RefusedError(f"upload {upload.name!r} was withdrawn from job {job.job_id} after this request began")
+        if manifest:
             if (manifest.fingerprint, manifest.row_count) != (upload.fingerprint, upload.row_count):
                 raise InvalidInputError(
-                    f"job {job.job_id} already has an upload named {upload.name!r} with other rows; use another name"
+                    f"job {job.job_id} already has an upload named {upload.name!r} with other rows; "
+                    "withdraw it or use another name"
                 )
             return get_receipt(manifest)
         if job.state != "open":
@@ -116,15 +122,15 @@ class UploadService:
                     break
         await context.view.refresh()
         segments = []
-        for index, (group_index, row_count) in enumerate(allocation.segments):
-            segment_key = _compute_segment_key(upload, index)
-            prefix = self._format_segment_name(job, holder, segment_key, row_count, encoding_id="")
+        names = self._list_segment_names(job, holder, upload)
+        for (segment_key, prefix), (group_index, row_count) in zip(names, allocation.segments, strict=True):
             segments.append(PlannedSegment(segment_key, group_index, row_count, stored.get((prefix, group_index))))
         return UploadPlan(context.view.placement.groups, tuple(segments))
 
-    def _format_segment_name(self, job: JobRecord, holder: Identity, key: str, row_count: int, encoding_id: str) -> str:
-        byte_count = count_blocks(row_count, self._context.cluster.group) * count_block_bytes(job.parameters)
-        return format_uploaded_name(job.job_id, "rows", holder, key, byte_count, encoding_id)
+    def _list_segment_names(self, job: JobRecord, holder: Identity, upload: BeginUpload) -> list[tuple[str, str]]:
+        upload_id = compute_upload_id(holder.name, upload.name, _get_version(job, holder, upload))
+        group = self._context.cluster.group
+        return list(iterate_segment_names(job, group, holder.name, upload_id, upload.fingerprint, upload.row_count))
 
     async def commit_upload(self, holder: Identity, request: CommitUpload) -> UploadReceipt | MissingSegments:
         context, upload, encodings = self._context, request.upload, request.encodings
@@ -140,9 +146,9 @@ class UploadService:
         if not all(has_receipt_quorum(context.cluster, encoding) for encoding in encodings):
             raise InvalidInputError(f"every segment needs {context.cluster.group.quorum} receipts")
         segments, objects = [], []
-        for index, (encoding, (group_index, row_count)) in enumerate(zip(encodings, allocation.segments, strict=True)):
-            key = _compute_segment_key(upload, index)
-            name = self._format_segment_name(job, holder, key, row_count, encoding.encoding_id)
+        names = self._list_segment_names(job, holder, upload)
+        for (_, prefix), encoding, (group_index, row_count) in zip(names, encodings, allocation.segments, strict=True):
+            name = prefix + encoding.encoding_id
             segments.append(Segment(name, group_index, row_count))
             objects.append((group_index, name, encoding))
         if missing := await find_missing_objects(context, objects):
@@ -159,6 +165,7 @@ class UploadService:
                 fingerprint=upload.fingerprint,
                 segments=tuple(segments),
                 receipts=tuple(encoding.receipts for encoding in encodings),
+                version=_get_version(job, holder, upload),
             )
             job = msgspec.structs.replace(
                 job, row_count=job.row_count + upload.row_count, upload_count=job.upload_count + 1
@@ -175,5 +182,11 @@ def _is_allocation_of(allocation: Allocation, upload: BeginUpload) -> bool:
     return (allocation.fingerprint, row_count) == (upload.fingerprint, upload.row_count)
 
 
-def _compute_segment_key(upload: BeginUpload, index: int) -> str:
-    return compute_token(upload.name, upload.fingerprint, upload.row_count, index)
+def _get_version(job: JobRecord, holder: Identity, upload: BeginUpload) -> int:
+    """Return how often the upload's name had been withdrawn when the client began the upload."""
+    withdrawn_ids = {withdrawal.upload_id for withdrawal in job.withdrawals[: upload.withdrawal_count]}
+    return next(
+        version
+        for version in itertools.count()
+        if compute_upload_id(holder.name, upload.name, version) not in withdrawn_ids
+    )

@@ -116,5 +116,6 @@ class MetadataView:
             return cached
         manifests = tuple(manifest for manifest in manifests if manifest.sequence < job.upload_count)
         if len(commits) < job.committed_iteration or sum(each.row_count for each in manifests) != job.row_count:
-            return None
+            current, current_revision = await catalog.read(JOB_PREFIX + job_id, JobRecord)  # After a withdrawal.
+            return await self._load_job(current, current_revision) if current and current_revision != revision else None
         return JobProgress(self._cluster, job, revision, manifests, commits[: job.committed_iteration], results)

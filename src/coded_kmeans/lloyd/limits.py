@@ -15,6 +15,7 @@ MAX_FEATURE_COUNT = 4096
 MAX_CENTER_VALUE_COUNT = 65536
 MAX_ITERATION_COUNT = 1000
 MAX_MINIMUM_CLUSTER_SIZE = 2**31 - 1
+MAX_FEATURE_NAME_BYTES = 2**17
 MAX_BOUND_MAGNITUDE = 1e300
 """Keeps feature ranges and dequantized centers finite in float64."""
 
@@ -39,6 +40,7 @@ def check_parameters(parameters: JobParameters) -> None:
         raise InvalidInputError(f"precision_bits must be at least 1, got {parameters.precision_bits}")
     _check_score_bits(parameters, MIN_GUARD_BITS, "the lowest privacy threshold")
     _check_bounds(parameters)
+    _check_feature_names(parameters)
 
 
 def check_job_limits(parameters: JobParameters, group: GroupParameters, row_count: int) -> None:
@@ -69,6 +71,16 @@ def _check_score_bits(parameters: JobParameters, guard_bits: int, threshold_desc
             f"the guard bits of {threshold_description}; "
             f"use precision_bits <= {parameters.precision_bits - (excess_bits + 1) // 2}"
         )
+
+
+def _check_feature_names(parameters: JobParameters) -> None:
+    names = parameters.feature_names
+    if names and len(names) != parameters.feature_count:
+        raise InvalidInputError(f"feature_names has {len(names)} names for {parameters.feature_count} features")
+    if len(set(names)) < len(names) or not all(name and name.isprintable() and name == name.strip() for name in names):
+        raise InvalidInputError("feature_names must be distinct, printable and without surrounding whitespace")
+    if sum(len(name.encode()) for name in names) > MAX_FEATURE_NAME_BYTES:
+        raise InvalidInputError(f"feature_names must have at most {MAX_FEATURE_NAME_BYTES} bytes in total")
 
 
 def _check_bounds(parameters: JobParameters) -> None:

@@ -12,6 +12,10 @@ class JobParameters(msgspec.Struct, frozen=True, kw_only=True):
     """One bound per feature."""
     minimum_cluster_size: int = 1
     """A cluster with fewer rows keeps its previous center."""
+    feature_names: tuple[str, ...] = ()
+    """The columns to read from tables. If empty, columns are matched by position."""
+    clip: bool = False
+    """Whether a finite value outside its bounds is replaced by the nearest bound instead of being refused."""
 
     @property
     def feature_count(self) -> int:

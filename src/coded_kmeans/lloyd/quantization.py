@@ -1,6 +1,6 @@
 """Fixed-point encoding of rows and centers: `q = rint((float64(x) - lower_bound) / step)`.
 
-Every q is in [0, M], M = 2**precision_bits - 1, without clipping. Rounding is monotonic, so a value within its bounds
+Every q is in [0, M], M = 2**precision_bits - 1, by construction. Rounding is monotonic, so a value within its bounds
 has 0 <= x - lower_bound <= R in float64, where R is the largest feature range. `check_parameters` ensures that R is
 finite and that step = R / M is a normal number, so each of the two divisions has a relative error of at most 2**-53.
 The quotient is therefore below M * (1 + 2**-51), which rounds to at most M because M < 2**30.
@@ -45,14 +45,16 @@ def check_rows(rows: NDArray[Any], parameters: JobParameters, source_name: str, 
     # Every comparison with NaN is false, and min and max propagate NaN.
     if rows.size == 0 or (rows.min() >= lower_bounds.max() and rows.max() <= upper_bounds.min()):
         return
-    is_valid = (rows >= lower_bounds) & (rows <= upper_bounds)
+    is_valid = np.isfinite(rows) if parameters.clip else (rows >= lower_bounds) & (rows <= upper_bounds)
     if is_valid.all():
         return
     row_index, column_index = divmod(int(is_valid.argmin()), column_count)
     cause = _describe_invalid_value(
         rows[row_index, column_index], lower_bounds[column_index], upper_bounds[column_index]
     )
-    raise InvalidInputError(f"{_format_position(source_name, first_row_index + row_index, column_index)} is {cause}")
+    name = parameters.feature_names[column_index] if parameters.feature_names else None
+    position = _format_position(source_name, first_row_index + row_index, column_index, name)
+    raise InvalidInputError(f"{position} is {cause}")
 
 
 def quantize_rows(
@@ -61,6 +63,8 @@ def quantize_rows(
     """Validate `rows` as `check_rows` does and return their fixed-point encoding in C order."""
     check_rows(rows, parameters, source_name, first_row_index)
     values = rows.astype(np.float64, order="C")
+    if parameters.clip:
+        np.clip(values, parameters.lower_bounds, parameters.upper_bounds, out=values)
     values -= np.array(parameters.lower_bounds, np.float64)
     values /= compute_step(parameters)
     np.rint(values, out=values)
@@ -71,7 +75,9 @@ def dequantize_centers(quantized: NDArray[np.integer[Any]], parameters: JobParam
     return np.array(parameters.lower_bounds, np.float64) + quantized.astype(np.float64) * compute_step(parameters)
 
 
-def _format_position(source_name: str, row_index: int, column_index: int) -> str:
+def _format_position(source_name: str, row_index: int, column_index: int, feature_name: str | None = None) -> str:
+    if feature_name:
+        return f"{source_name}: row {row_index} (0-based index), column {feature_name!r}"
     return f"{source_name}: row {row_index}, column {column_index} (0-based indexes)"
 
 

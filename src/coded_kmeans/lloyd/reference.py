@@ -39,6 +39,7 @@ class Reference:
     def __init__(self, parameters: JobParameters, initial_centers: NDArray[Any]) -> None:
         self._max_coordinate = (1 << parameters.precision_bits) - 1
         self._lower_bounds = np.array(parameters.lower_bounds, np.float64)
+        self._clip_bounds = (parameters.lower_bounds, parameters.upper_bounds) if parameters.clip else None
         self._step = float(np.max(np.array(parameters.upper_bounds) - self._lower_bounds)) / self._max_coordinate
         self._shape = (parameters.cluster_count, parameters.feature_count)
         self._minimum_cluster_size = parameters.minimum_cluster_size
@@ -97,6 +98,8 @@ class Reference:
 
     def _quantize_rows(self, rows: NDArray[Any]) -> NDArray[np.float64]:
         values = rows.astype(np.float64, order="C")
+        if self._clip_bounds and np.isfinite(values).all():
+            values = np.minimum(np.maximum(values, self._clip_bounds[0]), self._clip_bounds[1])
         values -= self._lower_bounds
         values /= self._step
         np.rint(values, out=values)

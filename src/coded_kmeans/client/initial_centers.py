@@ -1,0 +1,93 @@
+"""Initial centers from one member's local sample: means of disjoint sets of rows, never single rows.
+
+The set with the highest squared error is split along its principal axis until there are `cluster_count` sets.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from coded_kmeans.client.source_files import UploadData, open_sources
+from coded_kmeans.client.sources import RowSource
+from coded_kmeans.errors import InvalidInputError
+
+DEFAULT_MINIMUM_ROW_COUNT = 20
+SAMPLE_ROW_COUNT = 100_000
+
+Rows = NDArray[np.float64]
+
+
+def fit_initial_centers(
+    data: UploadData,
+    *,
+    cluster_count: int,
+    feature_names: Sequence[str] = (),
+    lower_bounds: ArrayLike = -np.inf,
+    upper_bounds: ArrayLike = np.inf,
+    minimum_row_count: int = DEFAULT_MINIMUM_ROW_COUNT,
+) -> Rows:
+    """Return `cluster_count` means, each of at least `minimum_row_count` rows that are not all equal.
+
+    The rows are a reproducible uniform sample of `data`, clipped to the bounds.
+    """
+    if cluster_count < 1 or minimum_row_count < 2:
+        raise InvalidInputError(
+            f"cluster_count must be at least 1 and minimum_row_count at least 2, "
+            f"got {cluster_count} and {minimum_row_count}"
+        )
+    sample_row_count = max(SAMPLE_ROW_COUNT, 4 * cluster_count * minimum_row_count)
+    sample = _sample_rows(open_sources(data, feature_names), sample_row_count)
+    if not {np.shape(lower_bounds), np.shape(upper_bounds)} <= {(), sample.shape[1:]}:
+        raise InvalidInputError(f"each bound must be a number or {sample.shape[1]} numbers, one per column of the rows")
+    bounds = np.asarray(lower_bounds, np.float64), np.asarray(upper_bounds, np.float64)
+    sample = np.clip(sample, *bounds)
+    is_usable = len(sample) >= minimum_row_count and np.ptp(sample, axis=0).any()
+    candidates = [(0.0, sample)] if is_usable else []
+    indivisible: list[Rows] = []
+    while candidates and len(candidates) + len(indivisible) < cluster_count:
+        candidates.sort(key=lambda candidate: candidate[0])
+        _, rows = candidates.pop()
+        if parts := _split_rows(rows, minimum_row_count):
+            candidates += [(len(part) * float(part.var(axis=0).sum()), part) for part in parts]
+        else:
+            indivisible.append(rows)
+    means = [rows.mean(axis=0) for rows in [*indivisible, *(rows for _, rows in candidates)]]
+    if len(means) < cluster_count:
+        raise InvalidInputError(
+            f"the {len(sample)} rows yield only {len(means)} sets of at least {minimum_row_count} rows that are not "
+            f"all equal, and cluster_count is {cluster_count}; use more rows"
+        )
+    return np.asarray(np.clip(means, *bounds))  # Rounding can move a mean past a bound.
+
+
+def _sample_rows(sources: Sequence[RowSource], row_count: int) -> Rows:
+    """Keep the `row_count` rows with the smallest random keys."""
+    generator, keys = np.random.default_rng(0), np.empty(0)
+    sample: Rows | None = None
+    for source in sources:
+        for rows in source.read_chunks(row_count):
+            if not np.isfinite(rows).all() or (sample is not None and sample.shape[1] != rows.shape[1]):
+                raise InvalidInputError(f"{source.name}: expected finite values and the same column count in all files")
+            keys = np.concatenate([keys, generator.random(len(rows))])
+            indexes = np.argsort(keys)[:row_count]
+            sample = np.concatenate([rows] if sample is None else [sample, rows], dtype=np.float64)[indexes]
+            keys = keys[indexes]
+    if sample is None:
+        raise InvalidInputError(f"{sources[0].name}: there are no rows")
+    return sample
+
+
+def _split_rows(rows: Rows, minimum_row_count: int) -> list[Rows]:
+    """Return the best two parts that each have `minimum_row_count` rows and are not constant, or no parts."""
+    centered = rows - rows.mean(axis=0)
+    axis = np.linalg.eigh(centered.T @ centered).eigenvectors[:, -1]
+    projections = (centered * axis).sum(axis=1)  # Unlike BLAS, this gives equal rows equal projections.
+    order = np.argsort(projections, kind="stable")
+    projections = projections[order]
+    sizes = np.arange(minimum_row_count, len(rows) - minimum_row_count + 1)
+    sizes = sizes[(projections[sizes - 1] > projections[0]) & (projections[sizes] < projections[-1])]
+    if len(sizes) == 0:
+        return []
+    error_reductions = np.cumsum(projections)[sizes - 1] ** 2 / (sizes * (len(rows) - sizes))
+    return np.split(rows[order], [sizes[error_reductions.argmax()]])
