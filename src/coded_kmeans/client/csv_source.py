@@ -14,7 +14,6 @@ from coded_kmeans.client.tables import TableSource
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
 
 DELIMITERS = ",;\t|"
-_HEADER_ADVICE = ", and the first line must be the header"
 _NUMBER_PATTERN = re.compile(r"[-+]?(\d+[.,]?\d*|\.\d+)([eE][-+]?\d+)?")
 
 
@@ -31,12 +30,12 @@ class CsvSource(TableSource):
 
     def __init__(self, path: Path, feature_names: Sequence[str]) -> None:
         self.name = str(path)
-        self._feature_names = feature_names
+        self._folded_feature_names = set(map(str.casefold, feature_names))
         self._header = self._read_header()
-        self.column_names = list(feature_names) or list(filter(None, self._header.names))
-        if not self.column_names or (not feature_names and any(map(_NUMBER_PATTERN.fullmatch, self.column_names))):
+        self._available_names = list(filter(None, self._header.names))
+        if not self._available_names or (not feature_names and any(map(_NUMBER_PATTERN.fullmatch, self._header.names))):
             raise InvalidInputError(f"{self.name}: the first line must be a header of non-numeric column names")
-        self._check_names(self.column_names, self._header.names, _HEADER_ADVICE)
+        self.column_names = self._match_names(feature_names or self._available_names, " from the first line, the header")
         if not self._header.has_rows:
             raise EmptySourceError(f"{self.name}: the table is empty: it has a header and 0 rows")
 
@@ -58,7 +57,7 @@ class CsvSource(TableSource):
         if any("\0" in name for name in headers[0].names):
             raise InvalidInputError(f"{self.name}: the file is binary or UTF-16; save it as UTF-8 CSV")
         candidates = [header for header in headers if len(header.names) > 1] or headers[:1]
-        candidates = [header for header in candidates if set(self._feature_names) <= set(header.names)] or candidates
+        candidates = [each for each in candidates if self._folded_feature_names <= set(map(str.casefold, each.names))] or candidates
         if len(candidates) > 1:
             delimiters = [header.delimiter for header in candidates]
             raise InvalidInputError(f"{self.name}: the delimiter is ambiguous: the header contains {delimiters}")
@@ -68,7 +67,14 @@ class CsvSource(TableSource):
         header = self._header
         if self._read_header() != header:
             raise InvalidInputError(f"{self.name}: the header changed while the file was being read")
-        self._check_names(names, header.names, _HEADER_ADVICE)
+        skipped_row_numbers: list[int] = []
+
+        def skip_whitespace_line(row: pa.csv.InvalidRow) -> str:
+            if row.text.strip():
+                return "error"
+            skipped_row_numbers.append(row.number)
+            return "skip"
+
         keys = [str(header.names.index(name)) for name in names]
         types = [pa.float64() if name in self.column_names else pa.string() for name in names]  # Ids stay text.
         # Without threads, pyarrow's errors contain the row number.
@@ -77,7 +83,7 @@ class CsvSource(TableSource):
         )
         # With one column, a blank line is a missing value.
         parse_options = pa.csv.ParseOptions(
-            delimiter=header.delimiter, newlines_in_values=True, ignore_empty_lines=len(header.names) > 1
+            delimiter=header.delimiter, newlines_in_values=True, ignore_empty_lines=len(header.names) > 1, invalid_row_handler=skip_whitespace_line
         )
         convert_options = pa.csv.ConvertOptions(include_columns=keys, column_types=dict(zip(keys, types, strict=True)))
         try:
@@ -87,20 +93,25 @@ class CsvSource(TableSource):
         except OSError as error:
             raise InvalidInputError(f"{self.name}: cannot read the file: {error}") from error
         except pa.ArrowException as error:
-            raise InvalidInputError(f"{self.name}: {self._describe_error(str(error))}") from None
+            raise InvalidInputError(f"{self.name}: {self._describe_error(str(error), skipped_row_numbers)}") from None
 
-    def _describe_error(self, message: str) -> str:
+    def _describe_error(self, message: str, skipped_row_numbers: list[int]) -> str:
         """Restate pyarrow's `message` without the values that it quotes, which are secret."""
         header = self._header
+
+        def format_row(number: int) -> str:
+            skipped_count = header.line_count + sum(each < number for each in skipped_row_numbers)
+            return f"row {number - skipped_count - 1} (0-based index)"
+
         if match := re.match(r"In CSV column #(\d+): Row #(\d+): CSV conversion error to (\w+)", message):
-            expected = "a number with a decimal point and no thousands separator, currency sign or unit"
+            expected = "a number such as -1234.5, without a decimal comma, thousands separator or unit"
             return (
-                f"row {int(match[2]) - header.line_count - 1} (0-based index), column {header.names[int(match[1])]!r} "
+                f"{format_row(int(match[2]))}, column {header.names[int(match[1])]!r} "
                 f"is not {expected if match[3] == 'double' else 'UTF-8 text'}"
             )
         if match := re.match(r"CSV parse error: Row #(\d+): Expected (\d+) columns, got (\d+)", message):
             return (
-                f"row {int(match[1]) - header.line_count - 1} (0-based index) has {match[3]} fields, but the header "
+                f"{format_row(int(match[1]))} has {match[3]} fields, but the header "
                 f"has {match[2]} with delimiter {header.delimiter!r}"
             )
         return "not a valid CSV file: check for an unclosed quote or a row longer than 1 MiB"

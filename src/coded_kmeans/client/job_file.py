@@ -79,7 +79,7 @@ class JobSpec:
         # A downloaded center can be at the grid point of an upper bound, which may exceed that bound.
         upper = np.array([parameters.upper_bounds])
         grid_upper = dequantize_centers(quantize_rows(upper, parameters, "upper_bounds"), parameters)
-        if (is_rounded_up := (upper < centers) & (grid_upper >= centers)).any():
+        if (is_rounded_up := np.greater(centers, upper) & np.less_equal(centers, grid_upper)).any():
             centers = np.where(is_rounded_up, upper, centers)
         check_rows(centers, msgspec.structs.replace(parameters, clip=False), "initial_centers")
         name = _convert_value("name", name, JobName | None, f"{_NAME_RULE}, and not 16 hexadecimal digits")

@@ -29,7 +29,7 @@ def open_sources(data: UploadData, feature_names: Sequence[str] = ()) -> list[Ro
         raise InvalidInputError(f"{', '.join(map(str, paths))}: there are no rows")
     tables = [(source.name, names) for source in sources if (names := getattr(source, "column_names", None))]
     for name, column_names in tables:
-        if column_names != tables[0][1]:
+        if not feature_names and column_names != tables[0][1]:
             raise InvalidInputError(
                 f"{name} and {tables[0][0]} differ in the names or order of their columns, "
                 "and the job has no feature_names to match them by"

@@ -2,7 +2,7 @@
 
 import os
 from abc import ABC, abstractmethod
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -28,35 +28,45 @@ class TableSource(ABC):
     name: str
     column_names: list[str]
     """The feature columns."""
+    _available_names: list[str]
 
     def read_chunks(self, row_count: int) -> Iterator[NDArray[Any]]:
         return rechunk_rows((rows for rows, _ in self.read_blocks()), row_count)
 
     def read_blocks(self, id_column: str | None = None) -> Iterator[tuple[NDArray[np.float64], pa.Array | None]]:
         """Yield consecutive blocks of rows, each with its values of `id_column`."""
-        if id_column in self.column_names:
+        id_names = [] if id_column is None else self._match_names([id_column])
+        if id_names and id_names[0] in self.column_names:
             raise InvalidInputError(f"{self.name}: id column {id_column!r} is a feature column of the job")
         first_row_index = 0
-        for batch in self._read_batches(self.column_names if id_column is None else [*self.column_names, id_column]):
-            yield self._convert_batch(batch, first_row_index), None if id_column is None else batch.column(id_column)
+        for batch in self._read_batches(self.column_names + id_names):
+            yield self._convert_batch(batch, first_row_index), batch.column(id_names[0]) if id_names else None
             first_row_index += batch.num_rows
 
     @abstractmethod
     def _read_batches(self, names: list[str]) -> Iterator[pa.RecordBatch]:
         """Yield batches with the columns `names`, in that order."""
 
-    def _check_names(self, names: Sequence[str], available_names: Sequence[str], advice: str = "") -> None:
-        counts = Counter(available_names)
-        if missing := [name for name in names if not counts[name]]:
-            raise InvalidInputError(f"{self.name}: columns {missing} are missing; names are case-sensitive{advice}")
-        if repeated := [name for name in names if counts[name] > 1]:
-            raise InvalidInputError(f"{self.name}: column name {repeated[0]!r} is ambiguous: it occurs more than once")
+    def _match_names(self, names: Sequence[str], advice: str = "") -> list[str]:
+        """Return the table's spelling of `names`. Case is ignored for a name that has no exact match."""
+        spellings: defaultdict[str, list[str]] = defaultdict(list)
+        for name in self._available_names:
+            spellings[name.casefold()].append(name)
+        if missing := [name for name in names if name.casefold() not in spellings]:
+            raise InvalidInputError(f"{self.name}: columns {missing} are missing{advice}")
+        matches = []
+        for name in names:
+            candidates = [each for each in spellings[name.casefold()] if each == name] or spellings[name.casefold()]
+            if len(candidates) > 1:
+                raise InvalidInputError(f"{self.name}: column name {name!r} is ambiguous: it matches {candidates}")
+            matches += candidates
+        return matches
 
     def _select_columns(self, schema: pa.Schema, row_count: int, feature_names: Sequence[str]) -> None:
         """Set and validate `column_names`. A stored pandas index is not a data column."""
         index_names = (schema.pandas_metadata or {}).get("index_columns", [])
-        self.column_names = list(feature_names) or [name for name in schema.names if name not in index_names]
-        self._check_names(self.column_names, schema.names)
+        self._available_names = schema.names
+        self.column_names = self._match_names(feature_names or [name for name in schema.names if name not in index_names])
         if row_count == 0 or not self.column_names:
             error_type = InvalidInputError if row_count else EmptySourceError
             raise error_type(f"{self.name}: the table is empty: {row_count} rows and {len(self.column_names)} columns")
@@ -95,7 +105,6 @@ class FrameSource(TableSource):
         self._select_columns(self._table.schema, self._table.num_rows, feature_names)
 
     def _read_batches(self, names: list[str]) -> Iterator[pa.RecordBatch]:
-        self._check_names(names, self._table.column_names)
         yield from self._table.select(names).to_batches(BATCH_ROW_COUNT)
 
 
@@ -123,7 +132,6 @@ class ParquetSource(TableSource):
         with self._open_file() as file:
             if file.schema_arrow != self._schema:
                 raise InvalidInputError(f"{self.name}: the schema changed while the file was being read")
-            self._check_names(names, self._schema.names)
             row_count = 0
             for batch in file.iter_batches(BATCH_ROW_COUNT, columns=names, use_threads=False):
                 yield batch.select(names)
