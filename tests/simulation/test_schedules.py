@@ -5,10 +5,12 @@ import re
 import subprocess
 import sys
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
 from coded_kmeans.coordinator.attempt import Attempt
+from coded_kmeans.coordinator.leases import LeaseKeeper
 from coded_kmeans.coordinator.repairer import GroupRepairer
 from coded_kmeans.coordinator.requests import RequestHandler
 from coded_kmeans.worker.router import ATTEMPT_ID_BYTES, FrameRouter
@@ -18,7 +20,7 @@ from tests.simulation.scenario import PHASE_EVENT_COUNTS, draw_scenario
 
 REGRESSION_SEEDS = (644, 1023, 1413)
 """A coordinator is cut off from one group and holds the lease of another."""
-SEEDS = (*range(120), *REGRESSION_SEEDS)
+SEEDS = (*REGRESSION_SEEDS, *range(120))
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -66,14 +68,12 @@ def ignore_attempt_tags(monkeypatch):
 
 
 def acknowledge_before_quorum(monkeypatch):
-    async def find_no_missing_objects(*_):
-        return []
-
     monkeypatch.setattr("coded_kmeans.client.share_writer.is_quorum_decided", lambda *_: True)
     monkeypatch.setattr("coded_kmeans.client.share_writer.check_quorum", lambda *_: None)
+    monkeypatch.setattr("coded_kmeans.client.share_writer.ShareWriter.wait_for_background_writes", mock.AsyncMock())
     for module in ("uploads", "lifecycle"):
         monkeypatch.setattr(f"coded_kmeans.coordinator.{module}.has_receipt_quorum", lambda *_: True)
-        monkeypatch.setattr(f"coded_kmeans.coordinator.{module}.find_missing_objects", find_no_missing_objects)
+        monkeypatch.setattr(f"coded_kmeans.coordinator.{module}.find_missing_objects", mock.AsyncMock(return_value=[]))
 
 
 def commit_before_storage(monkeypatch):
@@ -88,6 +88,10 @@ def hide_pauses(monkeypatch):
     monkeypatch.setattr(RequestHandler, "_find_pause_reason", lambda *_: None)
 
 
+def keep_leases_of_partitioned_coordinator(monkeypatch):
+    monkeypatch.setattr(LeaseKeeper, "_exclude_partitioned", lambda _, live: live)
+
+
 def leak_attempts(monkeypatch):
     monkeypatch.setattr(FrameRouter, "end_attempt", lambda *_: None)
 
@@ -100,6 +104,7 @@ def leak_attempts(monkeypatch):
         (commit_before_storage, r"stored by \d workers"),
         (disable_repair, r"worker \d+ lacks"),
         (hide_pauses, r"S \+ 1 workers are down"),
+        (keep_leases_of_partitioned_coordinator, "timeout in step 'run the job'"),
         (leak_attempts, r"keeps \[Plan"),
     ],
 )
