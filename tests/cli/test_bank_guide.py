@@ -55,7 +55,9 @@ def test_guide_runs_as_written(runner, run_script, tmp_path):
     assert re.search(r"```\n(FILE .*?)```", GUIDE, re.DOTALL)[1] in output
     assert re.search(r"missing holders +north, south", output) and re.search(r"accounts; clipped \d+ values", output)
 
-    runner.run_command("reference", "job.toml", *sorted(tmp_path.glob("accounts/*")), "south.csv", "--output-directory", "ref")
+    runner.run_command(
+        "reference", "job.toml", *sorted(tmp_path.glob("accounts/*")), "south.csv", "--output-directory", "ref"
+    )
     expected_labels = np.concatenate([np.load(tmp_path / f"ref/labels/{stem}.npy") for stem in ("business", "retail")])
     accounts, labels = pq.read_table(tmp_path / "accounts"), pq.read_table(tmp_path / "result/labels.parquet")
     assert labels.to_pydict() == {

@@ -501,7 +501,9 @@ def test_job_lifecycle_on_real_processes(clients, tmp_path):
     dtypes = {path.name: np.load(path).dtype for path in output_directory.iterdir() if path.suffix != ".json"}
     assert dtypes == {"centers.npy": np.float64, "quantized_centers.npy": np.int64, "labels.npy": np.int32}
     assert json.loads((output_directory / "result.json").read_text()) == {
-        "format_version": 1, "job_id": job_id, "feature_names": [],
+        "format_version": 1,
+        "job_id": job_id,
+        "feature_names": [],
         "iteration": 2,
         "is_final": True,
         "uploads": [{"name": "z.npy", "row_count": 210_001}, {"name": array_receipt.name, "row_count": 7}],

@@ -23,7 +23,9 @@ def test_delayed_duplicates_affect_neither_a_withdrawal_nor_a_later_upload(clust
     kept_objects = cluster.list_objects(0, job_id, "rows")
     upload, plan = cluster.begin_upload(HOLDER_A, job_id, name="rows")
     commit = CommitUpload(upload, (cluster.store_segment(HOLDER_A, job_id, plan),))
-    (withdrawn_object,) = {name for name in cluster.list_objects(0, job_id, "rows") if commit.encodings[0].encoding_id in name}
+    (withdrawn_object,) = {
+        name for name in cluster.list_objects(0, job_id, "rows") if commit.encodings[0].encoding_id in name
+    }
     cluster.send_request(HOLDER_A, COORDINATOR, commit, UploadReceipt)
     withdrawal = WithdrawUpload(job_id, holder.list_uploads(job_id)[0].upload_id)
     for identity, error_type in ((HOLDER_B, NotFoundError), (ADMIN, PermissionDeniedError)):

@@ -35,7 +35,9 @@ class CsvSource(TableSource):
         self._available_names = list(filter(None, self._header.names))
         if not self._available_names or (not feature_names and any(map(_NUMBER_PATTERN.fullmatch, self._header.names))):
             raise InvalidInputError(f"{self.name}: the first line must be a header of non-numeric column names")
-        self.column_names = self._match_names(feature_names or self._available_names, " from the first line, the header")
+        self.column_names = self._match_names(
+            feature_names or self._available_names, " from the first line, the header"
+        )
         if not self._header.has_rows:
             raise EmptySourceError(f"{self.name}: the table is empty: it has a header and 0 rows")
 
@@ -57,7 +59,9 @@ class CsvSource(TableSource):
         if any("\0" in name for name in headers[0].names):
             raise InvalidInputError(f"{self.name}: the file is binary or UTF-16; save it as UTF-8 CSV")
         candidates = [header for header in headers if len(header.names) > 1] or headers[:1]
-        candidates = [each for each in candidates if self._folded_feature_names <= set(map(str.casefold, each.names))] or candidates
+        candidates = [
+            each for each in candidates if self._folded_feature_names <= set(map(str.casefold, each.names))
+        ] or candidates
         if len(candidates) > 1:
             delimiters = [header.delimiter for header in candidates]
             raise InvalidInputError(f"{self.name}: the delimiter is ambiguous: the header contains {delimiters}")
@@ -83,7 +87,10 @@ class CsvSource(TableSource):
         )
         # With one column, a blank line is a missing value.
         parse_options = pa.csv.ParseOptions(
-            delimiter=header.delimiter, newlines_in_values=True, ignore_empty_lines=len(header.names) > 1, invalid_row_handler=skip_whitespace_line
+            delimiter=header.delimiter,
+            newlines_in_values=True,
+            ignore_empty_lines=len(header.names) > 1,
+            invalid_row_handler=skip_whitespace_line,
         )
         convert_options = pa.csv.ConvertOptions(include_columns=keys, column_types=dict(zip(keys, types, strict=True)))
         try:

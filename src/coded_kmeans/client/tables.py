@@ -66,7 +66,9 @@ class TableSource(ABC):
         """Set and validate `column_names`. A stored pandas index is not a data column."""
         index_names = (schema.pandas_metadata or {}).get("index_columns", [])
         self._available_names = schema.names
-        self.column_names = self._match_names(feature_names or [name for name in schema.names if name not in index_names])
+        self.column_names = self._match_names(
+            feature_names or [name for name in schema.names if name not in index_names]
+        )
         if row_count == 0 or not self.column_names:
             error_type = InvalidInputError if row_count else EmptySourceError
             raise error_type(f"{self.name}: the table is empty: {row_count} rows and {len(self.column_names)} columns")

@@ -77,8 +77,12 @@ def _check_feature_names(parameters: JobParameters) -> None:
     names = parameters.feature_names
     if names and len(names) != parameters.feature_count:
         raise InvalidInputError(f"feature_names has {len(names)} names for {parameters.feature_count} features")
-    if len(set(map(str.casefold, names))) < len(names) or not all(name and name.isprintable() and name == name.strip() for name in names):
-        raise InvalidInputError("feature_names must differ in more than case, be printable and have no outer whitespace")
+    if len(set(map(str.casefold, names))) < len(names) or not all(
+        name and name.isprintable() and name == name.strip() for name in names
+    ):
+        raise InvalidInputError(
+            "feature_names must differ in more than case, be printable and have no outer whitespace"
+        )
     if sum(len(name.encode()) for name in names) > MAX_FEATURE_NAME_BYTES:
         raise InvalidInputError(f"feature_names must have at most {MAX_FEATURE_NAME_BYTES} bytes in total")
 
