@@ -40,6 +40,8 @@ def create_holders(perturbed_iteration=None):
         reference.quantized_centers[1, 0] += iteration == perturbed_iteration
         for holder, holder_rows in zip(holders, rows, strict=True):
             holder.results[iteration] = Result(
+                job_id="job",
+                parameters=job.parameters,
                 iteration=iteration,
                 is_final=iteration == 2,
                 cluster_centers_=reference.centers,

@@ -34,7 +34,7 @@ def create_parameters(**options):
     [
         b"x,y\n1.5,-2\n1000,0.1",
         b"\xef\xbb\xbfx,y\r\n1.5,-2\r\n1e3,0.1\r\n\r\n",
-        b"\n\ny;x\n-2;1.5\n  \n0.1;1000\n",
+        b"\n\ny;x\n-2;1.5\n\n0.1;1000\n",
         b"X\tY\r1.5\t-2\r1000\t.1\r",
         b'id|"x"| y |a,b\n"a|\n""b"|"1.5"| -2|\nM\xfcller|1000|0.1|\n',
         b",x,y,X,\n0,1.5,-2,7,\n1,1000,0.1,7,\n",
@@ -55,7 +55,7 @@ def test_csv_variants_give_the_same_rows(tmp_path, content):
         (b"x,y,x\n1,2,3\n", NAMES, "'x' is ambiguous"),
         (b"a,b;c\n1,2;3\n", (), "delimiter is ambiguous"),
         ("x,y\n1,2\n".encode("utf-16"), NAMES, "UTF-16"),
-        (b"x;y\n1;2\n\n \n3;77,5\n", NAMES, r"row 1 \(0-based index\), column 'y' .* decimal comma"),
+        (b"x;y\n1;2\n\n3;77,5\n", NAMES, r"row 1 \(0-based index\), column 'y' .* decimal comma"),
         (b"x,y\n1,2\n1,77,5\n", NAMES, "row 1 .* has 3 fields, but the header has 2"),
         (b"x,y\n1,2\n77,\n", NAMES, "row 1, column 1 .*'y'.* is null"),
         (b"x\n1\n\n77\n", (), "row 1, column 0 .* is null"),

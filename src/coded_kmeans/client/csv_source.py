@@ -71,14 +71,6 @@ class CsvSource(TableSource):
         header = self._header
         if self._read_header() != header:
             raise InvalidInputError(f"{self.name}: the header changed while the file was being read")
-        skipped_row_numbers: list[int] = []
-
-        def skip_whitespace_line(row: pa.csv.InvalidRow) -> str:
-            if row.text.strip():
-                return "error"
-            skipped_row_numbers.append(row.number)
-            return "skip"
-
         keys = [str(header.names.index(name)) for name in names]
         types = [pa.float64() if name in self.column_names else pa.string() for name in names]  # Ids stay text.
         # Without threads, pyarrow's errors contain the row number.
@@ -89,8 +81,7 @@ class CsvSource(TableSource):
         parse_options = pa.csv.ParseOptions(
             delimiter=header.delimiter,
             newlines_in_values=True,
-            ignore_empty_lines=len(header.names) > 1,
-            invalid_row_handler=skip_whitespace_line,
+            ignore_empty_lines=len(header.names) > 1
         )
         convert_options = pa.csv.ConvertOptions(include_columns=keys, column_types=dict(zip(keys, types, strict=True)))
         try:
@@ -100,25 +91,20 @@ class CsvSource(TableSource):
         except OSError as error:
             raise InvalidInputError(f"{self.name}: cannot read the file: {error}") from error
         except pa.ArrowException as error:
-            raise InvalidInputError(f"{self.name}: {self._describe_error(str(error), skipped_row_numbers)}") from None
+            raise InvalidInputError(f"{self.name}: {self._describe_error(str(error))}") from None
 
-    def _describe_error(self, message: str, skipped_row_numbers: list[int]) -> str:
+    def _describe_error(self, message: str) -> str:
         """Restate pyarrow's `message` without the values that it quotes, which are secret."""
-        header = self._header
-
-        def format_row(number: int) -> str:
-            skipped_count = header.line_count + sum(each < number for each in skipped_row_numbers)
-            return f"row {number - skipped_count - 1} (0-based index)"
-
+        header, first_number = self._header, self._header.line_count + 1
         if match := re.match(r"In CSV column #(\d+): Row #(\d+): CSV conversion error to (\w+)", message):
             expected = "a number such as -1234.5, without a decimal comma, thousands separator or unit"
             return (
-                f"{format_row(int(match[2]))}, column {header.names[int(match[1])]!r} "
+                f"row {int(match[2]) - first_number} (0-based index), column {header.names[int(match[1])]!r} "
                 f"is not {expected if match[3] == 'double' else 'UTF-8 text'}"
             )
         if match := re.match(r"CSV parse error: Row #(\d+): Expected (\d+) columns, got (\d+)", message):
             return (
-                f"{format_row(int(match[1]))} has {match[3]} fields, but the header "
+                f"row {int(match[1]) - first_number} (0-based index) has {match[3]} fields, but the header "
                 f"has {match[2]} with delimiter {header.delimiter!r}"
             )
         return "not a valid CSV file: check for an unclosed quote or a row longer than 1 MiB"
