@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from hypothesis import given, settings, strategies
 
+from coded_kmeans.circuits.arithmetic import compare_words, subtract_words
 from coded_kmeans.circuits.builder import FIRST_INPUT, ONE, ZERO, CircuitBuilder
 from coded_kmeans.circuits.library import build_argmin_circuit, build_conversion_circuit, build_division_circuit
 from coded_kmeans.circuits.schedule import compile_circuit
@@ -29,6 +30,35 @@ def evaluate_circuit(circuit, words, input_bits, output_bits):
     return (outputs << np.arange(output_bits)[:, None]).sum(axis=1)
 
 
+def check_comparison_and_subtraction(left, right, bit_count):
+    builder = CircuitBuilder(2 * bit_count)
+    words = builder.split_inputs(bit_count)
+    difference, is_at_least = subtract_words(builder, *words)
+    for outputs, expected in [
+        ([compare_words(builder, *words)], left > right),
+        ([is_at_least], left >= right),
+        (difference, (left - right) % 2**bit_count),
+    ]:
+        (actual,) = evaluate_circuit(compile_circuit(builder, outputs), [left, right], bit_count, len(outputs))
+        np.testing.assert_array_equal(actual, expected)
+
+
+@pytest.mark.parametrize("bit_count", range(1, 9))
+def test_comparison_and_subtraction_of_all_small_words(bit_count):
+    check_comparison_and_subtraction(*np.indices([2**bit_count] * 2).reshape(2, -1), bit_count)
+
+
+@pytest.mark.parametrize("bit_count", range(9, 62))
+def test_comparison_and_subtraction_of_words_that_differ_at_every_pair_of_positions(bit_count):
+    """Every first differing bit meets every contradicting lower bit, and a borrow crosses every span of equal bits."""
+    masks = np.array([0, *(1 << index for index in range(bit_count))])
+    flips = np.concatenate([(masks[:, None] | masks).ravel(), 2 * masks[1:] - 1])
+    left = np.random.default_rng(bit_count).integers(2**bit_count, size=(16, len(flips)))
+    left[0], left[1] = 0, 2**bit_count - 1
+    left[2] = np.concatenate([masks.repeat(len(masks)), masks[1:]])
+    check_comparison_and_subtraction(left.ravel(), (left ^ flips).ravel(), bit_count)
+
+
 def check_argmin(scores, score_bits):
     circuit = build_argmin_circuit(len(scores), score_bits)
     (labels,) = evaluate_circuit(circuit, scores, score_bits, (len(scores) - 1).bit_length())
@@ -48,15 +78,17 @@ def test_argmin_of_scores_that_are_equal_or_differ_in_few_bits(score_count, scor
     check_argmin(generator.integers(2**score_bits, size=500) ^ flips, score_bits)
 
 
-def check_division(numerators, divisors, fallbacks, bit_count, quotient_bits):
-    circuit = build_division_circuit(bit_count, quotient_bits)
+def check_division(numerators, divisors, fallbacks, bit_count, quotient_bits, minimum_divisor=1):
+    circuit = build_division_circuit(bit_count, quotient_bits, minimum_divisor)
     (quotients,) = evaluate_circuit(circuit, [numerators, divisors, fallbacks], bit_count, quotient_bits)
-    np.testing.assert_array_equal(quotients, np.where(divisors, numerators // np.maximum(divisors, 1), fallbacks))
+    expected = np.where(divisors >= minimum_divisor, numerators // np.maximum(divisors, 1), fallbacks)
+    np.testing.assert_array_equal(quotients, expected)
 
 
-def test_division_of_all_small_operands():
+@pytest.mark.parametrize("minimum_divisor", [*range(1, 18), 32, 2**40])
+def test_division_of_all_small_operands(minimum_divisor):
     operands = [(n, d, f) for d, f in itertools.product(range(16), range(8)) for n in range(max(d << 3, 1))]
-    check_division(*np.array(operands).T, bit_count=7, quotient_bits=3)
+    check_division(*np.array(operands).T, bit_count=7, quotient_bits=3, minimum_divisor=minimum_divisor)
 
 
 @settings(max_examples=25, deadline=None)
