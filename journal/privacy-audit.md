@@ -46,6 +46,12 @@ source, one at a time:
 Three planted exactness defects (ties to the highest index, rounding down, no guard offset) also failed their tests.
 A prototype that deals pads as 32-byte seeds passed all 82 in-memory privacy tests unchanged.
 
+These trials ran on the protocol before its optimization. When seeds and self-dealt pads were merged, 77 of the 91
+privacy tests passed unchanged. Thirteen failed because they call or patch internals. Two controls stopped leaking, because
+their colluders had become anchors, whose inboxes are pure pads: a test needs colluders that are not anchors. Dealt shares of at
+most 32 bytes are not replaced by seeds, so the smallest scenarios never used one; wider scenarios now assert that they
+do. No leak was found in the optimized protocol either.
+
 ## Wrong guesses
 
 - The rank test first required that the inputs affect some message to the coalition. Three correct cases failed it: the

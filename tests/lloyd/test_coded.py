@@ -62,6 +62,17 @@ def test_empty_cluster_case_empties_a_cluster():
     assert set(np.concatenate(labels)) == {0, 2}
 
 
+@pytest.mark.parametrize("minimum_cluster_size", [1, 2, 3, 4, 5, 10, 16, 17, 33, 10**6])
+def test_minimum_cluster_size(minimum_cluster_size):
+    """The clusters have 0 to 4 rows. The larger limits exceed the row count, or the width of the divisor."""
+    centers = np.arange(5) * 50
+    rows = np.repeat(centers + 7, range(5))
+    case = create_integer_case(rows[:, None], centers[:, None], 8, 1, minimum_cluster_size)
+    expected_centers = centers + 7 * (np.arange(5) >= minimum_cluster_size)
+    np.testing.assert_array_equal(case.compute_expected_iterations()[0][0].ravel(), expected_centers)
+    check_case(GROUP, case)
+
+
 @pytest.mark.parametrize("cluster_count", [1, 2, 37, 64])
 def test_cluster_count(cluster_count):
     check_case(GROUP, create_random_case(cluster_count, precision_bits=8, iteration_count=1))
@@ -85,15 +96,16 @@ def test_stopped_workers():
     feature_count=strategies.integers(1, 5),
     precision_bits=strategies.integers(1, 5),
     row_count=strategies.integers(3, 40),
+    minimum_cluster_size=strategies.integers(1, 6),
     seed=SEEDS,
 )
-def test_random_job(group, cluster_count, feature_count, precision_bits, row_count, seed):
+def test_random_job(group, cluster_count, feature_count, precision_bits, row_count, minimum_cluster_size, seed):
     """With so few bits, ties, duplicates, empty clusters and values at the bounds are all frequent."""
     generator = np.random.default_rng(seed)
     rows, centers = (
         generator.integers(2**precision_bits, size=(count, feature_count)) for count in (row_count, cluster_count)
     )
-    check_case(group, create_integer_case(rows, centers, precision_bits), seed)
+    check_case(group, create_integer_case(rows, centers, precision_bits, 2, minimum_cluster_size), seed)
 
 
 @pytest.mark.parametrize("counts", [(4, 5), (6, 5), (0, 0)])

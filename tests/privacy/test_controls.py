@@ -2,18 +2,21 @@
 
 import os
 from functools import partial
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.coding.lagrange import LagrangeCode
+from coded_kmeans.coding.lagrange import LagrangeCode, get_code
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import SEED_BYTES, RandomStream
 from coded_kmeans.lloyd.shares import encode_rows
-from coded_kmeans.mpc import arbiter
-from coded_kmeans.mpc.preprocessing import PadPool, Preprocessing
+from coded_kmeans.mpc import arbiter, dealing
+from coded_kmeans.mpc.pads import SelfDealtPadPool
+from coded_kmeans.mpc.preprocessing import Preprocessing
+from coded_kmeans.mpc.reshare import Transfer
 from tests.support import scenarios
 from tests.support.audit import RankTest
 from tests.support.protocol import NO_FAULTS, Faults, Network
@@ -71,9 +74,9 @@ def test_reused_pads():
 
 
 def test_second_agreement_on_the_same_dealt_values():
-    attempt_faults = [Faults(stopped_positions=frozenset({position})) for position in (2, 5)]
-    scenario = scenarios.create_two_attempt_scenario(GROUP, (0, 1), attempt_faults, False, randomness_scope="reused")
-    assert RankTest(scenario, (0, 1)).measure_leak(PRIME_FIELD) > 0
+    attempt_faults = [Faults(stopped_positions=frozenset({position})) for position in (0, 3)]
+    scenario = scenarios.create_two_attempt_scenario(GROUP, (4, 5), attempt_faults, False, randomness_scope="reused")
+    assert RankTest(scenario, (4, 5)).measure_leak(PRIME_FIELD) > 0
 
 
 def test_same_pads_for_two_receiving_groups():
@@ -116,15 +119,8 @@ def test_seeded_streams(create_seed, seed_receivers, reuses_stream, expected_dim
 
 @parametrize_fields
 def test_dealers_index_the_exponents(monkeypatch, field):
-    extract_pads = PadPool.extract
-
-    def extract_with_transposed_matrix(pool):
-        code, pool.code = pool.code, LagrangeCode(field, GROUP)
-        pool.code.vandermonde = code.vandermonde[: GROUP.quorum].T
-        extract_pads(pool)
-        pool.code = code
-
-    monkeypatch.setattr(PadPool, "extract", extract_with_transposed_matrix)
+    code = get_code(field, GROUP)
+    monkeypatch.setattr(code, "vandermonde", code.vandermonde[: GROUP.quorum].T)
     scenario = scenarios.create_pad_scenario(
         field, GROUP, (0, 1), GROUP.degree, Faults(stopped_positions=frozenset({5}))
     )
@@ -133,11 +129,13 @@ def test_dealers_index_the_exponents(monkeypatch, field):
 
 def test_repair_pads_of_lower_degree(monkeypatch):
     reserve_pads = Preprocessing.reserve_pads
-    monkeypatch.setattr(
-        Preprocessing, "reserve_pads", lambda self, field, degree, count: reserve_pads(self, field, degree - 1, count)
-    )
-    scenario = scenarios.create_repair_scenario(PRIME_FIELD, PACKED_GROUP, (0, 1), targets=(5,))
-    assert RankTest(scenario, (0, 1)).measure_leak(PRIME_FIELD) > 0
+
+    def reserve_lower_degree(preprocessing, pool_type, field, degree, width):
+        return reserve_pads(preprocessing, pool_type, field, degree - 1, width)
+
+    monkeypatch.setattr(Preprocessing, "reserve_pads", reserve_lower_degree)
+    scenario = scenarios.create_repair_scenario(PRIME_FIELD, PACKED_GROUP, (3, 4), targets=(5,))
+    assert RankTest(scenario, (3, 4)).measure_leak(PRIME_FIELD) > 0
 
 
 @parametrize_fields
@@ -157,11 +155,29 @@ def test_failed_pivot_goes_to_a_worker_with_another_role(monkeypatch, field):
 
 @pytest.mark.parametrize(("source_field", "target_field"), [(PRIME_FIELD, BINARY_FIELD), (BINARY_FIELD, PRIME_FIELD)])
 def test_coordinates_are_dealt_without_randomness(monkeypatch, source_field, target_field):
-    encode_with_pads = LagrangeCode.encode_with_pads
+    encode = LagrangeCode.encode
+    zero_stream = SimpleNamespace(read=partial(np.zeros, dtype=np.uint8))
 
-    def encode_with_zeros(code, secrets, pads):
-        return encode_with_pads(code, secrets, np.zeros_like(pads) if code.field is target_field else pads)
+    def encode_with_zeros(code, secrets, stream):
+        return encode(code, secrets, zero_stream if code.field is target_field else stream)
 
-    monkeypatch.setattr(LagrangeCode, "encode_with_pads", encode_with_zeros)
+    monkeypatch.setattr(LagrangeCode, "encode", encode_with_zeros)
     scenario = partial(scenarios.run_conversion, source_field=source_field, group=SINGLE_COLLUDER_GROUP, coalition=(3,))
     assert RankTest(scenario, (3,)).measure_target_field_leak(target_field) > 0
+
+
+def test_self_dealt_pads_in_a_transfer(monkeypatch):
+    class BroadcastPadPool(SelfDealtPadPool):
+        def _build_pads(self, dealt, position):
+            receivers = tuple(range(GROUP.size))
+            return [pads._replace(receivers=receivers) for pads in super()._build_pads(dealt, position)]
+
+    monkeypatch.setattr(Transfer, "_pool_type", BroadcastPadPool)
+    coalition = (2, 3, 10, 11)
+    assert RankTest(scenarios.create_transfer_scenario(GROUP, coalition), coalition).measure_leak(PRIME_FIELD) > 0
+
+
+def test_all_seeds_expand_to_one_stream(monkeypatch):
+    monkeypatch.setattr(dealing, "RandomStream", lambda _: RandomStream(bytes(SEED_BYTES)))
+    scenario = scenarios.create_reshare_scenario(PRIME_FIELD, GROUP, (4, 5), stripe_words=5)
+    assert RankTest(scenario, (4, 5)).measure_leak(PRIME_FIELD) > 0

@@ -91,6 +91,7 @@ def test_zeroed_pads_are_detected_in_the_nonlinear_stages():
 def test_traffic_and_the_coordinators_view_depend_on_neither_data_nor_randomness(group):
     def record_metadata(data_set_index):
         recorder, networks = record_iteration(data_set_index, 0, group, ALL_FAULTS)
+        assert recorder.randomness.seed_owners
         traffic = [(key, message.stage, len(message.payload)) for key, message in recorder.messages.items()]
         return traffic, [(network.reports, network.decisions) for network in networks]
 

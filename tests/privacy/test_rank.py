@@ -12,7 +12,7 @@ from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.shares import encode_centers, encode_rows
 from coded_kmeans.mpc.messages import NO_OWNER
 from tests.support import scenarios
-from tests.support.audit import RankTest
+from tests.support.audit import RankTest, record_execution
 from tests.support.protocol import Faults
 from tests.support.sharing import FIELDS
 
@@ -65,14 +65,14 @@ def test_binary_reshare(group, coalition):
 
 @pytest.mark.parametrize("changes_inputs", [False, True])
 def test_repeated_attempt_with_other_dealers(changes_inputs):
-    coalition = (0, 1)
+    coalition = (4, 5)
     scenario = scenarios.create_two_attempt_scenario(
-        GROUP, coalition, [stop_workers(4), stop_workers(5)], changes_inputs
+        GROUP, coalition, [stop_workers(0), stop_workers(3)], changes_inputs
     )
     assert RankTest(scenario, coalition).measure_leak(PRIME_FIELD) == 0
 
 
-@pytest.mark.parametrize("coalition", [(0, 1, 8, 9, 16, 17), (0, 5, 6, 7, 14, 15), (3, 4, 9, 10, 12, 13)], ids=str)
+@pytest.mark.parametrize("coalition", [(0, 1, 8, 9, 16, 17), (0, 5, 6, 7, 14, 15), (2, 3, 10, 11, 12, 13)], ids=str)
 def test_transfer_with_colluders_in_the_sending_and_both_receiving_groups(coalition):
     assert RankTest(scenarios.create_transfer_scenario(GROUP, coalition), coalition).measure_leak(PRIME_FIELD) == 0
 
@@ -81,6 +81,7 @@ def test_transfer_with_colluders_in_the_sending_and_both_receiving_groups(coalit
     ("field", "group", "coalition", "targets"),
     [
         (PRIME_FIELD, GroupParameters(9, 2, 2), (0, 1), (4, 8)),
+        (PRIME_FIELD, PACKED_GROUP, (3, 4), (5,)),
         (PRIME_FIELD, GroupParameters(9, 2, 2), (0, 8), (4, 8)),
         (PRIME_FIELD, GroupParameters(9, 2, 2), (0, 4), (0, 4)),
         (BINARY_FIELD, SINGLE_COLLUDER_GROUP, (2,), (0,)),
@@ -127,3 +128,38 @@ def test_prime_messages_of_a_whole_iteration():
     assert (
         RankTest(scenarios.create_iteration_scenario(group, coalition), coalition).measure_field_leak(PRIME_FIELD) == 0
     )
+
+
+def check_seeded_scenario(scenario, coalition, field):
+    assert record_execution(scenario).randomness.seed_count
+    assert RankTest(scenario, coalition).measure_field_leak(field) == 0
+
+
+@pytest.mark.parametrize(
+    ("field", "group", "coalition"),
+    [
+        *((PRIME_FIELD, GROUP, coalition) for coalition in [(0, 1), (0, 2), (3, 5), (4, 5)]),
+        (BINARY_FIELD, GroupParameters(3, 1, 0), (2,)),
+    ],
+)
+def test_reshare_with_seeds(field, group, coalition):
+    """Only dealt shares that are longer than a seed are replaced by one."""
+    check_seeded_scenario(scenarios.create_reshare_scenario(field, group, coalition, stripe_words=5), coalition, field)
+
+
+def test_transfer_with_seeds():
+    coalition = (2, 3, 10, 11, 12, 13)
+    check_seeded_scenario(scenarios.create_transfer_scenario(GROUP, coalition, stripe_words=4), coalition, PRIME_FIELD)
+
+
+def test_repair_with_seeds():
+    scenario = scenarios.create_repair_scenario(PRIME_FIELD, PACKED_GROUP, (2, 5), (5,), stripe_words=11)
+    check_seeded_scenario(scenario, (2, 5), PRIME_FIELD)
+
+
+@pytest.mark.parametrize("coalition", [(0,), (5,)], ids=str)
+def test_conversion_with_seeds(coalition):
+    options = {"source_field": PRIME_FIELD, "group": SINGLE_COLLUDER_GROUP, "coalition": coalition}
+    scenario = partial(scenarios.run_conversion, **options, coordinate_units=2)
+    check_seeded_scenario(scenario, coalition, PRIME_FIELD)
+    assert RankTest(scenario, coalition).measure_target_field_leak(BINARY_FIELD) == 0

@@ -24,7 +24,7 @@ class Case:
         return iterations
 
 
-def create_integer_case(rows, centers, precision_bits, iteration_count=2):
+def create_integer_case(rows, centers, precision_bits, iteration_count=2, minimum_cluster_size=1):
     """Return a case whose quantization step is 1. The first of its three holders has one row."""
     job = JobSpec.create(
         initial_centers=centers,
@@ -32,6 +32,7 @@ def create_integer_case(rows, centers, precision_bits, iteration_count=2):
         upper_bounds=2**precision_bits - 1,
         precision_bits=precision_bits,
         iteration_count=iteration_count,
+        minimum_cluster_size=minimum_cluster_size,
     )
     return Case(job, np.split(np.array(rows, np.float64), [1, max(len(rows) // 4, 2)]))
 
@@ -66,6 +67,12 @@ def create_empty_cluster_case():
     return create_integer_case([[9], [9], [11], [29], [31], [31]], [[0], [20], [40], [250]], 8, iteration_count=3)
 
 
+def create_minimum_size_case():
+    """The clusters have 2, 3 and 4 rows, and only the first keeps its center."""
+    rows = [[10], [12], [110], [112], [114], [210], [212], [214], [216]]
+    return create_integer_case(rows, [[0], [100], [200]], 8, minimum_cluster_size=3)
+
+
 def create_bounds_case(feature_count, precision_bits):
     """Rows and centers are corners, including the opposite ones that give the lowest and the highest score."""
     corners = np.random.default_rng(0).integers(2, size=(40, feature_count))
@@ -96,6 +103,7 @@ EDGE_CASES = {
     "ties_and_duplicates": create_tie_case,
     "rounding": create_rounding_case,
     "empty_clusters": create_empty_cluster_case,
+    "minimum_cluster_size": create_minimum_size_case,
     "bounds_d1_b8": lambda: create_bounds_case(1, 8),
     "bounds_d32_b16": lambda: create_bounds_case(32, 16),
     "bounds_d129_b20": lambda: create_bounds_case(129, 20),

@@ -47,6 +47,15 @@ class IdealRandomness:
     def stream_ids(self):
         return set(self._owners)
 
+    @property
+    def seed_count(self):
+        return len(self._seeds)
+
+    @property
+    def seed_owners(self):
+        """The workers that expanded each explicit seed."""
+        return {seed: self._owners[stream_id] for stream_id, seed in self._seeds.items()}
+
     @contextmanager
     def patch_streams(self, scope, workers=()):
         """Replace all sources of randomness. `workers` maps positions to workers. Equal scopes repeat their bytes."""

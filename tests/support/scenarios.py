@@ -10,11 +10,13 @@ from coded_kmeans.coding.reed_muller import get_conversion_code
 from coded_kmeans.coding.rmfe import EMBED, REEMBED
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.fields.random import SEED_BYTES
 from coded_kmeans.lloyd.assignment import AssignmentPass
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.update import CenterUpdate
 from coded_kmeans.mpc.conversion import BinaryConversion, PrimeConversion
 from coded_kmeans.mpc.messages import PivotAssignment
+from coded_kmeans.mpc.pads import ExtractedPadPool
 from coded_kmeans.mpc.repair import Repair
 from coded_kmeans.mpc.reshare import Reshare
 from coded_kmeans.mpc.session import ProtocolError
@@ -24,8 +26,15 @@ from tests.support.randomness import IdealRandomness
 from tests.support.sharing import interpolate_shares, sample_elements
 
 PARAMETERS = JobParameters(
-    cluster_count=2, iteration_count=1, precision_bits=2, lower_bounds=(0.0,), upper_bounds=(3.0,)
+    cluster_count=2,
+    iteration_count=1,
+    precision_bits=2,
+    lower_bounds=(0.0,),
+    upper_bounds=(3.0,),
+    minimum_cluster_size=2,
 )
+SEEDED_STRIPE_WORDS = SEED_BYTES // 8 + 1
+"""The fewest 8-byte words that are dealt as a seed."""
 
 
 def create_inputs(field, group, coalition, degree, count, variant, secrets=None):
@@ -37,52 +46,74 @@ def create_inputs(field, group, coalition, degree, count, variant, secrets=None)
     return interpolate_shares(field, group, degree, fixed_values, np.random.default_rng([1, variant]))
 
 
-def count_column_values(field, group):
-    """Return the number of shares that fill every stripe of the smallest reshare."""
-    return group.stripe_count * 8 // field.dtype.itemsize
+def count_stripe_values(field, group, stripe_words):
+    """Return the number of shares that fill every stripe with `stripe_words` 8-byte words."""
+    return group.stripe_count * stripe_words * 8 // field.dtype.itemsize
+
+
+async def publish_masked_shares(field, coalition, shares, take_pads, session):
+    pads = np.concatenate([pad for take in take_pads for pad in take().shares])
+    masked = field.add(shares[session.position], pads)
+    session.channel.send(b"published", [(worker, masked.tobytes()) for worker in coalition], "published")
 
 
 def create_pad_scenario(field, group, coalition, degree, faults=NO_FAULTS):
-    """Every worker publishes its input plus its share of one pad, for all pads that two dealt columns give."""
-    count = 2 * group.stripe_count
+    """Every worker publishes its input plus its share of one pad, for all pads that T dealt columns give."""
+    count = group.privacy_threshold * group.stripe_count
 
     def run_scenario(recorder, variant):
         shares = create_inputs(field, group, coalition, degree, count, variant)
 
         def build_program(preprocessing):
-            take_pads = [preprocessing.reserve_pads(field, degree, part_count) for part_count in (1, count - 1)]
-
-            async def publish_shares(session):
-                masked = field.add(shares[session.position], np.concatenate([take() for take in take_pads]))
-                session.channel.send(b"published", [(worker, masked.tobytes()) for worker in coalition], "published")
-
-            return publish_shares
+            widths = 1, group.stripe_count - 1
+            take_pads = [preprocessing.reserve_pads(ExtractedPadPool, field, degree, width) for width in widths]
+            return partial(publish_masked_shares, field, coalition, shares, take_pads)
 
         recorder.run_attempt(Network(group, faults=faults), build_program)
 
     return run_scenario
 
 
-def create_reshare_scenario(field, group, coalition, faults=NO_FAULTS, reshare_count=1):
-    """Consecutive reshares in one attempt. The whole input polynomials are secret, as those of products are."""
-    count = count_column_values(field, group)
-    transform = REEMBED.take if field is BINARY_FIELD else np.array
+def create_reshare_sequence_scenario(
+    group, coalition, reshares, unused_reshares=(), faults=NO_FAULTS, excluded_dealer=None
+):
+    """Consecutive reshares, one per (field, stripe_words). The whole input polynomials are secret, as products are.
+
+    `unused_reshares` are only reserved, which makes a dealing large enough for seeds at little cost in rank.
+    The deal of `excluded_dealer` is dropped, but it takes part in all later steps.
+    """
+    counts = [(field, count_stripe_values(field, group, words)) for field, words in (*reshares, *unused_reshares)]
+
+    def drop_excluded_deal(message):
+        return None if (message.stage, message.sender) == ("deal", excluded_dealer) else message.payload
 
     def run_scenario(recorder, variant):
-        shares = create_inputs(field, group, coalition, group.quorum - 1, reshare_count * count, variant)
+        inputs = [
+            create_inputs(field, group, coalition, group.quorum - 1, count, input_variant)
+            for input_variant, (field, count) in enumerate(counts[: len(reshares)], variant * len(reshares))
+        ]
 
         def build_program(preprocessing):
-            reshares = [Reshare(preprocessing, field, count, transform) for _ in range(reshare_count)]
+            operations = [
+                Reshare(preprocessing, field, count, REEMBED.take if field is BINARY_FIELD else np.array)
+                for field, count in counts
+            ]
 
             async def run_reshares(session):
-                for reshare, part in zip(reshares, np.split(shares[session.position], reshare_count), strict=True):
-                    await reshare.run(session, part)
+                for operation, shares in zip(operations, inputs, strict=False):
+                    await operation.run(session, shares[session.position])
 
             return run_reshares
 
-        recorder.run_attempt(Network(group, faults=faults), build_program)
+        network = Network(group, faults=faults)
+        network.intercept_message = drop_excluded_deal
+        recorder.run_attempt(network, build_program)
 
     return run_scenario
+
+
+def create_reshare_scenario(field, group, coalition, faults=NO_FAULTS, reshare_count=1, stripe_words=1):
+    return create_reshare_sequence_scenario(group, coalition, [(field, stripe_words)] * reshare_count, faults=faults)
 
 
 def create_two_attempt_scenario(group, coalition, attempt_faults, changes_inputs, randomness_scope=None):
@@ -99,11 +130,12 @@ def create_two_attempt_scenario(group, coalition, attempt_faults, changes_inputs
     return run_scenario
 
 
-def create_transfer_scenario(group, coalition, randomness_scope=None):
+def create_transfer_scenario(group, coalition, randomness_scope=None, stripe_words=1):
     """Group 0 sends the same shares to group 1 and to group 2. Group `g` is workers `g n` to `(g + 1) n - 1`."""
+    count = count_stripe_values(PRIME_FIELD, group, stripe_words)
 
     def run_scenario(recorder, variant):
-        shares = create_inputs(PRIME_FIELD, group, coalition, group.degree, group.stripe_count, variant)
+        shares = create_inputs(PRIME_FIELD, group, coalition, group.degree, count, variant)
         for start in (group.size, 2 * group.size):
             workers = [*range(group.size), *range(start, start + group.size)]
             network = Network(group, group_count=2)
@@ -112,8 +144,8 @@ def create_transfer_scenario(group, coalition, randomness_scope=None):
     return run_scenario
 
 
-def create_repair_scenario(field, group, coalition, targets):
-    count = count_column_values(field, group)
+def create_repair_scenario(field, group, coalition, targets, stripe_words=1):
+    count = count_stripe_values(field, group, stripe_words)
 
     def run_scenario(recorder, variant):
         shares = create_inputs(field, group, coalition, group.degree, count, variant)
@@ -134,10 +166,13 @@ def drop_deals_of_first_pivot_owner(network):
     network.intercept_message = intercept_message
 
 
-def run_conversion(recorder, variant, source_field, group, coalition, reassigns_pivot=False):
+def run_conversion(recorder, variant, source_field, group, coalition, reassigns_pivot=False, coordinate_units=1):
     """Run a conversion up to its pivot decision and return the network. Later steps are reshares."""
     code = get_conversion_code(group)
-    unit_count, generator = code.rotation_count * len(code.pivots), np.random.default_rng([2, variant])
+    unit_count, generator = (
+        code.rotation_count * len(code.pivots) * coordinate_units,
+        np.random.default_rng([2, variant]),
+    )
     if source_field is PRIME_FIELD:
         shares = create_inputs(PRIME_FIELD, group, coalition, group.quorum - 1, unit_count * LANE_COUNT, variant)
         shares = shares.reshape(group.size, unit_count, LANE_COUNT)
