@@ -28,7 +28,7 @@ The last digit of a seed selects the mode:
 | Digit | Mode | Liveness requirement |
 |---|---|---|
 | 0, 1 | S workers always paused, rotating every 0.2, 1, 5 or 30 s | The job ends, is never `paused`, and abandons no attempt. |
-| 2 | S + 1 workers down | `paused` within 10 s, no commit while paused, automatic resume. |
+| 2 | S + 1 workers down | `paused` within 10 s, at most one more commit, automatic resume. |
 | 3, 4 | One permanent fault and up to 3 short ones | The job and all downloads end while the fault lasts. |
 | 5 to 9 | 2 to 10 overlapping faults | Everything ends within 120 s of the last fault. |
 
@@ -58,11 +58,13 @@ For bug 2, the first idea was to move a lease only when its owner reports a stal
 transfer, because an attempt without a responsive quorum waits without reporting one. Bug 3 needs more data to pass a
 one-way partition than TCP's congestion window usually allows; a proxy on the path would pass it.
 
-Three failures were faults of the simulation:
+Four failures were faults of the simulation:
 
 - Seed 91: a worker was paused before it had ever connected. It is in no plan, so abandoning the attempt was right.
 - Seed 2758: a sender with a full window never learned that its peer had lost power. TCP's window probe tells it.
 - Seed 373: a rotation's last pause outlasted the end of its fault.
+- Seed 1862: the check forbade any commit while `paused`. The group had stored its batch before it lost its quorum, so
+  the other group completed a correct iteration.
 
 ## Open: a resumed worker waits for a paused dealer
 

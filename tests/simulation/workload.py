@@ -156,7 +156,11 @@ class Workload:
             await asyncio.sleep(POLL_SECONDS)
         await asyncio.sleep(self._random.uniform(0, 12))
         later_status = await self._get_status(client)
-        assert (later_status.state, later_status.committed_iteration) == (status.state, status.committed_iteration)
+        # The group may have stored its part of the next iteration before it lost its quorum.
+        assert later_status.committed_iteration <= status.committed_iteration + 1, f"{status} became {later_status}"
+        assert later_status.state in ("paused", "succeeded"), (
+            f"S + 1 workers are down, and the status is {later_status}"
+        )
         self._scheduler.call_later(0, end_fault)
 
     async def _run_admin_operations(self, client):
