@@ -41,7 +41,7 @@ def create_holders(perturbed_iteration=None):
         for holder, holder_rows in zip(holders, rows, strict=True):
             holder.results[iteration] = Result(
                 job_id="job",
-                parameters=job.parameters,
+                parameters=JOB.parameters,
                 iteration=iteration,
                 is_final=iteration == 2,
                 cluster_centers_=reference.centers,

@@ -23,7 +23,6 @@ from coded_kmeans.api.requests import (
     ListJobs,
     ListTasks,
     ListUploads,
-    WithdrawUpload,
     LocateResult,
     MissingSegments,
     ReadCenters,
@@ -32,6 +31,7 @@ from coded_kmeans.api.requests import (
     ResultLocation,
     StoreShare,
     UploadReceipt,
+    WithdrawUpload,
 )
 from coded_kmeans.cluster.certificates import CertificateAuthority
 from coded_kmeans.errors import InvalidInputError, PermissionDeniedError, RefusedError, UnavailableError

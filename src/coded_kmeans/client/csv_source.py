@@ -79,9 +79,7 @@ class CsvSource(TableSource):
         )
         # With one column, a blank line is a missing value.
         parse_options = pa.csv.ParseOptions(
-            delimiter=header.delimiter,
-            newlines_in_values=True,
-            ignore_empty_lines=len(header.names) > 1
+            delimiter=header.delimiter, newlines_in_values=True, ignore_empty_lines=len(header.names) > 1
         )
         convert_options = pa.csv.ConvertOptions(include_columns=keys, column_types=dict(zip(keys, types, strict=True)))
         try:

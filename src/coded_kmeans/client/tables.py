@@ -16,7 +16,8 @@ from numpy.typing import NDArray
 from coded_kmeans.client.chunking import rechunk_rows
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
 
-BATCH_ROW_COUNT = 8192
+BATCH_VALUE_COUNT = 2**21
+MAXIMUM_BATCH_ROW_COUNT = 2**16
 COLUMN_BUFFER_BYTES = 1 << 16
 """Without a buffer size, pyarrow reads whole row groups into memory."""
 NUMERIC_TYPE_PREDICATES = (pa.types.is_floating, pa.types.is_integer, pa.types.is_decimal, pa.types.is_boolean)
@@ -29,6 +30,10 @@ class TableSource(ABC):
     column_names: list[str]
     """The feature columns."""
     _available_names: list[str]
+
+    @property
+    def _batch_row_count(self) -> int:
+        return max(1, min(BATCH_VALUE_COUNT // len(self.column_names), MAXIMUM_BATCH_ROW_COUNT))
 
     def read_chunks(self, row_count: int) -> Iterator[NDArray[Any]]:
         return rechunk_rows((rows for rows, _ in self.read_blocks()), row_count)
@@ -107,7 +112,7 @@ class FrameSource(TableSource):
         self._select_columns(self._table.schema, self._table.num_rows, feature_names)
 
     def _read_batches(self, names: list[str]) -> Iterator[pa.RecordBatch]:
-        yield from self._table.select(names).to_batches(BATCH_ROW_COUNT)
+        yield from self._table.select(names).to_batches(self._batch_row_count)
 
 
 class ParquetSource(TableSource):
@@ -135,7 +140,7 @@ class ParquetSource(TableSource):
             if file.schema_arrow != self._schema:
                 raise InvalidInputError(f"{self.name}: the schema changed while the file was being read")
             row_count = 0
-            for batch in file.iter_batches(BATCH_ROW_COUNT, columns=names, use_threads=False):
+            for batch in file.iter_batches(self._batch_row_count, columns=names):
                 yield batch.select(names)
                 row_count += batch.num_rows
             if row_count != file.metadata.num_rows:
