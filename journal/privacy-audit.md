@@ -52,6 +52,27 @@ their colluders had become anchors, whose inboxes are pure pads: a test needs co
 most 32 bytes are not replaced by seeds, so the smallest scenarios never used one; wider scenarios now assert that they
 do. No leak was found in the optimized protocol either.
 
+## Audit of the optimizations
+
+A second model, which had written neither the protocol nor the audit, reviewed seeds, self-dealt pads, skipped messages,
+the new comparator and subtractor, and `minimum_cluster_size`. It found no leak and no wrong result.
+
+| Question | Method | Why |
+|---|---|---|
+| Which coalitions? | n = 8, T = 2, three reshares of widths 3, 2 and 2, with seeds, and 7 of the coalitions | The hops go to teams 0, 1, 2, 2, 0, 1, so one team anchors both hops of a reshare. The test reads the anchors from the recorded messages, so it fails if the allocation changes and its coalitions lose their meaning. |
+| Do skipped messages leak? | The same test asserts that no message was skipped | Skipping only removes messages from that maximal view. The traffic test shows that the choice does not depend on the data. |
+| Seeds in GF(2**8)? | Reserve a wide reshare that never runs | The deal exceeds 32 bytes while the hops stay at 8, and each byte of a view costs 8 executions. |
+| One seed in two fields? | The target-field test, and a check that each seed of a pass occurs in exactly one message | The relation is linear in neither field. |
+| Does a control leak for the intended reason? | Where no positive test has the same scenario, the control first asserts no leak without the defect | With T - 1 anchors, T - 1 colluders must still learn nothing. With self-dealt pads in a transfer, only second-hop anchors may gain. |
+
+After the port, the controls for reused pads and for a second agreement ran on a reshare, and so no longer reached
+extracted pads. Both now also run on a transfer.
+
+For n = 150, T = S = 15, d = 32, k = 64 and 32,768 blocks, the cost model predicts 227 hops and 42.8 kB per row-pass.
+In groups of 9 and 24, the payload sent was 98.8% to 99.3% of the prediction, and the hop count was exact. A worker that
+started after all others had finished sent 12 to 41 of its 84 first-hop messages and 7 of its 84 second-hop messages, and
+obtained the same shares.
+
 ## Wrong guesses
 
 - The rank test first required that the inputs affect some message to the coalition. Three correct cases failed it: the

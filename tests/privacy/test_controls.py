@@ -14,9 +14,7 @@ from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import SEED_BYTES, RandomStream
 from coded_kmeans.lloyd.shares import encode_rows
 from coded_kmeans.mpc import arbiter, dealing
-from coded_kmeans.mpc.pads import SelfDealtPadPool
 from coded_kmeans.mpc.preprocessing import Preprocessing
-from coded_kmeans.mpc.reshare import Transfer
 from tests.support import scenarios
 from tests.support.audit import RankTest
 from tests.support.protocol import NO_FAULTS, Faults, Network
@@ -26,6 +24,9 @@ GROUP = GroupParameters(6, 2, 1)
 PACKED_GROUP = GroupParameters(8, 2, 1)
 SINGLE_COLLUDER_GROUP = GroupParameters(6, 1, 1)
 parametrize_fields = pytest.mark.parametrize("field", FIELDS, ids=lambda field: field.name)
+parametrize_pad_kinds = pytest.mark.parametrize(
+    ("is_transfer", "coalition"), [(False, (4, 5)), (True, (4, 5, 8, 9))], ids=["self_dealt", "extracted"]
+)
 
 
 def test_one_colluder_too_many_in_an_upload():
@@ -68,15 +69,22 @@ def test_zeroed_pads_in_a_whole_iteration():
     assert RankTest(scenario, (1,), is_zeroed=True).measure_field_leak(PRIME_FIELD) > 0
 
 
-def test_reused_pads():
-    scenario = scenarios.create_two_attempt_scenario(GROUP, (0, 1), [NO_FAULTS] * 2, True, randomness_scope="reused")
-    assert RankTest(scenario, (0, 1)).measure_leak(PRIME_FIELD) > 0
+@parametrize_pad_kinds
+def test_reused_pads(is_transfer, coalition):
+    scenario = scenarios.create_two_attempt_scenario(GROUP, coalition, [NO_FAULTS] * 2, True, "reused", is_transfer)
+    assert RankTest(scenario, coalition).measure_leak(PRIME_FIELD) > 0
 
 
-def test_second_agreement_on_the_same_dealt_values():
-    attempt_faults = [Faults(stopped_positions=frozenset({position})) for position in (0, 3)]
-    scenario = scenarios.create_two_attempt_scenario(GROUP, (4, 5), attempt_faults, False, randomness_scope="reused")
-    assert RankTest(scenario, (4, 5)).measure_leak(PRIME_FIELD) > 0
+@parametrize_pad_kinds
+def test_second_agreement_on_the_same_dealt_values(is_transfer, coalition):
+    """Inputs and randomness are the same in both attempts, so only the change of the agreed dealers can leak."""
+
+    def measure_leak(*stopped_positions):
+        faults = [Faults(stopped_positions=frozenset({position})) for position in stopped_positions]
+        scenario = scenarios.create_two_attempt_scenario(GROUP, coalition, faults, False, "reused", is_transfer)
+        return RankTest(scenario, coalition).measure_leak(PRIME_FIELD)
+
+    assert measure_leak(0, 0) == 0 < measure_leak(0, 3)
 
 
 def test_same_pads_for_two_receiving_groups():
@@ -120,10 +128,11 @@ def test_seeded_streams(create_seed, seed_receivers, reuses_stream, expected_dim
 @parametrize_fields
 def test_dealers_index_the_exponents(monkeypatch, field):
     code = get_code(field, GROUP)
-    monkeypatch.setattr(code, "vandermonde", code.vandermonde[: GROUP.quorum].T)
     scenario = scenarios.create_pad_scenario(
         field, GROUP, (0, 1), GROUP.degree, Faults(stopped_positions=frozenset({5}))
     )
+    assert RankTest(scenario, (0, 1)).measure_leak(field) == 0
+    monkeypatch.setattr(code, "vandermonde", code.vandermonde[: GROUP.quorum].T)
     assert RankTest(scenario, (0, 1)).measure_leak(field) > 0
 
 
@@ -161,20 +170,10 @@ def test_coordinates_are_dealt_without_randomness(monkeypatch, source_field, tar
     def encode_with_zeros(code, secrets, stream):
         return encode(code, secrets, zero_stream if code.field is target_field else stream)
 
-    monkeypatch.setattr(LagrangeCode, "encode", encode_with_zeros)
     scenario = partial(scenarios.run_conversion, source_field=source_field, group=SINGLE_COLLUDER_GROUP, coalition=(3,))
+    assert RankTest(scenario, (3,)).measure_target_field_leak(target_field) == 0
+    monkeypatch.setattr(LagrangeCode, "encode", encode_with_zeros)
     assert RankTest(scenario, (3,)).measure_target_field_leak(target_field) > 0
-
-
-def test_self_dealt_pads_in_a_transfer(monkeypatch):
-    class BroadcastPadPool(SelfDealtPadPool):
-        def _build_pads(self, dealt, position):
-            receivers = tuple(range(GROUP.size))
-            return [pads._replace(receivers=receivers) for pads in super()._build_pads(dealt, position)]
-
-    monkeypatch.setattr(Transfer, "_pool_type", BroadcastPadPool)
-    coalition = (2, 3, 10, 11)
-    assert RankTest(scenarios.create_transfer_scenario(GROUP, coalition), coalition).measure_leak(PRIME_FIELD) > 0
 
 
 def test_all_seeds_expand_to_one_stream(monkeypatch):

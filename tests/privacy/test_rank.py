@@ -12,7 +12,7 @@ from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.shares import encode_centers, encode_rows
 from coded_kmeans.mpc.messages import NO_OWNER
 from tests.support import scenarios
-from tests.support.audit import RankTest, record_execution
+from tests.support.audit import RankTest
 from tests.support.protocol import Faults
 from tests.support.sharing import FIELDS
 
@@ -64,10 +64,10 @@ def test_binary_reshare(group, coalition):
 
 
 @pytest.mark.parametrize("changes_inputs", [False, True])
-def test_repeated_attempt_with_other_dealers(changes_inputs):
-    coalition = (4, 5)
+@pytest.mark.parametrize(("is_transfer", "coalition"), [(False, (4, 5)), (True, (4, 5, 8, 9))])
+def test_repeated_attempt_with_other_dealers(changes_inputs, is_transfer, coalition):
     scenario = scenarios.create_two_attempt_scenario(
-        GROUP, coalition, [stop_workers(0), stop_workers(3)], changes_inputs
+        GROUP, coalition, [stop_workers(0), stop_workers(3)], changes_inputs, is_transfer=is_transfer
     )
     assert RankTest(scenario, coalition).measure_leak(PRIME_FIELD) == 0
 
@@ -131,20 +131,15 @@ def test_prime_messages_of_a_whole_iteration():
 
 
 def check_seeded_scenario(scenario, coalition, field):
-    assert record_execution(scenario).randomness.seed_count
-    assert RankTest(scenario, coalition).measure_field_leak(field) == 0
+    rank_test = RankTest(scenario, coalition)
+    assert rank_test.uses_seeds
+    assert rank_test.measure_field_leak(field) == 0
 
 
-@pytest.mark.parametrize(
-    ("field", "group", "coalition"),
-    [
-        *((PRIME_FIELD, GROUP, coalition) for coalition in [(0, 1), (0, 2), (3, 5), (4, 5)]),
-        (BINARY_FIELD, GroupParameters(3, 1, 0), (2,)),
-    ],
-)
-def test_reshare_with_seeds(field, group, coalition):
-    """Only dealt shares that are longer than a seed are replaced by one."""
-    check_seeded_scenario(scenarios.create_reshare_scenario(field, group, coalition, stripe_words=5), coalition, field)
+def test_binary_reshare_with_seeds():
+    """Only dealt shares that are longer than a seed are replaced by one. test_self_dealt_pads.py covers F_p."""
+    scenario = scenarios.create_reshare_scenario(BINARY_FIELD, GroupParameters(3, 1, 0), (2,), stripe_words=5)
+    check_seeded_scenario(scenario, (2,), BINARY_FIELD)
 
 
 def test_transfer_with_seeds():

@@ -48,10 +48,6 @@ class IdealRandomness:
         return set(self._owners)
 
     @property
-    def seed_count(self):
-        return len(self._seeds)
-
-    @property
     def seed_owners(self):
         """The workers that expanded each explicit seed."""
         return {seed: self._owners[stream_id] for stream_id, seed in self._seeds.items()}

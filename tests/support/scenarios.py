@@ -77,7 +77,7 @@ def create_pad_scenario(field, group, coalition, degree, faults=NO_FAULTS):
 def create_reshare_sequence_scenario(
     group, coalition, reshares, unused_reshares=(), faults=NO_FAULTS, excluded_dealer=None
 ):
-    """Consecutive reshares, one per (field, stripe_words). The whole input polynomials are secret, as products are.
+    """Consecutive reshares, one per (field, stripe_words). The whole input polynomials are secret.
 
     `unused_reshares` are only reserved, which makes a dealing large enough for seeds at little cost in rank.
     The deal of `excluded_dealer` is dropped, but it takes part in all later steps.
@@ -116,7 +116,10 @@ def create_reshare_scenario(field, group, coalition, faults=NO_FAULTS, reshare_c
     return create_reshare_sequence_scenario(group, coalition, [(field, stripe_words)] * reshare_count, faults=faults)
 
 
-def create_two_attempt_scenario(group, coalition, attempt_faults, changes_inputs, randomness_scope=None):
+def create_two_attempt_scenario(
+    group, coalition, attempt_faults, changes_inputs, randomness_scope=None, is_transfer=False
+):
+    """Two reshares. A transfer uses extracted pads, and a reshare within the group uses self-dealt pads."""
     count = 2 * group.stripe_count
     build_reshare = partial(Reshare, field=PRIME_FIELD, count=count)
 
@@ -124,8 +127,9 @@ def create_two_attempt_scenario(group, coalition, attempt_faults, changes_inputs
         for index, faults in enumerate(attempt_faults):
             input_variant = 2 * variant + index * changes_inputs
             shares = create_inputs(PRIME_FIELD, group, coalition, group.quorum - 1, count, input_variant)
-            network = Network(group, faults=faults)
-            recorder.run_attempt(network, bind_operation(build_reshare, shares), randomness_scope=randomness_scope)
+            network = Network(group, faults=faults, group_count=1 + is_transfer)
+            build = partial(build_transfer, shares=shares) if is_transfer else bind_operation(build_reshare, shares)
+            recorder.run_attempt(network, build, randomness_scope=randomness_scope)
 
     return run_scenario
 

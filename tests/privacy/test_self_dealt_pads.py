@@ -1,0 +1,114 @@
+"""Rank tests of self-dealt pads for every relation between a coalition and the anchors, and their negative controls."""
+
+from collections import defaultdict
+
+import numpy as np
+import pytest
+
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.fields.binary import BINARY_FIELD
+from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.mpc.pads import SelfDealtPadPool
+from coded_kmeans.mpc.reshare import Transfer
+from coded_kmeans.mpc.stripes import FROM_KINGS, TO_KINGS
+from tests.support import scenarios
+from tests.support.audit import RankTest, record_execution
+
+GROUP = GroupParameters(6, 2, 1)
+THREE_TEAM_GROUP = GroupParameters(8, 2, 1)
+RESHARES = [(PRIME_FIELD, stripe_words) for stripe_words in (3, 2, 2)]
+HOP_TEAMS = 0, 1, 2, 2, 0, 1
+"""The team of each hop of RESHARES. One team anchors both hops of the second reshare."""
+
+
+def list_hop_anchors(scenario, group):
+    """Return the workers that receive nothing, for each hop. No other message may be skipped: the view is maximal."""
+    senders = defaultdict(lambda: defaultdict(set))
+    for message in record_execution(scenario).messages.values():
+        if message.stage != "deal":
+            senders[message.tag][message.receiver].add(message.sender)
+    assert all(len(inbox) == group.size for hop in senders.values() for inbox in hop.values())
+    return [tuple(sorted(set(range(group.size)).difference(senders[tag]))) for tag in sorted(senders)]
+
+
+@pytest.mark.parametrize(
+    ("excluded_dealer", "coalition"),
+    [
+        pytest.param(7, (0, 1), id="all_first_hop_anchors"),
+        pytest.param(7, (2, 3), id="all_second_hop_anchors"),
+        pytest.param(7, (4, 5), id="all_anchors_of_both_hops"),
+        pytest.param(7, (1, 2), id="one_anchor_of_each_hop"),
+        pytest.param(7, (6, 7), id="no_anchor"),
+        pytest.param(1, (1, 5), id="excluded_dealer_and_one_anchor"),
+        pytest.param(1, (0, 2), id="team_around_an_excluded_dealer"),
+    ],
+)
+def test_consecutive_prime_reshares(excluded_dealer, coalition):
+    group = THREE_TEAM_GROUP
+    scenario = scenarios.create_reshare_sequence_scenario(group, coalition, RESHARES, excluded_dealer=excluded_dealer)
+    dealers = tuple(position for position in range(group.size) if position != excluded_dealer)
+    assert list_hop_anchors(scenario, group) == [dealers[2 * team :][:2] for team in HOP_TEAMS]
+    rank_test = RankTest(scenario, coalition)
+    assert rank_test.uses_seeds
+    assert rank_test.measure_leak(PRIME_FIELD) == 0
+
+
+@pytest.mark.parametrize("coalition", [(0, 1), (2, 3), (4, 5)], ids=["first_hop_anchors", "second_hop_anchors", "none"])
+def test_binary_reshare(coalition):
+    """test_rank.py has the coalition of one anchor of each hop."""
+    scenario = scenarios.create_reshare_scenario(BINARY_FIELD, GROUP, coalition)
+    assert list_hop_anchors(scenario, GROUP) == [(0, 1), (2, 3)]
+    assert RankTest(scenario, coalition).measure_leak(BINARY_FIELD) == 0
+
+
+@pytest.mark.parametrize("stripe_words", [1, 2], ids=["whole_hop", "one_column"])
+def test_overlapping_team_columns_leak(monkeypatch, stripe_words):
+    allocate_columns = SelfDealtPadPool._allocate_columns
+
+    def allocate_overlapping_columns(pool, width):
+        column_count = allocate_columns(pool, width)
+        team, columns = pool._allocations[-1]
+        if columns.start:
+            pool._allocations[-1] = team, slice(columns.start - 1, columns.stop - 1)
+        return column_count
+
+    scenario = scenarios.create_reshare_scenario(PRIME_FIELD, GROUP, (4, 5), reshare_count=2, stripe_words=stripe_words)
+    assert RankTest(scenario, (4, 5)).measure_leak(PRIME_FIELD) == 0
+    monkeypatch.setattr(SelfDealtPadPool, "_allocate_columns", allocate_overlapping_columns)
+    assert RankTest(scenario, (4, 5)).measure_leak(PRIME_FIELD) > 0
+
+
+@pytest.mark.parametrize("hop", [TO_KINGS, FROM_KINGS])
+def test_one_anchor_too_few_leaks(monkeypatch, hop):
+    """A pad of zeros leaves T - 1 anchors. They still suffice against T - 1 workers."""
+    build_pads = SelfDealtPadPool._build_pads
+
+    def zero_last_pad(pool, dealt, position):
+        pads = build_pads(pool, dealt, position)
+        anchors, shares, _, own_inbox = pads[hop]
+        shares[-1] = np.zeros_like(shares[-1])
+        if position == anchors[-1]:
+            own_inbox.update(dict.fromkeys(own_inbox, shares[-1]))
+        return pads
+
+    def measure_leak(*coalition):
+        scenario = scenarios.create_reshare_scenario(PRIME_FIELD, GROUP, coalition)
+        return RankTest(scenario, coalition).measure_leak(PRIME_FIELD)
+
+    monkeypatch.setattr(SelfDealtPadPool, "_build_pads", zero_last_pad)
+    assert measure_leak(4) == 0 < measure_leak(4, 5)
+
+
+def test_self_dealt_pads_leak_in_a_transfer(monkeypatch):
+    """Second-hop anchors 2 and 3 know the shares of positions 2 and 3 of the receiving group, which has T colluders."""
+
+    class TransferPadPool(SelfDealtPadPool):
+        def _build_pads(self, dealt, position):
+            return [pads._replace(receivers=self._code.worker_points) for pads in super()._build_pads(dealt, position)]
+
+    def measure_leak(*coalition):
+        return RankTest(scenarios.create_transfer_scenario(GROUP, coalition), coalition).measure_leak(PRIME_FIELD)
+
+    assert measure_leak(2, 3, 6, 7) == 0
+    monkeypatch.setattr(Transfer, "_pool_type", TransferPadPool)
+    assert measure_leak(4, 5, 6, 7) == 0 < measure_leak(2, 3, 6, 7)
