@@ -66,23 +66,28 @@ With only the row count check left, the jobs with ignored tags failed before the
 
 ## Findings
 
+One run of 28 scenarios and the planted bugs took 6 min 12 s and 59 core-minutes with 8 pytest workers, on 12 cores of
+a machine with a load average near 100. Its scenarios had 62 jobs, 277 committed iterations and 3,051 downloads. Of 61
+uploads whose first outcome was unknown, 50 were finally included; of 186 that raced the closing, 27 were.
+
 No history of the unpatched system violated a promise. Two defects cost up to a minute each, which the checker
 tolerates; they showed in the timelines.
 
 ### Dropped early frames (fixed)
 
-- **Symptom.** With S workers rotated every 1 or 5 s, iterations of 3 s stalled for 40 to 60 s. Sometimes the job was
-  `paused` with "2 links between workers fail", although no link had failed.
+- **Symptom.** With S workers rotated every 1 or 5 s, iterations of 3 s stalled for 45 s or more. With replayed frames
+  the job was `paused` with "2 links between workers fail", although no link had failed.
 - **Cause.** A resumed worker reads its peers' socket backlog before the coordinator's plans. Frames without a plan
-  were kept up to half the memory budget, and then dropped silently. The backlog of 23 ended attempts filled that
-  limit, so frames of the live attempt were lost: 6,347 frames on each of two workers in one run. It needs a memory
-  budget that is small against the socket buffers.
-- **Fix.** The limit is at least 8 MiB per group member. The next 20 runs dropped no frame.
+  were kept up to half the memory budget, and then dropped silently. The backlog of ended attempts filled that
+  limit, so frames of the live attempt were lost too: in one run, two workers each dropped 6,347 frames of 23 attempts.
+  It needs a memory budget that is small against the socket buffers.
+- **Fix.** The limit is at least 8 MiB per group member. The next 6 runs, which logged drops, had none.
 
 ### Deals queued in a paused dealer (open)
 
 - **Symptom.** S workers resume, S others are paused at the same moment and stay paused. The attempt stalls, and is
-  abandoned after 60 s with "made no progress". The next attempt succeeds. Seen in 3 of 3 runs of `replay_messages`
+  abandoned after 60 s with "made no progress". The next attempt succeeds. It stalled in 3 of 3 runs of
+  `replay_messages_with_pauses`
   after the fix above, whose repeated frames fill the socket buffers.
 - **Cause.** A temporary log line showed that the resumed workers lacked the deals of the newly paused dealers. Those
   deals were still in the dealers' send queues, behind the backlog. Only the dealer has a deal, so a late worker cannot

@@ -235,7 +235,7 @@ def skew_coordinator_clock(run):
         run.set_clock_offset(index % 2, 0)
 
 
-def replay_messages(run):
+def replay_messages_with_pauses(run):
     """The `replay_frames` patch is the fault. Paused workers add messages that are late by themselves."""
     run.wait_for_running_job()
     for _ in range(3):
@@ -283,5 +283,6 @@ SCENARIOS = {
     "skew_coordinator_clock": Scenario(
         skew_coordinator_clock, {"cutoff_probability": 0.7}, ("skew_clock",), max(CLOCK_OFFSETS_SECONDS)
     ),
-    "replay_messages": Scenario(replay_messages, patches=("replay_frames",)),
+    "replay_messages": Scenario(lambda run: run.require_progress(), patches=("replay_frames",)),
+    "replay_messages_with_pauses": Scenario(replay_messages_with_pauses, patches=("replay_frames",)),
 }
