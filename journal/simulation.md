@@ -88,3 +88,9 @@ shares of the agreed deals from workers other than the dealer.
 
 TLS and framing, the real `ObjectStore`, etcd itself, loss or restore of the metadata, concurrent jobs, graceful
 shutdown, groups of more than 7 workers, and kernels large enough to run on a thread.
+
+## Result
+
+Seeds 0 to 3999 pass at commit 5e84ac1: 13,815 faults in 266 combinations of kind and phase, 87,459 virtual seconds,
+0.49 CPU seconds per schedule, and 169 s on 12 processes of a shared 32-core machine. Seeds 0 to 149 gave equal trace
+digests under three values of `PYTHONHASHSEED`. `pytest tests/simulation` takes 56 s on 2 processes.
