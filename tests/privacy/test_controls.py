@@ -2,18 +2,19 @@
 
 import os
 from functools import partial
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.coding.lagrange import LagrangeCode
+from coded_kmeans.coding.lagrange import LagrangeCode, get_code
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import SEED_BYTES, RandomStream
 from coded_kmeans.lloyd.shares import encode_rows
-from coded_kmeans.mpc import arbiter
-from coded_kmeans.mpc.preprocessing import PadPool, Preprocessing
+from coded_kmeans.mpc import arbiter, dealing
+from coded_kmeans.mpc.preprocessing import Preprocessing
 from tests.support import scenarios
 from tests.support.audit import RankTest
 from tests.support.protocol import NO_FAULTS, Faults, Network
@@ -23,6 +24,9 @@ GROUP = GroupParameters(6, 2, 1)
 PACKED_GROUP = GroupParameters(8, 2, 1)
 SINGLE_COLLUDER_GROUP = GroupParameters(6, 1, 1)
 parametrize_fields = pytest.mark.parametrize("field", FIELDS, ids=lambda field: field.name)
+parametrize_pad_kinds = pytest.mark.parametrize(
+    ("is_transfer", "coalition"), [(False, (4, 5)), (True, (4, 5, 8, 9))], ids=["self_dealt", "extracted"]
+)
 
 
 def test_one_colluder_too_many_in_an_upload():
@@ -65,15 +69,22 @@ def test_zeroed_pads_in_a_whole_iteration():
     assert RankTest(scenario, (1,), is_zeroed=True).measure_field_leak(PRIME_FIELD) > 0
 
 
-def test_reused_pads():
-    scenario = scenarios.create_two_attempt_scenario(GROUP, (0, 1), [NO_FAULTS] * 2, True, randomness_scope="reused")
-    assert RankTest(scenario, (0, 1)).measure_leak(PRIME_FIELD) > 0
+@parametrize_pad_kinds
+def test_reused_pads(is_transfer, coalition):
+    scenario = scenarios.create_two_attempt_scenario(GROUP, coalition, [NO_FAULTS] * 2, True, "reused", is_transfer)
+    assert RankTest(scenario, coalition).measure_leak(PRIME_FIELD) > 0
 
 
-def test_second_agreement_on_the_same_dealt_values():
-    attempt_faults = [Faults(stopped_positions=frozenset({position})) for position in (2, 5)]
-    scenario = scenarios.create_two_attempt_scenario(GROUP, (0, 1), attempt_faults, False, randomness_scope="reused")
-    assert RankTest(scenario, (0, 1)).measure_leak(PRIME_FIELD) > 0
+@parametrize_pad_kinds
+def test_second_agreement_on_the_same_dealt_values(is_transfer, coalition):
+    """Inputs and randomness are the same in both attempts, so only the change of the agreed dealers can leak."""
+
+    def measure_leak(*stopped_positions):
+        faults = [Faults(stopped_positions=frozenset({position})) for position in stopped_positions]
+        scenario = scenarios.create_two_attempt_scenario(GROUP, coalition, faults, False, "reused", is_transfer)
+        return RankTest(scenario, coalition).measure_leak(PRIME_FIELD)
+
+    assert measure_leak(0, 0) == 0 < measure_leak(0, 3)
 
 
 def test_same_pads_for_two_receiving_groups():
@@ -116,28 +127,24 @@ def test_seeded_streams(create_seed, seed_receivers, reuses_stream, expected_dim
 
 @parametrize_fields
 def test_dealers_index_the_exponents(monkeypatch, field):
-    extract_pads = PadPool.extract
-
-    def extract_with_transposed_matrix(pool):
-        code, pool.code = pool.code, LagrangeCode(field, GROUP)
-        pool.code.vandermonde = code.vandermonde[: GROUP.quorum].T
-        extract_pads(pool)
-        pool.code = code
-
-    monkeypatch.setattr(PadPool, "extract", extract_with_transposed_matrix)
+    code = get_code(field, GROUP)
     scenario = scenarios.create_pad_scenario(
         field, GROUP, (0, 1), GROUP.degree, Faults(stopped_positions=frozenset({5}))
     )
+    assert RankTest(scenario, (0, 1)).measure_leak(field) == 0
+    monkeypatch.setattr(code, "vandermonde", code.vandermonde[: GROUP.quorum].T)
     assert RankTest(scenario, (0, 1)).measure_leak(field) > 0
 
 
 def test_repair_pads_of_lower_degree(monkeypatch):
     reserve_pads = Preprocessing.reserve_pads
-    monkeypatch.setattr(
-        Preprocessing, "reserve_pads", lambda self, field, degree, count: reserve_pads(self, field, degree - 1, count)
-    )
-    scenario = scenarios.create_repair_scenario(PRIME_FIELD, PACKED_GROUP, (0, 1), targets=(5,))
-    assert RankTest(scenario, (0, 1)).measure_leak(PRIME_FIELD) > 0
+
+    def reserve_lower_degree(preprocessing, pool_type, field, degree, width):
+        return reserve_pads(preprocessing, pool_type, field, degree - 1, width)
+
+    monkeypatch.setattr(Preprocessing, "reserve_pads", reserve_lower_degree)
+    scenario = scenarios.create_repair_scenario(PRIME_FIELD, PACKED_GROUP, (3, 4), targets=(5,))
+    assert RankTest(scenario, (3, 4)).measure_leak(PRIME_FIELD) > 0
 
 
 @parametrize_fields
@@ -157,11 +164,19 @@ def test_failed_pivot_goes_to_a_worker_with_another_role(monkeypatch, field):
 
 @pytest.mark.parametrize(("source_field", "target_field"), [(PRIME_FIELD, BINARY_FIELD), (BINARY_FIELD, PRIME_FIELD)])
 def test_coordinates_are_dealt_without_randomness(monkeypatch, source_field, target_field):
-    encode_with_pads = LagrangeCode.encode_with_pads
+    encode = LagrangeCode.encode
+    zero_stream = SimpleNamespace(read=partial(np.zeros, dtype=np.uint8))
 
-    def encode_with_zeros(code, secrets, pads):
-        return encode_with_pads(code, secrets, np.zeros_like(pads) if code.field is target_field else pads)
+    def encode_with_zeros(code, secrets, stream):
+        return encode(code, secrets, zero_stream if code.field is target_field else stream)
 
-    monkeypatch.setattr(LagrangeCode, "encode_with_pads", encode_with_zeros)
     scenario = partial(scenarios.run_conversion, source_field=source_field, group=SINGLE_COLLUDER_GROUP, coalition=(3,))
+    assert RankTest(scenario, (3,)).measure_target_field_leak(target_field) == 0
+    monkeypatch.setattr(LagrangeCode, "encode", encode_with_zeros)
     assert RankTest(scenario, (3,)).measure_target_field_leak(target_field) > 0
+
+
+def test_all_seeds_expand_to_one_stream(monkeypatch):
+    monkeypatch.setattr(dealing, "RandomStream", lambda _: RandomStream(bytes(SEED_BYTES)))
+    scenario = scenarios.create_reshare_scenario(PRIME_FIELD, GROUP, (4, 5), stripe_words=5)
+    assert RankTest(scenario, (4, 5)).measure_leak(PRIME_FIELD) > 0

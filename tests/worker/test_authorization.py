@@ -22,6 +22,7 @@ from coded_kmeans.api.requests import (
     GetMetrics,
     ListJobs,
     ListTasks,
+    ListUploads,
     LocateResult,
     MissingSegments,
     ReadCenters,
@@ -30,6 +31,7 @@ from coded_kmeans.api.requests import (
     ResultLocation,
     StoreShare,
     UploadReceipt,
+    WithdrawUpload,
 )
 from coded_kmeans.cluster.certificates import CertificateAuthority
 from coded_kmeans.errors import InvalidInputError, PermissionDeniedError, RefusedError, UnavailableError
@@ -93,6 +95,8 @@ def build_request_matrix(cluster, job_id):
         (COORDINATOR, LocateResult(job_id), holder),
         (COORDINATOR, upload, holder),
         (COORDINATOR, CommitUpload(upload, ()), holder),
+        (COORDINATOR, ListUploads(UNKNOWN_JOB), holder),
+        (COORDINATOR, WithdrawUpload(UNKNOWN_JOB, TOKEN), holder),
         (COORDINATOR, CreateJob(UNKNOWN_JOB, parameters, None, ()), admin),
         *((COORDINATOR, ChangeJob(UNKNOWN_JOB, action), admin) for action in ("seal", "cancel", "retry", "delete")),
         (COORDINATOR, ListTasks(job_id), admin),
