@@ -120,6 +120,15 @@ class Field(ABC):
         return output
 
 
+def split_rows(values: Array, width: int, row_count: int) -> list[Array]:
+    """Cut `values` into `row_count` rows of `width` elements, padded with zeros. Full rows are not copied."""
+    flat = values.ravel()
+    full_count = flat.size // width
+    padded = np.zeros((row_count - full_count, width), flat.dtype)
+    padded.reshape(-1)[: flat.size % width] = flat[full_count * width :]
+    return [*flat[: full_count * width].reshape(-1, width), *padded]
+
+
 def _expand_to_period(operand: Array, shape: tuple[int, ...]) -> Array:
     """Return a contiguous array whose cyclic repetition equals `operand` broadcast to `shape`."""
     first_axis = 0

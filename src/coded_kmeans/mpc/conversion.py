@@ -42,17 +42,20 @@ class BinaryConversion:
         width = exchange.code.rotation_count * exchange.coordinate_units
         self._adders = CircuitEvaluation(preprocessing, build_conversion_circuit(group, bit_count), width)
 
-    async def _exchange_coordinates(self, session: Session, shares: Array) -> Array:
-        def scale_values() -> Array:
-            scale = 1 << PRIME_BITS - self._bit_count
-            return PRIME_FIELD.add(PRIME_FIELD.multiply(shares, scale), scale - 1)
+    def _scale_values(self, shares: Array) -> Array:
+        scale = 1 << PRIME_BITS - self._bit_count
+        return PRIME_FIELD.add(PRIME_FIELD.multiply(shares, scale), scale - 1)
 
-        session.enter_stage("open to binary")
-        coordinates = await self._exchange.run(session, await session.channel.compute(scale_values, shares.nbytes))
+    async def _exchange_coordinates(self, session: Session, pivots: Array) -> Array:
+        coordinates = await self._exchange.exchange_coordinates(session, pivots)
         session.enter_stage("adders")
         return coordinates.reshape(*coordinates.shape[:2], self._total_bits, -1).swapaxes(1, 2)
 
     async def run(self, session: Session, shares: Array) -> Array:
+        session.enter_stage("open to binary")
+        # Each assignment releases the previous array.
+        shares = await session.channel.compute(functools.partial(self._scale_values, shares), shares.nbytes)
+        shares = await self._exchange.solve_pivots(session, shares)
         sums = await self._adders.run(session, await self._exchange_coordinates(session, shares))
         bits = sums.reshape(len(self._exchange.code.pivots), self._bit_count, -1).swapaxes(0, 1)
         return await session.channel.compute(lambda: bits.reshape(len(bits), -1)[:, : self._unit_count], bits.nbytes)
@@ -96,7 +99,8 @@ class PrimeConversion:
         session.enter_stage("convert to prime")
         length = self._exchange.code.length
         terms = np.empty((length + sum(level.shape[1] for level in self._levels), self._width), np.uint64)
-        terms[:length] = (await self._exchange.run(session, shares)).reshape(length, -1)
+        pivots = await self._exchange.solve_pivots(session, shares)
+        terms[:length] = (await self._exchange.exchange_coordinates(session, pivots)).reshape(length, -1)
 
         def compute_xors(level: Array) -> Array:
             differences = PRIME_FIELD.subtract(terms[level[1]], terms[level[2]])

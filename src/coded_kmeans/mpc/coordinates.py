@@ -14,9 +14,9 @@ import numpy as np
 
 from coded_kmeans.coding.lagrange import Shares, get_code
 from coded_kmeans.coding.reed_muller import get_conversion_code
-from coded_kmeans.fields.field import Array, Field
+from coded_kmeans.fields.field import Array, Field, split_rows
 from coded_kmeans.fields.random import RandomStream
-from coded_kmeans.mpc.dealing import Dealing, Part, deal_uniform_polynomials
+from coded_kmeans.mpc.dealing import Dealing, Part, ShareReader, deal_uniform_polynomials
 from coded_kmeans.mpc.messages import NO_OWNER, PivotAssignment, PivotDecision, PivotReport, build_mask, encode_mask
 from coded_kmeans.mpc.preprocessing import Preprocessing
 from coded_kmeans.mpc.session import Session, Step
@@ -46,6 +46,10 @@ def _group_pivots(assignment: PivotAssignment) -> dict[int, list[int]]:
     return dict(pivots)
 
 
+def _select_rows(matrix: Array, indexes: list[int]) -> Array:
+    return matrix[indexes[0]] if len(indexes) == 1 else matrix[indexes]
+
+
 class CoordinateExchange:
     def __init__(self, preprocessing: Preprocessing, direction: Direction, unit_count: int) -> None:
         group = preprocessing.group
@@ -63,6 +67,7 @@ class CoordinateExchange:
         self._byte_count = code.rotation_count * code.length * sum(part_bytes)
         self._step_index = preprocessing.reserve_step()
         self._free = preprocessing.reserve_contribution(self._generate_free_coordinate, parts)
+        self._free_targets: dict[int, ShareReader] = {}
         most_pivots = -(-pivot_count // group.quorum)
         for message_bytes in part_bytes:
             preprocessing.record_messages(pivot_count / most_pivots, most_pivots * message_bytes)
@@ -79,17 +84,23 @@ class CoordinateExchange:
             source = deal_uniform_polynomials(self._source, self._source_part, dealer, stream)
         return [source, Dealing.from_shares(self._deal_in_target_field(source.shares, stream))]
 
-    def _solve_pivots(self, values: Array, free_shares: dict[int, Array]) -> Array:
-        """Return source shares[rotation * row, :]."""
-        code, field = self.code, self._source.field
-        slices = np.zeros((len(code.pivots), code.rotation_count, self._source_size), field.dtype)
-        slices.reshape(-1)[: values.size] = values.reshape(-1)
-        solver = (code.solver % field.characteristic).astype(field.dtype)
-        pivots = []
-        for rotation in range(code.rotation_count):
-            owners = code.get_free_owners(self._preprocessing.dealers, rotation)
-            pivots.append(field.matmul(solver, [*slices[:, rotation], *(free_shares[owner] for owner in owners)]))
-        return np.concatenate(pivots)
+    async def solve_pivots(self, session: Session, values: Array) -> Array:
+        """Return source shares[rotation * row, :] of the pivots, to be passed to `exchange_coordinates`."""
+        code, field, size = self.code, self._source.field, self._source_size
+
+        def solve() -> Array:
+            free_sources, self._free_targets = self._free.take_shares()
+            rows = split_rows(values, size, len(code.pivots) * code.rotation_count)
+            solver = (code.solver % field.characteristic).astype(field.dtype)
+            pivots = np.empty((code.rotation_count, len(code.pivots), size), field.dtype)
+            for rotation in range(code.rotation_count):
+                free = [
+                    free_sources[owner].read() for owner in code.get_free_owners(self._preprocessing.dealers, rotation)
+                ]
+                pivots[rotation] = field.matmul(solver, rows[rotation :: code.rotation_count] + free)
+            return pivots.reshape(-1, size)
+
+        return await session.channel.compute(solve, self._byte_count)
 
     async def _serve_as_owner(self, session: Session, step: Step, round_index: int) -> None:
         shares = await session.receive_codeword(step, 2 * round_index, self._source, self._direction.source_degree)
@@ -119,7 +130,9 @@ class CoordinateExchange:
             heard.append(0)
             if session.position in owned:
                 session.start_duty(self._serve_as_owner(session, step, round_index))
-            session.send(step, 2 * round_index, ((owner, pivots[indexes]) for owner, indexes in owned.items()))
+            session.send(
+                step, 2 * round_index, ((owner, _select_rows(pivots, indexes)) for owner, indexes in owned.items())
+            )
             session.inboxes[step.get_tag(2 * round_index + 1)].watch(functools.partial(record_deal, round_index))
         assert isinstance(decision, PivotDecision)
 
@@ -136,19 +149,18 @@ class CoordinateExchange:
                         dealt[pivot] = share
         return [dealt[pivot] for pivot in range(len(pivots))]
 
-    async def run(self, session: Session, values: Array) -> Array:
-        """Return target shares[coordinate, rotation, :]. B times them is (row, rotation, unit), in `values` order."""
+    async def exchange_coordinates(self, session: Session, source_pivots: Array) -> Array:
+        """Return target shares[coordinate, rotation, :]. B times them is (row, rotation, unit), in the values' order."""
         code, dtype = self.code, self._target.field.dtype
-        free_sources, free_targets = await session.channel.compute(self._free.take_shares, self._byte_count)
-        solve_pivots = functools.partial(self._solve_pivots, values, free_sources)
-        pivots = await self._exchange_pivots(session, await session.channel.compute(solve_pivots, self._byte_count))
+        pivots = await self._exchange_pivots(session, source_pivots)
+        free_targets, self._free_targets = self._free_targets, {}
 
         def assemble_coordinates() -> Array:
             coordinates = np.empty((code.length, code.rotation_count, self._target_size), dtype)
             for rotation in range(code.rotation_count):
                 owners = code.get_free_owners(self._preprocessing.dealers, rotation)
                 for index, owner in zip(code.free_coordinates, owners, strict=True):
-                    coordinates[index, rotation] = free_targets[owner]
+                    coordinates[index, rotation] = free_targets[owner].read()
                 for row, index in enumerate(code.pivots):
                     coordinates[index, rotation] = pivots[rotation * len(code.pivots) + row]
             return coordinates

@@ -38,10 +38,23 @@ class Part(NamedTuple):
     def seed_count(self) -> int:
         return 0 if self.uniform_degree is None or self.byte_count <= SEED_BYTES else self.uniform_degree + 1
 
-    def expand_message(self, message: Payload) -> Array:
-        if len(message) == self.byte_count:
-            return np.frombuffer(message, self.field.dtype)
-        return self.field.sample(RandomStream(bytes(message)), self.element_count)
+
+class ShareReader:
+    """Hands out the shares in a dealer's message, each once. A seed is expanded only as far as it is read."""
+
+    def __init__(self, part: Part, message: Payload) -> None:
+        self._field, self._remaining_count = part.field, part.element_count
+        is_seed = len(message) != part.byte_count
+        self._source = RandomStream(bytes(message)) if is_seed else np.frombuffer(message, part.field.dtype)
+
+    def read(self, count: int | None = None) -> Array:
+        """Return the next `count` shares, or all the remaining ones."""
+        count = self._remaining_count if count is None else count
+        self._remaining_count -= count
+        if isinstance(self._source, RandomStream):
+            return self._field.sample(self._source, count)
+        shares, self._source = self._source[:count], self._source[count:]
+        return shares
 
 
 Generator: TypeAlias = Callable[[int, RandomStream], list[Dealing]]
@@ -55,13 +68,13 @@ class Contribution:
         self.generate, self.parts = generate, parts
         self.messages: list[dict[int, Payload]] = []
 
-    def take_shares(self) -> list[dict[int, Array]]:
+    def take_shares(self) -> list[dict[int, ShareReader]]:
         """Return this worker's shares of each part, by dealer."""
         messages, self.messages = self.messages, []
         if not messages:
             raise RuntimeError("dealt values are used once, after the agreement")
         return [
-            {dealer: part.expand_message(message) for dealer, message in part_messages.items()}
+            {dealer: ShareReader(part, message) for dealer, message in part_messages.items()}
             for part, part_messages in zip(self.parts, messages, strict=True)
         ]
 
@@ -73,7 +86,7 @@ def deal_uniform_polynomials(code: LagrangeCode, part: Part, dealer: int, stream
     sources, targets = sorted(rotated[: part.uniform_degree + 1]), rotated[part.uniform_degree + 1 :]
     if part.seed_count:
         messages = dict(zip(sources, stream.read(len(sources) * SEED_BYTES).reshape(-1, SEED_BYTES), strict=True))
-        shares = {source: part.expand_message(seed.data) for source, seed in messages.items()}
+        shares = {source: ShareReader(part, seed.data).read() for source, seed in messages.items()}
     else:
         shares = messages = dict(zip(sources, code.field.sample(stream, len(sources), part.element_count), strict=True))
     if targets:

@@ -100,8 +100,8 @@ class Preprocessing:
             if session.has_decision(DEAL_STEP):  # This worker is too late to be an agreed dealer.
                 break
             generate = functools.partial(contribution.generate, session.position, session.stream)
-            for dealing in await session.channel.compute(generate, byte_count):
-                session.send(step, next(hops), enumerate(dealing.messages))
+            for messages in [dealing.messages for dealing in await session.channel.compute(generate, byte_count)]:
+                session.send(step, next(hops), enumerate(messages))
 
         decision = await session.receive_decision(DEAL_STEP)
         assert isinstance(decision, DealDecision)

@@ -32,8 +32,12 @@ class _DegreeReduction:
         self._take_output_pads = self._exchange.reserve_hop(preprocessing, self._pool_type)
         self._transform = transform
 
-    async def _send(self, session: Session, step: Step, shares: Array, output_pads: Pads, first_receiver: int) -> None:
-        exchange, code, input_pads = self._exchange, self._exchange.code, self._exchange.take_pads()
+    async def _send(self, session: Session, step: Step, shares: Array, first_receiver: int) -> Pads:
+        """Send the first hop, begin to serve as a king, and return the pads of the second hop."""
+        exchange, code = self._exchange, self._exchange.code
+        input_pads, output_pads = await exchange.compute(
+            session, lambda: (exchange.take_pads(), self._take_output_pads())
+        )
 
         async def serve_as_king() -> None:
             inbox = await exchange.receive_as_king(session, step, input_pads)
@@ -54,6 +58,7 @@ class _DegreeReduction:
 
         session.start_duty(serve_as_king())
         await exchange.send_to_kings(session, step, input_pads, shares)
+        return output_pads
 
 
 class Reshare(_DegreeReduction):
@@ -62,9 +67,9 @@ class Reshare(_DegreeReduction):
     _pool_type = SelfDealtPadPool
 
     async def run(self, session: Session, shares: Array) -> Array:
-        step, output_pads = session.begin_step(self._exchange.step_index), self._take_output_pads()
-        await self._send(session, step, shares, output_pads, first_receiver=0)
-        return (await self._exchange.receive_from_kings(session, step, output_pads.own_inbox)).reshape(shares.shape)
+        step = session.begin_step(self._exchange.step_index)
+        own_inbox = (await self._send(session, step, shares, first_receiver=0)).own_inbox
+        return (await self._exchange.receive_from_kings(session, step, own_inbox)).reshape(shares.shape)
 
 
 class Transfer(_DegreeReduction):
@@ -74,7 +79,7 @@ class Transfer(_DegreeReduction):
 
     async def send(self, session: Session, shares: Array) -> None:
         step = session.begin_step(self._exchange.step_index)
-        await self._send(session, step, shares, self._take_output_pads(), first_receiver=session.group.size)
+        await self._send(session, step, shares, first_receiver=session.group.size)
 
     async def receive(self, session: Session) -> Array:
         return await self._exchange.receive_from_kings(session, session.begin_step(self._exchange.step_index))

@@ -7,13 +7,11 @@ apply, their answers to one worker lie on such a polynomial again.
 
 from collections.abc import Callable
 
-import numpy as np
-
 from coded_kmeans.coding.lagrange import Shares, get_code
-from coded_kmeans.fields.field import Array, Field
+from coded_kmeans.fields.field import Array, Field, split_rows
 from coded_kmeans.mpc.pads import PadPool, Pads
 from coded_kmeans.mpc.preprocessing import Preprocessing
-from coded_kmeans.mpc.session import Session, Step
+from coded_kmeans.mpc.session import Result, Session, Step
 
 TO_KINGS, FROM_KINGS = 0, 1
 
@@ -49,11 +47,7 @@ class StripeExchange:
         kings = {king: row for row, king in enumerate(pads.receivers) if king not in answered}
 
         def encode_stripes() -> Array:
-            flat = np.ascontiguousarray(shares).reshape(self.count)
-            full_count = self.count // self.width
-            padded = np.zeros((self.group.stripe_count - full_count, self.width), flat.dtype)
-            padded.reshape(-1)[: self.count % self.width] = flat[full_count * self.width :]
-            rows = [*pads.shares, *flat[: full_count * self.width].reshape(-1, self.width), *padded]
+            rows = [*pads.shares, *split_rows(shares.reshape(self.count), self.width, self.group.stripe_count)]
             encoder = self.code.get_stripe_encoder(pads.anchors, pads.receivers)[list(kings.values())]
             return self.code.field.matmul(encoder, rows, bit_transposed=self._bit_transposed)
 
@@ -74,5 +68,5 @@ class StripeExchange:
 
         return (await self.compute(session, decode_stripes)).ravel()[: self.count]
 
-    async def compute(self, session: Session, kernel: Callable[[], Array]) -> Array:
+    async def compute(self, session: Session, kernel: Callable[[], Result]) -> Result:
         return await session.channel.compute(kernel, self.group.size * self.message_bytes)
