@@ -11,7 +11,7 @@ from coded_kmeans.circuits.builder import FIRST_INPUT, ONE, ZERO, CircuitBuilder
 from coded_kmeans.circuits.library import build_argmin_circuit, build_conversion_circuit, build_division_circuit
 from coded_kmeans.circuits.schedule import compile_circuit
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.coding.reed_muller import get_conversion_code
+from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.fields.binary import BINARY_FIELD
 from tests.support.sharing import SEEDS
 

@@ -6,7 +6,7 @@ from hypothesis import given, settings
 
 from coded_kmeans.coding.group import GroupParameters, choose_groups
 from coded_kmeans.coding.lagrange import get_code
-from coded_kmeans.coding.reed_muller import get_conversion_code
+from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.rmfe import EMBED, EXTRACT, ONES, REEMBED, extract_lanes
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.fields.binary import BINARY_FIELD

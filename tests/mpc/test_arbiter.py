@@ -3,7 +3,7 @@ import random
 from hypothesis import given, settings
 
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.coding.reed_muller import get_conversion_code
+from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.mpc.arbiter import Arbiter
 from coded_kmeans.mpc.messages import NO_OWNER, DealReport, PivotAssignment, PivotReport, build_mask, encode_mask
 from coded_kmeans.mpc.preprocessing import DEAL_STEP

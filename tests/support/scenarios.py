@@ -6,7 +6,7 @@ from functools import partial
 import numpy as np
 
 from coded_kmeans.coding.group import LANE_COUNT
-from coded_kmeans.coding.reed_muller import get_conversion_code
+from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.rmfe import EMBED, REEMBED
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD

@@ -5,14 +5,14 @@ import functools
 from coded_kmeans.circuits.arithmetic import add_words, compare_words, select_word, subtract_words
 from coded_kmeans.circuits.builder import ONE, ZERO, CircuitBuilder, Word
 from coded_kmeans.circuits.schedule import Circuit, compile_circuit
+from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.coding.reed_muller import get_conversion_code
 
 
 @functools.lru_cache(8)
 def build_conversion_circuit(group: GroupParameters, bit_count: int) -> Circuit:
     """Multiply the coordinates, of `bit_count + g` bits each, by the conversion code and drop the g guard bits."""
-    code, total_bits = get_conversion_code(group), bit_count + group.guard_bits
+    code, total_bits = get_conversion_code(group, is_prime=True), bit_count + group.guard_bits
     builder = CircuitBuilder(code.length * total_bits)
     sums = code.apply(builder.split_inputs(total_bits), functools.partial(add_words, builder))
     return compile_circuit(builder, [bit for word in sums for bit in word[group.guard_bits :]])

@@ -7,8 +7,8 @@ from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable, Sequence
 from typing import Generic, TypeVar
 
+from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.coding.reed_muller import get_conversion_code
 from coded_kmeans.mpc.messages import (
     NO_OWNER,
     DealDecision,
@@ -16,6 +16,7 @@ from coded_kmeans.mpc.messages import (
     Decision,
     PivotAssignment,
     PivotDecision,
+    PivotReport,
     Report,
     build_mask,
     decode_mask,
@@ -51,9 +52,9 @@ class _Holdings(Generic[Item]):
 class _PivotAgreement:
     """Assigns the pivots of one conversion, replaces owners that stay silent, and fixes one deal per pivot."""
 
-    def __init__(self, group: GroupParameters, step: int, dealers: Sequence[int]) -> None:
-        self._group, self._step = group, step
-        code = get_conversion_code(group)
+    def __init__(self, group: GroupParameters, report: PivotReport, dealers: Sequence[int]) -> None:
+        self._group, self._step = group, report.step
+        code = get_conversion_code(group, report.is_prime)
         self._row_count = len(code.pivots)
         self._role_holders = [build_mask(code.get_free_owners(dealers, index)) for index in range(code.rotation_count)]
         self._reported: dict[int, list[int]] = {}  # Ordered by the time of the latest report.
@@ -136,7 +137,7 @@ class Arbiter:
             self._heard[position] |= dealers
             return
         if report.step not in self._conversions:
-            self._conversions[report.step] = _PivotAgreement(self._group, report.step, self._dealers)
+            self._conversions[report.step] = _PivotAgreement(self._group, report, self._dealers)
         self._conversions[report.step].record_report(position, [decode_mask(mask) for mask in report.owners])
 
     def decide(self, now: float, responsive: int) -> list[Decision]:

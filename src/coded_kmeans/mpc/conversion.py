@@ -6,8 +6,8 @@ from collections import defaultdict
 import numpy as np
 
 from coded_kmeans.circuits.library import build_conversion_circuit
+from coded_kmeans.coding.conversion_code import ConversionCode
 from coded_kmeans.coding.group import LANE_COUNT
-from coded_kmeans.coding.reed_muller import ConversionCode
 from coded_kmeans.coding.rmfe import EMBED, extract_lanes
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.field import Array

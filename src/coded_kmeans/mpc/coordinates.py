@@ -12,9 +12,10 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.lagrange import Shares, get_code
-from coded_kmeans.coding.reed_muller import get_conversion_code
 from coded_kmeans.fields.field import Array, Field, split_rows
+from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import RandomStream
 from coded_kmeans.mpc.dealing import Dealing, Part, ShareReader, deal_uniform_polynomials
 from coded_kmeans.mpc.messages import NO_OWNER, PivotAssignment, PivotDecision, PivotReport, build_mask, encode_mask
@@ -55,7 +56,8 @@ class CoordinateExchange:
         group = preprocessing.group
         self._preprocessing, self._direction = preprocessing, direction
         self._source, self._target = get_code(direction.source_field, group), get_code(direction.target_field, group)
-        self.code = code = get_conversion_code(group)
+        self._is_prime = direction.source_field is PRIME_FIELD
+        self.code = code = get_conversion_code(group, self._is_prime)
         pivot_count = code.rotation_count * len(code.pivots)
         self.coordinate_units = -(-unit_count // pivot_count)
         self._source_size = self.coordinate_units * direction.source_unit_size
@@ -115,7 +117,9 @@ class CoordinateExchange:
         missing = build_mask(range(len(pivots)))
 
         def report_heard(is_urgent: bool) -> None:
-            session.channel.report(PivotReport(self._step_index, tuple(map(encode_mask, heard))), is_urgent)
+            session.channel.report(
+                PivotReport(self._step_index, self._is_prime, tuple(map(encode_mask, heard))), is_urgent
+            )
 
         def record_deal(round_index: int, owner: int) -> None:
             nonlocal missing

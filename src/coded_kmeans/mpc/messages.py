@@ -27,6 +27,8 @@ class DealDecision(Topic, frozen=True):
 class PivotReport(Topic, frozen=True):
     """The first report says that the worker has reached this conversion."""
 
+    is_prime: bool
+    """Whether the values are in F_p, which selects the conversion code."""
     owners: tuple[bytes, ...]
     """For each round, the pivot owners whose deal the worker holds."""
 
