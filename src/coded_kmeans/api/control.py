@@ -74,6 +74,8 @@ class Plan(Message, frozen=True, kw_only=True):
     incarnations: tuple[bytes, ...]
     """Empty for a position that takes no part."""
     task: JobTask | RepairTask
+    late_positions: tuple[int, ...] = ()
+    """At most T members that are silent or behind. They get all their dealt shares as seeds."""
 
 
 class Decided(Message, frozen=True):

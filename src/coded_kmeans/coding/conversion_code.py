@@ -19,7 +19,8 @@ MAXIMUM_ROTATION_COUNT = 16
 
 
 # Row `i` of a distance-4 leaf is `(a + b) + (c + (i + 4))`, with coordinates counted from the end of the block. Any 3
-# parity-check columns are independent over F_p, but not over F_2. The table comes from a search (journal/conversion-code.md).
+# parity-check columns are independent over F_p, but not over F_2.
+# The table comes from a search (journal/conversion-code.md).
 _LEAF_ROWS = (
     (0, 1, 2), (0, 1, 3), (0, 2, 3), (0, 1, 6), (2, 5, 7), (0, 1, 8), (7, 8, 0), (2, 4, 10), (0, 2, 11), (2, 4, 12),
     (2, 5, 13), (2, 4, 14), (0, 3, 14), (0, 1, 16), (2, 5, 16), (0, 1, 18), (3, 6, 18), (0, 3, 20), (7, 8, 21),

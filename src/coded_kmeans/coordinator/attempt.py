@@ -8,6 +8,7 @@ from dataclasses import dataclass
 import msgspec
 
 from coded_kmeans.api.control import (
+    HEARTBEAT_SECONDS,
     CoordinatorMessage,
     Decided,
     EndAttempt,
@@ -79,6 +80,7 @@ class Attempt:
             workers=workers,
             incarnations=tuple(incarnations),
             task=task,
+            late_positions=self._find_late_positions(),
         )
         group_mask = (1 << group.size) - 1
         self._group_masks = [group_mask << start for start in range(0, len(workers), group.size)]
@@ -92,6 +94,16 @@ class Attempt:
     @property
     def is_blocked(self) -> bool:
         return self._loop.time() > self._progressed_at + BLOCKED_SECONDS
+
+    def _find_late_positions(self) -> tuple[int, ...]:
+        """Return the members that have missed a heartbeat, and then those that have received the least."""
+        expected_since = self._loop.time() - 1.2 * HEARTBEAT_SECONDS
+        ranks = {
+            position: (min(link.last_seen, expected_since), sum(link.heartbeat.progress.values()))
+            for position, link in self._links.items()
+            if position < self._group.size
+        }
+        return tuple(sorted(ranks, key=ranks.__getitem__)[: self._group.privacy_threshold])
 
     def _broadcast(self, message: CoordinatorMessage) -> None:
         header = msgspec.msgpack.encode(message)

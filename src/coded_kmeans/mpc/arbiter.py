@@ -72,7 +72,9 @@ class _PivotAgreement:
                 self._holdings.masks[round_index, owner] |= 1 << position
         self._reported[position] = list(owners)
 
-    def _assign_pivots(self, pivots: Iterable[int], workers: list[int], now: float) -> PivotAssignment | None:
+    def _assign_pivots(
+        self, pivots: Iterable[int], workers: list[int], now: float, responsive: int
+    ) -> PivotAssignment | None:
         """Give each pivot to one of `workers` that has never had a role in its rotation, evenly."""
         owners = [NO_OWNER] * len(self._candidates)
         loads: Counter[int] = Counter()
@@ -90,14 +92,16 @@ class _PivotAgreement:
             return None
         self._round_count += 1
         self._assigned_at, self._reassign_at = now, None
-        return PivotAssignment(self._step, tuple(owners))
+        late = [each for each in range(self._group.size) if each not in self._reported or not responsive >> each & 1]
+        late.sort(key=lambda position: responsive >> position & 1)
+        return PivotAssignment(self._step, tuple(owners), tuple(late[: self._group.privacy_threshold]))
 
     def decide(self, now: float, responsive: int) -> PivotAssignment | PivotDecision | None:
         workers = [worker for worker in self._reported if responsive >> worker & 1]
         if len(workers) < self._group.quorum:
             return None
         if not self._round_count:
-            return self._assign_pivots(range(len(self._candidates)), workers, now)
+            return self._assign_pivots(range(len(self._candidates)), workers, now, responsive)
         best = [
             max(candidates, key=lambda deal: (self._holdings.count_holders(deal, responsive), deal))
             for candidates in self._candidates
@@ -114,7 +118,7 @@ class _PivotAgreement:
         if now < self._reassign_at:
             return None
         return self._assign_pivots(
-            failed, [worker for worker in workers[::-1] if worker not in self.missing_owners], now
+            failed, [worker for worker in workers[::-1] if worker not in self.missing_owners], now, responsive
         )
 
 

@@ -7,17 +7,17 @@ random with the pads; pivots are opened to owners that the arbiter picks. No wor
 
 import functools
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
 from coded_kmeans.coding.conversion_code import get_conversion_code
-from coded_kmeans.coding.lagrange import Shares, get_code
+from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.fields.field import Array, Field, split_rows
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import RandomStream
-from coded_kmeans.mpc.dealing import Dealing, Part, ShareReader, deal_uniform_polynomials
+from coded_kmeans.mpc.dealing import Dealing, DealRound, Part, ShareReader
 from coded_kmeans.mpc.messages import NO_OWNER, PivotAssignment, PivotDecision, PivotReport, build_mask, encode_mask
 from coded_kmeans.mpc.preprocessing import Preprocessing
 from coded_kmeans.mpc.session import Session, Step
@@ -62,29 +62,37 @@ class CoordinateExchange:
         self.coordinate_units = -(-unit_count // pivot_count)
         self._source_size = self.coordinate_units * direction.source_unit_size
         self._target_size = self.coordinate_units * direction.target_unit_size
-        uniform_degree = None if direction.sample_secrets else direction.source_degree
-        self._source_part = Part(direction.source_field, self._source_size, uniform_degree)
-        parts = [self._source_part, Part(direction.target_field, self._target_size)]
+        seed_count = group.privacy_threshold if direction.sample_secrets else direction.source_degree + 1
+        self._source_part = Part(direction.source_field, self._source_size, seed_count)
+        parts = [self._source_part, self._get_target_part(coordinate_count=1)]
         part_bytes = [part.byte_count for part in parts]
         self._byte_count = code.rotation_count * code.length * sum(part_bytes)
         self._step_index = preprocessing.reserve_step()
         self._free = preprocessing.reserve_contribution(self._generate_free_coordinate, parts)
         self._free_targets: dict[int, ShareReader] = {}
         most_pivots = -(-pivot_count // group.quorum)
-        for message_bytes in part_bytes:
-            preprocessing.record_messages(pivot_count / most_pivots, most_pivots * message_bytes)
+        for receiver_count, message_bytes in zip(
+            (group.size, group.size - group.privacy_threshold), part_bytes, strict=True
+        ):
+            preprocessing.record_messages(
+                receiver_count / group.size * pivot_count / most_pivots, most_pivots * message_bytes
+            )
 
-    def _deal_in_target_field(self, source_shares: Shares, stream: RandomStream) -> Array:
-        secrets = self._source.decode(source_shares, self._direction.source_degree)
-        translated = self._direction.translate(secrets.reshape(len(secrets), -1, self._source_size))
-        return self._target.encode(translated.reshape(len(secrets), -1), stream)
+    def _get_target_part(self, coordinate_count: int) -> Part:
+        return Part(self._target.field, coordinate_count * self._target_size, self._target.group.privacy_threshold)
 
-    def _generate_free_coordinate(self, dealer: int, stream: RandomStream) -> list[Dealing]:
-        if sample_secrets := self._direction.sample_secrets:
-            source = Dealing.from_shares(self._source.encode(sample_secrets(self._source_size, stream), stream))
-        else:
-            source = deal_uniform_polynomials(self._source, self._source_part, dealer, stream)
-        return [source, Dealing.from_shares(self._deal_in_target_field(source.shares, stream))]
+    def _deal_in_target_field(self, deal_round: DealRound, secrets: Array) -> Dealing:
+        coordinates = secrets.reshape(len(secrets), -1, self._source_size)
+        translated = self._direction.translate(coordinates).reshape(len(secrets), -1)
+        return deal_round.deal(self._target, self._get_target_part(coordinates.shape[1]), translated)
+
+    def _generate_free_coordinate(self, deal_round: DealRound) -> list[Dealing]:
+        sample_secrets = self._direction.sample_secrets
+        secrets = sample_secrets(self._source_size, RandomStream()) if sample_secrets else None
+        source = deal_round.deal(self._source, self._source_part, secrets)
+        if secrets is None:
+            secrets = self._source.decode(source.shares, self._direction.source_degree)
+        return [source, self._deal_in_target_field(deal_round, secrets)]
 
     async def solve_pivots(self, session: Session, values: Array) -> Array:
         """Return source shares[rotation * row, :] of the pivots, to be passed to `exchange_coordinates`."""
@@ -104,15 +112,20 @@ class CoordinateExchange:
 
         return await session.channel.compute(solve, self._byte_count)
 
-    async def _serve_as_owner(self, session: Session, step: Step, round_index: int) -> None:
-        shares = await session.receive_codeword(step, 2 * round_index, self._source, self._direction.source_degree)
-        deal = functools.partial(self._deal_in_target_field, shares, RandomStream())
-        session.send(step, 2 * round_index + 1, enumerate(await session.channel.compute(deal, self._byte_count)))
+    async def _serve_as_owner(self, session: Session, step: Step, round_index: int, deal_round: DealRound) -> None:
+        degree = self._direction.source_degree
+        shares = await session.receive_codeword(step, 2 * round_index, self._source, degree)
+
+        def deal_pivots() -> Sequence[Array]:
+            return self._deal_in_target_field(deal_round, self._source.decode(shares, degree)).messages
+
+        session.send(step, 2 * round_index + 1, enumerate(await session.channel.compute(deal_pivots, self._byte_count)))
 
     async def _exchange_pivots(self, session: Session, pivots: Array) -> list[Array]:
         """Open `pivots` to their owners, round by round, and return the agreed target shares of each."""
         step = session.begin_step(self._step_index)
         rounds: list[dict[int, list[int]]] = []
+        deal_rounds: list[DealRound] = []
         heard: list[int] = []
         missing = build_mask(range(len(pivots)))
 
@@ -131,9 +144,10 @@ class CoordinateExchange:
         while isinstance(decision := await session.receive_decision(self._step_index), PivotAssignment):
             round_index, owned = len(rounds), _group_pivots(decision)
             rounds.append(owned)
+            deal_rounds.append(DealRound(session, step, decision.late_positions, 2 * round_index + 1))
             heard.append(0)
             if session.position in owned:
-                session.start_duty(self._serve_as_owner(session, step, round_index))
+                session.start_duty(self._serve_as_owner(session, step, round_index, deal_rounds[-1]))
             session.send(
                 step, 2 * round_index, ((owner, _select_rows(pivots, indexes)) for owner, indexes in owned.items())
             )
@@ -143,18 +157,16 @@ class CoordinateExchange:
         dealt: dict[int, Array] = {}
         for round_index, owned in enumerate(rounds):
             owners = [owner for owner in owned if any(decision.rounds[pivot] == round_index for pivot in owned[owner])]
-            inbox = session.inboxes[step.get_tag(2 * round_index + 1)]
-            await inbox.wait_for_senders(owners)
-            messages = inbox.close()
-            for owner in owners:
-                shares = np.frombuffer(messages[owner], self._target.field.dtype).reshape(-1, self._target_size)
+            parts = {owner: self._get_target_part(len(owned[owner])) for owner in owners}
+            for owner, reader in (await deal_rounds[round_index].receive_shares(2 * round_index + 1, parts)).items():
+                shares = reader.read().reshape(-1, self._target_size)
                 for pivot, share in zip(owned[owner], shares, strict=True):
                     if decision.rounds[pivot] == round_index:
                         dealt[pivot] = share
         return [dealt[pivot] for pivot in range(len(pivots))]
 
     async def exchange_coordinates(self, session: Session, source_pivots: Array) -> Array:
-        """Return target shares[coordinate, rotation, :]. B times them is (row, rotation, unit), in the values' order."""
+        """Return target shares[coordinate, rotation, :]. B times them is the values as (row, rotation, :)."""
         code, dtype = self.code, self._target.field.dtype
         pivots = await self._exchange_pivots(session, source_pivots)
         free_targets, self._free_targets = self._free_targets, {}

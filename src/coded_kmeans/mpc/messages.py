@@ -38,6 +38,8 @@ class PivotAssignment(Topic, frozen=True):
 
     owners: tuple[int, ...]
     """NO_OWNER for a pivot that takes no part in this round."""
+    late_positions: tuple[int, ...] = ()
+    """Workers that have not reached the conversion. They get their shares as seeds."""
 
 
 class PivotDecision(Topic, frozen=True):

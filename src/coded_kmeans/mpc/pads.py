@@ -9,8 +9,7 @@ import numpy as np
 
 from coded_kmeans.coding.lagrange import LagrangeCode, Points
 from coded_kmeans.fields.field import Array
-from coded_kmeans.fields.random import RandomStream
-from coded_kmeans.mpc.dealing import Contribution, Dealing, Part, ShareReader, deal_uniform_polynomials
+from coded_kmeans.mpc.dealing import Contribution, Dealing, DealRound, Part, ShareReader
 
 
 class Pads(NamedTuple):
@@ -33,14 +32,14 @@ class PadPool(ABC):
         self._pads: Iterator[Pads] = iter(())
         self._taken_count = 0
 
-    def _generate(self, dealer: int, stream: RandomStream) -> list[Dealing]:
-        return [deal_uniform_polynomials(self._code, self.contribution.parts[0], dealer, stream)]
+    def _generate(self, deal_round: DealRound) -> list[Dealing]:
+        return [deal_round.deal(self._code, self.contribution.parts[0])]
 
     def reserve(self, width: int) -> Callable[[], Pads]:
         """Return a function that hands out the pads of one hop: once, and in the order of reservation."""
         index = len(self._widths)
         self._widths.append(width)
-        self.contribution.parts = [Part(self._code.field, self._allocate_columns(width), self._degree)]
+        self.contribution.parts = [Part(self._code.field, self._allocate_columns(width), self._degree + 1)]
         return functools.partial(self._take_pads, index)
 
     def _take_pads(self, index: int) -> Pads:
@@ -96,9 +95,11 @@ class SelfDealtPadPool(PadPool):
         self._teams: list[int] = []
         self._own_readers: dict[int, ShareReader] = {}
 
-    def _generate(self, dealer: int, stream: RandomStream) -> list[Dealing]:
-        (dealing,), (part,) = super()._generate(dealer, stream), self.contribution.parts
-        self._own_readers = {point: ShareReader(part, dealing.messages[point].tobytes()) for point in dealing.shares}
+    def _generate(self, deal_round: DealRound) -> list[Dealing]:
+        (dealing,), (part,) = super()._generate(deal_round), self.contribution.parts
+        self._own_readers = {
+            point: ShareReader(part, dealing.messages[point].data, is_seed=True) for point in dealing.shares
+        }
         return [dealing]
 
     def _allocate_columns(self, width: int) -> int:

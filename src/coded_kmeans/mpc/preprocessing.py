@@ -11,10 +11,10 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.coding.lagrange import get_code
+from coded_kmeans.coding.lagrange import Points, get_code
 from coded_kmeans.fields.field import Field
 from coded_kmeans.fields.random import SEED_BYTES
-from coded_kmeans.mpc.dealing import Contribution, Generator, Part
+from coded_kmeans.mpc.dealing import Contribution, DealRound, Generator, Part
 from coded_kmeans.mpc.messages import DealDecision, DealReport, encode_mask
 from coded_kmeans.mpc.pads import PadPool, Pads
 from coded_kmeans.mpc.session import Session
@@ -66,11 +66,11 @@ class Preprocessing:
     def predict_cost(self) -> Cost:
         cost = Cost(self._step_cost.sent_bytes, self._step_cost.largest_message_bytes, self._step_cost.hop_count + 1)
         for part in (part for contribution in self._contributions for part in contribution.parts):
-            cost.add_messages(self.group.size - max(part.seed_count, 1), part.byte_count, hop_count=0)
+            cost.add_messages(self.group.size - part.seed_count, part.byte_count, hop_count=0)
             cost.add_messages(part.seed_count, SEED_BYTES, hop_count=0)
         return cost
 
-    async def run(self, session: Session) -> None:
+    async def run(self, session: Session, late_positions: Points = ()) -> None:
         """Deal, and keep the shares of the agreed dealers. Members of a receiving group only learn the decision."""
         session.enter_stage("deal")
         if not self._contributions:
@@ -95,21 +95,21 @@ class Preprocessing:
         for inbox in inboxes:
             inbox.watch(record_part)
         byte_count = self.predict_cost().sent_bytes // 8
-        hops = iter(range(part_count))
+        deal_round, hops = DealRound(session, step, late_positions), iter(range(part_count))
         for contribution in self._contributions:
             if session.has_decision(DEAL_STEP):  # This worker is too late to be an agreed dealer.
                 break
-            generate = functools.partial(contribution.generate, session.position, session.stream)
+            generate = functools.partial(contribution.generate, deal_round)
             for messages in [dealing.messages for dealing in await session.channel.compute(generate, byte_count)]:
                 session.send(step, next(hops), enumerate(messages))
 
         decision = await session.receive_decision(DEAL_STEP)
         assert isinstance(decision, DealDecision)
-        self.dealers = decision.dealers
+        self.dealers, hops = decision.dealers, iter(range(part_count))
         for contribution in self._contributions:
-            for _ in contribution.parts:
-                await inboxes[0].wait_for_senders(self.dealers)
-                messages = inboxes.pop(0).close()
-                contribution.messages.append({dealer: messages[dealer] for dealer in self.dealers})
+            for part in contribution.parts:
+                contribution.shares.append(
+                    await deal_round.receive_shares(next(hops), dict.fromkeys(self.dealers, part))
+                )
         for pool in self._pools.values():
             await session.channel.compute(functools.partial(pool.prepare, session.position), byte_count)

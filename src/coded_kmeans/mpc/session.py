@@ -12,7 +12,6 @@ from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.lagrange import LagrangeCode
 from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.fields.field import Array
-from coded_kmeans.fields.random import RandomStream
 from coded_kmeans.mpc.messages import DealDecision, Decision, PivotDecision, Report
 
 Payload: TypeAlias = bytes | bytearray | memoryview
@@ -41,6 +40,12 @@ class Channel(Protocol):
 
     def report(self, report: Report, is_urgent: bool) -> None:
         """Tell the arbiter. A report replaces the earlier ones of its step, and may be delayed unless urgent."""
+
+    def create_seed(self, receiver: int, tag: bytes) -> bytes:
+        """Return the secret seed of this worker's dealing to `receiver` under `tag`. Thread-safe."""
+
+    def derive_seed(self, dealer: int, tag: bytes) -> bytes | None:
+        """Return the seed that `dealer` creates for this worker under `tag`, if their key has arrived."""
 
     def enter_stage(self, stage: str) -> None: ...
 
@@ -107,7 +112,6 @@ class Session:
         self, group: GroupParameters, position: int, plan_digest: bytes, channel: Channel, tasks: asyncio.TaskGroup
     ) -> None:
         self.group, self.position, self.channel = group, position, channel
-        self.stream = RandomStream()
         self.inboxes: defaultdict[bytes, Inbox] = defaultdict(Inbox)
         self._latest_steps = [b""] * (2 * group.size)
         self._digest = plan_digest[:DIGEST_BYTES]

@@ -17,6 +17,7 @@ from coded_kmeans.mpc.preprocessing import Preprocessing
 from coded_kmeans.mpc.session import Payload, ProtocolError, Session
 from coded_kmeans.net.diagnostics import describe_exception
 from coded_kmeans.net.mesh import Mesh
+from coded_kmeans.worker.pair_keys import PairKeys
 from coded_kmeans.worker.programs import build_program
 from coded_kmeans.worker.shares import ShareStore
 
@@ -38,12 +39,15 @@ class WorkerAttempt:
         group: GroupParameters,
         position: int,
         mesh: Mesh,
+        keys: PairKeys,
         store: ShareStore,
         notify: Callable[[WorkerMessage], None],
         stages: defaultdict[str, StageMetrics],
     ) -> None:
         self.plan = plan
         self._mesh, self._store, self._notify, self._stages = mesh, store, notify, stages
+        self._keys = keys
+        keys.send_keys(mesh, plan, position, group.size)
         self._positions = {worker: index for index, worker in enumerate(plan.workers) if plan.incarnations[index]}
         self._loop = asyncio.get_running_loop()
         self._tasks = asyncio.TaskGroup()
@@ -86,6 +90,12 @@ class WorkerAttempt:
                 byte_count += len(payload) * (position != self.session.position)
         self._get_stage_metrics(stage).sent_bytes += byte_count
 
+    def create_seed(self, receiver: int, tag: bytes) -> bytes:
+        return self._keys.create_seed(self.plan, self.session.position, receiver, tag)
+
+    def derive_seed(self, dealer: int, tag: bytes) -> bytes | None:
+        return self._keys.derive_seed(self.plan, dealer, self.session.position, tag)
+
     def report(self, report: Report, is_urgent: bool) -> None:
         now = self._loop.time()
         elapsed = now - self._first_report_times.setdefault(report.step, now)
@@ -126,7 +136,7 @@ class WorkerAttempt:
         session.enter_stage("prepare")
         preprocessing = Preprocessing(session.group)
         program = await self.compute(lambda: build_program(preprocessing, self.plan), THREAD_THRESHOLD_BYTES)
-        await preprocessing.run(session)
+        await preprocessing.run(session, self.plan.late_positions)
         session.enter_stage("read")
         outputs = await program(session, self._store)
         session.check_surplus_answers()

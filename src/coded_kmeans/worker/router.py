@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from coded_kmeans.net.interface import Buffer
 from coded_kmeans.worker.attempt import WorkerAttempt
+from coded_kmeans.worker.pair_keys import PairKeys
 
 ATTEMPT_ID_BYTES = 16
 ENDED_ATTEMPT_LIMIT = 4096
@@ -22,12 +23,16 @@ class _EarlyFrames:
 class FrameRouter:
     def __init__(self, early_byte_limit: int) -> None:
         self.attempts: dict[bytes, WorkerAttempt] = {}
+        self.keys = PairKeys()
         self._early: dict[bytes, _EarlyFrames] = {}
         self._early_bytes_left = early_byte_limit
         self._ended: dict[bytes, None] = {}
 
     def route_frame(self, worker_index: int, header: bytes, payload: Buffer) -> None:
         attempt_id, tag = header[:ATTEMPT_ID_BYTES], header[ATTEMPT_ID_BYTES:]
+        if not tag:
+            self.keys.record_key(worker_index, header, payload)
+            return
         if attempt := self.attempts.get(attempt_id):
             attempt.receive(worker_index, tag, payload)
             return

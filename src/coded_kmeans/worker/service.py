@@ -169,7 +169,9 @@ class Worker:
                 if stale is plan:
                     return
         group = self._cluster.group
-        self._router.add_attempt(WorkerAttempt(plan, group, position, self._mesh, self._store, link.send, self._stages))
+        self._router.add_attempt(
+            WorkerAttempt(plan, group, position, self._mesh, self._router.keys, self._store, link.send, self._stages)
+        )
 
     def _broadcast_failure(self, plan: Plan) -> None:
         for link in self._links:
