@@ -9,6 +9,8 @@ from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.errors import InvalidInputError
 
 DEFAULT_MEMORY_BUDGET_BYTES = 5 * 2**30
+BACKLOG_BUDGET_FRACTION = 2 / 3
+"""The part of the budget that a worker which has fallen behind may fill with messages. One whole batch fits in it."""
 
 
 class Config(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

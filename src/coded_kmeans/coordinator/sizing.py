@@ -2,7 +2,7 @@
 
 import itertools
 
-from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.config import BACKLOG_BUDGET_FRACTION, ClusterConfig
 from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.lloyd.assignment import AssignmentPass
 from coded_kmeans.lloyd.parameters import JobParameters
@@ -25,13 +25,16 @@ def count_block_bytes(parameters: JobParameters) -> int:
 
 
 def choose_batch_block_limit(cluster: ClusterConfig, parameters: JobParameters) -> int:
-    """The worst case is a worker that has fallen behind and holds all of an attempt's messages beside its rows."""
+    """The worst case is a worker that has fallen behind and holds all of an attempt's messages beside its rows.
+
+    A worker that keeps up needs less than half as much per batch.
+    """
     preprocessing = Preprocessing(cluster.group)
     AssignmentPass(preprocessing, parameters, _PROBE_BLOCK_COUNT, needs_totals=True)
     cost = preprocessing.predict_cost()
     memory_bytes = cost.sent_bytes + 2 * _PROBE_BLOCK_COUNT * count_block_bytes(parameters)
     scale = min(
-        cluster.worker_memory_budget_bytes / (BATCHES_IN_FLIGHT + SPARE_BATCH_COUNT) / memory_bytes,
+        cluster.worker_memory_budget_bytes * BACKLOG_BUDGET_FRACTION / memory_bytes,
         MAXIMUM_PAYLOAD_BYTES / 8 / cost.largest_message_bytes,
     )
     return max(int(scale * _PROBE_BLOCK_COUNT), 1)

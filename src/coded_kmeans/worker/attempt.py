@@ -69,6 +69,14 @@ class WorkerAttempt:
         self._progress += self._kernel_count
         return self._progress
 
+    def count_backlog_bytes(self) -> int:
+        """Return the size of the received messages that have not been used yet."""
+        return sum(sum(map(len, inbox.messages.values())) for inbox in self.session.inboxes.values())
+
+    def leave(self, reason: str) -> None:
+        self._notify(Failed(self.plan.attempt_id, reason))
+        self.end()
+
     def end(self) -> None:
         self._is_active = False
         self._task.cancel()
@@ -160,8 +168,8 @@ class WorkerAttempt:
             logger.error("attempt %s failed: %s", self.plan.attempt_id.hex(), describe_exception(error))
             if isinstance(error, ProtocolError):
                 self._notify(Failed(self.plan.attempt_id, str(error), True, error.suspect_position))
+                self.end()
             else:
-                self._notify(Failed(self.plan.attempt_id, f"{type(error).__name__}; see the worker's log"))
-            self.end()
+                self.leave(f"{type(error).__name__}; see the worker's log")
         finally:
             self._leave_stage()

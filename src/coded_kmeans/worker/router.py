@@ -53,6 +53,16 @@ class FrameRouter:
         self._early_bytes_left += early.byte_count
         return early.frames
 
+    def limit_backlog(self, byte_limit: int) -> None:
+        """Leave the newest attempts while unused messages exceed `byte_limit`. The oldest one always goes on."""
+        byte_count = 0
+        for attempt in list(self.attempts.values()):
+            backlog_bytes = attempt.count_backlog_bytes()
+            if byte_count and backlog_bytes and byte_count + backlog_bytes > byte_limit:
+                attempt.leave("it has fallen too far behind for its memory budget")
+            else:
+                byte_count += backlog_bytes
+
     def is_known(self, attempt_id: bytes) -> bool:
         return attempt_id in self.attempts or attempt_id in self._ended
 

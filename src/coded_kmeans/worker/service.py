@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.config import BACKLOG_BUDGET_FRACTION, ClusterConfig
 from coded_kmeans.api.control import (
     HEARTBEAT_SECONDS,
     ConnectPeers,
@@ -43,6 +43,8 @@ from coded_kmeans.worker.shares import ShareStore
 INVENTORY_CHUNK_SIZE = 10_000
 MAXIMUM_BACKLOG_BYTES = 64 * 2**20
 """A connection to a coordinator that has stopped reading is closed at this backlog."""
+MINIMUM_BACKLOG_BYTES = 256 * 2**20
+"""Under a small budget, the messages whose size does not depend on the batch size dominate."""
 MAXIMUM_RECONNECT_SECONDS = 1.0
 PEER_BACKLOG_BYTES = 8 * 2**20
 """About the socket buffers of one connection. A resumed worker may read all of them before it reads a plan."""
@@ -84,11 +86,18 @@ class Worker:
         try:
             async with self._tasks:
                 self._tasks.create_task(self._store.scan_forever())
+                self._tasks.create_task(self._limit_backlog_forever())
                 for index in range(len(self._cluster.coordinator_addresses)):
                     self._tasks.create_task(self._follow_coordinator(index))
         finally:
             listener.close()
             self._mesh.close()
+
+    async def _limit_backlog_forever(self) -> None:
+        byte_limit = max(int(self._cluster.worker_memory_budget_bytes * BACKLOG_BUDGET_FRACTION), MINIMUM_BACKLOG_BYTES)
+        while True:
+            await asyncio.sleep(HEARTBEAT_SECONDS)
+            self._router.limit_backlog(byte_limit)
 
     def _accept_connection(self, connection: Connection) -> None:
         if connection.peer.role == "worker":
