@@ -21,6 +21,7 @@ INCONSISTENT_ATTEMPT_LIMIT = 3
 MAXIMUM_TIMEOUT_FACTOR = 8
 MAXIMUM_RETRY_SECONDS = 5.0
 INPUT_STALL_SECONDS = 10.0
+STAGGER_FRACTION = 0.7
 
 logger = logging.getLogger(__name__)
 
@@ -33,6 +34,7 @@ class GroupDriver:
         self._repairer = GroupRepairer(context, group_index, self._fence_revision)
         self._tasks = asyncio.TaskGroup()
         self._running: dict[TaskKey, asyncio.Task[None]] = {}
+        self._last_start_time = self._seconds_per_row = 0.0
         self._attempts: dict[TaskKey, Attempt] = {}
 
     async def run(self) -> None:
@@ -51,8 +53,18 @@ class GroupDriver:
         for key in [key for key, task in self._running.items() if key not in ready or task.done()]:
             self._running.pop(key).cancel()
         for key, task in ready.items():
-            if key not in self._running and self._has_capacity(key.kind):
+            if key not in self._running and self._has_capacity(key.kind) and self._is_due(task, len(ready)):
                 self._running[key] = self._tasks.create_task(self._run_task(task))
+                self._last_start_time = self._loop.time()
+
+    def _is_due(self, ready: ReadyTask, ready_count: int) -> bool:
+        """Space out the batches, so that one is in its large hops while the other is in its small ones."""
+        interval = self._seconds_per_row * ready.row_count * STAGGER_FRACTION / BATCHES_IN_FLIGHT
+        return (
+            not self._running
+            or ready_count <= BATCHES_IN_FLIGHT
+            or self._loop.time() >= self._last_start_time + interval
+        )
 
     def _has_capacity(self, kind: TaskKind) -> bool:
         """An attempt that waits for a paused worker is kept, and the others go on with a further batch meanwhile."""
@@ -134,7 +146,7 @@ class GroupDriver:
             pass_index=key.pass_index,
             excluded_workers=excluded_workers,
         )
-        self._attempts[key] = attempt
+        self._attempts[key], started_at = attempt, self._loop.time()
         try:
             with self._repairer.prioritize(ready.task.inputs, is_blocking=False):
                 await attempt.run(timeout_factor, on_agreement=lambda: context.stalls.pop(key, None))
@@ -143,6 +155,8 @@ class GroupDriver:
             raise
         finally:
             self._attempts.pop(key, None)
+        if ready.row_count:
+            self._seconds_per_row = (self._loop.time() - started_at) / ready.row_count
         self._tasks.create_task(attempt.linger()).add_done_callback(lambda _: attempt.end())
         return attempt.plan.attempt_id.hex()
 

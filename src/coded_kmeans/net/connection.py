@@ -125,7 +125,8 @@ class TlsConnection:
                 written_bytes = self._ssl_object.write(self._plaintext[:CHUNK_BYTES])
                 self._plaintext = _remove_prefix(self._plaintext, written_bytes)
                 self._ciphertext = self._outgoing.read()
-            self._ciphertext = _remove_prefix(self._ciphertext, self._socket.send(self._ciphertext))
+            flags = socket.MSG_MORE if self._plaintext else 0  # Fills segments that are larger than a chunk.
+            self._ciphertext = _remove_prefix(self._ciphertext, self._socket.send(self._ciphertext, flags))
         return True
 
     def _receive_frames(self, parser: FrameParser) -> None:
