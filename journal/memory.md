@@ -1,0 +1,30 @@
+# Memory: page faults and the batch size
+
+## Page faults
+
+On 20 four-core virtual machines, a worker's compute threads spent 0.09 core in user mode and 0.15 to 0.19 in the kernel.
+Right after a restart, with 2, 3 and 6 batches in flight, the kernel's share was 0.41, 0.57 and 0.91 core, and traffic
+was 97, 109 and 56 MB/s. I had expected more batches in flight to help. Instead each one touched new memory, and a page
+that the guest has never used, or has freed, must also be faulted in by the host.
+
+| Allocator setting | Result |
+|---|---|
+| glibc's defaults | Every hop's buffers are mapped and unmapped |
+| Mapping threshold 32 MiB (glibc's largest), trim threshold 256 MiB | 3% faster on 31 local workers (`speed-levers.md`). On the virtual machines, arrays above 32 MiB still faulted: the figures above |
+| **No mapping, no trimming, one arena; trim after 30 idle seconds** | Kernel share of the compute threads 0.02 core, on 150 machines |
+
+The last two rows were measured on different clusters, one run each. The first batch after a start still pays for its
+pages: 28 s against 20.6 s for the next one.
+
+## Memory per row
+
+A hop has a fixed cost of 15 to 20 ms on separate machines, so larger batches are faster, and memory sets their size.
+
+| Version | Resident memory over the traffic of the batches in flight |
+|---|---|
+| Pads expanded at the deal, arrays held by their callers | 0.71 (1.96 GiB for 9.7 million rows, 150 machines) |
+| Pads expanded per hop; scores and free coordinates released after use | 0.45 (50 machines); 0.43 (1.55 GiB for 14 million rows, 150 machines) |
+
+The worst case is different: a worker that has fallen behind can hold all of a batch's messages. Reserving that for each of
+three batches left 4.8 million rows per batch. Now one batch's messages must fit in half of the budget, and a worker whose
+backlog exceeds that leaves its newest attempts. The oldest always survives, so shedding cannot starve a job.
