@@ -19,8 +19,8 @@ from unittest import mock
 import numpy as np
 
 from coded_kmeans.circuits import library
-from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.conversion_code import MAXIMUM_ROTATION_COUNT, ConversionCode
+from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.mpc import arbiter, coordinates

@@ -10,8 +10,8 @@ from coded_kmeans.circuits.arithmetic import compare_words, subtract_words
 from coded_kmeans.circuits.builder import FIRST_INPUT, ONE, ZERO, CircuitBuilder
 from coded_kmeans.circuits.library import build_argmin_circuit, build_conversion_circuit, build_division_circuit
 from coded_kmeans.circuits.schedule import compile_circuit
-from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.conversion_code import get_conversion_code
+from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.fields.binary import BINARY_FIELD
 from tests.support.sharing import SEEDS
 
@@ -106,7 +106,7 @@ def test_division_with_extreme_remainders(divisor_bits, quotient_bits, seed):
 @pytest.mark.parametrize("bit_count", [1, 37])
 def test_conversion_circuit_multiplies_by_the_generator(group, bit_count):
     group = GroupParameters(*group)
-    code, total_bits = get_conversion_code(group), bit_count + group.guard_bits
+    code, total_bits = get_conversion_code(group, is_prime=True), bit_count + group.guard_bits
     coordinates = np.random.default_rng(0).integers(2**total_bits, size=(code.length, 200))
     coordinates[:, 0], coordinates[:, 1] = 0, 2**total_bits - 1
     sums = evaluate_circuit(build_conversion_circuit(group, bit_count), coordinates, total_bits, bit_count)

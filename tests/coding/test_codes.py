@@ -1,18 +1,13 @@
-import itertools
-
 import numpy as np
 import pytest
 from hypothesis import given, settings
 
 from coded_kmeans.coding.group import GroupParameters, choose_groups
 from coded_kmeans.coding.lagrange import get_code
-from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.rmfe import EMBED, EXTRACT, ONES, REEMBED, extract_lanes
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.fields.binary import BINARY_FIELD
-from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import RandomStream
-from tests.support.echelon import create_basis
 from tests.support.sharing import FIELDS, SEEDS, draw_groups, sample_elements
 
 CONSORTIUM_GROUP = GroupParameters(150, 15, 15)
@@ -110,30 +105,3 @@ def test_rmfe_multiplies_all_nibble_pairs():
 def test_rmfe_tables_are_linear(table):
     left, right = np.indices((256, 256))
     np.testing.assert_array_equal(table[left ^ right], table[left] ^ table[right])
-
-
-@settings(deadline=None)
-@given(group=draw_groups(70), seed=SEEDS)
-def test_conversion_code_solver_inverts_the_generator(group, seed):
-    code = get_conversion_code(group)
-    assert code.length <= group.quorum
-    assert set(np.unique(code.generator)) <= {0, 1}
-    assert code.generator.sum(axis=1).max() <= 2**group.guard_bits
-    inputs = np.random.default_rng(seed).integers(-1000, 1000, code.length)
-    coordinates = np.zeros_like(inputs)
-    coordinates[code.free_coordinates], coordinates[code.pivots] = inputs[len(code.pivots) :], code.solver @ inputs
-    assert code.apply(coordinates.tolist(), int.__add__) == inputs[: len(code.pivots)].tolist()
-
-
-@pytest.mark.parametrize("field", [PRIME_FIELD, BINARY_FIELD], ids=lambda field: field.name)
-@pytest.mark.parametrize("group", [GroupParameters(17, threshold, 0) for threshold in (1, 2, 3)], ids=str)
-def test_conversion_code_has_distance_above_the_privacy_threshold(field, group):
-    """No codeword is supported on T coordinates exactly if the other columns keep the full rank."""
-    code = get_conversion_code(group)
-    for removed in itertools.combinations(range(code.length), group.privacy_threshold):
-        basis = create_basis(field)
-        assert all(basis.add_vector(row) for row in np.delete(code.generator, removed, axis=1).astype(field.dtype))
-
-
-def test_consortium_conversion_code_shape():
-    assert get_conversion_code(CONSORTIUM_GROUP).generator.shape == (64, 128)

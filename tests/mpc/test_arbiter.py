@@ -1,9 +1,9 @@
 import random
 
-from hypothesis import given, settings
+from hypothesis import given, settings, strategies
 
-from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.conversion_code import get_conversion_code
+from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.mpc.arbiter import Arbiter
 from coded_kmeans.mpc.messages import NO_OWNER, DealReport, PivotAssignment, PivotReport, build_mask, encode_mask
 from coded_kmeans.mpc.preprocessing import DEAL_STEP
@@ -38,10 +38,10 @@ def test_deal_is_decided_once():
 
 
 @settings(max_examples=200, deadline=None)
-@given(group=draw_groups(24, min_fault_threshold=1), seed=SEEDS)
-def test_no_worker_ever_has_two_roles_in_a_rotation(group, seed):
+@given(group=draw_groups(24, min_fault_threshold=1), is_prime=strategies.booleans(), seed=SEEDS)
+def test_no_worker_ever_has_two_roles_in_a_rotation(group, is_prime, seed):
     """One owner of each round stays silent, so its pivots are reassigned until no eligible worker remains."""
-    arbiter, code, generator = Arbiter(group), get_conversion_code(group), random.Random(seed)
+    arbiter, code, generator = Arbiter(group), get_conversion_code(group, is_prime), random.Random(seed)
     positions, all_positions = list(range(group.size)), build_mask(range(group.size))
     report_dealers(arbiter, positions, generator.sample(positions, group.quorum))
     (deal,) = arbiter.decide(0, all_positions)
@@ -49,7 +49,7 @@ def test_no_worker_ever_has_two_roles_in_a_rotation(group, seed):
     heard_owners = []
     for now in range(4 * group.size):
         for position in generator.sample(positions, group.size):
-            arbiter.record_report(position, PivotReport(PIVOT_STEP, tuple(heard_owners)))
+            arbiter.record_report(position, PivotReport(PIVOT_STEP, is_prime, tuple(heard_owners)))
         decisions = arbiter.decide(10 * now, all_positions)
         if decisions and not isinstance(decisions[0], PivotAssignment):
             break

@@ -2,13 +2,13 @@
 
 import os
 from functools import partial
-from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
 import pytest
 
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.coding.lagrange import LagrangeCode, get_code
+from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import SEED_BYTES, RandomStream
@@ -152,10 +152,10 @@ def test_failed_pivot_goes_to_a_worker_with_another_role(monkeypatch, field):
     assign_pivots = arbiter._PivotAgreement._assign_pivots
     colluder = scenarios.list_pivot_owners(field, SINGLE_COLLUDER_GROUP)[0][1]
 
-    def assign_to_colluder(agreement, pivots, workers, now):
+    def assign_to_colluder(agreement, pivots, workers, *arguments):
         if agreement.missing_owners:
             agreement._role_holders, workers = [0] * len(agreement._role_holders), [colluder]
-        return assign_pivots(agreement, pivots, workers, now)
+        return assign_pivots(agreement, pivots, workers, *arguments)
 
     monkeypatch.setattr(arbiter._PivotAgreement, "_assign_pivots", assign_to_colluder)
     options = {"source_field": field, "group": SINGLE_COLLUDER_GROUP, "coalition": (colluder,), "reassigns_pivot": True}
@@ -164,19 +164,25 @@ def test_failed_pivot_goes_to_a_worker_with_another_role(monkeypatch, field):
 
 @pytest.mark.parametrize(("source_field", "target_field"), [(PRIME_FIELD, BINARY_FIELD), (BINARY_FIELD, PRIME_FIELD)])
 def test_coordinates_are_dealt_without_randomness(monkeypatch, source_field, target_field):
-    encode = LagrangeCode.encode
-    zero_stream = SimpleNamespace(read=partial(np.zeros, dtype=np.uint8))
+    deal = dealing.DealRound.deal
 
-    def encode_with_zeros(code, secrets, stream):
-        return encode(code, secrets, zero_stream if code.field is target_field else stream)
+    def deal_with_public_seeds(deal_round, code, part, secrets=None):
+        if secrets is None or code.field is not target_field:
+            return deal(deal_round, code, part, secrets)
+        with mock.patch.object(deal_round._session.channel, "create_seed", return_value=bytes(SEED_BYTES)):
+            return deal(deal_round, code, part, secrets)
 
     scenario = partial(scenarios.run_conversion, source_field=source_field, group=SINGLE_COLLUDER_GROUP, coalition=(3,))
     assert RankTest(scenario, (3,)).measure_target_field_leak(target_field) == 0
-    monkeypatch.setattr(LagrangeCode, "encode", encode_with_zeros)
+    monkeypatch.setattr(dealing.DealRound, "deal", deal_with_public_seeds)
     assert RankTest(scenario, (3,)).measure_target_field_leak(target_field) > 0
 
 
 def test_all_seeds_expand_to_one_stream(monkeypatch):
-    monkeypatch.setattr(dealing, "RandomStream", lambda _: RandomStream(bytes(SEED_BYTES)))
+    class ConstantSeedStream(RandomStream):
+        def __init__(self, seed):
+            super().__init__(bytes(SEED_BYTES))
+
+    monkeypatch.setattr(dealing, "RandomStream", ConstantSeedStream)
     scenario = scenarios.create_reshare_scenario(PRIME_FIELD, GROUP, (4, 5), stripe_words=5)
     assert RankTest(scenario, (4, 5)).measure_leak(PRIME_FIELD) > 0

@@ -94,9 +94,9 @@ def test_repair(field, group, coalition, targets):
     )
 
 
-def check_conversion(source_field, group, coalition, reassigns_pivot=False):
+def check_conversion(source_field, group, coalition, **options):
     """The opening is linear in the source field, and the deals in the target field add nothing to it."""
-    options = {"source_field": source_field, "group": group, "coalition": coalition, "reassigns_pivot": reassigns_pivot}
+    options |= {"source_field": source_field, "group": group, "coalition": coalition}
     rank_test = RankTest(partial(scenarios.run_conversion, **options), coalition)
     assert rank_test.measure_field_leak(source_field) == 0
     assert rank_test.measure_target_field_leak(BINARY_FIELD if source_field is PRIME_FIELD else PRIME_FIELD) == 0
@@ -130,31 +130,22 @@ def test_prime_messages_of_a_whole_iteration():
     )
 
 
-def check_seeded_scenario(scenario, coalition, field):
-    rank_test = RankTest(scenario, coalition)
-    assert rank_test.uses_seeds
-    assert rank_test.measure_field_leak(field) == 0
-
-
-def test_binary_reshare_with_seeds():
-    """Only dealt shares that are longer than a seed are replaced by one. test_self_dealt_pads.py covers F_p."""
+def test_binary_reshare_with_shares_longer_than_a_seed():
     scenario = scenarios.create_reshare_scenario(BINARY_FIELD, GroupParameters(3, 1, 0), (2,), stripe_words=5)
-    check_seeded_scenario(scenario, (2,), BINARY_FIELD)
+    assert RankTest(scenario, (2,)).measure_field_leak(BINARY_FIELD) == 0
 
 
-def test_transfer_with_seeds():
+def test_transfer_with_shares_longer_than_a_seed():
     coalition = (2, 3, 10, 11, 12, 13)
-    check_seeded_scenario(scenarios.create_transfer_scenario(GROUP, coalition, stripe_words=4), coalition, PRIME_FIELD)
+    scenario = scenarios.create_transfer_scenario(GROUP, coalition, stripe_words=4)
+    assert RankTest(scenario, coalition).measure_field_leak(PRIME_FIELD) == 0
 
 
-def test_repair_with_seeds():
+def test_repair_with_shares_longer_than_a_seed():
     scenario = scenarios.create_repair_scenario(PRIME_FIELD, PACKED_GROUP, (2, 5), (5,), stripe_words=11)
-    check_seeded_scenario(scenario, (2, 5), PRIME_FIELD)
+    assert RankTest(scenario, (2, 5)).measure_field_leak(PRIME_FIELD) == 0
 
 
 @pytest.mark.parametrize("coalition", [(0,), (5,)], ids=str)
-def test_conversion_with_seeds(coalition):
-    options = {"source_field": PRIME_FIELD, "group": SINGLE_COLLUDER_GROUP, "coalition": coalition}
-    scenario = partial(scenarios.run_conversion, **options, coordinate_units=2)
-    check_seeded_scenario(scenario, coalition, PRIME_FIELD)
-    assert RankTest(scenario, coalition).measure_target_field_leak(BINARY_FIELD) == 0
+def test_conversion_with_shares_longer_than_a_seed(coalition):
+    check_conversion(PRIME_FIELD, SINGLE_COLLUDER_GROUP, coalition, coordinate_units=2)

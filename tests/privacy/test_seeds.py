@@ -1,8 +1,7 @@
-"""Dealings that are large enough to be sent as seeds, and negative controls in which a seed is used twice."""
+"""Seed-derived shares, and negative controls in which a seed is used twice."""
 
 from collections import defaultdict
 from functools import partial
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -11,46 +10,35 @@ from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
-from coded_kmeans.fields.random import SEED_BYTES, RandomStream
+from coded_kmeans.fields.random import SEED_BYTES
 from coded_kmeans.lloyd.assignment import AssignmentPass
-from coded_kmeans.mpc import coordinates, pads
-from coded_kmeans.mpc.dealing import Part, deal_uniform_polynomials
+from coded_kmeans.mpc import pads
+from coded_kmeans.mpc.dealing import DealRound, Part
+from coded_kmeans.worker.pair_keys import PairKeys
 from tests.support import scenarios
 from tests.support.audit import RankTest, record_execution
 from tests.support.protocol import Network, bind_operation
-from tests.support.scenarios import SEEDED_STRIPE_WORDS
-from tests.support.sharing import FIELDS
+from tests.support.sharing import FIELDS, sample_elements
 
 GROUP = GroupParameters(6, 2, 1)
 SMALL_GROUP = GroupParameters(4, 1, 1)
 
 
-def create_rank_test(scenario, coalition):
-    rank_test = RankTest(scenario, coalition)
-    assert rank_test.uses_seeds
-    return rank_test
+def share_seed_between_receivers(monkeypatch):
+    """The second receiver of each dealing gets the seed of the first."""
+    create_seed = PairKeys.create_seed
+
+    def create_shared_seed(keys, plan, position, receiver, tag):
+        receivers = vars(keys).setdefault("receivers", defaultdict(list))[tag]
+        receivers.append(receiver)
+        return create_seed(keys, plan, position, receivers[0] if len(receivers) == 2 else receiver, tag)
+
+    monkeypatch.setattr(PairKeys, "create_seed", create_shared_seed)
 
 
-def patch_seeds(monkeypatch, choose_seeds):
-    """Every dealer uses `choose_seeds(stream, fresh_seeds[receiver, :])`."""
-
-    def deal_with_chosen_seeds(code, part, dealer, stream):
-        def read_seeds(byte_count):
-            return choose_seeds(stream, stream.read(byte_count).reshape(-1, SEED_BYTES)).ravel()
-
-        source = SimpleNamespace(read=read_seeds) if part.seed_count else stream
-        return deal_uniform_polynomials(code, part, dealer, source)
-
-    for module in (pads, coordinates):
-        monkeypatch.setattr(module, "deal_uniform_polynomials", deal_with_chosen_seeds)
-
-
-def repeat_first_seed(stream, seeds):
-    return np.vstack([seeds[0], seeds[:-1]])
-
-
-def repeat_first_dealing(stream, seeds):
-    return vars(stream).setdefault("first_seeds", seeds)
+def share_seeds_between_dealings(monkeypatch):
+    create_seed = PairKeys.create_seed
+    monkeypatch.setattr(PairKeys, "create_seed", lambda *arguments: create_seed(*arguments[:-1], tag=b""))
 
 
 def list_misused_seeds():
@@ -68,8 +56,13 @@ def list_misused_seeds():
         for seed in seed_owners:
             if seed in message.payload:
                 seed_links[seed].append(message)
-    # The pad pools of both fields, and the free coordinates of the conversion to binary.
-    assert len({message.tag for messages in seed_links.values() for message in messages}) == 3
+    # Every part of the deal, and the pivots of both conversions.
+    deal_tags = {message.tag for message in execution.messages.values() if message.stage == "deal"}
+    seed_tags = {message.tag for messages in seed_links.values() for message in messages}
+    assert len(deal_tags) == 6
+    assert deal_tags <= seed_tags
+    assert len(seed_tags - deal_tags) == 2
+    assert seed_links.keys() == seed_owners.keys()
     return [
         seed
         for seed, (message, *other_messages) in seed_links.items()
@@ -81,42 +74,60 @@ def test_every_seed_has_one_receiver_and_one_purpose():
     assert list_misused_seeds() == []
 
 
-@pytest.mark.parametrize("choose_seeds", [repeat_first_seed, repeat_first_dealing])
-def test_repeated_seeds_are_found(monkeypatch, choose_seeds):
-    patch_seeds(monkeypatch, choose_seeds)
+@pytest.mark.parametrize("plant_defect", [share_seed_between_receivers, share_seeds_between_dealings])
+def test_repeated_seeds_are_found(monkeypatch, plant_defect):
+    plant_defect(monkeypatch)
     assert list_misused_seeds()
 
 
 @pytest.mark.parametrize("field", FIELDS, ids=lambda field: field.name)
 @pytest.mark.parametrize("byte_count", [SEED_BYTES - 8, SEED_BYTES, SEED_BYTES + 8])
-@pytest.mark.parametrize("degree", [GROUP.degree, GROUP.quorum - 1])
-def test_shares_around_the_seed_size_have_the_full_degree(field, byte_count, degree):
-    code, part = get_code(field, GROUP), Part(field, byte_count // field.dtype.itemsize, degree)
-    dealing = deal_uniform_polynomials(code, part, 4, RandomStream(bytes(SEED_BYTES)))
-    payloads = [message.tobytes() for message in dealing.messages]
-    assert sum(len(payload) != byte_count for payload in payloads) == (degree + 1) * (byte_count > SEED_BYTES)
-    shares = dict(enumerate(map(part.expand_message, payloads)))
-    assert code.is_consistent(shares, degree)
-    assert not code.is_consistent(shares, degree - 1)
+@pytest.mark.parametrize("late_positions", [(), (5,), (4, 0)], ids=str)
+@pytest.mark.parametrize(
+    ("degree", "has_secrets"), [(GROUP.degree, True), (GROUP.degree, False), (GROUP.quorum - 1, False)]
+)
+def test_dealt_shares_have_the_full_degree(field, byte_count, late_positions, degree, has_secrets):
+    """Messages to late positions are dropped, so those derive their seeds."""
+    code, seed_count = get_code(field, GROUP), GROUP.privacy_threshold if has_secrets else degree + 1
+    part = Part(field, byte_count // field.dtype.itemsize, seed_count)
+    secrets = sample_elements(field, np.random.default_rng(0), GROUP.slot_count, part.element_count)
+
+    async def run_deal(session):
+        step = session.begin_step(1)
+        deal_round = DealRound(session, step, late_positions)
+        dealing = deal_round.deal(code, part, secrets if has_secrets else None)
+        assert len(dealing.shares) == seed_count
+        assert set(late_positions) <= dealing.shares.keys()
+        for receiver, message in enumerate(dealing.messages):
+            assert message.nbytes == (SEED_BYTES if receiver in dealing.shares else byte_count)
+        session.send(step, 0, enumerate(dealing.messages))
+        readers = await deal_round.receive_shares(0, dict.fromkeys(code.worker_points, part))
+        return [np.concatenate([reader.read(1), reader.read()]) for reader in readers.values()]
+
+    network = Network(GROUP)
+    network.intercept_message = lambda message: None if message.receiver in late_positions else message.payload
+    results = network.run(lambda _: run_deal)
+    for dealer in code.worker_points:
+        shares = {position: result[dealer] for position, result in results.items()}
+        assert code.is_consistent(shares, degree)
+        assert not code.is_consistent(shares, degree - 1)
+        assert np.array_equal(code.decode(shares, degree), secrets) == has_secrets
 
 
 @pytest.mark.parametrize("field", FIELDS, ids=lambda field: field.name)
 def test_reshare_leaks_only_if_two_receivers_share_a_seed(monkeypatch, field):
-    scenario = scenarios.create_reshare_sequence_scenario(
-        SMALL_GROUP, (2,), [(field, 1)], [(field, SEEDED_STRIPE_WORDS)]
-    )
-    assert create_rank_test(scenario, (2,)).measure_leak(field) == 0
-    patch_seeds(monkeypatch, repeat_first_seed)
-    assert create_rank_test(scenario, (2,)).measure_leak(field) > 0
+    scenario = scenarios.create_reshare_scenario(field, SMALL_GROUP, (2,))
+    assert RankTest(scenario, (2,)).measure_leak(field) == 0
+    share_seed_between_receivers(monkeypatch)
+    assert RankTest(scenario, (2,)).measure_leak(field) > 0
 
 
 def test_two_fields_leak_only_if_they_share_seeds(monkeypatch):
-    reshares = [[(field, stripe_words) for field in FIELDS] for stripe_words in (1, SEEDED_STRIPE_WORDS)]
-    scenario = scenarios.create_reshare_sequence_scenario(SMALL_GROUP, (3,), *reshares)
-    rank_test = create_rank_test(scenario, (3,))
+    scenario = scenarios.create_reshare_sequence_scenario(SMALL_GROUP, (3,), [(field, 1) for field in FIELDS])
+    rank_test = RankTest(scenario, (3,))
     assert rank_test.measure_field_leak(PRIME_FIELD) == rank_test.measure_target_field_leak(BINARY_FIELD) == 0
-    patch_seeds(monkeypatch, repeat_first_dealing)
-    assert create_rank_test(scenario, (3,)).measure_target_field_leak(BINARY_FIELD) > 0
+    share_seeds_between_dealings(monkeypatch)
+    assert RankTest(scenario, (3,)).measure_target_field_leak(BINARY_FIELD) > 0
 
 
 @pytest.mark.parametrize(
@@ -129,7 +140,7 @@ def test_two_fields_leak_only_if_they_share_seeds(monkeypatch):
 )
 def test_two_pad_pools_leak_only_if_they_share_seeds(monkeypatch, pool_types):
     """Every worker publishes its inputs plus its shares of the pads of both pools."""
-    group, coalition, width = SMALL_GROUP, (3,), SEEDED_STRIPE_WORDS
+    group, coalition, width = SMALL_GROUP, (3,), 5
     degree = group.quorum - 1
 
     def run_scenario(recorder, variant):
@@ -141,9 +152,9 @@ def test_two_pad_pools_leak_only_if_they_share_seeds(monkeypatch, pool_types):
 
         recorder.run_attempt(Network(group), build_program)
 
-    assert create_rank_test(run_scenario, coalition).measure_leak(PRIME_FIELD) == 0
-    patch_seeds(monkeypatch, repeat_first_dealing)
-    assert create_rank_test(run_scenario, coalition).measure_leak(PRIME_FIELD) > 0
+    assert RankTest(run_scenario, coalition).measure_leak(PRIME_FIELD) == 0
+    share_seeds_between_dealings(monkeypatch)
+    assert RankTest(run_scenario, coalition).measure_leak(PRIME_FIELD) > 0
 
 
 def test_conversion_leaks_only_if_two_receivers_share_a_seed(monkeypatch):
@@ -152,7 +163,7 @@ def test_conversion_leaks_only_if_two_receivers_share_a_seed(monkeypatch):
     coalition = scenarios.list_pivot_owners(PRIME_FIELD, group)[0][:1]
     options = {"source_field": PRIME_FIELD, "group": group, "coalition": coalition, "coordinate_units": 2}
     scenario = partial(scenarios.run_conversion, **options)
-    rank_test = create_rank_test(scenario, coalition)
+    rank_test = RankTest(scenario, coalition)
     assert rank_test.measure_field_leak(PRIME_FIELD) == rank_test.measure_target_field_leak(BINARY_FIELD) == 0
-    patch_seeds(monkeypatch, repeat_first_seed)
-    assert create_rank_test(scenario, coalition).measure_field_leak(PRIME_FIELD) > 0
+    share_seed_between_receivers(monkeypatch)
+    assert RankTest(scenario, coalition).measure_field_leak(PRIME_FIELD) > 0

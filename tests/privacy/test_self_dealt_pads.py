@@ -48,9 +48,7 @@ def test_consecutive_prime_reshares(excluded_dealer, coalition):
     scenario = scenarios.create_reshare_sequence_scenario(group, coalition, RESHARES, excluded_dealer=excluded_dealer)
     dealers = tuple(position for position in range(group.size) if position != excluded_dealer)
     assert list_hop_anchors(scenario, group) == [dealers[2 * team :][:2] for team in HOP_TEAMS]
-    rank_test = RankTest(scenario, coalition)
-    assert rank_test.uses_seeds
-    assert rank_test.measure_leak(PRIME_FIELD) == 0
+    assert RankTest(scenario, coalition).measure_leak(PRIME_FIELD) == 0
 
 
 @pytest.mark.parametrize("coalition", [(0, 1), (2, 3), (4, 5)], ids=["first_hop_anchors", "second_hop_anchors", "none"])
@@ -63,18 +61,27 @@ def test_binary_reshare(coalition):
 
 @pytest.mark.parametrize("stripe_words", [1, 2], ids=["whole_hop", "one_column"])
 def test_overlapping_team_columns_leak(monkeypatch, stripe_words):
-    allocate_columns = SelfDealtPadPool._allocate_columns
+    build_pads = SelfDealtPadPool._build_pads
 
-    def allocate_overlapping_columns(pool, width):
-        column_count = allocate_columns(pool, width)
-        team, columns = pool._allocations[-1]
-        if columns.start:
-            pool._allocations[-1] = team, slice(columns.start - 1, columns.stop - 1)
-        return column_count
+    def shift_columns(previous, current):
+        return np.concatenate([previous[-1:], current[:-1]])
+
+    def build_overlapping_pads(pool, dealt, position):
+        """A hop begins with the last column of its team's previous hop."""
+        previous_pads = {}
+        for pads in build_pads(pool, dealt, position):
+            previous, previous_pads[pads.anchors] = previous_pads.get(pads.anchors), pads
+            if previous is None:
+                yield pads
+                continue
+            own_inbox = pads.own_inbox and {
+                point: shift_columns(previous.own_inbox[point], shares) for point, shares in pads.own_inbox.items()
+            }
+            yield pads._replace(shares=list(map(shift_columns, previous.shares, pads.shares)), own_inbox=own_inbox)
 
     scenario = scenarios.create_reshare_scenario(PRIME_FIELD, GROUP, (4, 5), reshare_count=2, stripe_words=stripe_words)
     assert RankTest(scenario, (4, 5)).measure_leak(PRIME_FIELD) == 0
-    monkeypatch.setattr(SelfDealtPadPool, "_allocate_columns", allocate_overlapping_columns)
+    monkeypatch.setattr(SelfDealtPadPool, "_build_pads", build_overlapping_pads)
     assert RankTest(scenario, (4, 5)).measure_leak(PRIME_FIELD) > 0
 
 
@@ -84,7 +91,7 @@ def test_one_anchor_too_few_leaks(monkeypatch, hop):
     build_pads = SelfDealtPadPool._build_pads
 
     def zero_last_pad(pool, dealt, position):
-        pads = build_pads(pool, dealt, position)
+        pads = list(build_pads(pool, dealt, position))
         anchors, shares, _, own_inbox = pads[hop]
         shares[-1] = np.zeros_like(shares[-1])
         if position == anchors[-1]:

@@ -21,6 +21,7 @@ from coded_kmeans.coordinator.service import Coordinator
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.worker.attempt import WorkerAttempt
+from coded_kmeans.worker.pair_keys import PairKeys
 from coded_kmeans.worker.shares import ShareStore
 from tests.simulation.disk import SimulatedDisk
 from tests.simulation.metadata import MemoryDatabase, MemoryStore
@@ -67,7 +68,7 @@ def test_ended_attempt_reports_no_failure_from_duty_that_was_already_runnable():
             task=REPAIR_TASK,
         )
         notify, payloads = mock.Mock(), []
-        attempt = WorkerAttempt(plan, GROUP, 0, mock.Mock(), None, notify, defaultdict(StageMetrics))
+        attempt = WorkerAttempt(plan, GROUP, 0, mock.Mock(), PairKeys(), None, notify, defaultdict(StageMetrics))
         inbox = attempt.session.inboxes[b"tag"]
 
         async def read_message():

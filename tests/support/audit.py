@@ -96,10 +96,6 @@ class RankTest:
         influences = {interval: self._find_changed_messages([interval]) for interval in intervals}
         self._influences = {interval: keys for interval, keys in influences.items() if keys}
 
-    @property
-    def uses_seeds(self):
-        return bool(self._baseline.randomness.seed_owners)
-
     def _execute(self, intervals=(), variant=0):
         options = {"trial": next(self._trials), "resampled_intervals": intervals, "is_zeroed": self._is_zeroed}
         return record_execution(self._scenario, variant, **options)

@@ -5,6 +5,9 @@ import contextvars
 import random
 import selectors
 from dataclasses import dataclass, replace
+from types import SimpleNamespace
+
+import msgspec
 
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.mpc.arbiter import Arbiter
@@ -12,6 +15,7 @@ from coded_kmeans.mpc.messages import PivotAssignment, PivotDecision, build_mask
 from coded_kmeans.mpc.preprocessing import Preprocessing
 from coded_kmeans.mpc.reshare import Transfer
 from coded_kmeans.mpc.session import Session
+from coded_kmeans.worker.pair_keys import PairKeys
 
 TICK_SECONDS = 0.001
 ARBITER_PERIOD_SECONDS = 0.005
@@ -37,6 +41,8 @@ class Faults:
     pause_seconds: float = 0.0
     """The period after which another S workers of each group are paused."""
     stopped_positions: frozenset = frozenset()
+    late_positions: tuple = ()
+    """Named in the plan, and in every pivot assignment instead of the arbiter's choice."""
 
 
 NO_FAULTS = Faults()
@@ -76,7 +82,7 @@ class _VirtualLoop(asyncio.SelectorEventLoop):
 class _MemoryChannel:
     def __init__(self, network, position):
         self._network, self._position = network, position
-        self.conversion_count = 0
+        self.keys, self.conversion_count = PairKeys(), 0
 
     def send(self, tag, messages, stage):
         for receiver, payload in messages:
@@ -85,6 +91,12 @@ class _MemoryChannel:
 
     def report(self, report, is_urgent):
         self._network.send_report(self._position, report)
+
+    def create_seed(self, receiver, tag):
+        return self.keys.create_seed(self._network.plan, self._position, receiver, tag)
+
+    def derive_seed(self, dealer, tag):
+        return self.keys.derive_seed(self._network.plan, dealer, self._position, tag)
 
     def enter_stage(self, stage):
         pass
@@ -104,6 +116,8 @@ class Network:
     def __init__(self, group, seed=0, faults=NO_FAULTS, group_count=1):
         self.group, self.faults = group, faults
         self.positions = range(group_count * group.size)
+        incarnations = [position.to_bytes(8) for position in self.positions]
+        self.plan = SimpleNamespace(attempt_id=bytes(16), workers=self.positions, incarnations=incarnations)
         self.stopped_positions = set(faults.stopped_positions)
         self.messages, self.reports, self.decisions = [], [], []
         self.intercept_message = lambda message: message.payload
@@ -179,6 +193,14 @@ class Network:
     def _deliver_message(self, message):
         self._sessions[message.receiver].add_message(message.sender, message.tag, message.payload)
 
+    def _deliver_keys(self, dealer):
+        def deliver_key(receiver, header, key, _):
+            if receiver in self._sessions:
+                self._sessions[receiver].channel.keys.record_key(dealer, header, key)
+
+        mesh = SimpleNamespace(send=deliver_key)
+        self._sessions[dealer].channel.keys.send_keys(mesh, self.plan, dealer, self.group.size)
+
     def _deliver_decision(self, session, decision):
         session.channel.conversion_count += isinstance(decision, PivotDecision)
         session.add_decision(decision)
@@ -197,6 +219,8 @@ class Network:
     def _broadcast_decisions(self):
         responsive = set(range(self.group.size)).difference(self.stopped_positions, self._paused_callbacks)
         for decision in self._arbiter.decide(self._loop.time(), build_mask(responsive)):
+            if isinstance(decision, PivotAssignment) and self.faults.late_positions:
+                decision = msgspec.structs.replace(decision, late_positions=self.faults.late_positions)
             self.decisions.append(decision)
             self.on_decision(decision)
             for position, session in self._sessions.items():
@@ -206,7 +230,7 @@ class Network:
     async def _run_worker(self, session, build_program):
         preprocessing = Preprocessing(self.group)
         program = build_program(preprocessing)
-        await preprocessing.run(session)
+        await preprocessing.run(session, self.faults.late_positions)
         session.enter_stage(OPERATION_STAGE)
         result = await program(session)
         session.check_surplus_answers()
@@ -222,10 +246,12 @@ class Network:
                 if position not in self.stopped_positions:
                     context = self._contexts[position] = contextvars.copy_context()
                     context.run(CURRENT_POSITION.set, position)
-                    channel = _MemoryChannel(self, position)
+                    channel = context.run(_MemoryChannel, self, position)
                     session = context.run(Session, self.group, position, bytes(32), channel, tasks)
                     self._sessions[position] = session
                     tasks.create_task(self._run_worker(session, build_program), context=context.copy())
+            for position in self._sessions:
+                self._deliver_keys(position)
             if self.faults.pause_seconds:
                 self._rotate_pauses()
             while pending_positions := self._list_pending_positions():

@@ -5,12 +5,11 @@ from functools import partial
 
 import numpy as np
 
-from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.coding.conversion_code import get_conversion_code
+from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.coding.rmfe import EMBED, REEMBED
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
-from coded_kmeans.fields.random import SEED_BYTES
 from coded_kmeans.lloyd.assignment import AssignmentPass
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.update import CenterUpdate
@@ -33,8 +32,6 @@ PARAMETERS = JobParameters(
     upper_bounds=(3.0,),
     minimum_cluster_size=2,
 )
-SEEDED_STRIPE_WORDS = SEED_BYTES // 8 + 1
-"""The fewest 8-byte words that are dealt as a seed."""
 
 
 def create_inputs(field, group, coalition, degree, count, variant, secrets=None):
@@ -74,15 +71,12 @@ def create_pad_scenario(field, group, coalition, degree, faults=NO_FAULTS):
     return run_scenario
 
 
-def create_reshare_sequence_scenario(
-    group, coalition, reshares, unused_reshares=(), faults=NO_FAULTS, excluded_dealer=None
-):
+def create_reshare_sequence_scenario(group, coalition, reshares, faults=NO_FAULTS, excluded_dealer=None):
     """Consecutive reshares, one per (field, stripe_words). The whole input polynomials are secret.
 
-    `unused_reshares` are only reserved, which makes a dealing large enough for seeds at little cost in rank.
     The deal of `excluded_dealer` is dropped, but it takes part in all later steps.
     """
-    counts = [(field, count_stripe_values(field, group, words)) for field, words in (*reshares, *unused_reshares)]
+    counts = [(field, count_stripe_values(field, group, words)) for field, words in reshares]
 
     def drop_excluded_deal(message):
         return None if (message.stage, message.sender) == ("deal", excluded_dealer) else message.payload
@@ -90,7 +84,7 @@ def create_reshare_sequence_scenario(
     def run_scenario(recorder, variant):
         inputs = [
             create_inputs(field, group, coalition, group.quorum - 1, count, input_variant)
-            for input_variant, (field, count) in enumerate(counts[: len(reshares)], variant * len(reshares))
+            for input_variant, (field, count) in enumerate(counts, variant * len(reshares))
         ]
 
         def build_program(preprocessing):
@@ -100,7 +94,7 @@ def create_reshare_sequence_scenario(
             ]
 
             async def run_reshares(session):
-                for operation, shares in zip(operations, inputs, strict=False):
+                for operation, shares in zip(operations, inputs, strict=True):
                     await operation.run(session, shares[session.position])
 
             return run_reshares
@@ -134,7 +128,7 @@ def create_two_attempt_scenario(
     return run_scenario
 
 
-def create_transfer_scenario(group, coalition, randomness_scope=None, stripe_words=1):
+def create_transfer_scenario(group, coalition, randomness_scope=None, stripe_words=1, faults=NO_FAULTS):
     """Group 0 sends the same shares to group 1 and to group 2. Group `g` is workers `g n` to `(g + 1) n - 1`."""
     count = count_stripe_values(PRIME_FIELD, group, stripe_words)
 
@@ -142,20 +136,20 @@ def create_transfer_scenario(group, coalition, randomness_scope=None, stripe_wor
         shares = create_inputs(PRIME_FIELD, group, coalition, group.degree, count, variant)
         for start in (group.size, 2 * group.size):
             workers = [*range(group.size), *range(start, start + group.size)]
-            network = Network(group, group_count=2)
+            network = Network(group, faults=faults, group_count=2)
             recorder.run_attempt(network, partial(build_transfer, shares=shares), workers, randomness_scope)
 
     return run_scenario
 
 
-def create_repair_scenario(field, group, coalition, targets, stripe_words=1):
+def create_repair_scenario(field, group, coalition, targets, stripe_words=1, faults=NO_FAULTS):
     count = count_stripe_values(field, group, stripe_words)
 
     def run_scenario(recorder, variant):
         shares = create_inputs(field, group, coalition, group.degree, count, variant)
         remaining = [None if position in targets else share for position, share in enumerate(shares)]
         build_repair = partial(Repair, field=field, count=count, targets=targets)
-        recorder.run_attempt(Network(group), bind_operation(build_repair, remaining))
+        recorder.run_attempt(Network(group, faults=faults), bind_operation(build_repair, remaining))
 
     return run_scenario
 
@@ -170,9 +164,11 @@ def drop_deals_of_first_pivot_owner(network):
     network.intercept_message = intercept_message
 
 
-def run_conversion(recorder, variant, source_field, group, coalition, reassigns_pivot=False, coordinate_units=1):
+def run_conversion(
+    recorder, variant, source_field, group, coalition, reassigns_pivot=False, coordinate_units=1, faults=NO_FAULTS
+):
     """Run a conversion up to its pivot decision and return the network. Later steps are reshares."""
-    code = get_conversion_code(group)
+    code = get_conversion_code(group, source_field is PRIME_FIELD)
     unit_count, generator = (
         code.rotation_count * len(code.pivots) * coordinate_units,
         np.random.default_rng([2, variant]),
@@ -186,7 +182,7 @@ def run_conversion(recorder, variant, source_field, group, coalition, reassigns_
         secrets = secrets if len(coalition) <= group.privacy_threshold else None
         shares = create_inputs(BINARY_FIELD, group, coalition, group.degree, unit_count, variant, secrets)
         build_conversion = partial(PrimeConversion, unit_count=unit_count)
-    network = Network(group)
+    network = Network(group, faults=faults)
     network.should_suspend = lambda message: message.conversion_count > 0
     if reassigns_pivot:
         drop_deals_of_first_pivot_owner(network)
