@@ -73,6 +73,29 @@ In groups of 9 and 24, the payload sent was 98.8% to 99.3% of the prediction, an
 started after all others had finished sent 12 to 41 of its 84 first-hop messages and 7 of its 84 second-hop messages, and
 obtained the same shares.
 
+## Audit of derived seeds and the denser conversion code
+
+A third model, which had not written them, reviewed pair keys, late positions, lazily expanded pads, the code over F_p,
+the backlog limit and the spare batch. It found no leak and no wrong result, and four defects that cost time.
+
+| Question | Method | Why |
+|---|---|---|
+| Which seeds does the audit use? | The production `PairKeys`, with its secret drawn from the ideal generator | A control that repeats an attempt's randomness then repeats its seeds too. Every deal uses seeds now, so the scenarios no longer need wide reshares. |
+| Distance of the F_p code | All triples of each leaf, in integers. For every quorum and threshold, a recursion that reads only the matrix and finds the `(u, u + v)` structure | It shares no code with the construction. It fails over F_2, and after one entry is changed. |
+| Does that code leak in the conversion to F_p? | Yes. With n = 16 and T = 2, the XOR of two owners' pivots does not depend on the randomness | The rank test took 67 seconds for n = 10, so it was not tried for n = 16. |
+| Late positions | Reshare, transfer, repair and both conversions, with T = 2 and two, one or none of the colluders late | The control gives two late positions the same seed. |
+| Does a resumed worker need its dealers? | In the simulation, two workers miss a deal and resume as two dealers are paused for 30 seconds | The attempt must finish within 7.5 seconds. Without the keys it takes more than 30. |
+
+| Defect | Effect | Fix |
+|---|---|---|
+| A pair key was sent once per incarnation. | After one lost frame, that receiver waited for that dealer in every later attempt. | Every attempt sends it: one small frame per peer. |
+| An attempt that a worker had left was kept while it made any progress. | With S others paused in rotation, it advanced by about one hop per rotation: 36 seconds in the simulation, against about 1. | It is abandoned after 8 seconds, in total, in which only a new attempt would have a quorum. |
+| The backlog limit protected the oldest attempt even if that had finished. | Workers left the oldest running attempt because of the finished one's surplus messages. | A finished attempt has no backlog. |
+| The stagger interval had no bound. | After a very small job, a task that waited for its inputs held back the next batch for a time proportional to its rows. | The interval is at most 1.25 seconds while no attempt uses the links. |
+
+The second and third were found with a backlog limit of one byte under pauses that rotate every second: two of three
+jobs exceeded 120 virtual seconds. With both fixes they take 42 to 70.
+
 ## Wrong guesses
 
 - The rank test first required that the inputs affect some message to the coalition. Three correct cases failed it: the

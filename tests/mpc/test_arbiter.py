@@ -1,5 +1,6 @@
 import random
 
+import pytest
 from hypothesis import given, settings, strategies
 
 from coded_kmeans.coding.conversion_code import get_conversion_code
@@ -61,3 +62,13 @@ def test_no_worker_ever_has_two_roles_in_a_rotation(group, is_prime, seed):
             heard_owners.append(encode_mask(build_mask(set(owners.values()) - {silent_owner})))
     assert len(heard_owners) >= 2
     assert all(len(set(owners)) == len(owners) for owners in roles)
+
+
+@pytest.mark.parametrize(("privacy_threshold", "expected"), [(1, (6,)), (2, (6, 1))])
+def test_at_most_t_positions_are_late_and_unresponsive_ones_come_first(privacy_threshold, expected):
+    arbiter, responsive = Arbiter(GroupParameters(7, privacy_threshold, 2)), build_mask(range(6))
+    report_dealers(arbiter, range(7), range(7))
+    arbiter.decide(0, responsive)
+    for position in (0, 2, 3, 4, 5, 6):
+        arbiter.record_report(position, PivotReport(PIVOT_STEP, True, ()))
+    assert [assignment.late_positions for assignment in arbiter.decide(0, responsive)] == [expected]

@@ -1,5 +1,6 @@
 """Negative controls: each breaks one condition of the privacy argument, and the rank test must report a leak."""
 
+import itertools
 import os
 from functools import partial
 from unittest import mock
@@ -7,17 +8,20 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import SEED_BYTES, RandomStream
 from coded_kmeans.lloyd.shares import encode_rows
-from coded_kmeans.mpc import arbiter, dealing
+from coded_kmeans.mpc import arbiter, coordinates, dealing
+from coded_kmeans.mpc.messages import PivotAssignment
 from coded_kmeans.mpc.preprocessing import Preprocessing
 from tests.support import scenarios
-from tests.support.audit import RankTest
+from tests.support.audit import RankTest, Recorder
 from tests.support.protocol import NO_FAULTS, Faults, Network
+from tests.support.randomness import IdealRandomness
 from tests.support.sharing import FIELDS
 
 GROUP = GroupParameters(6, 2, 1)
@@ -186,3 +190,36 @@ def test_all_seeds_expand_to_one_stream(monkeypatch):
     monkeypatch.setattr(dealing, "RandomStream", ConstantSeedStream)
     scenario = scenarios.create_reshare_scenario(PRIME_FIELD, GROUP, (4, 5), stripe_words=5)
     assert RankTest(scenario, (4, 5)).measure_leak(PRIME_FIELD) > 0
+
+
+def decode_binary_pivots(group, variant, key):
+    """Return what the owners in a conversion to F_p decode, as pivots[pivot, :]."""
+    recorder = Recorder(IdealRandomness(key))
+    network = scenarios.run_conversion(recorder, variant, BINARY_FIELD, group, (), coordinate_units=4)
+    (owners,) = [decision.owners for decision in network.decisions if isinstance(decision, PivotAssignment)]
+    openings = [each for each in network.messages if each.stage == "convert to prime" and each.tag[-1] == 0]
+    columns = {}
+    for owner in set(owners):
+        shares = {message.sender: message.payload for message in openings if message.receiver == owner}
+        secrets = get_code(BINARY_FIELD, group).decode(shares, group.degree)
+        columns[owner] = iter(np.hsplit(secrets, owners.count(owner)))
+    return [next(columns[owner]).ravel() for owner in owners]
+
+
+def test_conversion_to_prime_with_the_code_for_the_prime_field(monkeypatch):
+    """Two owners find a function of the inputs. The group must have 16 workers, too many for a `RankTest`."""
+    group = GroupParameters(16, 2, 0)
+
+    def list_leaking_pairs():
+        first, resampled, other_inputs = (decode_binary_pivots(group, *case) for case in [(0, 0), (0, 1), (1, 0)])
+        return [
+            (left, right)
+            for left, right in itertools.combinations(range(len(first)), 2)
+            if np.array_equal(first[left] ^ first[right], resampled[left] ^ resampled[right])
+            and not np.array_equal(first[left] ^ first[right], other_inputs[left] ^ other_inputs[right])
+        ]
+
+    assert list_leaking_pairs() == []
+    for module in (arbiter, coordinates, scenarios):
+        monkeypatch.setattr(module, "get_conversion_code", lambda group, _: get_conversion_code(group, is_prime=True))
+    assert list_leaking_pairs()

@@ -104,13 +104,18 @@ def _limit_cpu_time():
 
 
 def run_seed(seed, is_verbose=False):
+    return run_scenario(draw_scenario(seed), seed, is_verbose)
+
+
+def run_scenario(scenario, seed, is_verbose=False, prepare_cluster=lambda cluster, injector: None):
     start_time = time.process_time()
-    scenario, scheduler = draw_scenario(seed), Scheduler(Random(f"schedule {seed}"))
+    scheduler = Scheduler(Random(f"schedule {seed}"))
     cluster = SimulatedCluster(scheduler, scenario, is_verbose)
     cluster.log_event(scenario)
     workload = Workload(cluster, scenario)
     workload.injector = injector = FaultInjector(cluster, workload, scenario.faults)
     cluster.on_phase = injector.observe_phase
+    prepare_cluster(cluster, injector)
     timeout_seconds = ROTATION_TIMEOUT_SECONDS if scenario.mode == "rotation" else LIVENESS_TIMEOUT_SECONDS
     with _patch_environment(cluster, scenario, seed), _limit_cpu_time():
         if scenario.mode == "rotation":

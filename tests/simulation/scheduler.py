@@ -2,10 +2,12 @@
 
 import asyncio
 import contextvars
+import gc
 import heapq
 import itertools
 import traceback
 from collections import deque
+from random import Random
 
 MAXIMUM_ITERATIONS_PER_EVENT = 10_000
 
@@ -186,3 +188,14 @@ class ProcessLoop(asyncio.AbstractEventLoop):
 def complete_future(future, set_outcome, outcome):
     if not future.done():
         set_outcome(outcome)
+
+
+def run_in_virtual_time(coroutine, seed=0):
+    scheduler = Scheduler(Random(seed))
+    loop = ProcessLoop(scheduler, "test")
+    task = loop.create_task(coroutine)
+    scheduler.run_until(task.done)
+    gc.collect(1)
+    loop.kill()
+    assert not scheduler.violations
+    return task.result()

@@ -1,15 +1,13 @@
 """Races that the simulation found, reproduced directly, because a seed's schedule changes with the code."""
 
 import asyncio
-import gc
 from collections import defaultdict
-from random import Random
 from unittest import mock
 
 import msgspec
 import pytest
 
-from coded_kmeans.api.control import Heartbeat, Plan, RepairTask
+from coded_kmeans.api.control import Failed, Heartbeat, Plan, RepairTask
 from coded_kmeans.api.records import JobRecord, encode_record
 from coded_kmeans.api.requests import StageMetrics
 from coded_kmeans.coding.group import GroupParameters
@@ -26,21 +24,10 @@ from coded_kmeans.worker.shares import ShareStore
 from tests.simulation.disk import SimulatedDisk
 from tests.simulation.metadata import MemoryDatabase, MemoryStore
 from tests.simulation.scenario import draw_scenario
-from tests.simulation.scheduler import ProcessLoop, Scheduler
+from tests.simulation.scheduler import run_in_virtual_time
 
 GROUP = GroupParameters(4, 1, 1)
 REPAIR_TASK = RepairTask(False, {"job/rows-0": 8}, (0,))
-
-
-def run_in_virtual_time(coroutine, seed=0):
-    scheduler = Scheduler(Random(seed))
-    loop = ProcessLoop(scheduler, "test")
-    task = loop.create_task(coroutine)
-    scheduler.run_until(task.done)
-    gc.collect(1)
-    loop.kill()
-    assert not scheduler.violations
-    return task.result()
 
 
 @pytest.mark.parametrize("operation", ["read", "delete"])
@@ -152,6 +139,28 @@ def test_attempt_is_not_abandoned_when_awaited_worker_resumes():
         assert not any(connection.close.called for connection in workers.connections)
 
     run_in_virtual_time(resume_worker())
+
+
+@pytest.mark.parametrize("period_seconds", [1, 5])
+@pytest.mark.parametrize("has_worker_left", [False, True])
+def test_attempt_that_needs_the_paused_worker_at_every_hop_is_abandoned(has_worker_left, period_seconds):
+    """Each rotation of the pause lets one hop finish, so the attempt never exceeds its timeout without progress."""
+
+    async def rotate_pauses():
+        workers = HeartbeatSenders()
+        attempt = workers.create_attempt()
+        attempt_id, registry = attempt.plan.attempt_id, workers.registry
+        task = asyncio.create_task(attempt.run(timeout_factor=1))
+        await asyncio.sleep(0.1)
+        if has_worker_left:
+            registry.attempt_handlers[attempt_id](registry.links[3], Failed(attempt_id, "backlog"))
+        for hop in range(40 // period_seconds):
+            workers.silent_workers, workers.progress = {1 + hop % 2}, {attempt_id: hop}
+            await asyncio.sleep(period_seconds)
+        assert task.done() == has_worker_left
+        assert not has_worker_left or task.exception().is_stalled
+
+    run_in_virtual_time(rotate_pauses())
 
 
 def test_stalled_attempt_disconnects_workers_that_never_received_its_plan():

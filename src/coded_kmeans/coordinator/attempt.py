@@ -20,7 +20,7 @@ from coded_kmeans.api.control import (
     Reported,
 )
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.coordinator.registry import WorkerLink, WorkerRegistry
+from coded_kmeans.coordinator.registry import RESPONSIVE_SECONDS, WorkerLink, WorkerRegistry
 from coded_kmeans.coordinator.waiting import ChangeSignal
 from coded_kmeans.mpc.arbiter import Arbiter
 from coded_kmeans.mpc.messages import build_mask, iterate_mask
@@ -32,6 +32,7 @@ PAUSED_STALL_SECONDS = 60.0
 """The same when a silent member may still resume and deliver what the others are waiting for."""
 BLOCKED_SECONDS = 1.25
 """Without progress for this long, an attempt is not using the links."""
+MISSED_HEARTBEAT_SECONDS = 1.2 * HEARTBEAT_SECONDS
 LINGER_SECONDS = 1.0
 REPORTED_LINK_COUNT = 8
 
@@ -97,7 +98,7 @@ class Attempt:
 
     def _find_late_positions(self) -> tuple[int, ...]:
         """Return the members that have missed a heartbeat, and then those that have received the least."""
-        expected_since = self._loop.time() - 1.2 * HEARTBEAT_SECONDS
+        expected_since = self._loop.time() - MISSED_HEARTBEAT_SECONDS
         ranks = {
             position: (min(link.last_seen, expected_since), sum(link.heartbeat.progress.values()))
             for position, link in self._links.items()
@@ -133,12 +134,21 @@ class Attempt:
         live &= ~self._failed
         return live, live & self._get_responsive_positions()
 
-    def _get_responsive_positions(self) -> int:
-        responsive = set(self._registry.get_responsive_workers(self.plan.workers)).difference(self._excluded_workers)
+    def _get_responsive_positions(self, timeout_seconds: float = RESPONSIVE_SECONDS) -> int:
+        workers = self._registry.get_responsive_workers(self.plan.workers, timeout_seconds)
+        responsive = set(workers).difference(self._excluded_workers)
         return build_mask(position for position, index in enumerate(self.plan.workers) if index in responsive)
 
     def _has_quorums(self, positions: int) -> bool:
         return all((positions & mask).bit_count() >= self._group.quorum for mask in self._group_masks)
+
+    def _is_degraded(self, live: int) -> bool:
+        """Return whether the running workers form a quorum only together with some that have left this attempt.
+
+        Under rotating pauses such an attempt advances by one hop per rotation, and a new one would not wait at all.
+        """
+        running = self._get_responsive_positions(MISSED_HEARTBEAT_SECONDS)
+        return self._has_quorums(running) and not self._has_quorums(running & live)
 
     def _is_complete(self, responsive: int) -> bool:
         if isinstance(self.plan.task, RepairTask):
@@ -164,7 +174,7 @@ class Attempt:
         attempt_id = self.plan.attempt_id
         self._registry.attempt_handlers[attempt_id] = self._handle_message
         self._broadcast(self.plan)
-        progress, timeout_fraction, checked_at = -1, 0.0, self._loop.time()
+        progress, timeout_fraction, degraded_seconds, checked_at = -1, 0.0, 0.0, self._loop.time()
         while True:
             if self._error:
                 raise self._error
@@ -182,12 +192,15 @@ class Attempt:
             # The time spent waiting for a silent member must not exhaust the shorter timeout when that member resumes.
             can_waiting_help = live != responsive and self._has_quorums(responsive)
             timeout_seconds = timeout_factor * (PAUSED_STALL_SECONDS if can_waiting_help else STALL_SECONDS)
+            # A long gap means that this process was paused, which says nothing about the workers.
+            elapsed_seconds, checked_at = min(now - checked_at, 10 * TICK_SECONDS), now
             if progress != previous or not self._has_quorums(self._get_responsive_positions()):
                 timeout_fraction, self._progressed_at = 0.0, now
-            else:  # A long gap means that this process was paused, which says nothing about the workers.
-                timeout_fraction += min(now - checked_at, 10 * TICK_SECONDS) / timeout_seconds
-            checked_at = now
-            if timeout_fraction > 1:
+            else:
+                timeout_fraction += elapsed_seconds / timeout_seconds
+            if live.bit_count() < len(self.plan.workers) and self._is_degraded(live):
+                degraded_seconds += elapsed_seconds
+            if timeout_fraction > 1 or degraded_seconds > timeout_factor * STALL_SECONDS:
                 self._close_one_way_links(responsive)
                 raise AttemptLostError(self._describe_stall(responsive), is_stalled=True)
             await self._changed.wait(TICK_SECONDS)

@@ -5,7 +5,7 @@ import logging
 from collections.abc import Collection
 
 from coded_kmeans.api.control import TransferTask
-from coded_kmeans.coordinator.attempt import Attempt, AttemptLostError
+from coded_kmeans.coordinator.attempt import BLOCKED_SECONDS, Attempt, AttemptLostError
 from coded_kmeans.coordinator.catalog import TOMBSTONE_PREFIX, TaskKey, TaskKind, TaskResult
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.lifecycle import fail_job
@@ -60,6 +60,8 @@ class GroupDriver:
     def _is_due(self, ready: ReadyTask, ready_count: int) -> bool:
         """Space out the batches, so that one is in its large hops while the other is in its small ones."""
         interval = self._seconds_per_row * ready.row_count * STAGGER_FRACTION / BATCHES_IN_FLIGHT
+        if all(attempt.is_blocked for attempt in self._attempts.values()):  # No attempt is using the links.
+            interval = min(interval, BLOCKED_SECONDS)
         return (
             not self._running
             or ready_count <= BATCHES_IN_FLIGHT

@@ -72,8 +72,8 @@ class WorkerRegistry:
         link = WorkerLink(int(name), connection)
         connection.start(functools.partial(self._handle_message, link), functools.partial(self._remove_link, link))
 
-    def get_responsive_workers(self, workers: Sequence[int]) -> list[int]:
-        oldest = self._loop.time() - RESPONSIVE_SECONDS
+    def get_responsive_workers(self, workers: Sequence[int], timeout_seconds: float = RESPONSIVE_SECONDS) -> list[int]:
+        oldest = self._loop.time() - timeout_seconds
         links = filter(None, map(self.links.get, workers))
         # A closed connection stays in `links` until the event loop runs its callback.
         return [link.index for link in links if link.last_seen > oldest and not link.connection.is_closed]

@@ -57,7 +57,7 @@ class WorkerAttempt:
         self._stage: tuple[str, float] | None = None
         self._first_report_times: dict[int, float] = {}
         self._delayed_reports: dict[int, Report] = {}
-        self._is_active = True
+        self._is_active, self._is_finished = True, False
         self._task = asyncio.create_task(self._run())
 
     def receive(self, worker_index: int, tag: bytes, payload: Payload) -> None:
@@ -70,7 +70,9 @@ class WorkerAttempt:
         return self._progress
 
     def count_backlog_bytes(self) -> int:
-        """Return the size of the received messages that have not been used yet."""
+        """Return the size of the received messages that the program has yet to use."""
+        if self._is_finished:  # Its few surplus messages must not take precedence over a running attempt's.
+            return 0
         return sum(sum(map(len, inbox.messages.values())) for inbox in self.session.inboxes.values())
 
     def leave(self, reason: str) -> None:
@@ -147,6 +149,7 @@ class WorkerAttempt:
         await preprocessing.run(session, self.plan.late_positions)
         session.enter_stage("read")
         outputs = await program(session, self._store)
+        self._is_finished = True
         session.check_surplus_answers()
         session.enter_stage("store")
         try:

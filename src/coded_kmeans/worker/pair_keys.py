@@ -17,18 +17,11 @@ def _compute_mac(key: bytes, message: bytes) -> bytes:
     return hmac.digest(key, message, "sha256")
 
 
-def _add_bounded(entries: dict[bytes, bytes], pair: bytes, key: bytes) -> None:
-    entries[pair] = key
-    if len(entries) > KEYS_PER_PEER:
-        del entries[next(iter(entries))]
-
-
 class PairKeys:
     """A key frame's header is the dealer's incarnation followed by the receiver's. Keys exist only in memory."""
 
     def __init__(self) -> None:
         self._secret = secrets.token_bytes(SEED_BYTES)
-        self._sent: defaultdict[int, dict[bytes, bytes]] = defaultdict(dict)
         self._received: defaultdict[int, dict[bytes, bytes]] = defaultdict(dict)
 
     def _compute_key(self, plan: Plan, dealer: int, receiver: int) -> bytes:
@@ -36,16 +29,18 @@ class PairKeys:
         return _compute_mac(self._secret, plan.workers[receiver].to_bytes(4) + pair)
 
     def send_keys(self, mesh: Mesh, plan: Plan, position: int, group_size: int) -> None:
-        """Send its key to each member of the dealing group that has not been sent one."""
+        """Send its key to each member of the dealing group. Every attempt repeats it, since a frame may be lost."""
         for receiver, worker in enumerate(plan.workers[:group_size] if position < group_size else ()):
-            pair = plan.incarnations[position] + plan.incarnations[receiver]
-            if plan.incarnations[receiver] and pair not in self._sent[worker]:
-                _add_bounded(self._sent[worker], pair, b"")
-                mesh.send(worker, pair, self._compute_key(plan, position, receiver), pair)
+            if plan.incarnations[receiver]:
+                pair = plan.incarnations[position] + plan.incarnations[receiver]
+                mesh.send(worker, pair, self._compute_key(plan, position, receiver), plan.attempt_id)
 
     def record_key(self, worker_index: int, pair: bytes, key: Buffer) -> None:
         if len(key) == SEED_BYTES:
-            _add_bounded(self._received[worker_index], pair, bytes(key))
+            keys = self._received[worker_index]
+            keys[pair] = bytes(key)
+            if len(keys) > KEYS_PER_PEER:
+                del keys[next(iter(keys))]
 
     def create_seed(self, plan: Plan, position: int, receiver: int, tag: bytes) -> bytes:
         return _compute_mac(self._compute_key(plan, position, receiver), plan.attempt_id + tag)

@@ -1,0 +1,205 @@
+"""Directed schedules for workers that fall behind: derived seeds, the backlog limit and the spare batch."""
+
+import asyncio
+from dataclasses import dataclass, replace
+from unittest import mock
+
+import msgspec
+import numpy as np
+import pytest
+
+from coded_kmeans.api.control import AssignTask, Plan
+from coded_kmeans.coordinator import group_driver
+from coded_kmeans.coordinator.attempt import BLOCKED_SECONDS, Attempt
+from coded_kmeans.coordinator.catalog import TaskKey
+from coded_kmeans.coordinator.progress import ReadyTask
+from coded_kmeans.coordinator.sizing import BATCHES_IN_FLIGHT, SPARE_BATCH_COUNT
+from coded_kmeans.worker import service
+from coded_kmeans.worker.attempt import WorkerAttempt
+from coded_kmeans.worker.pair_keys import PairKeys
+from coded_kmeans.worker.router import FrameRouter
+from tests.simulation.runner import run_scenario
+from tests.simulation.scenario import Upload, draw_scenario
+from tests.simulation.scheduler import run_in_virtual_time
+
+PAUSE_SECONDS = 30.0
+
+
+@dataclass
+class Batch:
+    plan: Plan
+    concurrent_count: int
+    """The batches in flight when this one started, itself included."""
+    is_running: bool = True
+    finished_at: float | None = None
+
+
+@pytest.fixture
+def batches(monkeypatch):
+    """The attempts of assignment passes, in the order of their start."""
+    batches, run = [], Attempt.run
+
+    async def record_run(attempt, *arguments, **options):
+        batch = Batch(attempt.plan, 1 + sum(batch.is_running for batch in batches))
+        if isinstance(attempt.plan.task, AssignTask):
+            batches.append(batch)
+        try:
+            await run(attempt, *arguments, **options)
+            batch.finished_at = asyncio.get_running_loop().time()
+        finally:
+            batch.is_running = False
+
+    monkeypatch.setattr(Attempt, "run", record_run)
+    return batches
+
+
+def run_job(seed, batch_count, prepare_cluster=lambda cluster, injector: None):
+    """Run two iterations on 7 workers with T = S = 2. A socket buffer holds little more than one frame."""
+    scenario, generator = draw_scenario(seed), np.random.default_rng(seed)
+    cluster = msgspec.structs.replace(
+        scenario.cluster,
+        privacy_threshold=2,
+        fault_threshold=2,
+        group_size=7,
+        group_count=1,
+        worker_addresses=tuple(f"worker-{index}:1" for index in range(7)),
+        coordinator_addresses=scenario.cluster.coordinator_addresses[:1],
+    )
+    scenario = replace(
+        scenario,
+        cluster=cluster,
+        latency_seconds=0.01,
+        socket_buffer_bytes=128,
+        batch_block_limit=1,
+        iteration_count=2,
+        initial_centers=generator.random((2, 1)),
+        uploads=(Upload("a", "upload", 0.0, generator.random((batch_count * cluster.group.block_row_count, 1))),),
+        seal_seconds=3.0,
+        has_cutoff=False,
+        mode="faults",
+        faults=(),
+    )
+    assert not run_scenario(scenario, seed, prepare_cluster=prepare_cluster).violations
+
+
+def measure_resumed_attempt(batches, stage, seed):
+    """Workers 5 and 6 miss the second pass's deal, and resume in `stage` just as dealers 0 and 1 are paused.
+
+    Return the seconds from then until that attempt finishes.
+    """
+    swap_times = []
+
+    def prepare_cluster(cluster, injector):
+        paused_loops = []
+
+        def pause_only(indexes):
+            for loop in paused_loops:
+                loop.resume()
+            paused_loops[:] = [cluster.workers[index].loop for index in indexes]
+            for loop in paused_loops:
+                loop.pause()
+
+        def observe_phase(description):
+            if description == "protocol:update/prepare" and len(batches) == 1:
+                cluster.scheduler.call_later(0, pause_only, [5, 6])
+            elif description == f"protocol:assign/{stage}" and len(batches) == 2 and not swap_times:
+                swap_times.append(cluster.scheduler.now)
+                cluster.scheduler.call_later(0, pause_only, [0, 1])
+                cluster.scheduler.call_later(PAUSE_SECONDS, pause_only, [])
+
+        cluster.on_phase = observe_phase
+
+    run_job(seed, 1, prepare_cluster)
+    assert sorted(batches[1].plan.late_positions) == [5, 6]
+    assert all(batch.finished_at for batch in batches)
+    return batches[1].finished_at - swap_times[0]
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("stage", ["scores", "adders", "one-hot"])
+def test_resumed_workers_do_not_wait_for_paused_dealers(batches, stage, seed):
+    assert measure_resumed_attempt(batches, stage, seed) < PAUSE_SECONDS / 4
+
+
+def test_resumed_workers_wait_for_paused_dealers_without_keys(monkeypatch, batches):
+    monkeypatch.setattr(PairKeys, "derive_seed", lambda *_: None)
+    assert measure_resumed_attempt(batches, "scores", 0) > PAUSE_SECONDS
+
+
+@pytest.mark.parametrize(
+    ("backlogs", "expected_left"),
+    [([40, 60], []), ([150], []), ([150, 1, 0], [1]), ([0, 150, 1], [2]), ([50, 60, 50, 1], [1, 3])],
+)
+def test_router_leaves_the_attempts_that_exceed_the_backlog_limit(backlogs, expected_left):
+    router = FrameRouter(0)
+    for index, byte_count in enumerate(backlogs):
+        router.attempts[index] = mock.Mock(**{"count_backlog_bytes.return_value": byte_count})
+    router.limit_backlog(100)
+    assert [index for index, attempt in router.attempts.items() if attempt.leave.called] == expected_left
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("byte_limit", [1, 2000])
+def test_job_finishes_within_the_backlog_limit_under_rotating_pauses(monkeypatch, byte_limit, seed):
+    limit_backlog, excess_counts, retained_bytes = FrameRouter.limit_backlog, [], []
+
+    def observe_limit(router, limit):
+        backlogs = {attempt: size for attempt in router.attempts.values() if (size := attempt.count_backlog_bytes())}
+        limit_backlog(router, limit)
+        if left := [attempt for attempt in backlogs if not attempt._is_active]:
+            oldest, kept_bytes = next(iter(backlogs)), sum(backlogs.values()) - sum(map(backlogs.get, left))
+            assert oldest not in left
+            assert kept_bytes <= max(byte_limit, backlogs[oldest])
+            for attempt in left:
+                asyncio.get_running_loop().call_later(0.1, record_retained_bytes, attempt)
+        excess_counts.append(len(backlogs) > 1 and sum(backlogs.values()) > byte_limit)
+        assert bool(left) == excess_counts[-1]
+
+    def record_retained_bytes(attempt):
+        retained_bytes.append(attempt.count_backlog_bytes())
+
+    monkeypatch.setattr(service, "BACKLOG_BUDGET_FRACTION", 0)
+    monkeypatch.setattr(service, "MINIMUM_BACKLOG_BYTES", byte_limit)
+    monkeypatch.setattr(FrameRouter, "limit_backlog", observe_limit)
+    run_job(seed, 4, lambda cluster, injector: cluster.scheduler.call_at(2.0, injector.start_rotation, 1.0))
+    assert any(excess_counts)
+    assert set(retained_bytes) == {0}
+
+
+@pytest.mark.parametrize("blocked_count", [0, 1, 2, 3])
+def test_spare_batch_starts_only_while_a_batch_is_blocked(monkeypatch, batches, blocked_count):
+    """The first `blocked_count` batches receive no frame for 6 seconds. They must be kept."""
+    receive, release_times = WorkerAttempt.receive, {}
+
+    def delay_frame(attempt, *frame):
+        loop, attempt_id = asyncio.get_running_loop(), attempt.plan.attempt_id
+        is_blocked = any(batch.plan.attempt_id == attempt_id for batch in batches[:blocked_count])
+        if is_blocked and loop.time() < release_times.setdefault(attempt_id, loop.time() + 6):
+            loop.call_at(release_times[attempt_id], receive, attempt, *frame)
+        else:
+            receive(attempt, *frame)
+
+    monkeypatch.setattr(WorkerAttempt, "receive", delay_frame)
+    run_job(0, 6)
+    assert len(batches) == 18
+    assert all(batch.finished_at for batch in batches)
+    expected_count = BATCHES_IN_FLIGHT + min(blocked_count, SPARE_BATCH_COUNT)
+    assert max(batch.concurrent_count for batch in batches) == expected_count
+    assert max(batch.concurrent_count for batch in batches[6:]) == BATCHES_IN_FLIGHT
+
+
+def test_task_that_waits_for_its_inputs_does_not_delay_the_next_batch(monkeypatch):
+    """The time per row comes from a job with very few rows, so it predicts days for a large batch."""
+
+    async def schedule_tasks():
+        ready_tasks = [ReadyTask(TaskKey(str(index), 0, "assign", 0), 0, None, 10**6) for index in range(3)]
+        context = mock.Mock(**{"view.jobs": {"0": mock.Mock(ready_tasks=ready_tasks)}})
+        driver = group_driver.GroupDriver(context, 0, {"lease": 1})
+        driver._seconds_per_row, driver._tasks = 1.0, asyncio.get_running_loop()
+        for expected_count in (1, 2):
+            await driver._schedule_tasks()
+            assert len(driver._running) == expected_count
+            await asyncio.sleep(BLOCKED_SECONDS + 0.1)
+
+    monkeypatch.setattr(group_driver.GroupDriver, "_wait_for_quorum", lambda *_: asyncio.Event().wait())
+    run_in_virtual_time(schedule_tasks())
