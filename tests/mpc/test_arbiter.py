@@ -1,9 +1,10 @@
 import random
 
-from hypothesis import given, settings
+import pytest
+from hypothesis import given, settings, strategies
 
-from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.conversion_code import get_conversion_code
+from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.mpc.arbiter import Arbiter
 from coded_kmeans.mpc.messages import NO_OWNER, DealReport, PivotAssignment, PivotReport, build_mask, encode_mask
 from coded_kmeans.mpc.preprocessing import DEAL_STEP
@@ -38,10 +39,10 @@ def test_deal_is_decided_once():
 
 
 @settings(max_examples=200, deadline=None)
-@given(group=draw_groups(24, min_fault_threshold=1), seed=SEEDS)
-def test_no_worker_ever_has_two_roles_in_a_rotation(group, seed):
+@given(group=draw_groups(24, min_fault_threshold=1), is_prime=strategies.booleans(), seed=SEEDS)
+def test_no_worker_ever_has_two_roles_in_a_rotation(group, is_prime, seed):
     """One owner of each round stays silent, so its pivots are reassigned until no eligible worker remains."""
-    arbiter, code, generator = Arbiter(group), get_conversion_code(group), random.Random(seed)
+    arbiter, code, generator = Arbiter(group), get_conversion_code(group, is_prime), random.Random(seed)
     positions, all_positions = list(range(group.size)), build_mask(range(group.size))
     report_dealers(arbiter, positions, generator.sample(positions, group.quorum))
     (deal,) = arbiter.decide(0, all_positions)
@@ -49,7 +50,7 @@ def test_no_worker_ever_has_two_roles_in_a_rotation(group, seed):
     heard_owners = []
     for now in range(4 * group.size):
         for position in generator.sample(positions, group.size):
-            arbiter.record_report(position, PivotReport(PIVOT_STEP, tuple(heard_owners)))
+            arbiter.record_report(position, PivotReport(PIVOT_STEP, is_prime, tuple(heard_owners)))
         decisions = arbiter.decide(10 * now, all_positions)
         if decisions and not isinstance(decisions[0], PivotAssignment):
             break
@@ -61,3 +62,13 @@ def test_no_worker_ever_has_two_roles_in_a_rotation(group, seed):
             heard_owners.append(encode_mask(build_mask(set(owners.values()) - {silent_owner})))
     assert len(heard_owners) >= 2
     assert all(len(set(owners)) == len(owners) for owners in roles)
+
+
+@pytest.mark.parametrize(("privacy_threshold", "expected"), [(1, (6,)), (2, (6, 1))])
+def test_at_most_t_positions_are_late_and_unresponsive_ones_come_first(privacy_threshold, expected):
+    arbiter, responsive = Arbiter(GroupParameters(7, privacy_threshold, 2)), build_mask(range(6))
+    report_dealers(arbiter, range(7), range(7))
+    arbiter.decide(0, responsive)
+    for position in (0, 2, 3, 4, 5, 6):
+        arbiter.record_report(position, PivotReport(PIVOT_STEP, True, ()))
+    assert [assignment.late_positions for assignment in arbiter.decide(0, responsive)] == [expected]

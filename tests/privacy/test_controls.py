@@ -1,23 +1,27 @@
 """Negative controls: each breaks one condition of the privacy argument, and the rank test must report a leak."""
 
+import itertools
 import os
 from functools import partial
-from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
 import pytest
 
+from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.coding.lagrange import LagrangeCode, get_code
+from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import SEED_BYTES, RandomStream
 from coded_kmeans.lloyd.shares import encode_rows
-from coded_kmeans.mpc import arbiter, dealing
+from coded_kmeans.mpc import arbiter, coordinates, dealing
+from coded_kmeans.mpc.messages import PivotAssignment
 from coded_kmeans.mpc.preprocessing import Preprocessing
 from tests.support import scenarios
-from tests.support.audit import RankTest
+from tests.support.audit import RankTest, Recorder
 from tests.support.protocol import NO_FAULTS, Faults, Network
+from tests.support.randomness import IdealRandomness
 from tests.support.sharing import FIELDS
 
 GROUP = GroupParameters(6, 2, 1)
@@ -152,10 +156,10 @@ def test_failed_pivot_goes_to_a_worker_with_another_role(monkeypatch, field):
     assign_pivots = arbiter._PivotAgreement._assign_pivots
     colluder = scenarios.list_pivot_owners(field, SINGLE_COLLUDER_GROUP)[0][1]
 
-    def assign_to_colluder(agreement, pivots, workers, now):
+    def assign_to_colluder(agreement, pivots, workers, *arguments):
         if agreement.missing_owners:
             agreement._role_holders, workers = [0] * len(agreement._role_holders), [colluder]
-        return assign_pivots(agreement, pivots, workers, now)
+        return assign_pivots(agreement, pivots, workers, *arguments)
 
     monkeypatch.setattr(arbiter._PivotAgreement, "_assign_pivots", assign_to_colluder)
     options = {"source_field": field, "group": SINGLE_COLLUDER_GROUP, "coalition": (colluder,), "reassigns_pivot": True}
@@ -164,19 +168,58 @@ def test_failed_pivot_goes_to_a_worker_with_another_role(monkeypatch, field):
 
 @pytest.mark.parametrize(("source_field", "target_field"), [(PRIME_FIELD, BINARY_FIELD), (BINARY_FIELD, PRIME_FIELD)])
 def test_coordinates_are_dealt_without_randomness(monkeypatch, source_field, target_field):
-    encode = LagrangeCode.encode
-    zero_stream = SimpleNamespace(read=partial(np.zeros, dtype=np.uint8))
+    deal = dealing.DealRound.deal
 
-    def encode_with_zeros(code, secrets, stream):
-        return encode(code, secrets, zero_stream if code.field is target_field else stream)
+    def deal_with_public_seeds(deal_round, code, part, secrets=None):
+        if secrets is None or code.field is not target_field:
+            return deal(deal_round, code, part, secrets)
+        with mock.patch.object(deal_round._session.channel, "create_seed", return_value=bytes(SEED_BYTES)):
+            return deal(deal_round, code, part, secrets)
 
     scenario = partial(scenarios.run_conversion, source_field=source_field, group=SINGLE_COLLUDER_GROUP, coalition=(3,))
     assert RankTest(scenario, (3,)).measure_target_field_leak(target_field) == 0
-    monkeypatch.setattr(LagrangeCode, "encode", encode_with_zeros)
+    monkeypatch.setattr(dealing.DealRound, "deal", deal_with_public_seeds)
     assert RankTest(scenario, (3,)).measure_target_field_leak(target_field) > 0
 
 
 def test_all_seeds_expand_to_one_stream(monkeypatch):
-    monkeypatch.setattr(dealing, "RandomStream", lambda _: RandomStream(bytes(SEED_BYTES)))
+    class ConstantSeedStream(RandomStream):
+        def __init__(self, seed):
+            super().__init__(bytes(SEED_BYTES))
+
+    monkeypatch.setattr(dealing, "RandomStream", ConstantSeedStream)
     scenario = scenarios.create_reshare_scenario(PRIME_FIELD, GROUP, (4, 5), stripe_words=5)
     assert RankTest(scenario, (4, 5)).measure_leak(PRIME_FIELD) > 0
+
+
+def decode_binary_pivots(group, variant, key):
+    """Return what the owners in a conversion to F_p decode, as pivots[pivot, :]."""
+    recorder = Recorder(IdealRandomness(key))
+    network = scenarios.run_conversion(recorder, variant, BINARY_FIELD, group, (), coordinate_units=4)
+    (owners,) = [decision.owners for decision in network.decisions if isinstance(decision, PivotAssignment)]
+    openings = [each for each in network.messages if each.stage == "convert to prime" and each.tag[-1] == 0]
+    columns = {}
+    for owner in set(owners):
+        shares = {message.sender: message.payload for message in openings if message.receiver == owner}
+        secrets = get_code(BINARY_FIELD, group).decode(shares, group.degree)
+        columns[owner] = iter(np.hsplit(secrets, owners.count(owner)))
+    return [next(columns[owner]).ravel() for owner in owners]
+
+
+def test_conversion_to_prime_with_the_code_for_the_prime_field(monkeypatch):
+    """Two owners find a function of the inputs. The group must have 16 workers, too many for a `RankTest`."""
+    group = GroupParameters(16, 2, 0)
+
+    def list_leaking_pairs():
+        first, resampled, other_inputs = (decode_binary_pivots(group, *case) for case in [(0, 0), (0, 1), (1, 0)])
+        return [
+            (left, right)
+            for left, right in itertools.combinations(range(len(first)), 2)
+            if np.array_equal(first[left] ^ first[right], resampled[left] ^ resampled[right])
+            and not np.array_equal(first[left] ^ first[right], other_inputs[left] ^ other_inputs[right])
+        ]
+
+    assert list_leaking_pairs() == []
+    for module in (arbiter, coordinates, scenarios):
+        monkeypatch.setattr(module, "get_conversion_code", lambda group, _: get_conversion_code(group, is_prime=True))
+    assert list_leaking_pairs()
