@@ -8,7 +8,7 @@ import msgspec
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.errors import InvalidInputError
 
-DEFAULT_MEMORY_BUDGET_BYTES = 5632 * 2**20
+DEFAULT_MEMORY_BUDGET_BYTES = 5 * 2**30
 BACKLOG_BUDGET_FRACTION = 0.5
 """The part of the budget that a worker which has fallen behind may fill with messages. One whole batch fits in it."""
 
