@@ -9,7 +9,7 @@ from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.errors import InvalidInputError
 
 DEFAULT_MEMORY_BUDGET_BYTES = 5 * 2**30
-BACKLOG_BUDGET_FRACTION = 0.5
+BACKLOG_BUDGET_FRACTION = 0.45
 """The part of the budget that a worker which has fallen behind may fill with messages. One whole batch fits in it."""
 
 

@@ -58,7 +58,7 @@ class GroupDriver:
                 self._last_start_time = self._loop.time()
 
     def _is_due(self, ready: ReadyTask, ready_count: int) -> bool:
-        """Space out the batches, so that one is in its large hops while the other is in its small ones."""
+        """Space out the batches, so that one is in its large hops while the others are in their small ones."""
         interval = self._seconds_per_row * ready.row_count * STAGGER_FRACTION / BATCHES_IN_FLIGHT
         if all(attempt.is_blocked for attempt in self._attempts.values()):  # No attempt is using the links.
             interval = min(interval, BLOCKED_SECONDS)

@@ -9,8 +9,8 @@ from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.mpc.preprocessing import Preprocessing
 from coded_kmeans.net.interface import MAXIMUM_PAYLOAD_BYTES
 
-BATCHES_IN_FLIGHT = 2
-"""While one batch computes or waits for a quorum, the other uses the links."""
+BATCHES_IN_FLIGHT = 3
+"""While one batch computes or waits for a quorum, the others use the links."""
 SPARE_BATCH_COUNT = 1
 """Further batches that may start while others are blocked."""
 MAXIMUM_SEGMENT_BLOCKS = 1024
@@ -52,6 +52,5 @@ def choose_batch_sizes(block_counts: list[int], block_limit: int) -> tuple[int, 
         return (len(block_counts),) if block_counts else ()
     # A batch takes the segments that start in its interval, so it exceeds the interval by less than one segment.
     batch_count = -(-total // (block_limit - max(block_counts) + 1))
-    batch_count += -batch_count % BATCHES_IN_FLIGHT
     starts = itertools.accumulate(block_counts[:-1], initial=0)
     return tuple(len(list(run)) for _, run in itertools.groupby(starts, lambda start: start * batch_count // total))
