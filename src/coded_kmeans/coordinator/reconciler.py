@@ -7,7 +7,7 @@ from coded_kmeans.api.control import ConnectPeers, DeleteObjects
 from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.leases import format_group_resource
-from coded_kmeans.coordinator.progress import JobProgress
+from coded_kmeans.coordinator.progress import HOME_GROUP_INDEX, JobProgress
 from coded_kmeans.coordinator.record_copies import RecordPublisher, has_durable_records
 from coded_kmeans.coordinator.registry import WorkerLink
 from coded_kmeans.mpc.messages import build_mask, iterate_mask
@@ -29,11 +29,14 @@ class Reconciler:
         if context.view.changed.count == 0:
             return
         own_workers = 0
-        for group_index, members in enumerate(context.view.placement.groups):
+        groups = context.view.placement.groups
+        for group_index, members in enumerate(groups):
+            # Totals and centers move between the home group and each other group.
+            peers = sum(groups, ()) if group_index == HOME_GROUP_INDEX else members + groups[HOME_GROUP_INDEX]
             for link in filter(None, map(context.registry.links.get, members)):
-                if self._sent_peers.get(link) != members:
-                    link.send(ConnectPeers(members))
-                    self._sent_peers[link] = members
+                if self._sent_peers.get(link) != peers:
+                    link.send(ConnectPeers(peers))
+                    self._sent_peers[link] = peers
             lease = context.view.leases.get(format_group_resource(group_index))
             if lease is None or lease.coordinator_index == context.index:
                 own_workers |= context.registry.get_responsive_mask(members)
