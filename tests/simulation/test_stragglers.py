@@ -180,19 +180,21 @@ def test_spare_batch_starts_only_while_a_batch_is_blocked(monkeypatch, batches, 
             receive(attempt, *frame)
 
     monkeypatch.setattr(WorkerAttempt, "receive", delay_frame)
-    run_job(0, 6)
-    assert len(batches) == 18
+    batch_count = 3 * BATCHES_IN_FLIGHT
+    run_job(0, batch_count)
+    assert len(batches) == 3 * batch_count
     assert all(batch.finished_at for batch in batches)
     expected_count = BATCHES_IN_FLIGHT + min(blocked_count, SPARE_BATCH_COUNT)
     assert max(batch.concurrent_count for batch in batches) == expected_count
-    assert max(batch.concurrent_count for batch in batches[6:]) == BATCHES_IN_FLIGHT
+    assert max(batch.concurrent_count for batch in batches[batch_count:]) == BATCHES_IN_FLIGHT
 
 
 def test_task_that_waits_for_its_inputs_does_not_delay_the_next_batch(monkeypatch):
     """The time per row comes from a job with very few rows, so it predicts days for a large batch."""
 
     async def schedule_tasks():
-        ready_tasks = [ReadyTask(TaskKey(str(index), 0, "assign", 0), 0, None, 10**6) for index in range(3)]
+        keys = [TaskKey(str(index), 0, "assign", 0) for index in range(BATCHES_IN_FLIGHT + 1)]
+        ready_tasks = [ReadyTask(key, 0, None, 10**6) for key in keys]
         context = mock.Mock(**{"view.jobs": {"0": mock.Mock(ready_tasks=ready_tasks)}})
         driver = group_driver.GroupDriver(context, 0, {"lease": 1})
         driver._seconds_per_row, driver._tasks = 1.0, asyncio.get_running_loop()
