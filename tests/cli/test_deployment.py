@@ -75,7 +75,7 @@ def test_synthetic_job_on_bundles_survives_a_crash_of_every_process(runner):
         ]
         assert sum(upload["row_count"] for upload in uploads) == 900
         (runner.directory / "baseline.json").write_text(runner.run_command("cluster", "metrics", *ADMIN))
-        assert "has not succeeded" in runner.read_error("job", "metrics", "latest", *ADMIN, exit_status=1)
+        assert "has not finished a batch" in runner.read_error("job", "metrics", "latest", *ADMIN, exit_status=1)
 
         for process in list_processes(bundles, "workers", "coordinators", "metadata"):
             psutil.Process(process.pid).kill()

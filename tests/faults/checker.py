@@ -112,7 +112,18 @@ class JobChecker:
         self._uploads = defaultdict(list)
         for upload in select_operations(operations, "upload"):
             self._uploads[upload.client, upload.arguments["name"], upload.arguments["row_count"]].append(upload)
-        self._included = list_upload_keys(self._statuses[-1]) if self._statuses else []
+        self._included = self._merge_upload_keys()
+
+    def _merge_upload_keys(self):
+        """Return the last status's uploads. A name that it hides comes from the statuses of the other clients."""
+        names = {}
+        for status in self._statuses:
+            names |= {index: key[1] for index, key in enumerate(list_upload_keys(status)) if key[1]}
+        keys = list_upload_keys(self._statuses[-1]) if self._statuses else []
+        return [(holder, names.get(index, ""), row_count) for index, (holder, _, row_count) in enumerate(keys)]
+
+    def _list_included_holders(self):
+        return sorted({holder for holder, _, _ in self._included})
 
     def check_job(self):
         for status in select_operations(self._operations, "get_status", "refused"):
@@ -143,9 +154,11 @@ class JobChecker:
         for status in self._statuses:
             keys, is_open = list_upload_keys(status), status.response["state"] == "open"
             expected = self._included[: len(keys)] if is_open else self._included
+            self._check(1, len({key[:2] for key in expected}) == len(expected), f"duplicate in {expected}", status)
+            if status.client in self._holders:
+                expected = [key if key[0] == status.client else (key[0], "", key[2]) for key in expected]
             self._check(1, keys == expected, f"uploads are {keys}, expected {expected}", status)
             self._check(1, len(keys) >= get_known_count(status.started_at), f"uploads {keys} are stale", status)
-            self._check(1, len({key[:2] for key in keys}) == len(keys), f"duplicate upload in {keys}", status)
             row_count = status.response["row_count"]
             self._check(1, row_count == sum(key[2] for key in keys), f"row_count {row_count} != sum of {keys}", status)
         for key in self._included:
@@ -198,8 +211,10 @@ class JobChecker:
             self._check(2, is_complete == (state == "succeeded"), f"state {state} at iteration {committed}", status)
         for download in select_operations(self._operations, "download"):
             requested, known = download.arguments["iteration"], get_known_iteration(download.started_at)
-            if download.client not in self._holders:
-                self._check(2, download.outcome != "ok", "a client that is no holder received a result", download)
+            if download.client not in self._list_included_holders():
+                self._check(
+                    2, download.outcome != "ok", "a client that is no holder of the job received a result", download
+                )
             elif download.outcome == "refused":
                 self._check(2, (requested or 1) > known, f"iteration {known} is committed: {download.error}", download)
             elif download.outcome == "ok":
@@ -259,7 +274,7 @@ class JobChecker:
             for download in self._downloads
             if download.started_at > self._final_time
         }
-        for holder, iteration in itertools.product(self._holders, range(1, committed + 1)):
+        for holder, iteration in itertools.product(self._list_included_holders(), range(1, committed + 1)):
             is_readable = (holder, iteration) in final_downloads
             self._check(2, is_readable, f"holder {holder} has no final read of committed iteration {iteration}")
 

@@ -5,6 +5,7 @@ import time
 from contextlib import closing
 
 import pytest
+import uvloop
 
 from coded_kmeans.api.config import load_config
 from coded_kmeans.cluster.etcd import MemberConfig
@@ -159,3 +160,20 @@ def test_only_etcd_certificates_are_accepted(cluster):
 def test_endpoints_require_credentials(tmp_path):
     with pytest.raises(InvalidInputError, match="etcd_certificate"):
         open_store(tmp_path, ["127.0.0.1:1"])
+
+
+def test_cancelled_requests_log_no_error_under_uvloop(cluster, caplog):
+    async def cancel_requests(store):
+        for index in range(200):
+            task = asyncio.create_task(store.get("key"))
+            await asyncio.sleep(index % 30 / 1000)
+            task.cancel()
+            await asyncio.wait([task])
+        assert await store.get("key") is None
+        await store.close()
+
+    async def run_stores():
+        await asyncio.gather(*(cancel_requests(cluster.open_store()) for _ in range(6)))
+
+    uvloop.run(run_stores())
+    assert [record.getMessage() for record in caplog.records if record.levelname == "ERROR"] == []

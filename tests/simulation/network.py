@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter, deque
 
 from coded_kmeans.errors import UnavailableError
+from coded_kmeans.net.peer_certificates import PeerCertificates
 from tests.simulation.scheduler import complete_future
 
 CONNECT_TIMEOUT_SECONDS = 10.0
@@ -221,6 +222,7 @@ class SimulatedNetwork:
 
     def __init__(self, fabric, loop, identity):
         self.fabric, self.loop, self.identity = fabric, loop, identity
+        self.peer_certificates = PeerCertificates()
 
     async def listen(self, address, on_connection):
         self.fabric.listeners[address] = listener = _Listener(self, address, on_connection)

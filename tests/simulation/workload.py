@@ -9,10 +9,11 @@ from datetime import UTC, datetime
 import numpy as np
 
 from coded_kmeans.api.records import JobRecord
+from coded_kmeans.api.requests import UploadReceipt
 from coded_kmeans.client.async_client import AsyncClient
 from coded_kmeans.client.job_file import JobSpec
 from coded_kmeans.coordinator.catalog import JOB_PREFIX
-from coded_kmeans.errors import InvalidInputError, RefusedError, UnavailableError
+from coded_kmeans.errors import InvalidInputError, PermissionDeniedError, RefusedError, UnavailableError
 from coded_kmeans.lloyd.reference import Reference
 from tests.simulation.cluster import RETENTION_SECONDS
 from tests.simulation.invariants import list_leaks, list_storage_differences, read_manifests
@@ -76,14 +77,19 @@ class Workload:
         assert job.state != "failed" or not job.row_count, f"the job failed: {job.reason}"
         return job.state in ("succeeded", "failed")
 
-    async def _get_status(self, client):
+    async def _get_status(self, client, holder=None):
         """Check that the status includes every acknowledgement and commit that any client saw before the request."""
         acknowledged_names = {name for name, is_acknowledged in self._is_acknowledged.items() if is_acknowledged}
         committed_iteration = self._committed_iteration
         status = await call_until_answered(client.get_status, self.job_id)
         assert status.committed_iteration >= committed_iteration, f"{status} precedes iteration {committed_iteration}"
         self._committed_iteration = max(self._committed_iteration, status.committed_iteration)
-        names = [receipt.name for receipt in status.uploads]
+        names = [manifest.name for manifest in read_manifests(self._cluster, self.job_id)][: len(status.uploads)]
+        uploads = {upload.name: upload for upload in self._scenario.uploads}
+        assert list(status.uploads) == [
+            UploadReceipt(each.holder, each.name if holder in (None, each.holder) else "", len(each.rows))
+            for each in map(uploads.get, names)
+        ], f"{status} differs from the manifests {names}"
         assert len(set(names)) == len(names) and acknowledged_names <= set(names), f"{status}: {acknowledged_names}"
         assert all(self._is_acknowledged.get(name, True) for name in names), f"{status} includes a refused upload"
         assert status.row_count == sum(len(upload.rows) for upload in self._scenario.uploads if upload.name in names)
@@ -106,7 +112,12 @@ class Workload:
             self._is_acknowledged[upload.name] = True
 
     async def _check_iteration(self, client, uploads, iteration):
-        result = await call_until_answered(client.download, self.job_id, iteration=iteration)
+        try:
+            result = await call_until_answered(client.download, self.job_id, iteration=iteration)
+        except PermissionDeniedError:
+            assert not any(self._is_acknowledged[each.name] for each in uploads), "a holder of the job was refused"
+            return
+        assert any(self._is_acknowledged[each.name] for each in uploads), "a holder without an upload read a result"
         names = [manifest.name for manifest in read_manifests(self._cluster, self.job_id)]
         rows = np.concatenate([upload.rows for upload in self._scenario.uploads if upload.name in names])
         reference = Reference(self._read_job().parameters, self._scenario.initial_centers)
@@ -131,7 +142,7 @@ class Workload:
             checked_count, status = 0, None
             while status is None or status.state not in ("succeeded", "failed"):
                 await asyncio.sleep(POLL_SECONDS)
-                status = await self._get_status(client)
+                status = await self._get_status(client, name)
                 for iteration in range(checked_count + 1, status.committed_iteration + 1):
                     await self._check_iteration(client, uploads, iteration)
                 checked_count = status.committed_iteration

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from coded_kmeans.api import control, requests
 from coded_kmeans.api.requests import (
+    AddRevocations,
     BeginUpload,
     ChangeJob,
     CommitUpload,
@@ -56,7 +57,7 @@ def cluster():
         yield running_cluster
         assert [process.pid for kind in running_cluster.launcher.get_processes().values() for process in kind] == pids
         for path in running_cluster.directory.glob("*/*/process.log"):
-            assert " ERROR " not in path.read_text()
+            assert '"ERROR"' not in path.read_text()
 
 
 @pytest.fixture(scope="module")
@@ -101,6 +102,7 @@ def build_request_matrix(cluster, job_id):
         *((COORDINATOR, ChangeJob(UNKNOWN_JOB, action), admin) for action in ("seal", "cancel", "retry", "delete")),
         (COORDINATOR, ListTasks(job_id), admin),
         (COORDINATOR, ReplaceWorker(99), admin),
+        (COORDINATOR, AddRevocations((TOKEN,)), admin),
         (WORKER, StoreShare(UNKNOWN_JOB, "rows", TOKEN, TOKEN), holder),
         (WORKER, StoreShare(UNKNOWN_JOB, "centers", TOKEN, TOKEN), admin),
         (WORKER, ReadCenters(job_id, 1), holder),

@@ -45,15 +45,18 @@ class Profile(Config, frozen=True, kw_only=True):
     private_key: Path
 
 
-class WorkerConfig(Profile, frozen=True, kw_only=True):
+class ServiceConfig(Profile, frozen=True, kw_only=True):
     index: int
     listen_address: str
+    monitoring_address: str | None = None
+    """`host:port` of `/metrics` and `/health`. None disables them."""
+
+
+class WorkerConfig(ServiceConfig, frozen=True, kw_only=True):
     data_directory: Path
 
 
-class CoordinatorConfig(Profile, frozen=True, kw_only=True):
-    index: int
-    listen_address: str
+class CoordinatorConfig(ServiceConfig, frozen=True, kw_only=True):
     data_directory: Path
     """Holds `metadata.sqlite` when `etcd_endpoints` is empty."""
     etcd_endpoints: tuple[str, ...] = ()

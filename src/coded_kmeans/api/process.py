@@ -3,13 +3,20 @@
 import asyncio
 import contextlib
 import ctypes
+import json
 import logging
 import resource
 import signal
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
 
 import uvloop
+
+from coded_kmeans.api.config import ServiceConfig
+from coded_kmeans.api.monitoring import MonitoredService
+from coded_kmeans.net.diagnostics import describe_exception
+from coded_kmeans.net.interface import Network
 
 THREAD_COUNT = 8
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
@@ -23,9 +30,39 @@ def _retain_freed_memory() -> None:
         mallopt(_M_ARENA_MAX, 1)
 
 
-def run_service(serve: Callable[[], Awaitable[None]]) -> None:
+class JsonFormatter(logging.Formatter):
+    def __init__(self, process_name: str) -> None:
+        super().__init__()
+        self._process_name = process_name
+
+    def format(self, record: logging.LogRecord) -> str:
+        fields = {
+            "time": datetime.fromtimestamp(record.created, UTC).isoformat(timespec="milliseconds"),
+            "level": record.levelname,
+            "process": self._process_name,
+            "logger": record.name,
+            "message": record.getMessage(),
+        }
+        if record.exc_info and record.exc_info[1]:
+            fields["exception"] = describe_exception(record.exc_info[1])
+        return json.dumps(fields)
+
+
+def start_monitoring(
+    config: ServiceConfig, network: Network, service: MonitoredService
+) -> contextlib.AbstractAsyncContextManager[None]:
+    if config.monitoring_address is None:
+        return contextlib.nullcontext()
+    from coded_kmeans.api.monitoring_server import serve_monitoring  # Importing aiohttp is slow.
+
+    return serve_monitoring(config.monitoring_address, config, network.peer_certificates, service)
+
+
+def run_service(process_name: str, serve: Callable[[], Awaitable[None]]) -> None:
     """Run `serve` on uvloop until SIGTERM or SIGINT."""
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s: %(message)s")
+    handler = logging.StreamHandler()
+    handler.setFormatter(JsonFormatter(process_name))
+    logging.basicConfig(level=logging.INFO, handlers=[handler])
     _retain_freed_memory()
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))

@@ -9,7 +9,7 @@ from typing import Literal, TypeVar
 import msgspec
 
 from coded_kmeans.api.objects import compute_token, format_object_name
-from coded_kmeans.api.requests import Segment
+from coded_kmeans.api.requests import DEFAULT_WINDOW_SECONDS, Segment
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.lloyd.parameters import JobParameters
@@ -17,9 +17,10 @@ from coded_kmeans.lloyd.shares import count_blocks
 
 RECORD_FORMAT_VERSION = 1
 CLUSTER_SCOPE = "cluster"
-"""Takes the job id's position in the names of placements and tombstones."""
+"""Takes the job id's position in the names of placements, tombstones and revocations."""
 _RECORD_NAME_PATTERN = re.compile(
-    r"[0-9a-f]{16}/(commit-\d+|job-\d+|manifest-[0-9a-f]{32})|cluster/(placement-\d+|tombstone-[0-9a-f]{16})"
+    r"[0-9a-f]{16}/(commit-\d+|job-\d+|manifest-[0-9a-f]{32})"
+    r"|cluster/(placement-\d+|tombstone-[0-9a-f]{16}|revocation-[0-9a-f]{32})"
 )
 
 
@@ -57,6 +58,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     required_holders: tuple[str, ...] = ()
     withdrawals: tuple[Withdrawal, ...] = ()
     """Append-only."""
+    window_seconds: float = DEFAULT_WINDOW_SECONDS
 
     @property
     def withdrawn_ids(self) -> set[str]:
@@ -154,6 +156,15 @@ def format_placement_name(spare_count: int) -> str:
 
 def format_tombstone_name(job_id: str) -> str:
     return format_object_name(CLUSTER_SCOPE, "tombstone", job_id)
+
+
+def format_revocation_name(revocation_id: str) -> str:
+    return format_object_name(CLUSTER_SCOPE, "revocation", revocation_id)
+
+
+def list_revocation_ids(names: Iterable[str]) -> list[str]:
+    prefix = format_revocation_name("")
+    return sorted(name.removeprefix(prefix) for name in names if name.startswith(prefix))
 
 
 def is_record_name(name: str) -> bool:

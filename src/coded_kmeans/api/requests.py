@@ -19,6 +19,8 @@ JobName: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A(?![0-9A-Fa-f]{16}\
 """Never a job id, so one argument can be either."""
 Groups: TypeAlias = tuple[tuple[int, ...], ...]
 """The worker index at each position of each group."""
+DEFAULT_WINDOW_SECONDS = 4 * 3600.0
+MAXIMUM_WINDOW_SECONDS = 365 * 86400.0
 
 
 class Message(msgspec.Struct, frozen=True, tag=True):
@@ -50,6 +52,10 @@ class ClusterStatus(Message, frozen=True):
     responsive_workers: tuple[int, ...]
     ready_workers: tuple[int, ...]
     """Responsive workers that are connected to every responsive member of their group."""
+    quorum_margins: tuple[int, ...] = ()
+    """For each group, the responsive workers minus the quorum. Jobs pause while one is negative."""
+    certificate_expiry_times: dict[str, float] = msgspec.field(default_factory=dict)
+    """By `<role> <name>`, for the peers that have connected to the coordinator. Only administrators receive it."""
 
     @property
     def worker_indexes(self) -> set[int]:
@@ -66,6 +72,7 @@ class GetJobStatus(Message, frozen=True):
 class UploadReceipt(Message, frozen=True):
     holder: str
     name: str
+    """Empty in the JobStatus that another holder receives."""
     row_count: int
     clipped_value_count: int = 0
     """Set by the uploading client in its return value. It is never sent to the service."""
@@ -91,6 +98,8 @@ class JobStatus(Message, frozen=True, kw_only=True):
     missing_holders: tuple[str, ...] = ()
     """The required holders that have no upload."""
     withdrawal_count: int = 0
+    window_seconds: float = DEFAULT_WINDOW_SECONDS
+    """The time after the seal by which the job should succeed. It is reported, not enforced."""
 
 
 class ListJobs(Message, frozen=True):
@@ -103,7 +112,7 @@ class JobList(Message, frozen=True):
 
 
 class LocateResult(Message, frozen=True):
-    """Answered by ResultLocation. RefusedError if the iteration is not committed."""
+    """Answered by ResultLocation. RefusedError if the iteration is not committed or the caller has no upload."""
 
     job_id: JobId
     iteration: int | None = None
@@ -208,6 +217,7 @@ class CreateJob(Message, frozen=True):
     """One independent encoding per group, stored with key INITIAL_CENTERS_KEY."""
     name: JobName | None = None
     required_holders: HolderNames = ()
+    window_seconds: Annotated[float, msgspec.Meta(gt=0, le=MAXIMUM_WINDOW_SECONDS)] = DEFAULT_WINDOW_SECONDS
 
 
 INITIAL_CENTERS_KEY = "0" * 32
@@ -245,6 +255,12 @@ class ReplaceWorker(Message, frozen=True):
     worker_index: int
 
 
+class AddRevocations(Message, frozen=True):
+    """Answered by Done once the workers have stored the revocations."""
+
+    revocation_ids: Annotated[tuple[Token, ...], msgspec.Meta(max_length=1024)]
+
+
 CoordinatorRequest: TypeAlias = (
     GetClusterStatus
     | GetJobStatus
@@ -258,6 +274,7 @@ CoordinatorRequest: TypeAlias = (
     | ChangeJob
     | ListTasks
     | ReplaceWorker
+    | AddRevocations
 )
 
 
@@ -275,7 +292,7 @@ class StoreShare(Message, frozen=True):
 
 
 class ReadCenters(Message, frozen=True):
-    """Answered by Done with the share as payload, to holders only. UnavailableError until the worker has it."""
+    """Answered by Done with the share as payload, to the job's holders. UnavailableError until the worker has it."""
 
     job_id: JobId
     iteration: int

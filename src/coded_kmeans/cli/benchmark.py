@@ -81,26 +81,28 @@ def measure_job(
     }
 
 
-def measure_finished_job(
+def measure_sealed_job(
     client: Client, job_id: str, baseline_file: Path | None, timeout_seconds: float
 ) -> dict[str, Any]:
-    """Return the report of a job that other commands ran. The timed window is from the seal to the last commit."""
-    job, cluster = client.get_status(job_id), client.get_cluster_status()
-    if job.state != "succeeded" or job.sealed_at is None or job.ended_at is None:
-        raise RefusedError(f"job {job_id} has not succeeded; its state is {job.state}")
+    """Return the report of a job that other commands ran. The timed window is from the seal to its end or to now."""
+    cluster = client.get_cluster_status()
     initial_metrics = dict.fromkeys(cluster.worker_indexes, EMPTY_METRICS)
     if baseline_file is not None:
         initial_metrics = read_json(baseline_file, dict[int, WorkerMetrics])
     final_metrics = collect_metrics(client, cluster.worker_indexes & initial_metrics.keys(), timeout_seconds)
-    row_pass_count = job.row_count * (job.parameters.iteration_count + 1)
+    job = client.get_status(job_id)  # After the counters, which may wait for paused workers.
+    if job.sealed_at is None or not (row_pass_count := job.completed_row_passes):
+        raise RefusedError(f"job {job_id} has not finished a batch; its state is {job.state}")
+    elapsed_seconds = (job.ended_at or time.time()) - job.sealed_at
     return {
         "job_id": job_id,
-        "row_passes_per_second": row_pass_count / (job.ended_at - job.sealed_at),
+        "state": job.state,
+        "row_passes_per_second": row_pass_count / elapsed_seconds,
         **summarize_workers(initial_metrics, final_metrics, 0.0, row_pass_count),
         "unmeasured_workers": sorted(cluster.worker_indexes - (initial_metrics.keys() & final_metrics.keys())),
         "sealed_at": job.sealed_at,
         "ended_at": job.ended_at,
-        "seal_to_end_seconds": job.ended_at - job.sealed_at,
+        "seal_to_end_seconds": elapsed_seconds,
         **summarize_tasks(client.list_tasks(job_id)),
         "row_pass_count": row_pass_count,
         "row_count": job.row_count,

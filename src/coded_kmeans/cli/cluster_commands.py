@@ -1,6 +1,7 @@
 """`coded-kmeans cluster ...`, `coded-kmeans worker` and `coded-kmeans coordinator`."""
 
 import os
+import sys
 import time
 from functools import partial
 from pathlib import Path
@@ -10,15 +11,15 @@ import typer
 
 from coded_kmeans.cli import options
 from coded_kmeans.cli.output import format_value, print_json, print_table
-from coded_kmeans.errors import InvalidInputError
+from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 
 if TYPE_CHECKING:
     from coded_kmeans.cluster.launcher import LocalCluster
 
 SECONDS_PER_DAY = 86400
 FOREGROUND_POLL_SECONDS = 1.0
+RESTART_DELAY_SECONDS = 2.0
 
-ClusterDirectory = Annotated[Path, typer.Argument(metavar="DIR", help="The cluster directory.")]
 ConfigFile = Annotated[Path, typer.Option("--config", help="The process's configuration file.")]
 
 app = typer.Typer(help="Create, start, inspect and stop a cluster.")
@@ -27,7 +28,7 @@ process_app = typer.Typer()
 
 @app.command("init")
 def create_cluster(
-    directory: ClusterDirectory,
+    directory: options.ClusterDirectory,
     privacy_threshold: options.PrivacyThreshold,
     fault_threshold: options.FaultThreshold,
     holders: Annotated[str, typer.Option(metavar="NAME,...", help="Comma-separated holder names.")],
@@ -48,6 +49,9 @@ def create_cluster(
     retention_days: Annotated[
         int | None, typer.Option(min=1, help="Delete jobs this many days after they ended. Default: keep them.")
     ] = None,
+    has_no_keys: Annotated[
+        bool, typer.Option("--no-keys", help="With --inventory: hosts and holders create their own keys.")
+    ] = False,
 ) -> None:
     """Write a cluster's certificates, configuration files and client profiles."""
     from coded_kmeans.api.config import load_config
@@ -55,7 +59,11 @@ def create_cluster(
     from coded_kmeans.cluster.inventory import Inventory
 
     if inventory_file is not None and not (worker_count or coordinator_count or metadata):
-        initialize = partial(initialize_bundles, directory, load_config(inventory_file, Inventory))
+        initialize = partial(
+            initialize_bundles, directory, load_config(inventory_file, Inventory), has_keys=not has_no_keys
+        )
+    elif has_no_keys and inventory_file is None:
+        raise InvalidInputError("--no-keys needs --inventory")
     elif inventory_file is None and worker_count:
         initialize = partial(
             initialize_cluster,
@@ -89,14 +97,19 @@ def create_cluster(
 
 @app.command("up")
 def start_cluster(
-    directory: ClusterDirectory,
+    directory: options.ClusterDirectory,
     detach: Annotated[bool, typer.Option("--detach", help="Return once ready and leave the cluster running.")] = False,
+    restart: Annotated[
+        bool, typer.Option("--restart", help="Stay in the foreground and restart processes that exit.")
+    ] = False,
 ) -> None:
     """Start every local process that is not running. Without --detach, run until interrupted."""
     from coded_kmeans.cli.progress import show_progress
     from coded_kmeans.cluster.launcher import LocalCluster
     from coded_kmeans.cluster.temporary import wait_until_ready
 
+    if restart and detach:
+        raise InvalidInputError("--restart and --detach exclude each other")
     cluster = LocalCluster(directory)
     is_bundle = not (directory / "profiles" / "admin.toml").exists()
     was_running = _has_live_process(cluster)
@@ -112,6 +125,9 @@ def start_cluster(
     try:
         state = "listening" if is_bundle else "ready"
         print(f"Cluster {format_value(directory)} is {state}" + ("" if detach else "; Ctrl-C stops it"), flush=True)
+        while restart:
+            time.sleep(RESTART_DELAY_SECONDS)
+            _restart_stopped_processes(cluster)
         while not detach and _has_live_process(cluster):
             time.sleep(FOREGROUND_POLL_SECONDS)
     except KeyboardInterrupt:
@@ -122,7 +138,7 @@ def start_cluster(
 
 
 @app.command("down")
-def stop_cluster(directory: ClusterDirectory) -> None:
+def stop_cluster(directory: options.ClusterDirectory) -> None:
     """Stop every local process. Shares and metadata stay on disk."""
     from coded_kmeans.cli.progress import show_progress
     from coded_kmeans.cluster.launcher import LocalCluster
@@ -200,6 +216,16 @@ def start_coordinator(config_file: ConfigFile) -> None:
     from coded_kmeans.coordinator.main import run_coordinator
 
     run_coordinator(config_file)
+
+
+def _restart_stopped_processes(cluster: "LocalCluster") -> None:
+    processes = cluster.get_processes()
+    if stopped := [f"{kind}/{each.index}" for kind in processes for each in processes[kind] if each.pid is None]:
+        print(f"Restarting {format_value(stopped)}", file=sys.stderr, flush=True)
+        try:
+            cluster.start(detach=False)
+        except (CodedKMeansError, OSError) as error:  # The other processes keep running.
+            print(f"The restart failed: {error}", file=sys.stderr, flush=True)
 
 
 def _has_live_process(cluster: "LocalCluster") -> bool:

@@ -2,9 +2,11 @@
 
 from pathlib import Path
 
-from coded_kmeans.cli.output import print_json, print_table
+from coded_kmeans.cli.output import format_time, print_json, print_table
 from coded_kmeans.client.sync_client import Client
 from coded_kmeans.cluster.temporary import wait_for_workers
+
+EXPIRY_ROW_COUNT = 5
 
 
 def print_cluster_status(profile: Path, timeout_seconds: float | None, as_json: bool) -> None:
@@ -26,3 +28,8 @@ def print_cluster_status(profile: Path, timeout_seconds: float | None, as_json: 
         for name, workers in (*enumerate(status.groups), ("spares", status.spare_workers))
     ]
     print_table([("GROUP", "WORKERS", "RESPONSIVE", "READY", "UNRESPONSIVE INDEXES"), *rows])
+    expiry_times = sorted(status.certificate_expiry_times.items(), key=lambda item: item[1])[:EXPIRY_ROW_COUNT]
+    print()
+    print_table(
+        [("NEXT CERTIFICATES TO EXPIRE", "EXPIRES"), *((name, format_time(time)) for name, time in expiry_times)]
+    )

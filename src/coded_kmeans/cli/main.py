@@ -11,6 +11,7 @@ from typing import NoReturn
 import typer
 
 from coded_kmeans.cli import (
+    certificate_commands,
     cluster_commands,
     holder_commands,
     job_commands,
@@ -35,6 +36,8 @@ app.add_typer(local_commands.app)
 app.add_typer(holder_commands.app)
 app.add_typer(cluster_commands.process_app)
 app.add_typer(cluster_commands.app, name="cluster")
+app.add_typer(certificate_commands.app, name="certificate")
+app.add_typer(certificate_commands.holder_app, name="holder")
 app.add_typer(job_commands.app, name="job")
 app.add_typer(metadata_commands.app, name="metadata")
 app.add_typer(synthetic_commands.app, name="synthetic")

@@ -11,6 +11,7 @@ if TYPE_CHECKING:
     from coded_kmeans.client.sync_client import Client
     from coded_kmeans.client.synthetic import SyntheticData
 
+ClusterDirectory = Annotated[Path, typer.Argument(metavar="DIR", help="The cluster directory.")]
 JobFile = Annotated[Path, typer.Argument(metavar="JOB_FILE", help="The job's TOML file.")]
 JobId = Annotated[str, typer.Argument(metavar="JOB", help="A job id, or a name for the newest job that has it.")]
 DataPaths = Annotated[

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import functools
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any, Literal, Self, TypeAlias
 
 import msgspec
@@ -81,7 +81,9 @@ class AsyncClient:
             await writer.wait_for_background_writes()
         encodings = tuple(encoding.create_message() for encoding in stored_encodings)
         cutoff = job.cutoff.timestamp() if job.cutoff else None
-        request = requests.CreateJob(job_id, job.parameters, cutoff, encodings, job.name, job.required_holders)
+        request = requests.CreateJob(
+            job_id, job.parameters, cutoff, encodings, job.name, job.required_holders, 3600 * job.window_hours
+        )
         await self._coordinators.call(request, JobStatus, fail_fast=False)
         return job_id
 
@@ -182,6 +184,9 @@ class AsyncClient:
     async def replace_worker(self, worker_index: int) -> ClusterStatus:
         request = requests.ReplaceWorker(_convert_index("worker_index", worker_index))
         return await self._coordinators.call(request, ClusterStatus)
+
+    async def add_revocations(self, revocation_ids: Sequence[str]) -> None:
+        await self._coordinators.call(requests.AddRevocations(tuple(revocation_ids)), requests.Done)
 
     async def get_worker_metrics(self) -> dict[int, WorkerMetrics]:
         metrics: dict[int, WorkerMetrics] = {}

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from typing import Generic, TypeVar
 
 from coded_kmeans.api.requests import (
+    AddRevocations,
     ChangeJob,
     CommitUpload,
     CoordinatorRequest,
@@ -86,7 +87,7 @@ class _CoordinatorCall(Generic[R]):
             return UnavailableError(f"no coordinator is reachable; check that the cluster is running: {causes}")
         summary = f"{type(self._request).__name__} did not complete within {timeout_seconds:g} seconds"
         if self._sent_count and isinstance(
-            self._request, CommitUpload | CreateJob | ChangeJob | ReplaceWorker | WithdrawUpload
+            self._request, CommitUpload | CreateJob | ChangeJob | ReplaceWorker | WithdrawUpload | AddRevocations
         ):
             summary += ", and its outcome is unknown"
         return UnavailableError(f"{summary}: {causes}")

@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from coded_kmeans.api.requests import HolderNames, JobName
+from coded_kmeans.api.requests import DEFAULT_WINDOW_SECONDS, MAXIMUM_WINDOW_SECONDS, HolderNames, JobName
 from coded_kmeans.client.sources import open_source
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import MAX_CLUSTER_COUNT, check_parameters
@@ -21,6 +21,7 @@ from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.quantization import NUMERIC_KINDS, check_rows, dequantize_centers, quantize_rows
 
 DEFAULT_PRECISION_BITS = 16
+DEFAULT_WINDOW_HOURS = DEFAULT_WINDOW_SECONDS / 3600
 _NAME_RULE = "1 to 64 ASCII letters, digits, '_', '.' or '-', starting with a letter or digit"
 
 
@@ -32,6 +33,7 @@ class JobSpec:
     cutoff: datetime | None = None
     name: str | None = None
     required_holders: tuple[str, ...] = ()
+    window_hours: float = DEFAULT_WINDOW_HOURS
 
     @classmethod
     def create(
@@ -49,6 +51,7 @@ class JobSpec:
         cutoff: datetime | None = None,
         name: str | None = None,
         required_holders: Sequence[str] = (),
+        window_hours: float = DEFAULT_WINDOW_HOURS,
     ) -> Self:
         """Validate the arguments. Each bound is a number or one number per feature.
 
@@ -88,9 +91,15 @@ class JobSpec:
             raise InvalidInputError(
                 f"cutoff must be a date and time with a UTC offset, such as 2027-03-01T01:00:00Z, got {cutoff}"
             )
+        window_hours, maximum_hours = (
+            _convert_value("window_hours", window_hours, float, "a number"),
+            MAXIMUM_WINDOW_SECONDS / 3600,
+        )
+        if not 0 < window_hours <= maximum_hours:
+            raise InvalidInputError(f"window_hours must be positive and at most {maximum_hours:g}, got {window_hours}")
         centers = centers.astype(np.float64, order="C")
         centers.flags.writeable = False
-        return cls(parameters, centers, cutoff, name, tuple(dict.fromkeys(holders)))
+        return cls(parameters, centers, cutoff, name, tuple(dict.fromkeys(holders)), window_hours)
 
 
 class JobFile(msgspec.Struct, forbid_unknown_fields=True):
@@ -106,6 +115,7 @@ class JobFile(msgspec.Struct, forbid_unknown_fields=True):
     cutoff: datetime | None = None
     name: str | None = None
     required_holders: tuple[str, ...] = ()
+    window_hours: float = DEFAULT_WINDOW_HOURS
 
 
 class _ResultSummary(msgspec.Struct):

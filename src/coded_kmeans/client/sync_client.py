@@ -3,13 +3,12 @@
 import asyncio
 import contextlib
 import functools
-import hmac
 import os
 import queue
 import resource
 import threading
 import weakref
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Sequence
 from pathlib import Path
 from typing import Any, ParamSpec, Self, TypeAlias, TypeVar
 
@@ -18,6 +17,7 @@ import uvloop
 from coded_kmeans.api.config import ClusterConfig, Profile, load_config
 from coded_kmeans.api.requests import ClusterStatus, JobStatus, StoredUpload, TaskTiming, UploadReceipt, WorkerMetrics
 from coded_kmeans.client.async_client import DEFAULT_TIMEOUT_SECONDS, AsyncClient, StatusCallback
+from coded_kmeans.client.fingerprint_key import load_fingerprint_key
 from coded_kmeans.client.job_file import JobSpec
 from coded_kmeans.client.result import Result
 from coded_kmeans.client.row_check import RowCheck
@@ -44,10 +44,8 @@ class Client:
         credentials = load_config(Path(profile), Profile)
         cluster = load_config(credentials.cluster, ClusterConfig)
         network = TlsNetwork(credentials.ca_certificate, credentials.certificate, credentials.private_key)
-        # Whitespace is ignored, so that a copy of the key file with other line endings gives the same key.
-        private_key = b"".join(credentials.private_key.read_bytes().split())
-        fingerprint_key = hmac.digest(private_key, b"coded-kmeans upload fingerprint 1", "sha256")
-        self._client = AsyncClient(cluster, network, fingerprint_key, timeout_seconds)
+        self._peer_certificates = network.peer_certificates
+        self._client = AsyncClient(cluster, network, load_fingerprint_key(credentials.private_key), timeout_seconds)
         _raise_open_file_limit(len(cluster.worker_addresses) + len(cluster.coordinator_addresses))
         runner = asyncio.Runner(loop_factory=uvloop.new_event_loop)
         self._loop = runner.get_loop()
@@ -163,11 +161,17 @@ class Client:
         return self._run_operation(self._client.list_tasks(job_id))
 
     def get_cluster_status(self) -> ClusterStatus:
-        return self._run_operation(self._client.get_cluster_status())
+        status = self._run_operation(self._client.get_cluster_status())
+        status.certificate_expiry_times.update(self._peer_certificates.get_expiry_times())  # The coordinator's own.
+        return status
 
     def replace_worker(self, worker_index: int) -> ClusterStatus:
         """Permanently give the worker's position to a spare. For administrators."""
         return self._run_operation(self._client.replace_worker(worker_index))
+
+    def add_revocations(self, revocation_ids: Sequence[str]) -> None:
+        """Permanently revoke keys or identities, by the ids of `net.peer_certificates`. For administrators."""
+        self._run_operation(self._client.add_revocations(revocation_ids))
 
     def get_worker_metrics(self) -> dict[int, WorkerMetrics]:
         """Return the metrics of the responsive workers by worker index. For administrators."""

@@ -35,6 +35,11 @@ def get_port(address: str) -> int:
     return int(address.rpartition(":")[2])
 
 
+def list_certificate_hosts(address: str) -> tuple[str, ...]:
+    """An etcd member checks a peer's certificate against the connection's source address: 127.0.0.1 on loopback."""
+    return tuple(sorted({get_host(address), "127.0.0.1"}))
+
+
 def is_listening(address: str) -> bool:
     host = get_host(address)
     try:

@@ -3,6 +3,8 @@
 import datetime
 import ipaddress
 import os
+import secrets
+import tempfile
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Self
@@ -14,11 +16,13 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.net.interface import Identity
+from coded_kmeans.net.peer_certificates import SERIAL_RANDOM_BITS
 
 MAXIMUM_CLOCK_SKEW = datetime.timedelta(days=1)
 VALIDITY_PERIOD = datetime.timedelta(days=3650)
 MAXIMUM_NAME_BYTES = 64
 """The upper bound of an X.509 common name (RFC 5280, appendix A)."""
+SERIAL_DIGEST_BYTES = 11
 
 
 class CertificateAuthority:
@@ -31,25 +35,16 @@ class CertificateAuthority:
     @classmethod
     def create(cls, cluster_id: str) -> Self:
         """Generate a self-signed authority in memory."""
-        private_key = ec.generate_private_key(ec.SECP256R1())
-        subject = _build_subject("authority", cluster_id)
-        builder = _create_builder(subject, subject, private_key.public_key(), is_authority=True)
+        private_key = generate_key()
+        subject = build_subject("authority", cluster_id)
+        builder = _create_builder(subject, subject, private_key.public_key(), VALIDITY_PERIOD, is_authority=True)
         return cls(builder.sign(private_key, hashes.SHA256()), private_key)
 
     @classmethod
     def load(cls, certificate_path: Path, key_path: Path) -> Self:
         """Read the files that `save` wrote."""
-        try:
-            certificate = x509.load_pem_x509_certificate(certificate_path.read_bytes())
-            private_key = serialization.load_pem_private_key(key_path.read_bytes(), password=None)
-        except (OSError, TypeError, ValueError) as error:
-            raise InvalidInputError(
-                f"cannot load the certificate authority from {certificate_path} and {key_path}: {error}"
-            ) from error
-        if (
-            not isinstance(private_key, ec.EllipticCurvePrivateKey)
-            or private_key.public_key() != certificate.public_key()
-        ):
+        certificate, private_key = load_certificates(certificate_path)[0], load_key(key_path)
+        if private_key.public_key() != certificate.public_key():
             raise InvalidInputError(f"{key_path} is not the ECDSA private key of {certificate_path}")
         return cls(certificate, private_key)
 
@@ -59,11 +54,21 @@ class CertificateAuthority:
 
     def issue(self, identity: Identity, certificate_path: Path, key_path: Path, hosts: Sequence[str] = ()) -> None:
         """Write a new key and certificate for `identity`. `hosts` become subject alternative names, for etcd."""
-        private_key = ec.generate_private_key(ec.SECP256R1())
-        subject = _build_subject(identity.role, identity.name)
+        private_key = generate_key()
+        certificate = self.sign(identity, private_key.public_key(), hosts, VALIDITY_PERIOD)
+        _write_key_pair(certificate, private_key, certificate_path, key_path)
+
+    def sign(
+        self,
+        identity: Identity,
+        public_key: ec.EllipticCurvePublicKey,
+        hosts: Sequence[str],
+        validity_period: datetime.timedelta,
+    ) -> x509.Certificate:
+        subject = build_subject(identity.role, identity.name)
         usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
         builder = (
-            _create_builder(subject, self._certificate.subject, private_key.public_key(), is_authority=False)
+            _create_builder(subject, self._certificate.subject, public_key, validity_period, is_authority=False)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
             .add_extension(
                 x509.AuthorityKeyIdentifier.from_issuer_public_key(self._private_key.public_key()), critical=False
@@ -71,10 +76,47 @@ class CertificateAuthority:
         )
         if hosts:
             builder = builder.add_extension(x509.SubjectAlternativeName(map(_parse_host, hosts)), critical=False)
-        _write_key_pair(builder.sign(self._private_key, hashes.SHA256()), private_key, certificate_path, key_path)
+        return builder.sign(self._private_key, hashes.SHA256())
 
 
-def _build_subject(role: str, name: str) -> x509.Name:
+def generate_key() -> ec.EllipticCurvePrivateKey:
+    return ec.generate_private_key(ec.SECP256R1())
+
+
+def load_key(path: Path) -> ec.EllipticCurvePrivateKey:
+    try:
+        private_key = serialization.load_pem_private_key(path.read_bytes(), password=None)
+    except (OSError, TypeError, ValueError) as error:
+        raise InvalidInputError(f"cannot load a private key from {path}: {error}") from error
+    if not isinstance(private_key, ec.EllipticCurvePrivateKey):
+        raise InvalidInputError(f"{path} is not an ECDSA private key")
+    return private_key
+
+
+def load_certificates(path: Path) -> list[x509.Certificate]:
+    try:
+        return x509.load_pem_x509_certificates(path.read_bytes())
+    except (OSError, ValueError) as error:
+        raise InvalidInputError(f"cannot load certificates from {path}: {error}") from error
+
+
+def create_request(identity: Identity, private_key: ec.EllipticCurvePrivateKey) -> x509.CertificateSigningRequest:
+    builder = x509.CertificateSigningRequestBuilder().subject_name(build_subject(*identity))
+    return builder.sign(private_key, hashes.SHA256())
+
+
+def get_request_key(request: x509.CertificateSigningRequest) -> ec.EllipticCurvePublicKey:
+    key = request.public_key()
+    if (
+        not isinstance(key, ec.EllipticCurvePublicKey)
+        or key.curve.name != "secp256r1"
+        or not request.is_signature_valid
+    ):
+        raise InvalidInputError(f"the request of {request.subject.rfc4514_string()} has no valid P-256 signature")
+    return key
+
+
+def build_subject(role: str, name: str) -> x509.Name:
     if not name.isprintable() or not 1 <= len(name.encode()) <= MAXIMUM_NAME_BYTES:
         raise InvalidInputError(f"{role} name {name!r} must be 1 to {MAXIMUM_NAME_BYTES} bytes of printable UTF-8")
     return x509.Name(
@@ -83,9 +125,16 @@ def _build_subject(role: str, name: str) -> x509.Name:
 
 
 def _create_builder(
-    subject: x509.Name, issuer: x509.Name, public_key: ec.EllipticCurvePublicKey, *, is_authority: bool
+    subject: x509.Name,
+    issuer: x509.Name,
+    public_key: ec.EllipticCurvePublicKey,
+    validity_period: datetime.timedelta,
+    *,
+    is_authority: bool,
 ) -> x509.CertificateBuilder:
     now = datetime.datetime.now(datetime.UTC)
+    key_identifier = x509.SubjectKeyIdentifier.from_public_key(public_key)
+    key_digest = int.from_bytes(key_identifier.digest[:SERIAL_DIGEST_BYTES])
     key_usage = x509.KeyUsage(
         digital_signature=True,
         key_cert_sign=is_authority,
@@ -102,12 +151,12 @@ def _create_builder(
         .subject_name(subject)
         .issuer_name(issuer)
         .public_key(public_key)
-        .serial_number(x509.random_serial_number())
+        .serial_number(key_digest << SERIAL_RANDOM_BITS | secrets.randbits(SERIAL_RANDOM_BITS))
         .not_valid_before(now - MAXIMUM_CLOCK_SKEW)
-        .not_valid_after(now + VALIDITY_PERIOD)
+        .not_valid_after(now + validity_period)
         .add_extension(x509.BasicConstraints(ca=is_authority, path_length=0 if is_authority else None), critical=True)
         .add_extension(key_usage, critical=True)
-        .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)
+        .add_extension(key_identifier, critical=False)
     )
 
 
@@ -121,13 +170,20 @@ def _parse_host(host: str) -> x509.GeneralName:
 def _write_key_pair(
     certificate: x509.Certificate, private_key: ec.EllipticCurvePrivateKey, certificate_path: Path, key_path: Path
 ) -> None:
-    key_pem = private_key.private_bytes(
-        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
-    )
-    key_path.parent.mkdir(parents=True, exist_ok=True)
+    write_key(private_key, key_path)
     certificate_path.parent.mkdir(parents=True, exist_ok=True)
-    # The mode applies only to a new file, so an existing file is removed first.
-    key_path.unlink(missing_ok=True)
-    with open(os.open(key_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as key_file:
-        key_file.write(key_pem)
     certificate_path.write_bytes(certificate.public_bytes(serialization.Encoding.PEM))
+
+
+def write_key(private_key: ec.EllipticCurvePrivateKey, path: Path) -> None:
+    encoding, key_format = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8
+    write_secret(private_key.private_bytes(encoding, key_format, serialization.NoEncryption()), path)
+
+
+def write_secret(content: bytes, path: Path) -> None:
+    """Replace `path` atomically, with mode 0600."""
+    path.parent.mkdir(parents=True, exist_ok=True)
+    descriptor, temporary_path = tempfile.mkstemp(prefix=f".{path.name}.", dir=path.parent)
+    with open(descriptor, "wb") as file:
+        file.write(content)
+    os.replace(temporary_path, path)

@@ -7,7 +7,7 @@ profiles/NAME.{toml,crt,key}         the administrator and each holder
 metadata/sqlite/                     without etcd: the data directory that all coordinators share
 
 With an inventory, cluster.toml and the process directories are in one bundle per host, hosts/ADDRESS/, and
-profiles/cluster/ has the public files that the profiles refer to.
+profiles/cluster/ has the public files that the profiles refer to. profiles/monitoring/ has the monitor's profile.
 """
 
 import re
@@ -28,8 +28,9 @@ from coded_kmeans.api.config import (
     CoordinatorConfig,
     Profile,
     WorkerConfig,
+    load_config,
 )
-from coded_kmeans.cluster.addresses import allocate_addresses, get_host
+from coded_kmeans.cluster.addresses import allocate_addresses, list_certificate_hosts
 from coded_kmeans.cluster.certificates import CertificateAuthority
 from coded_kmeans.cluster.etcd import MemberConfig
 from coded_kmeans.cluster.inventory import (
@@ -42,11 +43,12 @@ from coded_kmeans.cluster.inventory import (
 )
 from coded_kmeans.coding.group import GroupParameters, choose_groups
 from coded_kmeans.errors import InvalidInputError
-from coded_kmeans.net.interface import Identity
+from coded_kmeans.net.interface import Identity, Role
 
 ETCD_MEMBER_COUNT = 3
 
 _HOLDER_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
+_RESERVED_ROLES: dict[str, Role] = {"admin": "admin", "monitor": "monitor"}
 _WORKER_MEMORY_FRACTION = 0.6
 _ROOT = Path("../..")
 """The cluster directory or bundle, relative to a process directory."""
@@ -59,6 +61,7 @@ class _Endpoint:
     address: str
     listen_address: str
     data_root: Path | None = None
+    monitoring_address: str | None = None
 
 
 @dataclass(frozen=True)
@@ -70,6 +73,8 @@ class _Layout:
     public_directory: Path
     """Holds the cluster.toml and ca.crt of the profiles. Relative to the profile directory."""
     worker_operators: tuple[str, ...] = ()
+    has_keys: bool = True
+    """If false, only the administrator and the monitor get a key, and the others use signing requests."""
 
 
 def initialize_cluster(
@@ -117,6 +122,7 @@ def initialize_bundles(
     group_size: int | None = None,
     worker_memory_budget_bytes: int | None = None,
     retention_seconds: int | None = None,
+    has_keys: bool = True,
 ) -> ClusterConfig:
     """Write the profiles, and one bundle for each host of `inventory`, into the new or empty `directory`."""
     hosts = inventory.hosts
@@ -130,7 +136,12 @@ def initialize_bundles(
         port = host.base_port + port_offset
         data_root = Path(host.data_directory) if host.data_directory else None
         bundle = directory / "hosts" / host.address
-        return _Endpoint(bundle, f"{host.address}:{port}", f"{host.listen_address}:{port}", data_root)
+        monitoring_address = None
+        if host.monitoring_port and port_offset >= COORDINATOR_PORT_OFFSET:
+            monitoring_address = f"{host.listen_address}:{host.monitoring_port + port_offset - COORDINATOR_PORT_OFFSET}"
+        return _Endpoint(
+            bundle, f"{host.address}:{port}", f"{host.listen_address}:{port}", data_root, monitoring_address
+        )
 
     layout = _Layout(
         workers=[create_endpoint(host, port_offset) for host, port_offset in workers],
@@ -139,8 +150,22 @@ def initialize_bundles(
         peer_addresses=_get_addresses([create_endpoint(host, ETCD_PEER_PORT_OFFSET) for host in hosts if host.etcd]),
         public_directory=Path("cluster"),
         worker_operators=tuple(host.operator_name for host, _ in workers),
+        has_keys=has_keys,
     )
     return _write_cluster(directory, layout, group, group_count, holders, worker_memory_budget_bytes, retention_seconds)
+
+
+def add_holder_profile(directory: Path, name: str) -> Path:
+    """Write a profile without a key. A removed holder keeps its profile, so its name is not used again."""
+    profile_directory = directory / "profiles"
+    public_directory = load_config(profile_directory / "admin.toml", Profile).cluster.parent
+    _check_holders([*(path.stem for path in profile_directory.glob("*.toml") if path.stem != "admin"), name])
+    _write_profile(profile_directory, public_directory.relative_to(profile_directory.absolute()), None, name)
+    return profile_directory / f"{name}.toml"
+
+
+def get_client_identity(name: str) -> Identity:
+    return Identity(_RESERVED_ROLES.get(name, "holder"), name)
 
 
 def _write_cluster(
@@ -170,19 +195,24 @@ def _write_cluster(
     _claim_directory(directory)
     authority = CertificateAuthority.create(cluster.cluster_id)
     authority.save(directory / "ca.crt", directory / "ca.key")
-    for identity in (Identity("admin", "admin"), *(Identity("holder", holder) for holder in holders)):
-        _write_profile(directory / "profiles", layout.public_directory, authority, identity)
+    issuer = authority if layout.has_keys else None
+    _write_profile(directory / "profiles", layout.public_directory, authority, "admin")
+    if any(endpoint.monitoring_address for endpoint in (*layout.workers, *layout.coordinators)):
+        _write_profile(directory / "profiles" / "monitoring", ".." / layout.public_directory, authority, "monitor")
+    for holder in holders:
+        _write_profile(directory / "profiles", layout.public_directory, issuer, holder)
     for index, endpoint in enumerate(layout.workers):
-        process_directory, fields = _create_process(endpoint, "workers", authority, Identity("worker", str(index)))
+        process_directory, fields = _create_process(endpoint, "workers", issuer, Identity("worker", str(index)))
         _write_config(process_directory / "config.toml", WorkerConfig(**fields))
 
     etcd_authority = _write_members(directory, cluster.cluster_id, layout) if layout.members else None
     for index, endpoint in enumerate(layout.coordinators):
         identity = Identity("coordinator", str(index))
         data_directory = Path("data") if etcd_authority else _ROOT / "metadata" / "sqlite"
-        process_directory, fields = _create_process(endpoint, "coordinators", authority, identity, data_directory)
+        process_directory, fields = _create_process(endpoint, "coordinators", issuer, identity, data_directory)
         if etcd_authority:
-            etcd_authority.issue(identity, process_directory / "etcd.crt", process_directory / "etcd.key")
+            if layout.has_keys:
+                etcd_authority.issue(identity, process_directory / "etcd.crt", process_directory / "etcd.key")
             _copy_file(directory / "etcd-ca.crt", endpoint.root)
             fields.update(
                 etcd_endpoints=_get_addresses(layout.members),
@@ -223,7 +253,7 @@ def _check_holders(holders: Sequence[str]) -> None:
                 f"holder name {holder!r} must be 1 to 64 ASCII letters, digits, '_', '.' or '-', "
                 f"starting with a letter or digit"
             )
-        if holder.lower() == "admin":
+        if holder.lower() in _RESERVED_ROLES:
             raise InvalidInputError(f"holder name {holder!r} is reserved")
         if holder.lower() in used_names:
             raise InvalidInputError(f"holder name {holder!r} is a duplicate")
@@ -242,22 +272,24 @@ def _claim_directory(directory: Path) -> None:
 
 
 def _write_profile(
-    profile_directory: Path, public_directory: Path, authority: CertificateAuthority, identity: Identity
+    profile_directory: Path, public_directory: Path, authority: CertificateAuthority | None, name: str
 ) -> None:
+    identity = get_client_identity(name)
     profile = Profile(
         cluster=public_directory / "cluster.toml",
         ca_certificate=public_directory / "ca.crt",
         certificate=Path(f"{identity.name}.crt"),
         private_key=Path(f"{identity.name}.key"),
     )
-    authority.issue(identity, profile_directory / profile.certificate, profile_directory / profile.private_key)
+    if authority:
+        authority.issue(identity, profile_directory / profile.certificate, profile_directory / profile.private_key)
     _write_config(profile_directory / f"{identity.name}.toml", profile)
 
 
 def _create_process(
     endpoint: _Endpoint,
     kind: str,
-    authority: CertificateAuthority,
+    authority: CertificateAuthority | None,
     identity: Identity,
     data_directory: Path = Path("data"),
 ) -> tuple[Path, dict[str, Any]]:
@@ -268,9 +300,9 @@ def _create_process(
         data_directory = endpoint.data_root / kind / identity.name
     else:
         (process_directory / data_directory).mkdir(mode=0o700, parents=True, exist_ok=True)
-    # An etcd member checks a peer's certificate against the connection's source address: 127.0.0.1 on loopback.
-    hosts = sorted({get_host(endpoint.address), "127.0.0.1"})
-    authority.issue(identity, process_directory / "identity.crt", process_directory / "identity.key", hosts=hosts)
+    if authority:
+        hosts = list_certificate_hosts(endpoint.address)
+        authority.issue(identity, process_directory / "identity.crt", process_directory / "identity.key", hosts=hosts)
     return process_directory, {
         "cluster": _ROOT / "cluster.toml",
         "ca_certificate": _ROOT / ("etcd-ca.crt" if identity.role == "metadata" else "ca.crt"),
@@ -279,6 +311,7 @@ def _create_process(
         "index": int(identity.name),
         "listen_address": endpoint.listen_address,
         "data_directory": data_directory,
+        **({"monitoring_address": endpoint.monitoring_address} if endpoint.monitoring_address else {}),
     }
 
 
@@ -286,8 +319,9 @@ def _write_members(directory: Path, cluster_id: str, layout: _Layout) -> Certifi
     """Write the etcd members' directories and return etcd's CA."""
     authority = CertificateAuthority.create(f"{cluster_id}-etcd")
     authority.save(directory / "etcd-ca.crt", directory / "etcd-ca.key")
+    issuer = authority if layout.has_keys else None
     for index, endpoint in enumerate(layout.members):
-        process_directory, fields = _create_process(endpoint, "metadata", authority, Identity("metadata", str(index)))
+        process_directory, fields = _create_process(endpoint, "metadata", issuer, Identity("metadata", str(index)))
         _copy_file(directory / "etcd-ca.crt", endpoint.root)
         config = MemberConfig(**fields, endpoints=_get_addresses(layout.members), peer_addresses=layout.peer_addresses)
         _write_config(process_directory / "config.toml", config)

@@ -29,6 +29,8 @@ class Host(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     base_port: Annotated[int, msgspec.Meta(ge=1)] = DEFAULT_BASE_PORT
     listen_address: str = "0.0.0.0"
     data_directory: str | None = None
+    monitoring_port: Annotated[int, msgspec.Meta(ge=1)] | None = None
+    """The coordinator's. Those of the workers follow it."""
 
     def __post_init__(self) -> None:
         """msgspec reports a ValueError with the host's index in the inventory."""
@@ -42,6 +44,16 @@ class Host(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
             raise ValueError(f"data_directory must be an absolute path, got {self.data_directory!r}")
         if self.base_port + WORKER_PORT_OFFSET + self.workers > 2**16:
             raise ValueError(f"base_port {self.base_port} with {self.workers} workers needs ports above 65535")
+        if self.monitoring_port is not None:
+            last_port, last_service_port = (
+                self.monitoring_port + self.workers,
+                self.base_port + COORDINATOR_PORT_OFFSET + self.workers,
+            )
+            if last_port >= 2**16 or (self.monitoring_port <= last_service_port and self.base_port <= last_port):
+                raise ValueError(
+                    f"monitoring ports {self.monitoring_port} to {last_port} must be below 65536 "
+                    f"and outside ports {self.base_port} to {last_service_port}"
+                )
         if not (self.workers or self.coordinator or self.etcd):
             raise ValueError(f"host {self.address} has no worker, coordinator or etcd member")
 

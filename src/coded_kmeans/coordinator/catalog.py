@@ -23,6 +23,7 @@ GENERATION_KEY = "generation"
 PLACEMENT_KEY = "placement"
 JOB_PREFIX = "job/"
 TOMBSTONE_PREFIX = "tombstone/"
+REVOCATION_PREFIX = "revocation/"
 LEASE_PREFIX = "lease/"
 COORDINATOR_PREFIX = "coordinator/"
 TRANSACTION_SIZE = 100

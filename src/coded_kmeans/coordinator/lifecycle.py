@@ -68,6 +68,7 @@ async def create_job(context: Context, creator: Identity, request: CreateJob) ->
         created_at=context.get_time(),
         name=request.name,
         required_holders=request.required_holders,
+        window_seconds=request.window_seconds,
     )
     await context.catalog.write_job(job, 0, fence={TOMBSTONE_PREFIX + job_id: 0})
 

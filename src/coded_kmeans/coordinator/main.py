@@ -5,7 +5,7 @@ from contextlib import asynccontextmanager
 from pathlib import Path
 
 from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, load_config
-from coded_kmeans.api.process import run_service
+from coded_kmeans.api.process import run_service, start_monitoring
 from coded_kmeans.coordinator.service import Coordinator
 from coded_kmeans.metadata.factory import open_store
 from coded_kmeans.metadata.interface import MetadataStore
@@ -30,6 +30,7 @@ def run_coordinator(config_path: Path) -> None:
     async def serve() -> None:
         async with open_configured_store(config) as store:
             coordinator = Coordinator(cluster, config.index, network, store, config.retention_seconds)
-            await coordinator.serve(config.listen_address)
+            async with start_monitoring(config, network, coordinator):
+                await coordinator.serve(config.listen_address)
 
-    run_service(serve)
+    run_service(f"coordinator {config.index}", serve)

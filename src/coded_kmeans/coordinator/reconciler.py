@@ -37,6 +37,9 @@ class Reconciler:
             lease = context.view.leases.get(format_group_resource(group_index))
             if lease is None or lease.coordinator_index == context.index:
                 own_workers |= context.registry.get_responsive_mask(members)
+        if context.view.revocation_ids:  # Spares enforce them too.
+            all_workers = context.registry.get_responsive_mask(list(context.registry.links))
+            self._publisher.publish_records(all_workers, job_id="")
         self._publisher.publish_records(own_workers)
         if self._loop.time() >= self._next_collection_time:
             self._next_collection_time = self._loop.time() + COLLECTION_SECONDS

@@ -14,6 +14,7 @@ from coded_kmeans.api.records import (
     format_job_name,
     format_manifest_name,
     format_placement_name,
+    format_revocation_name,
     format_tombstone_name,
 )
 from coded_kmeans.coordinator.catalog import Placement
@@ -57,10 +58,11 @@ class RecordPublisher:
         self._resend_times: weakref.WeakKeyDictionary[WorkerLink, dict[str, float]] = weakref.WeakKeyDictionary()
 
     def _iterate_records(self, job_id: str | None) -> Iterator[tuple[str, object]]:
-        """Yield the placement, and the records of `job_id` or, if it is None, of every job."""
+        """Yield the revocations, the placement, and the records of `job_id` or, if it is None, of every job."""
         view = self._context.view
         if not view.is_reconciled:
             return
+        yield from ((format_revocation_name(each), True) for each in view.revocation_ids)
         if view.placement != Placement.create_initial(self._context.cluster):
             yield format_placement_name(len(view.placement.spare_workers)), view.placement
         for each in [*reversed(view.jobs), *view.tombstones] if job_id is None else [job_id]:
@@ -89,7 +91,7 @@ class RecordPublisher:
                     times[name] = now + RESEND_SECONDS
 
     async def wait_for_copies(self, job_id: str) -> bool:
-        """Wait until, in each group, Q workers or all responsive ones hold the job's records and the placement.
+        """Wait until, in each group, Q workers or all responsive ones hold the job's and the cluster's records.
 
         Return False after COPY_TIMEOUT_SECONDS.
         """

@@ -19,10 +19,12 @@ from coded_kmeans.api.records import (
     format_job_name,
     format_manifest_name,
     format_placement_name,
+    list_revocation_ids,
 )
 from coded_kmeans.coordinator.catalog import (
     JOB_PREFIX,
     PLACEMENT_KEY,
+    REVOCATION_PREFIX,
     TOMBSTONE_PREFIX,
     Placement,
     format_commit_key,
@@ -32,6 +34,8 @@ from coded_kmeans.coordinator.catalog import (
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.progress import JobProgress
 from coded_kmeans.coordinator.view import MetadataView
+
+REVOCATION_SCOPE = "revocations"
 
 RecordReader: TypeAlias = Callable[[str, type[Any]], Awaitable[Any]]
 """Fetches the record with an object name and a type from a worker."""
@@ -52,12 +56,14 @@ def _is_job_record_lost(progress: JobProgress | None, name: str) -> bool:
 
 
 def find_lost_scopes(view: MetadataView, names: Collection[str]) -> set[str]:
-    """Return the job ids, and CLUSTER_SCOPE for the placement, for which `names` has a record that `view` lacks."""
+    """Return the job ids, CLUSTER_SCOPE (the placement) and REVOCATION_SCOPE, if `view` lacks one of their `names`."""
     scopes = set()
     for name in names:
         scope, kind, suffix = parse_object_name(name)
         if kind == "placement":
             is_lost = int(suffix) < len(view.placement.spare_workers)
+        elif kind == "revocation":
+            scope, is_lost = REVOCATION_SCOPE, suffix not in view.revocation_ids
         elif kind == "tombstone":
             scope, is_lost = suffix, suffix not in view.tombstones or suffix in view.stored_jobs
         else:
@@ -70,6 +76,10 @@ def find_lost_scopes(view: MetadataView, names: Collection[str]) -> set[str]:
 def _list_suffixes(names: Collection[str], scope: str, kind: str) -> list[str]:
     prefix = f"{scope}/{kind}-"
     return sorted(name.removeprefix(prefix) for name in names if name.startswith(prefix))
+
+
+def merge_revocations(names: Collection[str]) -> Writes:
+    return {REVOCATION_PREFIX + each: True for each in list_revocation_ids(names)}
 
 
 async def merge_placement(names: Collection[str], read_record: RecordReader) -> Writes:

@@ -17,7 +17,14 @@ from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.records import CLUSTER_SCOPE, decode_record, is_record_name
 from coded_kmeans.coordinator.catalog import GENERATION_KEY, JOB_PREFIX, Generation, encode_records
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.coordinator.record_merge import Writes, find_lost_scopes, merge_job, merge_placement
+from coded_kmeans.coordinator.record_merge import (
+    REVOCATION_SCOPE,
+    Writes,
+    find_lost_scopes,
+    merge_job,
+    merge_placement,
+    merge_revocations,
+)
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.mpc.messages import build_mask, iterate_mask
 
@@ -151,7 +158,8 @@ class Recovery:
         if is_placement_lost:  # The quorums are those of the latest placement, so they are counted in the next step.
             await apply_writes(await merge_placement(names, read_record), {})
             return
-        for job_id in sorted(find_lost_scopes(view, names)):
+        await apply_writes(merge_revocations(names), {})
+        for job_id in sorted(find_lost_scopes(view, names) - {REVOCATION_SCOPE}):
             key = JOB_PREFIX + job_id
             await apply_writes(await merge_job(context, job_id, names, read_record), {key: job_revisions.get(key, 0)})
             logger.info("job %s: recovered from the workers' records", job_id)

@@ -1,7 +1,10 @@
 """A coordinator's answers to clients. Every read reflects all transactions that completed before it."""
 
+from msgspec.structs import replace
+
 from coded_kmeans.api.records import list_missing_holders
 from coded_kmeans.api.requests import (
+    AddRevocations,
     BeginUpload,
     ChangeJob,
     ClusterStatus,
@@ -29,7 +32,14 @@ from coded_kmeans.api.requests import (
     WithdrawUpload,
 )
 from coded_kmeans.coordinator import lifecycle
-from coded_kmeans.coordinator.catalog import PLACEMENT_KEY, Placement, TaskResult, format_data_prefix
+from coded_kmeans.coordinator.catalog import (
+    PLACEMENT_KEY,
+    REVOCATION_PREFIX,
+    Placement,
+    TaskResult,
+    encode_records,
+    format_data_prefix,
+)
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.progress import JobProgress
 from coded_kmeans.coordinator.record_copies import RecordPublisher
@@ -38,7 +48,7 @@ from coded_kmeans.coordinator.uploads import UploadService, get_receipt
 from coded_kmeans.coordinator.withdrawals import withdraw_upload
 from coded_kmeans.errors import InvalidInputError, NotFoundError, PermissionDeniedError, RefusedError, UnavailableError
 from coded_kmeans.mpc.messages import decode_mask
-from coded_kmeans.net.interface import Buffer, Identity
+from coded_kmeans.net.interface import Buffer, Connection, Identity
 
 
 class RequestHandler:
@@ -46,9 +56,13 @@ class RequestHandler:
         self._context, self._recovery, self._publisher = context, recovery, publisher
         self._uploads = UploadService(context)
 
-    async def handle_request(self, peer: Identity, request: CoordinatorRequest, _: Buffer) -> tuple[Message, Buffer]:
+    async def handle_request(
+        self, connection: Connection, peer: Identity, request: CoordinatorRequest, _: Buffer
+    ) -> tuple[Message, Buffer]:
         if peer.role in ("holder", "admin") and not isinstance(request, GetClusterStatus):
             await self._recovery.check_available()
+        # The connection may have been accepted before this coordinator had read or recovered the revocations.
+        self._context.view.peer_certificates.check_connection(connection)
         response = await self._answer_request(peer, request)
         await self._wait_for_record_copies(request, response)
         return response, b""
@@ -69,19 +83,25 @@ class RequestHandler:
                 await self._publisher.wait_for_copies(job_id)
             case GetJobStatus(job_id) | LocateResult(job_id) | CreateJob(job_id) | ChangeJob(job_id), _:
                 await self._publisher.wait_for_copies(job_id)
+            case AddRevocations(), _:
+                if not await self._publisher.wait_for_copies(job_id=""):
+                    raise UnavailableError("too few workers have stored the revocations")
             case ReplaceWorker(), _:
                 await self._publisher.wait_for_copies(job_id="")
 
     async def _answer_request(self, peer: Identity, request: CoordinatorRequest) -> Message:
         context = self._context
         match peer.role, request:
-            case "holder" | "admin", GetClusterStatus():
+            case "admin", GetClusterStatus():
+                expiry_times = context.view.peer_certificates.get_expiry_times()
+                return replace(await self._get_cluster_status(), certificate_expiry_times=expiry_times)
+            case "holder", GetClusterStatus():
                 return await self._get_cluster_status()
             case "holder" | "admin", GetJobStatus(job_id):
-                return self._describe_job(await self._get_progress(job_id))
+                return self._describe_job(peer, await self._get_progress(job_id))
             case "holder" | "admin", ListJobs():
                 jobs = sorted(context.view.jobs.values(), key=lambda progress: progress.job.created_at)
-                return JobList(tuple(map(self._describe_job, jobs)))
+                return JobList(tuple(self._describe_job(peer, progress) for progress in jobs))
             case "holder", LocateResult(job_id, iteration):
                 return self._locate_result(peer.name, await self._get_progress(job_id), iteration)
             case "holder", BeginUpload() as upload:
@@ -98,7 +118,7 @@ class RequestHandler:
                 return Done()
             case "admin", CreateJob(job_id) as creation:
                 await lifecycle.create_job(context, peer, creation)
-                return self._describe_job(await self._get_progress(job_id))
+                return self._describe_job(peer, await self._get_progress(job_id))
             case "admin", ChangeJob(job_id, "delete"):
                 await lifecycle.delete_job(context, job_id)
                 return Done()
@@ -110,6 +130,10 @@ class RequestHandler:
             case "admin", ReplaceWorker(worker_index):
                 await self._replace_worker(worker_index)
                 return await self._get_cluster_status()
+            case "admin", AddRevocations(revocation_ids):
+                records = {REVOCATION_PREFIX + revocation_id: True for revocation_id in revocation_ids}
+                await context.catalog.write_in_chunks({}, encode_records(records))
+                return Done()
         raise PermissionDeniedError(f"{peer.role} {peer.name!r} may not send {type(request).__name__} requests")
 
     async def _get_progress(self, job_id: str) -> JobProgress:
@@ -131,7 +155,7 @@ class RequestHandler:
         stalls = [record.stalls[job_id] for record in context.view.coordinators.values() if job_id in record.stalls]
         return stalls[0] if stalls else None
 
-    def _describe_job(self, progress: JobProgress) -> JobStatus:
+    def _describe_job(self, peer: Identity, progress: JobProgress) -> JobStatus:
         job = progress.job
         pause_reason = self._find_pause_reason(job.job_id) if job.state == "running" else None
         return JobStatus(
@@ -141,7 +165,10 @@ class RequestHandler:
             reason=pause_reason or job.reason,
             parameters=job.parameters,
             row_count=job.row_count,
-            uploads=tuple(map(get_receipt, progress.manifests)),
+            uploads=tuple(
+                receipt if peer.role == "admin" or receipt.holder == peer.name else replace(receipt, name="")
+                for receipt in map(get_receipt, progress.manifests)
+            ),
             completed_row_passes=progress.completed_row_passes,
             cutoff=job.cutoff,
             created_at=job.created_at,
@@ -150,6 +177,7 @@ class RequestHandler:
             name=job.name,
             missing_holders=list_missing_holders(job, progress.manifests),
             withdrawal_count=len(job.withdrawals),
+            window_seconds=job.window_seconds,
         )
 
     def _locate_result(self, holder: str, progress: JobProgress, iteration: int | None) -> ResultLocation:
@@ -163,6 +191,8 @@ class RequestHandler:
         if iteration > job.committed_iteration:
             raise RefusedError(f"job {job.job_id} has not committed iteration {iteration}; its state is {job.state}")
         uploads = {manifest.name: manifest.segments for manifest in progress.manifests if manifest.holder == holder}
+        if not uploads:
+            raise PermissionDeniedError(f"holder {holder!r} has no upload in job {job.job_id}")
         view = self._context.view
         unverified_workers = view.generation.unverified_workers
         return ResultLocation(iteration, job.parameters, view.placement.groups, uploads, unverified_workers)
@@ -189,7 +219,11 @@ class RequestHandler:
             for index in registry.get_responsive_workers(members):
                 if not responsive & ~decode_mask(registry.links[index].heartbeat.connected_peers) & ~(1 << index):
                     ready.append(index)
-        return ClusterStatus(placement.groups, placement.spare_workers, tuple(all_responsive), tuple(sorted(ready)))
+        quorum = context.cluster.group.quorum
+        margins = tuple(context.count_responsive(index) - quorum for index in range(context.cluster.group_count))
+        return ClusterStatus(
+            placement.groups, placement.spare_workers, tuple(all_responsive), tuple(sorted(ready)), margins
+        )
 
     def _list_usable_spares(self, placement: Placement) -> list[int]:
         """A spare that holds shares had a position under a placement that was lost with the metadata."""

@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import functools
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.monitoring import Sample
 from coded_kmeans.api.requests import CoordinatorRequest
-from coded_kmeans.coordinator import lifecycle
+from coded_kmeans.coordinator import lifecycle, samples
 from coded_kmeans.coordinator.catalog import Catalog
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.group_driver import GroupDriver
@@ -25,6 +27,7 @@ from coded_kmeans.net.interface import Connection, Network
 from coded_kmeans.net.rpc import serve_requests
 
 SHUTDOWN_SECONDS = 1.0
+HEALTH_TIMEOUT_SECONDS = 3.0
 
 
 class Coordinator:
@@ -38,7 +41,8 @@ class Coordinator:
         get_time: Callable[[], float] = time.time,
     ) -> None:
         catalog, registry = Catalog(store), WorkerRegistry(len(cluster.worker_addresses))
-        self._context = Context(cluster, index, catalog, MetadataView(cluster, catalog), registry, get_time)
+        view = MetadataView(cluster, catalog, network.peer_certificates)
+        self._context = Context(cluster, index, catalog, view, registry, get_time)
         self._network, self._retention_seconds = network, retention_seconds
         self._recovery, self._publisher = Recovery(self._context), RecordPublisher(self._context)
         self._handler = RequestHandler(self._context, self._recovery, self._publisher)
@@ -65,11 +69,23 @@ class Coordinator:
             with contextlib.suppress(UnavailableError, TimeoutError):
                 await asyncio.wait_for(leases.revoke_lease(), SHUTDOWN_SECONDS)
 
+    async def check_health(self) -> None:
+        try:
+            await asyncio.wait_for(self._recovery.check_available(), HEALTH_TIMEOUT_SECONDS)
+        except TimeoutError:
+            raise UnavailableError(f"the metadata store did not answer within {HEALTH_TIMEOUT_SECONDS:g} s") from None
+        context = self._context
+        if groups := [index for index in range(context.cluster.group_count) if not context.has_quorum(index)]:
+            raise UnavailableError(f"groups {groups} have fewer than {context.cluster.group.quorum} responsive workers")
+
+    def collect_samples(self) -> Iterator[Sample]:
+        return samples.collect_samples(self._context)
+
     def _accept_connection(self, connection: Connection) -> None:
         if connection.peer.role == "worker":
             self._context.registry.accept(connection)
         else:
-            serve_requests(connection, CoordinatorRequest, self._handler.handle_request)
+            serve_requests(connection, CoordinatorRequest, functools.partial(self._handler.handle_request, connection))
 
     async def _drive_resource(self, resource: str, fence: dict[str, int]) -> None:
         context = self._context

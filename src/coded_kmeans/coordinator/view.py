@@ -9,6 +9,7 @@ from coded_kmeans.coordinator.catalog import (
     COORDINATOR_PREFIX,
     JOB_PREFIX,
     LEASE_PREFIX,
+    REVOCATION_PREFIX,
     TOMBSTONE_PREFIX,
     VERSION_KEY,
     Catalog,
@@ -22,6 +23,7 @@ from coded_kmeans.coordinator.catalog import (
 )
 from coded_kmeans.coordinator.progress import JobProgress
 from coded_kmeans.coordinator.waiting import ChangeSignal
+from coded_kmeans.net.peer_certificates import PeerCertificates
 
 POLL_SECONDS = 0.05
 
@@ -32,8 +34,8 @@ class Lease(NamedTuple):
 
 
 class MetadataView:
-    def __init__(self, cluster: ClusterConfig, catalog: Catalog) -> None:
-        self._cluster, self._catalog = cluster, catalog
+    def __init__(self, cluster: ClusterConfig, catalog: Catalog, peer_certificates: PeerCertificates) -> None:
+        self._cluster, self._catalog, self.peer_certificates = cluster, catalog, peer_certificates
         self._lock = asyncio.Lock()
         self.changed = ChangeSignal()
         self.version: int | None = None
@@ -44,6 +46,7 @@ class MetadataView:
         self.stored_jobs: dict[str, JobProgress] = {}
         self.tombstones: dict[str, int] = {}
         """The revision of each deleted job's tombstone."""
+        self.revocation_ids: list[str] = []
         self.leases: dict[str, Lease] = {}
         self.coordinators: dict[int, CoordinatorRecord] = {}
 
@@ -75,10 +78,11 @@ class MetadataView:
             if version < self._highest_version:  # The store was rolled back, so revisions may repeat.
                 self.stored_jobs, self._confirmed_generation_id = {}, None
             self._highest_version = version
-            (placement, _), jobs, tombstones, leases, coordinators = await asyncio.gather(
+            (placement, _), jobs, tombstones, revocations, leases, coordinators = await asyncio.gather(
                 catalog.read_placement(self._cluster),
                 catalog.read_range(JOB_PREFIX, JobRecord),
                 catalog.read_range(TOMBSTONE_PREFIX, float),
+                catalog.read_range(REVOCATION_PREFIX, bool),
                 catalog.read_range(LEASE_PREFIX, int),
                 catalog.read_range(COORDINATOR_PREFIX, CoordinatorRecord),
             )
@@ -87,6 +91,8 @@ class MetadataView:
             self.generation, self.generation_revision = generation, generation_revision
             self.stored_jobs = {progress.job.job_id: progress for progress in ordered}
             self.tombstones = {job_id: revision for job_id, (_, revision) in tombstones.items()}
+            self.revocation_ids = list(revocations)
+            self.peer_certificates.add_revocations(revocations)
             self.leases = {resource: Lease(*lease) for resource, lease in leases.items()}
             self.coordinators = {int(index): record for index, (record, _) in coordinators.items()}
             self.placement, self.version = placement, version

@@ -43,6 +43,7 @@ class EtcdStore:
         self._ssl_context = ssl_context
         self._session: aiohttp.ClientSession | None = None
         self._is_closed = False
+        self._requests: set[asyncio.Task[_Message]] = set()
 
     async def get(self, key: str) -> Entry | None:
         entries = await self._read_range(key.encode() or _RESERVED_KEY, key.encode() + b"\0")
@@ -97,6 +98,8 @@ class EtcdStore:
 
     async def close(self) -> None:
         self._is_closed = True
+        if self._requests:
+            await asyncio.wait(self._requests, timeout=_HEDGE_DELAY_SECONDS)
         if self._session:
             await self._session.close()
 
@@ -166,6 +169,19 @@ class EtcdStore:
         return endpoint, response
 
     async def _post(self, endpoint: str, path: str, request: _Message) -> _Message:
+        """The request outlives a cancelled caller, until its response or its timeout.
+
+        Cancelling it would close its connection. If a TLS handshake has just ended, uvloop then writes to the closed
+        transport and logs "Fatal error on SSL protocol".
+        """
+        task = asyncio.create_task(self._send_request(endpoint, path, request))
+        self._requests.add(task)
+        task.add_done_callback(self._requests.discard)
+        task.add_done_callback(lambda _: task.cancelled() or task.exception())  # A cancelled caller retrieves no error.
+        await asyncio.wait([task])
+        return task.result()
+
+    async def _send_request(self, endpoint: str, path: str, request: _Message) -> _Message:
         """Send `request` once. Return an empty response if it had no effect because its lease does not exist."""
         try:
             async with self._get_session().post(f"https://{endpoint}/v3/{path}", json=request) as http_response:

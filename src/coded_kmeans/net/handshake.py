@@ -10,15 +10,18 @@ import socket
 import ssl
 import struct
 from collections.abc import Callable
-from typing import Any, TypeVar, get_args
+from typing import TypeVar
 
 from coded_kmeans.errors import PermissionDeniedError, RefusedError, UnavailableError
 from coded_kmeans.net.connection import TlsConnection, TlsSession
-from coded_kmeans.net.interface import Identity, Role
+from coded_kmeans.net.interface import Identity
+from coded_kmeans.net.peer_certificates import PeerCertificate, PeerCertificates
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 PREAMBLE = struct.Struct("<4sI")
 PREAMBLE_MAGIC = b"CKMS"
+REVOKED_MAGIC = b"CKMR"
+"""Replaces PREAMBLE_MAGIC if the peer's certificate is revoked."""
 HANDSHAKE_TIMEOUT_SECONDS = 120.0
 """The limit for each wait on the peer. It allows for thousands of concurrent handshakes on one machine."""
 _RECEIVE_BYTES = 4096
@@ -27,7 +30,11 @@ T = TypeVar("T")
 
 
 async def establish_connection(
-    tcp_socket: socket.socket, context: ssl.SSLContext, address: str, expected_peer: Identity | None
+    tcp_socket: socket.socket,
+    context: ssl.SSLContext,
+    address: str,
+    expected_peer: Identity | None,
+    certificates: PeerCertificates,
 ) -> TlsConnection:
     """Run the handshake with `address`, as the server if `expected_peer` is None. Close `tcp_socket` on failure."""
     incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
@@ -37,20 +44,28 @@ async def establish_connection(
         cleanup.callback(tcp_socket.close)
         try:
             await _run_operation(session, ssl_object.do_handshake)
-            peer = _get_peer_identity(ssl_object, address)
+            certificate = PeerCertificate.parse(ssl_object.getpeercert(), address)
+            peer = certificate.identity
+            if peer.role == "monitor":
+                raise PermissionDeniedError(f"the certificate of {address} is valid only for monitoring endpoints")
             if expected_peer is not None and peer != expected_peer:
                 raise PermissionDeniedError(
                     f"{address} has the certificate of {peer.role} {peer.name!r}, "
                     f"expected {expected_peer.role} {expected_peer.name!r}"
                 )
-            await _exchange_preambles(session, address)
+            description = f"{peer.role} {peer.name!r} at {address}"
+            await _exchange_preambles(session, description, certificates.is_revoked(certificate))
+            if certificates.is_revoked(certificate):  # A revocation may also arrive during the exchange.
+                raise PermissionDeniedError(f"the certificate of {description} is revoked")
         except OSError as error:
             # Deliver the TLS alert, so that the peer can report the cause.
             with contextlib.suppress(OSError):
                 tcp_socket.send(outgoing.read())
             raise _translate_error(error, address) from error
         cleanup.pop_all()
-    return TlsConnection(session, peer)
+    connection = TlsConnection(session, peer)
+    certificates.add_connection(connection, certificate)
+    return connection
 
 
 def _translate_error(error: OSError, address: str) -> Exception:
@@ -66,20 +81,15 @@ def _translate_error(error: OSError, address: str) -> Exception:
     return UnavailableError(f"TLS handshake with {address} failed: {error}")
 
 
-def _get_peer_identity(ssl_object: ssl.SSLObject, address: str) -> Identity:
-    certificate: Any = ssl_object.getpeercert()
-    subject = {key: value for attributes in certificate["subject"] for key, value in attributes}
-    role, name = subject.get("organizationalUnitName"), subject.get("commonName")
-    if role is None or role not in get_args(Role) or not name:
-        raise PermissionDeniedError(f"the certificate of {address} has no valid identity: OU={role!r}, CN={name!r}")
-    return Identity(role, name)
-
-
-async def _exchange_preambles(session: TlsSession, address: str) -> None:
-    own_preamble = PREAMBLE.pack(PREAMBLE_MAGIC, PROTOCOL_VERSION)
+async def _exchange_preambles(session: TlsSession, address: str, is_peer_revoked: bool) -> None:
+    own_preamble = PREAMBLE.pack(REVOKED_MAGIC if is_peer_revoked else PREAMBLE_MAGIC, PROTOCOL_VERSION)
     if not session.ssl_object.server_side:
         session.ssl_object.write(own_preamble)
     peer_preamble = await _run_operation(session, lambda: session.ssl_object.read(PREAMBLE.size))
+    if is_peer_revoked and not session.ssl_object.server_side:
+        return
+    if peer_preamble.startswith(REVOKED_MAGIC):
+        raise PermissionDeniedError(f"{address} refused the connection: this process's certificate is revoked")
     if len(peer_preamble) != PREAMBLE.size or not peer_preamble.startswith(PREAMBLE_MAGIC):
         raise RefusedError(f"{address} does not use the coded-kmeans protocol")
     if session.ssl_object.server_side:
@@ -88,7 +98,9 @@ async def _exchange_preambles(session: TlsSession, address: str) -> None:
     _, peer_version = PREAMBLE.unpack(peer_preamble)
     if peer_version != PROTOCOL_VERSION:
         raise RefusedError(
-            f"{address} uses protocol version {peer_version}, but this process uses protocol version {PROTOCOL_VERSION}"
+            f"{address} uses protocol version {peer_version}, "
+            f"but this process uses protocol version {PROTOCOL_VERSION}; "
+            "install the same release of coded-kmeans on both"
         )
 
 

@@ -1,9 +1,12 @@
 """The network interface that the roles use. `tls.py` implements it on sockets."""
 
 from collections.abc import Callable, Hashable
-from typing import Literal, NamedTuple, Protocol, TypeAlias
+from typing import TYPE_CHECKING, Literal, NamedTuple, Protocol, TypeAlias
 
-Role: TypeAlias = Literal["worker", "coordinator", "holder", "admin", "metadata"]
+if TYPE_CHECKING:
+    from coded_kmeans.net.peer_certificates import PeerCertificates
+
+Role: TypeAlias = Literal["worker", "coordinator", "holder", "admin", "metadata", "monitor"]
 Buffer: TypeAlias = bytes | bytearray | memoryview
 """Contiguous bytes. A memoryview is one-dimensional with format "B"."""
 
@@ -53,6 +56,9 @@ class Listener(Protocol):
 
 class Network(Protocol):
     """One process's access to the network, under its own certificate. Addresses are `host:port`."""
+
+    @property
+    def peer_certificates(self) -> "PeerCertificates": ...
 
     async def listen(self, address: str, on_connection: Callable[[Connection], None]) -> Listener:
         """Accept peers of this cluster. `on_connection` must call `start` or `close`."""

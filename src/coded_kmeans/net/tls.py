@@ -11,6 +11,7 @@ from typing import Any
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError, UnavailableError
 from coded_kmeans.net.handshake import establish_connection
 from coded_kmeans.net.interface import Connection, Identity, Listener
+from coded_kmeans.net.peer_certificates import PeerCertificates
 
 LISTEN_BACKLOG = 4096
 CONNECT_TIMEOUT_SECONDS = 10.0
@@ -66,6 +67,7 @@ class TlsNetwork:
         self._server_context = create_ssl_context(ca_certificate, certificate, private_key, server_side=True)
         self._client_context = create_ssl_context(ca_certificate, certificate, private_key)
         self._client_context.check_hostname = False
+        self.peer_certificates = PeerCertificates()
 
     async def listen(self, address: str, on_connection: Callable[[Connection], None]) -> Listener:
         try:
@@ -73,7 +75,7 @@ class TlsNetwork:
             server_socket = socket.create_server(socket_address, family=family, backlog=LISTEN_BACKLOG)
         except OSError as error:
             raise CodedKMeansError(f"cannot listen on {address}: {error}") from error
-        return _TlsListener(server_socket, self._server_context, on_connection)
+        return _TlsListener(server_socket, self._server_context, self.peer_certificates, on_connection)
 
     async def connect(self, address: str, expected_peer: Identity) -> Connection:
         try:
@@ -83,15 +85,22 @@ class TlsNetwork:
             raise UnavailableError(
                 f"cannot connect to {expected_peer.role} {expected_peer.name} at {address}: {reason}"
             ) from error
-        return await establish_connection(tcp_socket, self._client_context, address, expected_peer)
+        return await establish_connection(
+            tcp_socket, self._client_context, address, expected_peer, self.peer_certificates
+        )
 
 
 class _TlsListener:
     def __init__(
-        self, server_socket: socket.socket, context: ssl.SSLContext, on_connection: Callable[[Connection], None]
+        self,
+        server_socket: socket.socket,
+        context: ssl.SSLContext,
+        certificates: PeerCertificates,
+        on_connection: Callable[[Connection], None],
     ) -> None:
         self._socket = server_socket
         self._context = context
+        self._certificates = certificates
         self._on_connection = on_connection
         self._loop = asyncio.get_running_loop()
         self._handshakes: set[asyncio.Task[None]] = set()
@@ -131,7 +140,7 @@ class _TlsListener:
 
     async def _accept_connection(self, tcp_socket: socket.socket, address: str) -> None:
         try:
-            connection = await establish_connection(tcp_socket, self._context, address, expected_peer=None)
+            connection = await establish_connection(tcp_socket, self._context, address, None, self._certificates)
         except CodedKMeansError as error:
             logger.log(logging.DEBUG if isinstance(error, UnavailableError) else logging.WARNING, "%s", error)
             return

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from coded_kmeans.api.config import ClusterConfig, WorkerConfig, load_config
-from coded_kmeans.api.process import run_service
+from coded_kmeans.api.process import run_service, start_monitoring
 from coded_kmeans.net.tls import TlsNetwork
 from coded_kmeans.storage.objects import ObjectStore
 from coded_kmeans.worker.service import Worker
@@ -14,4 +14,10 @@ def run_worker(config_path: Path) -> None:
     cluster = load_config(config.cluster, ClusterConfig)
     objects = ObjectStore(config.data_directory, f"worker {config.index} of cluster {cluster.cluster_id}")
     network = TlsNetwork(config.ca_certificate, config.certificate, config.private_key)
-    run_service(lambda: Worker(cluster, config.index, network, objects).serve(config.listen_address))
+
+    async def serve() -> None:
+        worker = Worker(cluster, config.index, network, objects)
+        async with start_monitoring(config, network, worker):
+            await worker.serve(config.listen_address)
+
+    run_service(f"worker {config.index}", serve)

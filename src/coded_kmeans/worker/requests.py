@@ -1,4 +1,4 @@
-"""A worker's answers to clients. Only committed centers and a holder's own committed labels ever leave it."""
+"""A worker's answers to clients. Only a job's holders read its committed centers, and each only its own labels."""
 
 import asyncio
 import resource
@@ -9,7 +9,7 @@ import numpy as np
 import psutil
 
 from coded_kmeans.api.config import ClusterConfig
-from coded_kmeans.api.objects import format_uploaded_name
+from coded_kmeans.api.objects import ObjectKind, format_uploaded_name, parse_object_name
 from coded_kmeans.api.records import Commit, Seal, decode_record, format_commit_name, list_batches
 from coded_kmeans.api.requests import (
     Done,
@@ -22,7 +22,7 @@ from coded_kmeans.api.requests import (
     WorkerMetrics,
     WorkerRequest,
 )
-from coded_kmeans.errors import InvalidInputError, PermissionDeniedError, UnavailableError
+from coded_kmeans.errors import CodedKMeansError, InvalidInputError, PermissionDeniedError, UnavailableError
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME, PRIME_FIELD
 from coded_kmeans.net.interface import Buffer, Identity
@@ -47,7 +47,7 @@ class RequestHandler:
                 await self._store_share(peer, share, payload)
                 return Done(), b""
             case "holder", ReadCenters(job_id, iteration):
-                return Done(), await self._read_centers(job_id, iteration)
+                return Done(), await self._read_centers(peer.name, job_id, iteration)
             case "holder", ReadLabels(job_id, iteration, segment_names):
                 return Done(), await self._read_labels(peer.name, job_id, iteration, segment_names)
             case "admin", GetMetrics():
@@ -73,15 +73,29 @@ class RequestHandler:
             raise UnavailableError(f"the worker knows of no committed iteration {iteration} of job {job_id}")
         return decode_record(await self._read_object(format_commit_name(job_id, iteration)), Commit)
 
-    async def _read_centers(self, job_id: str, iteration: int) -> Buffer:
-        for name in (await self._read_commit(job_id, iteration)).centers:
+    async def _read_result(self, name: str, job_id: str, kind: ObjectKind) -> memoryview:
+        """A wrong commit record must not release rows, totals or the results of another job."""
+        if parse_object_name(name)[:2] != (job_id, kind):
+            raise CodedKMeansError(f"a commit record names {name}, which is not a {kind} object of job {job_id}")
+        return await self._read_object(name)
+
+    async def _read_seal(self, holder: str, job_id: str) -> Seal:
+        seal = decode_record(await self._read_object(format_commit_name(job_id, 0)), Seal)
+        if not any(manifest.holder == holder for manifest in seal.manifests):
+            raise PermissionDeniedError(f"holder {holder!r} has no upload in job {job_id}")
+        return seal
+
+    async def _read_centers(self, holder: str, job_id: str, iteration: int) -> Buffer:
+        commit = await self._read_commit(job_id, iteration)
+        await self._read_seal(holder, job_id)
+        for name in commit.centers:
             if name in self._store.names:
-                return await self._read_object(name)
+                return await self._read_result(name, job_id, "centers")
         raise UnavailableError(f"the worker does not hold the centers of iteration {iteration} of job {job_id}")
 
     async def _read_labels(self, holder: str, job_id: str, iteration: int, segment_names: tuple[str, ...]) -> Buffer:
         commit = await self._read_commit(job_id, iteration)
-        seal = decode_record(await self._read_object(format_commit_name(job_id, 0)), Seal)
+        seal = await self._read_seal(holder, job_id)
         manifests = [manifest for manifest in seal.manifests if manifest.holder == holder]
         requested = set(segment_names)
         if not requested <= {segment.object_name for manifest in manifests for segment in manifest.segments}:
@@ -92,7 +106,7 @@ class RequestHandler:
         for batch in list_batches(seal.job, seal.manifests, self._cluster.group):
             names = [segment.object_name for segment in batch.segments]
             if not requested.isdisjoint(names):
-                data = np.frombuffer(await self._read_object(commit.labels[batch.index]), np.uint8)
+                data = np.frombuffer(await self._read_result(commit.labels[batch.index], job_id, "labels"), np.uint8)
                 bits = data.reshape(seal.job.parameters.label_bits, sum(batch.block_counts))
                 labels |= dict(zip(names, np.split(bits, np.cumsum(batch.block_counts[:-1]), axis=1), strict=True))
         return np.concatenate([labels[name] for name in segment_names], axis=1).tobytes()

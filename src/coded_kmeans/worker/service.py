@@ -5,7 +5,7 @@ import functools
 import logging
 import secrets
 from collections import defaultdict
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Iterator
 from dataclasses import dataclass, field
 
 import msgspec
@@ -27,7 +27,8 @@ from coded_kmeans.api.control import (
     StoreRecord,
     WorkerMessage,
 )
-from coded_kmeans.api.records import is_record_name
+from coded_kmeans.api.monitoring import Sample
+from coded_kmeans.api.records import is_record_name, list_revocation_ids
 from coded_kmeans.api.requests import StageMetrics, WorkerRequest
 from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.mpc.messages import build_mask, encode_mask
@@ -68,6 +69,8 @@ class Worker:
         self._links: list[_CoordinatorLink] = []
         self._stages: defaultdict[str, StageMetrics] = defaultdict(StageMetrics)
         self._store = ShareStore(objects, self._broadcast_change)
+        network.peer_certificates.add_revocations(list_revocation_ids(self._store.names))
+        self._link_errors: dict[int, str] = {}
         self._router = FrameRouter(
             max(cluster.worker_memory_budget_bytes // 2, cluster.group_size * PEER_BACKLOG_BYTES)
         )
@@ -87,6 +90,20 @@ class Worker:
             listener.close()
             self._mesh.close()
 
+    async def check_health(self) -> None:
+        if not self._links:
+            raise UnavailableError("; ".join(["no coordinator is connected", *self._link_errors.values()]))
+
+    def collect_samples(self) -> Iterator[Sample]:
+        yield Sample("connected_coordinators", len(self._links))
+        yield Sample("connected_peers", len(self._mesh.get_connected_peers()))
+        yield Sample("active_attempts", len(self._router.attempts))
+        yield Sample("stored_objects", len(self._store.names))
+        yield Sample("free_disk_bytes", self._store.free_bytes)
+        for name, stage in self._stages.items():
+            yield Sample("stage_seconds_total", stage.seconds, {"stage": name})
+            yield Sample("stage_sent_bytes_total", stage.sent_bytes, {"stage": name})
+
     def _accept_connection(self, connection: Connection) -> None:
         if connection.peer.role == "worker":
             self._mesh.accept(connection)
@@ -105,8 +122,9 @@ class Worker:
                 await self._serve_link(_CoordinatorLink(await self._network.connect(address, identity)))
                 delay = 0.0
             except CodedKMeansError as error:
-                if not delay or not isinstance(error, UnavailableError):
+                if not delay or str(error) != self._link_errors.get(index):
                     logger.warning("cannot connect to coordinator %d: %s", index, error)
+                self._link_errors[index] = str(error)
             delay = min(2 * delay + 0.05, MAXIMUM_RECONNECT_SECONDS)
             await asyncio.sleep(delay)
 
@@ -145,6 +163,7 @@ class Worker:
                 self._mesh.maintain(message.worker_indexes)
             case StoreRecord() if is_record_name(message.name):
                 self._tasks.create_task(_log_disk_error(self._store.write(message.name, payload)))
+                self._network.peer_certificates.add_revocations(list_revocation_ids([message.name]))
             case ReadRecord():
                 self._tasks.create_task(_log_disk_error(self._send_record(link, message.name)))
             case DeleteObjects():

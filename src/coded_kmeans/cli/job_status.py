@@ -1,0 +1,79 @@
+"""A job's status as a table, once or until the job ends."""
+
+import sys
+import time
+
+from coded_kmeans.api.requests import JobStatus
+from coded_kmeans.cli.output import format_time, print_json, print_table
+from coded_kmeans.client.sync_client import Client
+from coded_kmeans.errors import CodedKMeansError, UnavailableError
+
+WATCH_POLL_SECONDS = 1.0
+_CLEAR_SCREEN = "\x1b[H\x1b[2J"
+
+
+def print_status(client: Client, status: JobStatus, as_json: bool) -> None:
+    if as_json:
+        print_json(status)
+        return
+    uploads = [f"{each.holder}: {each.name or '(name hidden)'}, {each.row_count} rows" for each in status.uploads]
+    print_table([*_list_rows(client, status), *(("upload", upload) for upload in uploads)])
+
+
+def watch_status(client: Client, job_id: str) -> None:
+    """Print the status whenever it changes, also across an outage. Raise unless the job succeeds."""
+    status, previous_rows = client.get_status(job_id), None
+    while True:
+        try:
+            status = client.get_status(status.job_id)
+            rows = _list_rows(client, status)
+        except UnavailableError as error:
+            rows = [("job", status.job_id), ("state", "unknown"), ("reason", str(error))]
+        if rows != previous_rows:
+            print(_CLEAR_SCREEN if sys.stdout.isatty() else "\n" if previous_rows else "", end="")
+            print_table(previous_rows := rows)
+            sys.stdout.flush()
+        if status.state == "succeeded":
+            return
+        if status.state in ("failed", "cancelled"):
+            raise CodedKMeansError(f"job {status.job_id} ended in state {status.state}")
+        time.sleep(WATCH_POLL_SECONDS)
+
+
+def format_iteration(status: JobStatus) -> str:
+    return f"{status.committed_iteration} of {status.parameters.iteration_count}"
+
+
+def _list_rows(client: Client, status: JobStatus) -> list[tuple[str, object]]:
+    rows: list[tuple[str, object]] = [
+        ("job", status.job_id),
+        ("name", status.name),
+        ("state", status.state),
+        ("reason", status.reason),
+        ("committed iteration", format_iteration(status)),
+        ("rows", status.row_count),
+        ("missing holders", list(status.missing_holders) or None),
+        ("created", format_time(status.created_at)),
+        ("cutoff", format_time(status.cutoff)),
+        ("sealed", format_time(status.sealed_at)),
+        ("ended", format_time(status.ended_at)),
+        *list_progress_rows(status, time.time()),
+    ]
+    if status.ended_at is None:
+        margins = client.get_cluster_status().quorum_margins
+        rows.append(("quorum margin", [f"group {index}: {margin}" for index, margin in enumerate(margins)]))
+    return [row for row in rows if row[1] is not None]
+
+
+def list_progress_rows(status: JobStatus, now: float) -> list[tuple[str, object]]:
+    """The estimate extrapolates the mean rate since the seal, including pauses. It is rounded up to a minute."""
+    if status.sealed_at is None:
+        return []
+    fraction = status.completed_row_passes / (status.row_count * (status.parameters.iteration_count + 1))
+    window_end = status.sealed_at + status.window_seconds
+    rows: list[tuple[str, object]] = [("progress", f"{fraction:.1%}"), ("window ends", format_time(window_end))]
+    if status.ended_at is None and fraction:
+        finish = -(-(status.sealed_at + (now - status.sealed_at) / fraction) // 60) * 60
+        relation = "before the window ends" if finish <= window_end else "LATE"
+        rows.append(("estimated finish", f"{format_time(finish)}, {abs(window_end - finish) / 60:.0f} min {relation}"))
+    return rows

@@ -1,0 +1,127 @@
+"""Certificates from signing requests, for a profile or a bundle. A private key never leaves its host."""
+
+import datetime
+import os
+import re
+from dataclasses import dataclass
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.serialization import Encoding
+
+from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, Profile, WorkerConfig, load_config
+from coded_kmeans.client.fingerprint_key import get_fingerprint_key_path, load_fingerprint_key
+from coded_kmeans.cluster import certificates
+from coded_kmeans.cluster.addresses import list_certificate_hosts
+from coded_kmeans.cluster.directory import get_client_identity
+from coded_kmeans.cluster.etcd import MemberConfig
+from coded_kmeans.errors import InvalidInputError
+from coded_kmeans.net.interface import Identity
+
+_REQUEST_PATTERN = re.compile(rb"-----BEGIN CERTIFICATE REQUEST-----.*?-----END CERTIFICATE REQUEST-----", re.DOTALL)
+
+
+@dataclass(frozen=True)
+class Credential:
+    """The files of one certificate, which need not exist yet."""
+
+    identity: Identity
+    ca_certificate: Path
+    certificate: Path
+    private_key: Path
+    hosts: tuple[str, ...] = ()
+
+    @property
+    def pending_key(self) -> Path:
+        """A new key stays here until its certificate is installed."""
+        return self.private_key.with_name(f"{self.private_key.name}.pending")
+
+    @property
+    def requested_key(self) -> Path:
+        return self.pending_key if self.pending_key.exists() else self.private_key
+
+
+def list_credentials(target: Path) -> list[Credential]:
+    """Return the credentials of a profile or of a bundle, in the same order for every copy of it."""
+    if not target.is_dir():
+        profile = load_config(target, Profile)
+        return [_create_credential(get_client_identity(profile.certificate.stem), profile)]
+    cluster, credentials = load_config(target / "cluster.toml", ClusterConfig), []
+    for path in sorted(target.glob("workers/*/config.toml")):
+        worker = load_config(path, WorkerConfig)
+        address = cluster.worker_addresses[worker.index]
+        credentials.append(_create_credential(Identity("worker", str(worker.index)), worker, address))
+    for path in sorted(target.glob("coordinators/*/config.toml")):
+        config = load_config(path, CoordinatorConfig)
+        identity = Identity("coordinator", str(config.index))
+        credentials.append(_create_credential(identity, config, cluster.coordinator_addresses[config.index]))
+        if config.etcd_ca_certificate and config.etcd_certificate and config.etcd_private_key:
+            paths = config.etcd_ca_certificate, config.etcd_certificate, config.etcd_private_key
+            credentials.append(Credential(identity, *paths))
+    for path in sorted(target.glob("metadata/*/config.toml")):
+        member = load_config(path, MemberConfig)
+        identity = Identity("metadata", str(member.index))
+        credentials.append(_create_credential(identity, member, member.endpoints[member.index]))
+    return credentials
+
+
+def create_requests(target: Path, *, is_new_key: bool) -> bytes:
+    """Return PEM requests. An existing key is kept unless `is_new_key`; a pending one is always kept."""
+    requests = []
+    for credential in list_credentials(target):
+        if not credential.pending_key.exists() and (is_new_key or not credential.private_key.exists()):
+            certificates.write_key(certificates.generate_key(), credential.pending_key)
+        requests.append(
+            certificates.create_request(credential.identity, certificates.load_key(credential.requested_key))
+        )
+    return b"".join(request.public_bytes(Encoding.PEM) for request in requests)
+
+
+def sign_requests(target: Path, request_path: Path, authority_directory: Path, validity_days: int) -> bytes:
+    """Return PEM certificates. Identities and hosts come from the signer's `target`, only keys from the requests."""
+    credentials = list_credentials(target)
+    try:
+        requests = list(map(x509.load_pem_x509_csr, _REQUEST_PATTERN.findall(request_path.read_bytes())))
+    except (OSError, ValueError) as error:
+        raise InvalidInputError(f"cannot read the requests in {request_path}: {error}") from error
+    _check_subjects(request_path, [request.subject for request in requests], target, credentials)
+    issued = []
+    for credential, request in zip(credentials, requests, strict=True):
+        key_path = authority_directory / credential.ca_certificate.with_suffix(".key").name
+        authority = certificates.CertificateAuthority.load(credential.ca_certificate, key_path)
+        public_key, validity_period = certificates.get_request_key(request), datetime.timedelta(days=validity_days)
+        issued.append(authority.sign(credential.identity, public_key, credential.hosts, validity_period))
+    return b"".join(certificate.public_bytes(Encoding.PEM) for certificate in issued)
+
+
+def install_certificates(target: Path, certificate_path: Path) -> None:
+    """Check every certificate, then replace the files. An interrupted call can be repeated."""
+    credentials, issued = list_credentials(target), certificates.load_certificates(certificate_path)
+    _check_subjects(certificate_path, [certificate.subject for certificate in issued], target, credentials)
+    for credential, certificate in zip(credentials, issued, strict=True):
+        if certificate.public_key() != certificates.load_key(credential.requested_key).public_key():
+            raise InvalidInputError(f"{certificate_path} has no certificate for the key {credential.requested_key}")
+        try:
+            certificate.verify_directly_issued_by(certificates.load_certificates(credential.ca_certificate)[0])
+        except (ValueError, InvalidSignature):
+            raise InvalidInputError(f"{certificate_path} was not issued by {credential.ca_certificate}") from None
+    for credential, certificate in zip(credentials, issued, strict=True):
+        if credential.pending_key.exists():
+            if credential.identity.role == "holder" and credential.private_key.exists():
+                fingerprint_key = load_fingerprint_key(credential.private_key)
+                certificates.write_secret(fingerprint_key, get_fingerprint_key_path(credential.private_key))
+            os.replace(credential.pending_key, credential.private_key)
+        credential.certificate.write_bytes(certificate.public_bytes(Encoding.PEM))
+
+
+def _create_credential(identity: Identity, profile: Profile, address: str | None = None) -> Credential:
+    hosts = list_certificate_hosts(address) if address else ()
+    return Credential(identity, profile.ca_certificate, profile.certificate, profile.private_key, hosts)
+
+
+def _check_subjects(path: Path, subjects: list[x509.Name], target: Path, credentials: list[Credential]) -> None:
+    expected = [certificates.build_subject(*credential.identity) for credential in credentials]
+    if not subjects or subjects != expected:
+        actual_names, expected_names = ([each.rfc4514_string() for each in names] for names in (subjects, expected))
+        raise InvalidInputError(f"{path} is for {actual_names}, but {target} has {expected_names}")

@@ -1,0 +1,23 @@
+"""A coordinator's metrics."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from coded_kmeans.api.monitoring import Sample
+from coded_kmeans.coordinator.context import Context
+
+
+def collect_samples(context: Context) -> Iterator[Sample]:
+    for group_index in range(context.cluster.group_count):
+        margin = context.count_responsive(group_index) - context.cluster.group.quorum
+        yield Sample("quorum_margin", margin, {"group": str(group_index)})
+    yield Sample("stalled_tasks", len(context.stalls))
+    yield Sample("revocations", len(context.view.revocation_ids))
+    job_counts = Counter(progress.job.state for progress in context.view.jobs.values())
+    for state in ("open", "running", "succeeded", "failed", "cancelled"):
+        yield Sample("jobs", job_counts[state], {"state": state})
+    for job_id, progress in context.view.jobs.items():
+        if (job := progress.job).state == "running" and job.sealed_at is not None:
+            labels, row_pass_count = {"job_id": job_id}, job.row_count * (job.parameters.iteration_count + 1)
+            yield Sample("job_progress_ratio", progress.completed_row_passes / row_pass_count, labels)
+            yield Sample("job_window_end_timestamp_seconds", job.sealed_at + job.window_seconds, labels)

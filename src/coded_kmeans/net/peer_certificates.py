@@ -1,0 +1,73 @@
+"""The certificates that peers have presented, and the revocations that apply to them.
+
+A revocation id names a key, with every certificate that was issued for it, or an identity, with every key.
+"""
+
+import hashlib
+import ssl
+import weakref
+from collections.abc import Iterable
+from typing import Any, NamedTuple, Self, get_args
+
+from coded_kmeans.errors import PermissionDeniedError
+from coded_kmeans.net.interface import Connection, Identity, Role
+
+SERIAL_RANDOM_BITS = 64
+"""A serial number is a digest of the public key, followed by this many random bits."""
+
+
+def compute_key_revocation_id(serial_number: int) -> str:
+    return f"{serial_number >> SERIAL_RANDOM_BITS:032x}"
+
+
+def compute_identity_revocation_id(identity: Identity) -> str:
+    return hashlib.sha256(f"{identity.role}/{identity.name}".encode()).hexdigest()[:32]
+
+
+class PeerCertificate(NamedTuple):
+    identity: Identity
+    revocation_ids: tuple[str, str]
+    expires_at: float
+
+    @classmethod
+    def parse(cls, certificate: Any, address: str) -> Self:
+        """`certificate` is the result of `getpeercert`."""
+        subject = {key: value for attributes in certificate["subject"] for key, value in attributes}
+        role, name = subject.get("organizationalUnitName"), subject.get("commonName")
+        if role is None or role not in get_args(Role) or not name:
+            raise PermissionDeniedError(f"the certificate of {address} has no valid identity: OU={role!r}, CN={name!r}")
+        identity, serial_number = Identity(role, name), int(certificate["serialNumber"], 16)
+        revocation_ids = compute_key_revocation_id(serial_number), compute_identity_revocation_id(identity)
+        return cls(identity, revocation_ids, ssl.cert_time_to_seconds(certificate["notAfter"]))
+
+
+class PeerCertificates:
+    def __init__(self) -> None:
+        self._revocation_ids: set[str] = set()
+        self._certificates: weakref.WeakKeyDictionary[Connection, PeerCertificate] = weakref.WeakKeyDictionary()
+        self._latest: dict[Identity, PeerCertificate] = {}
+
+    def add_connection(self, connection: Connection, certificate: PeerCertificate) -> None:
+        self._certificates[connection] = self._latest[certificate.identity] = certificate
+
+    def add_revocations(self, revocation_ids: Iterable[str]) -> None:
+        """Close the connections that `revocation_ids` apply to. A revocation is never removed."""
+        if new_ids := set(revocation_ids) - self._revocation_ids:
+            self._revocation_ids |= new_ids
+            for connection, certificate in list(self._certificates.items()):
+                if self.is_revoked(certificate):
+                    connection.close()
+
+    def is_revoked(self, certificate: PeerCertificate) -> bool:
+        return not self._revocation_ids.isdisjoint(certificate.revocation_ids)
+
+    def check_connection(self, connection: Connection) -> None:
+        if (certificate := self._certificates.get(connection)) and self.is_revoked(certificate):
+            raise PermissionDeniedError(
+                f"the certificate of {connection.peer.role} {connection.peer.name!r} is revoked"
+            )
+
+    def get_expiry_times(self) -> dict[str, float]:
+        """Return the expiry of the certificate that each peer presented last, by `<role> <name>`."""
+        certificates = self._latest.copy()  # The caller may be another thread.
+        return {" ".join(peer): each.expires_at for peer, each in certificates.items() if not self.is_revoked(each)}
