@@ -494,7 +494,8 @@ def test_job_lifecycle_on_real_processes(clients, tmp_path):
     result = holder.download(job_id)
     assert_matches_reference(result, job, rows)
     np.testing.assert_array_equal(result.labels_by_upload["z.npy"], result.labels_[:210_001])
-    assert other_holder.download(job_id).labels_.shape == (0,)
+    with pytest.raises(RefusedError, match="has no upload"):
+        other_holder.download(job_id)
 
     output_directory = tmp_path / "output"
     result.save(output_directory)

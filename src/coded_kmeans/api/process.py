@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import ctypes
 import json
 import logging
 import resource
@@ -19,15 +18,6 @@ from coded_kmeans.net.diagnostics import describe_exception
 from coded_kmeans.net.interface import Network
 
 THREAD_COUNT = 8
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
-
-
-def _retain_freed_memory() -> None:
-    """Have glibc reuse message buffers. By default it returns them to the kernel, which must fault them in again."""
-    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
-        mallopt(_M_MMAP_THRESHOLD, 32 * 2**20)  # The largest value that glibc accepts.
-        mallopt(_M_TRIM_THRESHOLD, 256 * 2**20)
-        mallopt(_M_ARENA_MAX, 1)
 
 
 class JsonFormatter(logging.Formatter):
@@ -63,7 +53,6 @@ def run_service(process_name: str, serve: Callable[[], Awaitable[None]]) -> None
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter(process_name))
     logging.basicConfig(level=logging.INFO, handlers=[handler])
-    _retain_freed_memory()
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # A core dump would put shares and pads on disk.

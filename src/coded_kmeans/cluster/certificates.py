@@ -186,4 +186,6 @@ def write_secret(content: bytes, path: Path) -> None:
     descriptor, temporary_path = tempfile.mkstemp(prefix=f".{path.name}.", dir=path.parent)
     with open(descriptor, "wb") as file:
         file.write(content)
+        file.flush()
+        os.fsync(descriptor)
     os.replace(temporary_path, path)

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 import msgspec
 
 from coded_kmeans.api.control import (
+    HEARTBEAT_SECONDS,
     CoordinatorMessage,
     Decided,
     EndAttempt,
@@ -29,6 +30,8 @@ STALL_SECONDS = 8.0
 """How long an attempt may go without progress when waiting cannot help, for example after a lost message."""
 PAUSED_STALL_SECONDS = 60.0
 """The same when a silent member may still resume and deliver what the others are waiting for."""
+BLOCKED_SECONDS = 1.25
+"""Without progress for this long, an attempt is not using the links."""
 LINGER_SECONDS = 1.0
 REPORTED_LINK_COUNT = 8
 
@@ -77,6 +80,7 @@ class Attempt:
             workers=workers,
             incarnations=tuple(incarnations),
             task=task,
+            late_positions=self._find_late_positions(),
         )
         group_mask = (1 << group.size) - 1
         self._group_masks = [group_mask << start for start in range(0, len(workers), group.size)]
@@ -85,7 +89,21 @@ class Attempt:
         self._finished = self._failed = 0
         self._last_failure = "their connections closed"
         self._error: AttemptLostError | None = None
-        self._started_at = self._loop.time()
+        self._started_at = self._progressed_at = self._loop.time()
+
+    @property
+    def is_blocked(self) -> bool:
+        return self._loop.time() > self._progressed_at + BLOCKED_SECONDS
+
+    def _find_late_positions(self) -> tuple[int, ...]:
+        """Return the members that have missed a heartbeat, and then those that have received the least."""
+        expected_since = self._loop.time() - 1.2 * HEARTBEAT_SECONDS
+        ranks = {
+            position: (min(link.last_seen, expected_since), sum(link.heartbeat.progress.values()))
+            for position, link in self._links.items()
+            if position < self._group.size
+        }
+        return tuple(sorted(ranks, key=ranks.__getitem__)[: self._group.privacy_threshold])
 
     def _broadcast(self, message: CoordinatorMessage) -> None:
         header = msgspec.msgpack.encode(message)
@@ -165,7 +183,7 @@ class Attempt:
             can_waiting_help = live != responsive and self._has_quorums(responsive)
             timeout_seconds = timeout_factor * (PAUSED_STALL_SECONDS if can_waiting_help else STALL_SECONDS)
             if progress != previous or not self._has_quorums(self._get_responsive_positions()):
-                timeout_fraction = 0.0
+                timeout_fraction, self._progressed_at = 0.0, now
             else:  # A long gap means that this process was paused, which says nothing about the workers.
                 timeout_fraction += min(now - checked_at, 10 * TICK_SECONDS) / timeout_seconds
             checked_at = now

@@ -7,8 +7,8 @@ from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable, Sequence
 from typing import Generic, TypeVar
 
+from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.coding.reed_muller import get_conversion_code
 from coded_kmeans.mpc.messages import (
     NO_OWNER,
     DealDecision,
@@ -16,6 +16,7 @@ from coded_kmeans.mpc.messages import (
     Decision,
     PivotAssignment,
     PivotDecision,
+    PivotReport,
     Report,
     build_mask,
     decode_mask,
@@ -51,9 +52,9 @@ class _Holdings(Generic[Item]):
 class _PivotAgreement:
     """Assigns the pivots of one conversion, replaces owners that stay silent, and fixes one deal per pivot."""
 
-    def __init__(self, group: GroupParameters, step: int, dealers: Sequence[int]) -> None:
-        self._group, self._step = group, step
-        code = get_conversion_code(group)
+    def __init__(self, group: GroupParameters, report: PivotReport, dealers: Sequence[int]) -> None:
+        self._group, self._step = group, report.step
+        code = get_conversion_code(group, report.is_prime)
         self._row_count = len(code.pivots)
         self._role_holders = [build_mask(code.get_free_owners(dealers, index)) for index in range(code.rotation_count)]
         self._reported: dict[int, list[int]] = {}  # Ordered by the time of the latest report.
@@ -71,7 +72,9 @@ class _PivotAgreement:
                 self._holdings.masks[round_index, owner] |= 1 << position
         self._reported[position] = list(owners)
 
-    def _assign_pivots(self, pivots: Iterable[int], workers: list[int], now: float) -> PivotAssignment | None:
+    def _assign_pivots(
+        self, pivots: Iterable[int], workers: list[int], now: float, responsive: int
+    ) -> PivotAssignment | None:
         """Give each pivot to one of `workers` that has never had a role in its rotation, evenly."""
         owners = [NO_OWNER] * len(self._candidates)
         loads: Counter[int] = Counter()
@@ -89,14 +92,16 @@ class _PivotAgreement:
             return None
         self._round_count += 1
         self._assigned_at, self._reassign_at = now, None
-        return PivotAssignment(self._step, tuple(owners))
+        late = [each for each in range(self._group.size) if each not in self._reported or not responsive >> each & 1]
+        late.sort(key=lambda position: responsive >> position & 1)
+        return PivotAssignment(self._step, tuple(owners), tuple(late[: self._group.privacy_threshold]))
 
     def decide(self, now: float, responsive: int) -> PivotAssignment | PivotDecision | None:
         workers = [worker for worker in self._reported if responsive >> worker & 1]
         if len(workers) < self._group.quorum:
             return None
         if not self._round_count:
-            return self._assign_pivots(range(len(self._candidates)), workers, now)
+            return self._assign_pivots(range(len(self._candidates)), workers, now, responsive)
         best = [
             max(candidates, key=lambda deal: (self._holdings.count_holders(deal, responsive), deal))
             for candidates in self._candidates
@@ -113,7 +118,7 @@ class _PivotAgreement:
         if now < self._reassign_at:
             return None
         return self._assign_pivots(
-            failed, [worker for worker in workers[::-1] if worker not in self.missing_owners], now
+            failed, [worker for worker in workers[::-1] if worker not in self.missing_owners], now, responsive
         )
 
 
@@ -136,7 +141,7 @@ class Arbiter:
             self._heard[position] |= dealers
             return
         if report.step not in self._conversions:
-            self._conversions[report.step] = _PivotAgreement(self._group, report.step, self._dealers)
+            self._conversions[report.step] = _PivotAgreement(self._group, report, self._dealers)
         self._conversions[report.step].record_report(position, [decode_mask(mask) for mask in report.owners])
 
     def decide(self, now: float, responsive: int) -> list[Decision]:

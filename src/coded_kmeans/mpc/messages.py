@@ -27,6 +27,8 @@ class DealDecision(Topic, frozen=True):
 class PivotReport(Topic, frozen=True):
     """The first report says that the worker has reached this conversion."""
 
+    is_prime: bool
+    """Whether the values are in F_p, which selects the conversion code."""
     owners: tuple[bytes, ...]
     """For each round, the pivot owners whose deal the worker holds."""
 
@@ -36,6 +38,8 @@ class PivotAssignment(Topic, frozen=True):
 
     owners: tuple[int, ...]
     """NO_OWNER for a pivot that takes no part in this round."""
+    late_positions: tuple[int, ...] = ()
+    """Workers that have not reached the conversion. They get their shares as seeds."""
 
 
 class PivotDecision(Topic, frozen=True):

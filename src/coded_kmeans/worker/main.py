@@ -1,11 +1,13 @@
 """The worker process."""
 
+import asyncio
 from pathlib import Path
 
 from coded_kmeans.api.config import ClusterConfig, WorkerConfig, load_config
 from coded_kmeans.api.process import run_service, start_monitoring
 from coded_kmeans.net.tls import TlsNetwork
 from coded_kmeans.storage.objects import ObjectStore
+from coded_kmeans.worker.heap import retain_heap_while_busy
 from coded_kmeans.worker.service import Worker
 
 
@@ -18,6 +20,6 @@ def run_worker(config_path: Path) -> None:
     async def serve() -> None:
         worker = Worker(cluster, config.index, network, objects)
         async with start_monitoring(config, network, worker):
-            await worker.serve(config.listen_address)
+            await asyncio.gather(retain_heap_while_busy(worker.get_sent_bytes), worker.serve(config.listen_address))
 
     run_service(f"worker {config.index}", serve)

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from coded_kmeans.net.interface import Buffer
 from coded_kmeans.worker.attempt import WorkerAttempt
+from coded_kmeans.worker.pair_keys import PairKeys
 
 ATTEMPT_ID_BYTES = 16
 ENDED_ATTEMPT_LIMIT = 4096
@@ -22,12 +23,16 @@ class _EarlyFrames:
 class FrameRouter:
     def __init__(self, early_byte_limit: int) -> None:
         self.attempts: dict[bytes, WorkerAttempt] = {}
+        self.keys = PairKeys()
         self._early: dict[bytes, _EarlyFrames] = {}
         self._early_bytes_left = early_byte_limit
         self._ended: dict[bytes, None] = {}
 
     def route_frame(self, worker_index: int, header: bytes, payload: Buffer) -> None:
         attempt_id, tag = header[:ATTEMPT_ID_BYTES], header[ATTEMPT_ID_BYTES:]
+        if not tag:
+            self.keys.record_key(worker_index, header, payload)
+            return
         if attempt := self.attempts.get(attempt_id):
             attempt.receive(worker_index, tag, payload)
             return
@@ -47,6 +52,16 @@ class FrameRouter:
         early.expiry.cancel()
         self._early_bytes_left += early.byte_count
         return early.frames
+
+    def limit_backlog(self, byte_limit: int) -> None:
+        """Leave the newest attempts while unused messages exceed `byte_limit`. The oldest one always goes on."""
+        byte_count = 0
+        for attempt in list(self.attempts.values()):
+            backlog_bytes = attempt.count_backlog_bytes()
+            if byte_count and backlog_bytes and byte_count + backlog_bytes > byte_limit:
+                attempt.leave("it has fallen too far behind for its memory budget")
+            else:
+                byte_count += backlog_bytes
 
     def is_known(self, attempt_id: bytes) -> bool:
         return attempt_id in self.attempts or attempt_id in self._ended

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.config import BACKLOG_BUDGET_FRACTION, ClusterConfig
 from coded_kmeans.api.control import (
     HEARTBEAT_SECONDS,
     ConnectPeers,
@@ -44,6 +44,8 @@ from coded_kmeans.worker.shares import ShareStore
 INVENTORY_CHUNK_SIZE = 10_000
 MAXIMUM_BACKLOG_BYTES = 64 * 2**20
 """A connection to a coordinator that has stopped reading is closed at this backlog."""
+MINIMUM_BACKLOG_BYTES = 256 * 2**20
+"""Under a small budget, the messages whose size does not depend on the batch size dominate."""
 MAXIMUM_RECONNECT_SECONDS = 1.0
 PEER_BACKLOG_BYTES = 8 * 2**20
 """About the socket buffers of one connection. A resumed worker may read all of them before it reads a plan."""
@@ -75,8 +77,11 @@ class Worker:
             max(cluster.worker_memory_budget_bytes // 2, cluster.group_size * PEER_BACKLOG_BYTES)
         )
         self._mesh = Mesh(network, index, cluster.worker_addresses, self._router.route_frame)
-        self._handler = RequestHandler(cluster, self._store, self._stages, lambda: self._mesh.sent_bytes)
+        self._handler = RequestHandler(cluster, self._store, self._stages, self.get_sent_bytes)
         self._tasks = asyncio.TaskGroup()
+
+    def get_sent_bytes(self) -> int:
+        return self._mesh.sent_bytes
 
     async def serve(self, listen_address: str) -> None:
         """Run until cancelled."""
@@ -84,6 +89,7 @@ class Worker:
         try:
             async with self._tasks:
                 self._tasks.create_task(self._store.scan_forever())
+                self._tasks.create_task(self._limit_backlog_forever())
                 for index in range(len(self._cluster.coordinator_addresses)):
                     self._tasks.create_task(self._follow_coordinator(index))
         finally:
@@ -103,6 +109,12 @@ class Worker:
         for name, stage in self._stages.items():
             yield Sample("stage_seconds_total", stage.seconds, {"stage": name})
             yield Sample("stage_sent_bytes_total", stage.sent_bytes, {"stage": name})
+
+    async def _limit_backlog_forever(self) -> None:
+        byte_limit = max(int(self._cluster.worker_memory_budget_bytes * BACKLOG_BUDGET_FRACTION), MINIMUM_BACKLOG_BYTES)
+        while True:
+            await asyncio.sleep(HEARTBEAT_SECONDS)
+            self._router.limit_backlog(byte_limit)
 
     def _accept_connection(self, connection: Connection) -> None:
         if connection.peer.role == "worker":
@@ -185,7 +197,9 @@ class Worker:
                 if stale is plan:
                     return
         group = self._cluster.group
-        self._router.add_attempt(WorkerAttempt(plan, group, position, self._mesh, self._store, link.send, self._stages))
+        self._router.add_attempt(
+            WorkerAttempt(plan, group, position, self._mesh, self._router.keys, self._store, link.send, self._stages)
+        )
 
     def _broadcast_failure(self, plan: Plan) -> None:
         for link in self._links:
