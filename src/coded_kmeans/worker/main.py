@@ -4,7 +4,7 @@ import asyncio
 from pathlib import Path
 
 from coded_kmeans.api.config import ClusterConfig, WorkerConfig, load_config
-from coded_kmeans.api.process import run_service
+from coded_kmeans.api.process import run_service, start_monitoring
 from coded_kmeans.net.tls import TlsNetwork
 from coded_kmeans.storage.objects import ObjectStore
 from coded_kmeans.worker.heap import retain_heap_while_busy
@@ -19,6 +19,7 @@ def run_worker(config_path: Path) -> None:
 
     async def serve() -> None:
         worker = Worker(cluster, config.index, network, objects)
-        await asyncio.gather(retain_heap_while_busy(worker.get_sent_bytes), worker.serve(config.listen_address))
+        async with start_monitoring(config, network, worker):
+            await asyncio.gather(retain_heap_while_busy(worker.get_sent_bytes), worker.serve(config.listen_address))
 
-    run_service(serve)
+    run_service(f"worker {config.index}", serve)
