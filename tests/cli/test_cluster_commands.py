@@ -35,6 +35,8 @@ def test_job_from_creation_to_deletion(runner, rows, cluster):
     runner.run_command("cluster", "up", "cluster", "--detach")
     (job_id,) = runner.run_command("job", "create", "job.toml", *ADMIN).splitlines()
     assert runner.read_json("job", "status", job_id, *ADMIN)["state"] == "open"
+    assert "profile of the administrator" in runner.read_error("job", "create", "job.toml", *HOLDER_A, exit_status=1)
+    assert "profile of a holder" in runner.read_error("upload", job_id, "a.npy", *ADMIN, exit_status=1)
     np.save(runner.directory / "invalid.npy", np.zeros((5, 3)))
     assert "invalid.npy: row 0, column 2" in runner.read_error("upload", job_id, "invalid.npy", *HOLDER_A)
     for _ in range(2):

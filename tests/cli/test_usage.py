@@ -70,6 +70,14 @@ def test_invalid_value_is_located_and_nothing_is_saved(runner, rows, command, va
 
 
 @pytest.mark.parametrize("command", LOCAL_COMMANDS)
+def test_holders_with_another_column_order_are_refused(runner, rows, command):
+    (runner.directory / "c.csv").write_text("y,x\n1,2\n")
+    error = runner.read_error(*command, "job.toml", "b.parquet", "a.npy", "c.csv", "--output-directory", "out")
+    assert "b.parquet and c.csv differ in the names or order" in error
+    assert not (runner.directory / "out").exists()
+
+
+@pytest.mark.parametrize("command", LOCAL_COMMANDS)
 def test_conflicting_paths_are_refused(runner, rows, command):
     (runner.directory / "labels").mkdir()
     np.save(runner.directory / "labels/b.npy", rows["b"])

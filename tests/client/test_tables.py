@@ -9,6 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from coded_kmeans import InvalidInputError, JobSpec, fit_initial_centers, load_job
+from coded_kmeans.client import csv_source
 from coded_kmeans.client.row_check import FeatureUsage, check_sources
 from coded_kmeans.client.source_files import get_default_name, open_sources
 from coded_kmeans.client.sources import open_source
@@ -37,6 +38,9 @@ def create_parameters(**options):
         b"\n\ny;x\n-2;1.5\n\n0.1;1000\n",
         b"X\tY\r1.5\t-2\r1000\t.1\r",
         b'id|"x"| y |a,b\n"a|\n""b"|"1.5"| -2|\nM\xfcller|1000|0.1|\n',
+        b"x,y,currency\n1.5,-2,SUM\n1000,0.1,SUM\n",
+        b"x,y,name\n1.5,-2,Total\n1000,0.1,Total Energies\n",
+        b'x,y,note\n1.5,-2,5" disk\n1000,0.1,"a,\nTotal,"\n',
         b",x,y,X,\n0,1.5,-2,7,\n1,1000,0.1,7,\n",
     ],
 )
@@ -58,6 +62,11 @@ def test_csv_variants_give_the_same_rows(tmp_path, content):
         (b"x;y\n1;2\n\n3;77,5\n", NAMES, r"row 1 \(0-based index\), column 'y' .* decimal comma"),
         (b"x,y\n1,2\n1,77,5\n", NAMES, "row 1 .* has 3 fields, but the header has 2"),
         (b"x,y\n1,2\n77,\n", NAMES, "row 1, column 1 .*'y'.* is null"),
+        (b"id,x,y\na,1,2\nb,76,2\nTotal,77,4\n\n", NAMES, "last line .* totals in column 'id'"),
+        (b';x;y\r\n0;1;2\r\n"GRAND TOTAL:";77;4', (), "last line .* totals"),
+        (b'x,y,id\n1,2,"a"\n3,4,"77\n5,6,c\n', NAMES, "quote on line 2 from the end is never closed"),
+        (b'x,y,id\n1,2,77\n3,4,"\n5,6,c\n', NAMES, "quote on line 2 from the end"),
+        pytest.param(b'x,y,id\n3,4,"b\n' + b"1,2,a\n" * 750_000, NAMES, "unclosed quote", id="distant-quote"),
         (b"x\n1\n\n77\n", (), "row 1, column 0 .* is null"),
         pytest.param(b"x,y\n" + b"1,2\n" * 500_000 + b"77a,2\n", NAMES, "row 500000 .*'x'", id="second-block"),
     ],
@@ -67,6 +76,25 @@ def test_ambiguous_csv_names_the_cause_and_omits_the_value(tmp_path, content, fe
     with pytest.raises(InvalidInputError, match=message) as error:
         read_rows(tmp_path / "a.csv", feature_names)
     assert "77" not in str(error.value).removeprefix(f"{tmp_path / 'a.csv'}: ")
+
+
+@pytest.mark.parametrize("line_ending", ["\n", "\r\n", "\r"])
+@pytest.mark.parametrize("note", ["a", '"a"', '5" disk', '"a\n1,2,b\n3,4,c"'])
+def test_csv_rows_do_not_depend_on_block_boundaries(tmp_path, monkeypatch, line_ending, note):
+    ids = [note if index > 200 else "a" for index in range(400)]
+    lines = ["", "x,y,id", *(f"{index},{-index},{value}" for index, value in enumerate(ids))]
+    (tmp_path / "a.csv").write_bytes(line_ending.join(lines).encode())
+    for block_bytes in range(40, 70):
+        monkeypatch.setattr(csv_source, "BLOCK_BYTES", block_bytes)
+        blocks, id_blocks = zip(*open_source(tmp_path / "a.csv", NAMES).read_blocks("id"), strict=True)
+        assert np.concatenate(blocks).tolist() == [[index, -index] for index in range(400)]
+        assert pa.chunked_array(id_blocks).to_pylist() == [value.strip('"') for value in ids]
+
+
+def test_nan_in_a_csv_file_is_reported_as_nan(tmp_path):
+    (tmp_path / "a.csv").write_text("x,y\n1,2\n3,NaN\n")
+    with pytest.raises(InvalidInputError, match=r"row 1, column 1 .* is NaN"):
+        check_sources(open_sources(tmp_path / "a.csv"), create_parameters())
 
 
 def test_tables_are_matched_by_name(tmp_path):

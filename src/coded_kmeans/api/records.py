@@ -11,7 +11,7 @@ import msgspec
 from coded_kmeans.api.objects import compute_token, format_object_name
 from coded_kmeans.api.requests import DEFAULT_WINDOW_SECONDS, Segment
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.errors import CodedKMeansError
+from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.shares import count_blocks
 
@@ -76,6 +76,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     receipts: tuple[bytes, ...]
     version: int = 0
     """The number of withdrawn uploads that had the same holder and name."""
+    column_digest: str | None = None
 
     @property
     def upload_id(self) -> str:
@@ -121,6 +122,18 @@ def compute_upload_id(holder: str, name: str, version: int) -> str:
 def list_missing_holders(job: JobRecord, manifests: Iterable[Manifest]) -> tuple[str, ...]:
     holders = {manifest.holder for manifest in manifests}
     return tuple(holder for holder in job.required_holders if holder not in holders)
+
+
+def find_column_digest(manifests: Iterable[Manifest]) -> str | None:
+    return next((manifest.column_digest for manifest in manifests if manifest.column_digest), None)
+
+
+def check_column_digest(source_name: str, column_digest: str | None, expected_digest: str | None) -> None:
+    if column_digest and expected_digest and column_digest != expected_digest:
+        raise InvalidInputError(
+            f"{source_name}: the names or order of the columns differ from an earlier upload to this job, and the job "
+            "has no feature_names to match them by; use the same header as the other holders"
+        )
 
 
 def list_group_segments(manifests: Iterable[Manifest], group_index: int) -> list[Segment]:

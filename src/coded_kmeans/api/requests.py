@@ -100,6 +100,8 @@ class JobStatus(Message, frozen=True, kw_only=True):
     withdrawal_count: int = 0
     window_seconds: float = DEFAULT_WINDOW_SECONDS
     """The time after the seal by which the job should succeed. It is reported, not enforced."""
+    column_digest: str | None = None
+    """The `BeginUpload.column_digest` of the job's uploads, if any has one."""
 
 
 class ListJobs(Message, frozen=True):
@@ -148,6 +150,8 @@ class BeginUpload(Message, frozen=True):
     """A MAC of job id, name and quantized rows under a key that only the holder has. It identifies a retry."""
     withdrawal_count: Annotated[int, msgspec.Meta(ge=0)] = 0
     """From a JobStatus read at the start of the upload. A later withdrawal of `name` invalidates the request."""
+    column_digest: Token | None = None
+    """Of the ordered column names, if the rows are from tables and the job has no `feature_names`."""
 
 
 class PlannedSegment(Message, frozen=True):

@@ -13,6 +13,7 @@ from coded_kmeans.cli.comparison import read_chunks
 from coded_kmeans.cli.progress import show_progress
 from coded_kmeans.client.job_file import JobSpec, load_job
 from coded_kmeans.client.result import RESULT_FORMAT_VERSION, open_atomic_file
+from coded_kmeans.client.source_files import check_column_names
 from coded_kmeans.client.sources import RowSource, open_source
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.quantization import check_rows
@@ -50,6 +51,7 @@ def load_inputs(job_file: Path, data_files: Sequence[Path], output_directory: Pa
                 row_count += len(chunk)
             inputs.append(InputFile(source, row_count, labels_path))
             progress.update(len(inputs), len(data_files))
+    check_column_names([input_file.source for input_file in inputs], job.parameters.feature_names)
     return job, inputs
 
 

@@ -6,6 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import TypeAlias
 
+from coded_kmeans.api.objects import compute_token
 from coded_kmeans.client.sources import RowSource, SourceData, open_source
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
 
@@ -27,14 +28,24 @@ def open_sources(data: UploadData, feature_names: Sequence[str] = ()) -> list[Ro
             sources.append(open_source(file, feature_names))
     if not sources:
         raise InvalidInputError(f"{', '.join(map(str, paths))}: there are no rows")
-    tables = [(source.name, names) for source in sources if (names := getattr(source, "column_names", None))]
-    for name, column_names in tables:
-        if not feature_names and column_names != tables[0][1]:
-            raise InvalidInputError(
-                f"{name} and {tables[0][0]} differ in the names or order of their columns, "
-                "and the job has no feature_names to match them by"
-            )
+    check_column_names(sources, feature_names)
     return sources
+
+
+def check_column_names(sources: Sequence[RowSource], feature_names: Sequence[str]) -> str | None:
+    """Refuse tables that are matched by position and have different columns. Return the digest of their names."""
+    source_names_by_digest = {
+        compute_token(*map(str.casefold, column_names)): source.name
+        for source in sources
+        if not feature_names and (column_names := getattr(source, "column_names", None))
+    }
+    if len(source_names_by_digest) > 1:
+        first_name, second_name, *_ = source_names_by_digest.values()
+        raise InvalidInputError(
+            f"{first_name} and {second_name} differ in the names or order of their columns, "
+            "and the job has no feature_names to match them by"
+        )
+    return next(iter(source_names_by_digest), None)
 
 
 def get_default_name(data: UploadData) -> str | None:

@@ -21,7 +21,7 @@ from coded_kmeans.api.requests import (
 from coded_kmeans.client.scanned_rows import ScannedRows, compute_fingerprint, compute_mac
 from coded_kmeans.client.session import ProgressCallback, Session
 from coded_kmeans.client.share_writer import ShareWriter, StoredEncoding
-from coded_kmeans.client.source_files import UploadData, get_default_name, open_sources
+from coded_kmeans.client.source_files import UploadData, check_column_names, get_default_name, open_sources
 from coded_kmeans.client.task_scope import TaskScope
 from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.errors import InvalidInputError, UnavailableError
@@ -55,7 +55,8 @@ async def upload_rows(
     if name is None:
         name = f"array-{compute_mac(fingerprint_key, 'name', job_id, rows.digests[-1])}"
     fingerprint = compute_fingerprint(fingerprint_key, job_id, name, rows.digests[-1])
-    request = BeginUpload(job_id, name, rows.row_count, fingerprint, status.withdrawal_count)
+    column_digest = check_column_names(sources, status.parameters.feature_names)
+    request = BeginUpload(job_id, name, rows.row_count, fingerprint, status.withdrawal_count, column_digest)
     receipt = await _Upload(session, request, rows, on_progress).run()
     on_progress(rows.row_count, rows.row_count)
     return msgspec.structs.replace(receipt, clipped_value_count=rows.clipped_value_count)

@@ -68,7 +68,7 @@ def choose_groups(
         raise InvalidInputError(
             f"{thresholds} need groups of {2 * max(privacy_threshold, fault_threshold) + fault_threshold + 1} "
             f"workers, and workers plus slots are limited to {POINT_COUNT} per group; "
-            f"lower them (both at most 84 and equal works)"
+            f"lower them, for example to equal values of at most 84"
         )
     if worker_count < groups[0].size:
         advice = f"use at least {groups[0].size} workers"

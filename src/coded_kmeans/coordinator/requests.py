@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from coded_kmeans.api.records import list_missing_holders
+from coded_kmeans.api.records import find_column_digest, list_missing_holders
 from coded_kmeans.api.requests import (
     AddRevocations,
     BeginUpload,
@@ -134,7 +134,10 @@ class RequestHandler:
                 records = {REVOCATION_PREFIX + revocation_id: True for revocation_id in revocation_ids}
                 await context.catalog.write_in_chunks({}, encode_records(records))
                 return Done()
-        raise PermissionDeniedError(f"{peer.role} {peer.name!r} may not send {type(request).__name__} requests")
+        raise PermissionDeniedError(
+            f"{peer.role} {peer.name!r} may not send {type(request).__name__} requests; "
+            f"use the profile of {'a holder' if peer.role == 'admin' else 'the administrator'}"
+        )
 
     async def _get_progress(self, job_id: str) -> JobProgress:
         await lifecycle.read_current_job(self._context, job_id)
@@ -178,6 +181,7 @@ class RequestHandler:
             missing_holders=list_missing_holders(job, progress.manifests),
             withdrawal_count=len(job.withdrawals),
             window_seconds=job.window_seconds,
+            column_digest=find_column_digest(progress.manifests),
         )
 
     def _locate_result(self, holder: str, progress: JobProgress, iteration: int | None) -> ResultLocation:

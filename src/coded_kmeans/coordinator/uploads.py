@@ -5,7 +5,7 @@ import itertools
 
 import msgspec
 
-from coded_kmeans.api.records import JobRecord, Manifest, compute_upload_id
+from coded_kmeans.api.records import JobRecord, Manifest, check_column_digest, compute_upload_id, find_column_digest
 from coded_kmeans.api.requests import (
     BeginUpload,
     CommitUpload,
@@ -74,6 +74,9 @@ class UploadService:
             raise InvalidInputError(f"job {job.job_id} has reached the limit of {MAXIMUM_UPLOAD_COUNT} uploads")
         if upload.row_count > (row_limit := MAXIMUM_UPLOAD_SEGMENTS * job.segment_row_count):
             raise InvalidInputError(f"one upload to this job is limited to {row_limit} rows; split it into several")
+        if upload.column_digest:  # Every commit changes the job's revision, so concurrent uploads cannot both pass.
+            expected_digest = find_column_digest(await context.catalog.read_manifests(job.job_id))
+            check_column_digest(f"upload {upload.name!r}", upload.column_digest, expected_digest)
         return job, revision
 
     async def _allocate_segments(self, job: JobRecord, upload: BeginUpload) -> Allocation:
@@ -166,6 +169,7 @@ class UploadService:
                 segments=tuple(segments),
                 receipts=tuple(encoding.receipts for encoding in encodings),
                 version=_get_version(job, holder, upload),
+                column_digest=upload.column_digest,
             )
             job = msgspec.structs.replace(
                 job, row_count=job.row_count + upload.row_count, upload_count=job.upload_count + 1

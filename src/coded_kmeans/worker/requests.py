@@ -52,6 +52,10 @@ class RequestHandler:
                 return Done(), await self._read_labels(peer.name, job_id, iteration, segment_names)
             case "admin", GetMetrics():
                 return await asyncio.to_thread(self._measure_process), b""
+            case "holder", StoreShare(kind="centers"):
+                raise PermissionDeniedError(
+                    f"holder {peer.name!r} may not create a job; use the profile of the administrator"
+                )
         raise PermissionDeniedError(f"{peer.role} {peer.name!r} may not send this {type(request).__name__} request")
 
     async def _store_share(self, owner: Identity, request: StoreShare, payload: Buffer) -> None:
