@@ -1,6 +1,7 @@
 """CSV files, named columns, data frames, directories, clipping and initial centers. No cluster is involved."""
 
 import json
+import traceback
 from decimal import Decimal
 
 import numpy as np
@@ -171,3 +172,15 @@ def test_fitted_centers_are_never_outliers_or_repeated_rows():
     for unusable_rows in (rows[:30], np.ones((500, 3))):
         with pytest.raises(InvalidInputError, match="use more rows"):
             fit_initial_centers(unusable_rows, cluster_count=2)
+
+
+def test_traceback_of_an_unconvertible_frame_quotes_no_value():
+    value = "-".join(["secret", "value"])
+
+    class Frame:
+        def __arrow_c_stream__(self, requested_schema=None):
+            raise ValueError(f"could not convert {value!r}")
+
+    with pytest.raises(InvalidInputError, match="cannot convert") as error:
+        open_source(Frame())
+    assert value not in "".join(traceback.format_exception(error.value))

@@ -6,6 +6,7 @@ from datetime import UTC, datetime, timedelta
 import pytest
 
 from coded_kmeans.api.requests import ChangeJob, CommitUpload, UploadPlan, UploadReceipt, WithdrawUpload
+from coded_kmeans.cli.options import resolve_job_id
 from coded_kmeans.errors import CodedKMeansError, NotFoundError, PermissionDeniedError, RefusedError
 from tests.cli.support import wait_until
 from tests.coordinator.support import ADMIN, COORDINATOR, HOLDER_A, HOLDER_B, ROWS, TIMEOUT_SECONDS, start_cluster
@@ -78,6 +79,32 @@ def test_withdrawal_survives_metadata_loss(method):
         cluster.assert_result(sealed_job, 2, {"b": ROWS["b"]})
 
 
+def test_upload_that_replaced_a_withdrawn_one_keeps_its_receipt_after_a_restore():
+    with start_cluster() as cluster:
+        loss, holder, job_id = MetadataLoss(cluster, "restore"), cluster.clients["a"], cluster.create_job()
+        loss.save()
+        holder.withdraw_upload(job_id, "rows")
+        receipt = holder.upload(job_id, ROWS["a"], name="rows")
+        cluster.finish_job(job_id)
+        wait_until(lambda: not any(cluster.list_objects(index, job_id, "job") for index in range(4)))
+        loss.apply()
+        cluster.start_processes()
+        assert holder.upload(job_id, ROWS["a"], name="rows") == receipt
+
+
+def test_upload_order_survives_two_metadata_losses_after_withdrawals():
+    with start_cluster() as cluster:
+        holder, job_id = cluster.clients["a"], cluster.create_job()
+        for client in (holder, cluster.clients["b"]):
+            client.withdraw_upload(job_id, "rows")
+        for name, rows in (("first", ROWS["a"][:50]), ("second", ROWS["a"][50:])):
+            holder.upload(job_id, rows, name=name)
+            MetadataLoss(cluster, "wipe").apply()
+            cluster.start_processes()
+        assert [upload.name for upload in holder.list_uploads(job_id)] == ["first", "second"]
+        cluster.finish_job(job_id, {"a": ROWS["a"]})
+
+
 def test_required_holders_block_the_seal_and_fail_the_job_at_the_cutoff(cluster):
     cutoff = datetime.now(UTC) + timedelta(seconds=6)
     expiring_job = cluster.create_job(holders="", required_holders=["b"], cutoff=cutoff)
@@ -97,3 +124,10 @@ def test_name_means_the_newest_job(cluster):
     assert cluster.clients["a"].get_status("nightly").job_id == newest_job
     with pytest.raises(NotFoundError, match="'monthly'"):
         cluster.admin.get_status("monthly")
+
+
+def test_job_named_latest_takes_precedence_over_the_newest_job(cluster):
+    named_job, newest_job = cluster.create_job(holders="", name="latest"), cluster.create_job(holders="")
+    assert resolve_job_id(cluster.admin, "latest") == named_job
+    cluster.admin.delete_job(named_job)
+    assert resolve_job_id(cluster.admin, "latest") == newest_job

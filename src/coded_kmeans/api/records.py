@@ -59,6 +59,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     withdrawals: tuple[Withdrawal, ...] = ()
     """Append-only."""
     window_seconds: float = DEFAULT_WINDOW_SECONDS
+    suspect_sequences: tuple[int, ...] = ()
+    """The `sequence` of each upload whose shares may have failed the job. Upload names are not public."""
 
     @property
     def withdrawn_ids(self) -> set[str]:

@@ -59,12 +59,12 @@ def create_data(
 
 
 def resolve_job_id(client: "Client", job_id: str) -> str:
-    """Replace `latest` by the id of the most recently created job."""
+    """Replace `latest` by the id of the newest job, unless it is a job's name, as which every command reads it."""
     if job_id != "latest":
         return job_id
     if not (jobs := client.list_jobs()):
         raise NotFoundError("the cluster has no job")
-    return jobs[-1].job_id
+    return ([job for job in jobs if job.name == job_id] or jobs)[-1].job_id
 
 
 def convert_mebibytes(mebibytes: int | None) -> int | None:

@@ -108,7 +108,7 @@ class FrameSource(TableSource):
             self._table = pa.table(frame)
         except (TypeError, ValueError, pa.ArrowException) as error:
             # pyarrow's message may quote a value, which is secret.
-            raise InvalidInputError(f"{self.name}: pyarrow cannot convert it ({type(error).__name__})") from error
+            raise InvalidInputError(f"{self.name}: pyarrow cannot convert it ({type(error).__name__})") from None
         self._select_columns(self._table.schema, self._table.num_rows, feature_names)
 
     def _read_batches(self, names: list[str]) -> Iterator[pa.RecordBatch]:

@@ -128,7 +128,7 @@ class GroupDriver:
                     timing = ready.row_count, started_at, context.get_time()
                     await self._record_result(TaskResult(key, attempt_id, self._group_index, *timing))
                     return
-            await fail_job(context, key.job_id, reason, self._fence)
+            await fail_job(context, ready, reason, self._fence)
             await context.view.refresh()
         except UnavailableError as error:
             logger.warning("%s: %s", key, error)

@@ -8,7 +8,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from coded_kmeans.api.objects import format_uploaded_name
+from coded_kmeans.api.objects import format_uploaded_name, parse_object_name
 from coded_kmeans.api.records import JobRecord, list_group_segments, list_missing_holders
 from coded_kmeans.api.requests import INITIAL_CENTERS_KEY, CreateJob
 from coded_kmeans.coordinator.catalog import (
@@ -18,7 +18,7 @@ from coded_kmeans.coordinator.catalog import (
     format_data_prefix,
 )
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.coordinator.progress import JobProgress
+from coded_kmeans.coordinator.progress import JobProgress, ReadyTask
 from coded_kmeans.coordinator.sizing import choose_batch_block_limit, choose_batch_sizes, choose_segment_block_count
 from coded_kmeans.coordinator.storage_checks import check_free_disk, find_missing_objects, has_receipt_quorum
 from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError
@@ -76,7 +76,8 @@ async def create_job(context: Context, creator: Identity, request: CreateJob) ->
 def _change_state(
     job: JobRecord, state: Literal["running", "failed", "cancelled"], ended_at: float | None, reason: str | None = None
 ) -> JobRecord:
-    return replace(job, state=state, reason=reason, ended_at=ended_at, state_version=job.state_version + 1)
+    version = job.state_version + 1
+    return replace(job, state=state, reason=reason, ended_at=ended_at, state_version=version, suspect_sequences=())
 
 
 async def _seal_record(context: Context, job: JobRecord) -> JobRecord:
@@ -140,11 +141,13 @@ async def change_job(context: Context, job_id: str, action: str) -> None:
             return
 
 
-async def fail_job(context: Context, job_id: str, reason: str, fence: Mapping[str, int]) -> None:
-    job, revision = await context.catalog.read(JOB_PREFIX + job_id, JobRecord)
-    if job and job.state == "running":
-        failed = _change_state(job, "failed", reason=reason, ended_at=context.get_time())
-        await context.catalog.write_job(failed, revision, fence=fence)
+async def fail_job(context: Context, ready: ReadyTask, reason: str, fence: Mapping[str, int]) -> None:
+    """Fail the job of `ready`, whose input shares are inconsistent, and record the uploads that they depend on."""
+    await context.view.refresh()
+    if (progress := context.view.jobs.get(ready.key.job_id)) and progress.job.state == "running":
+        failed = _change_state(progress.job, "failed", reason=reason, ended_at=context.get_time())
+        failed = replace(failed, suspect_sequences=progress.list_input_sequences(ready.task))
+        await context.catalog.write_job(failed, progress.revision, fence=fence)
 
 
 async def commit_iteration(context: Context, progress: JobProgress, fence: Mapping[str, int]) -> None:
@@ -160,14 +163,15 @@ async def commit_iteration(context: Context, progress: JobProgress, fence: Mappi
 
 
 async def delete_job(context: Context, job_id: str, revision: int | None = None) -> None:
-    """Replace the job by a tombstone, which releases its objects on the workers. `revision` makes it conditional."""
+    """Replace the job by a tombstone, which releases its objects on the workers. `revision` makes it conditional.
+
+    A job that was never created can be deleted too, if a worker holds shares under `job_id`.
+    """
     catalog, key = context.catalog, JOB_PREFIX + job_id
-    try:
-        await catalog.read_job(job_id)
-    except NotFoundError:  # The tombstone is read second, so that a concurrent deletion cannot be missed.
-        if not await catalog.store.get(TOMBSTONE_PREFIX + job_id):
-            raise
-    else:
+    # The tombstone is read second, so that a concurrent deletion cannot be missed.
+    if (is_stored := await catalog.store.get(key)) or not await catalog.store.get(TOMBSTONE_PREFIX + job_id):
+        if not is_stored and not any(parse_object_name(name)[0] == job_id for name in context.registry.holders):
+            raise NotFoundError(f"job {job_id} does not exist")
         conditions = {} if revision is None else {key: revision}
         if await catalog.write(conditions, {key: None, TOMBSTONE_PREFIX + job_id: context.get_time()}) is None:
             return

@@ -126,6 +126,15 @@ class JobProgress:
         tasks = [*self._iterate_assignments(committed), *self._iterate_update_tasks()]
         return [task for task in [*tasks, *self._iterate_assignments(committed + 1)] if task.key not in self.results]
 
+    def list_input_sequences(self, task: JobTask) -> tuple[int, ...]:
+        """Return the `sequence` of each upload that has rows in the batch of `task`, or of all for another task."""
+        names = set(task.inputs)
+        return tuple(
+            manifest.sequence
+            for manifest in self.manifests
+            if not isinstance(task, AssignTask) or any(segment.object_name in names for segment in manifest.segments)
+        )
+
     def build_next_commit(self) -> Commit | None:
         iteration = self.job.committed_iteration + 1
         centers = _require_all([self._get_centers(iteration, index) for index in range(self.cluster.group_count)])

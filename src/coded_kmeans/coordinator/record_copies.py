@@ -37,7 +37,15 @@ def iterate_job_records(progress: JobProgress) -> Iterator[tuple[str, object]]:
     if job.sealed_at is None:
         yield from ((format_manifest_name(job.job_id, manifest), manifest) for manifest in progress.manifests)
     else:
-        sealed_job = replace(job, state="running", committed_iteration=0, ended_at=None, reason=None, state_version=0)
+        sealed_job = replace(
+            job,
+            state="running",
+            committed_iteration=0,
+            ended_at=None,
+            reason=None,
+            state_version=0,
+            suspect_sequences=(),
+        )
         yield format_commit_name(job.job_id, 0), Seal(sealed_job, progress.manifests)
         yield from ((format_commit_name(job.job_id, commit.iteration), commit) for commit in progress.commits)
 

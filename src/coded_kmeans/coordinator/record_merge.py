@@ -95,9 +95,12 @@ async def _merge_manifests(
     lost_names = {f"{job_id}/manifest-{suffix}" for suffix in _list_suffixes(names, job_id, "manifest")}
     lost_names -= {format_manifest_name(job_id, manifest) for manifest in known}
     lost = [await read_record(name, Manifest) for name in sorted(lost_names)]
-    ordered = [*known, *sorted(lost, key=lambda manifest: manifest.sequence)]
-    ordered = [manifest for manifest in ordered if manifest.upload_id not in withdrawn_ids]
-    return tuple(replace(manifest, sequence=sequence) for sequence, manifest in enumerate(ordered))
+    merged: list[Manifest] = []
+    for manifest in [*known, *sorted(lost, key=lambda manifest: manifest.sequence)]:
+        if manifest.upload_id not in withdrawn_ids:
+            # The workers' copies are immutable, so a lower `sequence` would sort a later upload before them.
+            merged.append(replace(manifest, sequence=max(manifest.sequence, merged[-1].sequence + 1 if merged else 0)))
+    return tuple(merged)
 
 
 async def merge_job(context: Context, job_id: str, names: Collection[str], read_record: RecordReader) -> Writes:
@@ -128,7 +131,7 @@ async def merge_job(context: Context, job_id: str, names: Collection[str], read_
         writes[format_commit_key(job_id, iteration)] = await read_record(format_commit_name(job_id, iteration), Commit)
 
     if iteration == job.parameters.iteration_count:
-        job = replace(job, state="succeeded", reason=None, ended_at=context.get_time())
+        job = replace(job, state="succeeded", reason=None, suspect_sequences=(), ended_at=context.get_time())
     elif job.state in ("open", "running"):
         job = replace(job, state="running" if seal else "open")
     writes[JOB_PREFIX + job_id] = replace(
@@ -137,6 +140,7 @@ async def merge_job(context: Context, job_id: str, names: Collection[str], read_
         upload_count=manifests[-1].sequence + 1 if manifests else 0,
         batch_sizes=seal.job.batch_sizes if seal else (),
         sealed_at=seal.job.sealed_at if seal else None,
+        withdrawals=(seal.job if seal else job).withdrawals,
         committed_iteration=iteration,
     )
     return writes

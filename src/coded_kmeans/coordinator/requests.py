@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from coded_kmeans.api.records import list_missing_holders
+from coded_kmeans.api.records import JobRecord, list_missing_holders
 from coded_kmeans.api.requests import (
     AddRevocations,
     BeginUpload,
@@ -44,7 +44,7 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.progress import JobProgress
 from coded_kmeans.coordinator.record_copies import RecordPublisher
 from coded_kmeans.coordinator.recovery import Recovery
-from coded_kmeans.coordinator.uploads import UploadService, get_receipt
+from coded_kmeans.coordinator.uploads import UploadService
 from coded_kmeans.coordinator.withdrawals import withdraw_upload
 from coded_kmeans.errors import InvalidInputError, NotFoundError, PermissionDeniedError, RefusedError, UnavailableError
 from coded_kmeans.mpc.messages import decode_mask
@@ -158,17 +158,20 @@ class RequestHandler:
     def _describe_job(self, peer: Identity, progress: JobProgress) -> JobStatus:
         job = progress.job
         pause_reason = self._find_pause_reason(job.job_id) if job.state == "running" else None
+        receipts = {
+            each.sequence: UploadReceipt(
+                each.holder, each.name if peer.role == "admin" or each.holder == peer.name else "", each.row_count
+            )
+            for each in progress.manifests
+        }
         return JobStatus(
             job_id=job.job_id,
             state="paused" if pause_reason else job.state,
             committed_iteration=job.committed_iteration,
-            reason=pause_reason or job.reason,
+            reason=pause_reason or _describe_failure(job, receipts),
             parameters=job.parameters,
             row_count=job.row_count,
-            uploads=tuple(
-                receipt if peer.role == "admin" or receipt.holder == peer.name else replace(receipt, name="")
-                for receipt in map(get_receipt, progress.manifests)
-            ),
+            uploads=tuple(receipts.values()),
             completed_row_passes=progress.completed_row_passes,
             cutoff=job.cutoff,
             created_at=job.created_at,
@@ -250,3 +253,18 @@ class RequestHandler:
             changed = placement.replace_worker(context.cluster, worker_index, spares)
             if await context.catalog.write({PLACEMENT_KEY: revision}, {PLACEMENT_KEY: changed}):
                 return
+
+
+def _describe_failure(job: JobRecord, receipts: dict[int, UploadReceipt]) -> str | None:
+    """`receipts` has the uploads by `sequence`, with only the names that the caller may see."""
+    if not (suspect_sequences := set(job.suspect_sequences)):
+        return job.reason
+    uploads = ", ".join(
+        f"{receipt.name!r} of holder {receipt.holder}" if receipt.name else f"an upload of holder {receipt.holder}"
+        for sequence, receipt in receipts.items()
+        if sequence in suspect_sequences
+    )
+    return (
+        f"{job.reason}; the task's inputs depend on these uploads: {uploads}. "
+        "If a retry fails too, one of them probably has invalid shares: upload the rows to a new job"
+    )

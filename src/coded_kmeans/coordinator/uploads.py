@@ -39,7 +39,7 @@ class Allocation(msgspec.Struct, frozen=True):
     segments: tuple[tuple[int, int], ...]
 
 
-def get_receipt(manifest: Manifest) -> UploadReceipt:
+def _create_receipt(manifest: Manifest) -> UploadReceipt:
     return UploadReceipt(manifest.holder, manifest.name, manifest.row_count)
 
 
@@ -65,7 +65,7 @@ class UploadService:
                     f"job {job.job_id} already has an upload named {upload.name!r} with other rows; "
                     "withdraw it or use another name"
                 )
-            return get_receipt(manifest)
+            return _create_receipt(manifest)
         if job.state != "open":
             cause = f"is {job.state}" if job.sealed_at is None else "is sealed"
             raise RefusedError(f"job {job.job_id} {cause}, so upload {upload.name!r} is not part of it")
@@ -173,7 +173,7 @@ class UploadService:
             records = {format_upload_key(job.job_id, "manifest/", holder.name, upload.name): manifest}
             # The condition on the allocation makes the refusal above final for a delayed duplicate of this request.
             if await context.catalog.write_job(job, revision, records, {allocation_key: allocation_revision}):
-                return get_receipt(manifest)
+                return _create_receipt(manifest)
         return await self.commit_upload(holder, request)
 
 

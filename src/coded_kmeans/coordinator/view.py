@@ -75,7 +75,8 @@ class MetadataView:
                 return
             # Read first: a reconciliation activates its generation after its other writes.
             generation, generation_revision = await catalog.read_generation()
-            if version < self._highest_version:  # The store was rolled back, so revisions may repeat.
+            # After a loss of metadata, revisions may repeat and an iteration may be committed with other objects.
+            if version < self._highest_version or generation.generation_id != self.generation.generation_id:
                 self.stored_jobs, self._confirmed_generation_id = {}, None
             self._highest_version = version
             (placement, _), jobs, tombstones, revocations, leases, coordinators = await asyncio.gather(

@@ -1,0 +1,58 @@
+"""The metadata view and the job progress that it holds, on an in-memory store."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from coded_kmeans.api.control import AssignTask, UpdateTask
+from coded_kmeans.api.records import Commit, JobRecord, Manifest
+from coded_kmeans.api.requests import Segment
+from coded_kmeans.coordinator.catalog import GENERATION_KEY, JOB_PREFIX, Catalog, Generation, format_commit_key
+from coded_kmeans.coordinator.progress import JobProgress
+from coded_kmeans.coordinator.view import MetadataView
+from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.net.peer_certificates import PeerCertificates
+from tests.simulation.metadata import MemoryDatabase, MemoryStore
+from tests.simulation.scenario import draw_scenario
+from tests.simulation.scheduler import run_in_virtual_time
+
+CLUSTER = draw_scenario(0).cluster
+JOB = JobRecord(
+    job_id="0",
+    parameters=JobParameters(
+        cluster_count=1, iteration_count=1, precision_bits=1, lower_bounds=(0,), upper_bounds=(1,)
+    ),
+    initial_centers=(),
+    segment_row_count=1,
+    batch_block_limit=1,
+    cutoff=None,
+    created_at=0,
+)
+
+
+def test_view_that_missed_a_recovery_keeps_no_commit_of_the_previous_generation():
+    """Garbage collection deletes every object of a succeeded job that the view's commits do not name."""
+
+    async def refresh_across_generations():
+        catalog = Catalog(MemoryStore(MemoryDatabase(asyncio.get_running_loop().time)))
+        view = MetadataView(CLUSTER, catalog, PeerCertificates())
+        job = replace(JOB, state="succeeded", sealed_at=1.0, committed_iteration=1)
+        for generation_id in ("old", "new"):
+            commit = Commit(1, (f"0/centers-{generation_id}",), ())
+            records = {JOB_PREFIX + "0": job, format_commit_key("0", 1): commit}
+            await catalog.write({}, records | {GENERATION_KEY: Generation(generation_id, "active")})
+            await view.refresh()
+            view.confirm_generation()
+            assert view.jobs["0"].commits == (commit,)
+
+    run_in_virtual_time(refresh_across_generations())
+
+
+def test_assignment_depends_only_on_the_uploads_of_its_batch():
+    manifests = tuple(
+        Manifest(holder="a", name=name, sequence=sequence, fingerprint="", segments=(Segment(name, 0, 1),), receipts=())
+        for sequence, name in ((0, "0/rows-0"), (2, "0/rows-2"))
+    )
+    progress = JobProgress(CLUSTER, JOB, 1, manifests, (), {})
+    assert progress.list_input_sequences(AssignTask(JOB.parameters, ("0/rows-2",), 1, "", True, True)) == (2,)
+    assert progress.list_input_sequences(UpdateTask(JOB.parameters, 2, (), "")) == (0, 2)
