@@ -3,6 +3,7 @@
 Command modules import their dependencies inside the commands, so each command loads only what it uses.
 """
 
+import os
 import signal
 import sys
 from types import FrameType
@@ -41,6 +42,8 @@ app.add_typer(synthetic_commands.app, name="synthetic")
 
 
 def main() -> NoReturn:
+    # By default, each OpenBLAS thread busy-waits for 2**28 cycles after numpy's import and after every call.
+    os.environ.setdefault("OPENBLAS_THREAD_TIMEOUT", "4")
     for signal_number in INTERRUPT_SIGNALS:
         if signal_number != signal.SIGHUP or signal.getsignal(signal_number) != signal.SIG_IGN:  # Preserves nohup.
             signal.signal(signal_number, _raise_interrupt)
