@@ -51,15 +51,24 @@ class _Peer:
 
 
 class Mesh:
-    """One worker's connections. `on_frame` receives the sender's index, the header and the payload."""
+    """One worker's connections. `on_frame` receives the sender's index, the header and the payload.
+
+    `on_connected` is called when a new connection leaves no peer that needs one.
+    """
 
     def __init__(
-        self, network: Network, own_index: int, addresses: Sequence[str], on_frame: Callable[[int, bytes, Buffer], None]
+        self,
+        network: Network,
+        own_index: int,
+        addresses: Sequence[str],
+        on_frame: Callable[[int, bytes, Buffer], None],
+        on_connected: Callable[[], None] = lambda: None,
     ) -> None:
         self._network = network
         self._own_index = own_index
         self._addresses = addresses
         self._on_frame = on_frame
+        self._on_connected = on_connected
         self._peers: dict[int, _Peer] = {}
         self._is_closed = False
         self._last_connect_time = float("-inf")
@@ -139,6 +148,8 @@ class Mesh:
         frames, peer.pending_frames = peer.pending_frames, []
         for frame in frames:
             self.send(peer.index, *frame)
+        if not any(other.needs_connection for other in self._peers.values()):
+            self._on_connected()
 
     def _remove_connection(self, peer: _Peer, connection: Connection) -> None:
         peer.connections.remove(connection)

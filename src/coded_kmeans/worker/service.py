@@ -73,7 +73,7 @@ class Worker:
         self._router = FrameRouter(
             max(cluster.worker_memory_budget_bytes // 2, cluster.group_size * PEER_BACKLOG_BYTES)
         )
-        self._mesh = Mesh(network, index, cluster.worker_addresses, self._router.route_frame)
+        self._mesh = Mesh(network, index, cluster.worker_addresses, self._router.route_frame, self._broadcast_heartbeat)
         self._handler = RequestHandler(cluster, self._store, self._stages, self.get_sent_bytes)
         self._tasks = asyncio.TaskGroup()
 
@@ -109,6 +109,15 @@ class Worker:
         for link in self._links:
             link.send(change)
 
+    def _send_heartbeat(self, link: _CoordinatorLink) -> None:
+        peers = encode_mask(build_mask(self._mesh.get_connected_peers()))
+        progress = {attempt.plan.attempt_id: attempt.measure_progress() for attempt in self._get_attempts(link)}
+        link.send(Heartbeat(link.incarnation, self._store.free_bytes, peers, progress))
+
+    def _broadcast_heartbeat(self) -> None:
+        for link in self._links:
+            self._send_heartbeat(link)
+
     async def _follow_coordinator(self, index: int) -> None:
         address, identity = self._cluster.coordinator_addresses[index], Identity("coordinator", str(index))
         delay = 0.0
@@ -130,9 +139,7 @@ class Worker:
         self._links.append(link)
         try:
             while not link.connection.is_closed:
-                peers = encode_mask(build_mask(self._mesh.get_connected_peers()))
-                progress = {attempt.plan.attempt_id: attempt.measure_progress() for attempt in self._get_attempts(link)}
-                link.send(Heartbeat(link.incarnation, self._store.free_bytes, peers, progress))
+                self._send_heartbeat(link)
                 await asyncio.sleep(HEARTBEAT_SECONDS)
         finally:
             self._links.remove(link)
