@@ -24,16 +24,23 @@ class Reconciler:
         self._loop = asyncio.get_running_loop()
         self._next_collection_time = 0.0
 
-    async def reconcile_workers(self) -> None:
+    async def send_peers(self) -> None:
         context = self._context
         if context.view.changed.count == 0:
             return
-        own_workers = 0
-        for group_index, members in enumerate(context.view.placement.groups):
+        for members in context.view.placement.groups:
             for link in filter(None, map(context.registry.links.get, members)):
                 if self._sent_peers.get(link) != members:
                     link.send(ConnectPeers(members))
                     self._sent_peers[link] = members
+
+    async def reconcile_workers(self) -> None:
+        context = self._context
+        if context.view.changed.count == 0:
+            return
+        await self.send_peers()
+        own_workers = 0
+        for group_index, members in enumerate(context.view.placement.groups):
             lease = context.view.leases.get(format_group_resource(group_index))
             if lease is None or lease.coordinator_index == context.index:
                 own_workers |= context.registry.get_responsive_mask(members)

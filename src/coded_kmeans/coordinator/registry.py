@@ -63,6 +63,7 @@ class WorkerRegistry:
         """For each object, the mask of the indexes of the connected workers that hold it."""
         self.attempt_handlers: dict[bytes, Callable[[WorkerLink, Reported | Finished | Failed], None]] = {}
         self.changed = ChangeSignal()
+        self.link_added = ChangeSignal()
 
     def accept(self, connection: Connection) -> None:
         name = connection.peer.name
@@ -118,6 +119,7 @@ class WorkerRegistry:
             previous.connection.close()
         self.links[link.index] = link
         self._update_holders(link.index, sorted(link.objects), ())
+        self.link_added.notify()
 
     def _remove_link(self, link: WorkerLink) -> None:
         if self.links.get(link.index) is link:

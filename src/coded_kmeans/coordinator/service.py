@@ -57,6 +57,7 @@ class Coordinator:
                 tasks.create_task(repeat_forever(leases.update_leases, view.changed, PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(self._recovery.advance_recovery, ChangeSignal(), POLL_SECONDS))
                 tasks.create_task(repeat_forever(reconciler.reconcile_workers, view.changed, PERIOD_SECONDS))
+                tasks.create_task(repeat_forever(reconciler.send_peers, context.registry.link_added, PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(self._apply_deadlines, view.changed, PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(self._finish_deletions, ChangeSignal(), RENEWAL_SECONDS))
         finally:
