@@ -16,7 +16,7 @@ from coded_kmeans.errors import UnavailableError
 
 BASE_TIMEOUT_SECONDS = 120.0
 TIMEOUT_SECONDS_PER_WORKER = 2.0
-POLL_SECONDS = 0.1
+POLL_SECONDS = 0.02
 
 
 @contextmanager
