@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import logging
 import resource
 import signal
@@ -29,4 +30,5 @@ def run_service(serve: Callable[[], Awaitable[None]]) -> None:
         with contextlib.suppress(asyncio.CancelledError):
             await task
 
+    gc.freeze()  # Full collections, including those at exit, then skip the objects of imported modules.
     uvloop.run(serve_until_signal())
