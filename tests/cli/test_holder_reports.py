@@ -21,8 +21,8 @@ class StubHolder:
     source: object
     results: dict
 
-    def download_result(self, job_id, iteration):
-        return self.results[iteration]
+    def download_iterations(self, job_id, iterations):
+        return (self.results[iteration] for iteration in iterations)
 
 
 @pytest.fixture(autouse=True)

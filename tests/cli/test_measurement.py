@@ -24,8 +24,8 @@ class StubHolder:
     source: object
     results: dict
 
-    def download_result(self, job_id, iteration):
-        return self.results[iteration]
+    def download_iterations(self, job_id, iterations):
+        return (self.results[iteration] for iteration in iterations)
 
 
 @pytest.mark.parametrize("iteration", [1, 2])

@@ -1,8 +1,9 @@
 """Comparison of every holder's centers and labels with centralized Lloyd, at every iteration."""
 
+import copy
+import itertools
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from functools import partial
 from typing import Any
 
 import numpy as np
@@ -44,23 +45,28 @@ def compare_with_reference(
 ) -> list[Comparison]:
     """Compare `final_results`, and a download of each earlier iteration, with the reference."""
     reference, iteration_count = Reference(job.parameters, job.initial_centers), job.parameters.iteration_count
+    references: dict[int, Reference] = {}
 
-    def compare_holder(iteration: int, index: int) -> tuple[int, int]:
-        holder = holders[index]
-        result = final_results[index] if iteration == iteration_count else holder.download_result(job_id, iteration)
-        chunks = read_chunks(job, holder.source)
-        return count_center_mismatches(reference, result), _count_label_mismatches(reference, result, chunks)
+    def compare_holder(index: int) -> list[tuple[int, int]]:
+        """Return the center and label mismatch counts of each iteration."""
+        holder, counts = holders[index], []
+        results = itertools.chain(holder.download_iterations(job_id, range(1, iteration_count)), [final_results[index]])
+        for expected, result in zip(references.values(), results, strict=True):
+            label_count = _count_label_mismatches(expected, result, read_chunks(job, holder.source))
+            counts.append((count_center_mismatches(expected, result), label_count))
+        return counts
 
-    comparisons = []
-    with show_progress("Comparing with the reference") as progress:
+    with show_progress("Running centralized Lloyd") as progress:
         for iteration in range(1, iteration_count + 1):
             reference.run_iteration(read_chunks(job, *(holder.source for holder in holders)))
-            center_counts, label_counts = zip(
-                *map_holders(partial(compare_holder, iteration), len(holders)), strict=True
-            )
-            comparisons.append(Comparison(iteration, max(center_counts), sum(label_counts)))
+            references[iteration] = copy.deepcopy(reference)
             progress.update(iteration, iteration_count)
-    return comparisons
+    with show_progress("Comparing with the reference") as progress:
+        holder_counts = map_holders(compare_holder, len(holders), progress)
+    return [
+        Comparison(iteration, max(centers for centers, _ in counts), sum(labels for _, labels in counts))
+        for iteration, *counts in zip(references, *holder_counts, strict=True)
+    ]
 
 
 def check_comparisons(comparisons: Sequence[Comparison]) -> None:

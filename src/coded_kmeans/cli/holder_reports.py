@@ -18,6 +18,7 @@ import numpy as np
 from coded_kmeans.cli.comparison import count_center_mismatches, read_chunks
 from coded_kmeans.cli.holders import Holder
 from coded_kmeans.client.job_file import JobSpec
+from coded_kmeans.client.result import Result
 from coded_kmeans.client.synthetic import SyntheticData
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.reference import Reference, Totals
@@ -49,13 +50,13 @@ def verify_holder(job_id: str, job: JobSpec, data: SyntheticData, holder: Holder
     with ExitStack() as stack:
         label_files = [stack.enter_context(tempfile.TemporaryFile()) for _ in references[1:]]
 
-        def download_iteration(iteration: int) -> tuple[int, int]:
-            result = holder.download_result(job_id, iteration)
+        def store_result(iteration: int, result: Result) -> tuple[int, int]:
             references[iteration].quantized_centers = result.quantized_centers
             result.labels_.astype(LABEL_DTYPE, copy=False).tofile(label_files[iteration - 1])
             return count_center_mismatches(references[iteration], result), len(result.labels_)
 
-        downloads = [download_iteration(iteration) for iteration in range(1, len(references))]
+        results = holder.download_iterations(job_id, range(1, len(references)))
+        downloads = [store_result(iteration, result) for iteration, result in enumerate(results, start=1)]
         totals, match_counts = _scan_rows(job, holder, references, label_files)
     row_count = data.holder_row_counts[holder_index]
     iterations = [

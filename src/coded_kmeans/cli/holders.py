@@ -1,7 +1,7 @@
 """The steps of a job on behalf of several holders and an administrator. They need only the clients' profiles."""
 
 import os
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
@@ -29,9 +29,15 @@ class Holder:
         with Client(self.profile) as client:
             client.upload(job_id, self.source, name=UPLOAD_NAME, on_progress=on_progress)
 
-    def download_result(self, job_id: str, iteration: int | None = None) -> Result:
+    def download_result(self, job_id: str) -> Result:
         with Client(self.profile) as client:
-            return client.download(job_id, iteration=iteration)
+            return client.download(job_id)
+
+    def download_iterations(self, job_id: str, iterations: Iterable[int]) -> Iterator[Result]:
+        """Yield one result at a time, over the same connections."""
+        with Client(self.profile) as client:
+            for iteration in iterations:
+                yield client.download(job_id, iteration=iteration)
 
 
 def create_holders(profile_directory: Path, sources: Sequence[RowSource]) -> list[Holder]:
