@@ -32,6 +32,8 @@ from coded_kmeans.net.interface import Network
 
 DEFAULT_TIMEOUT_SECONDS = 60.0
 MAXIMUM_POLL_INTERVAL_SECONDS = 0.2
+POLL_BACKOFF_FACTOR = 1.03
+"""The poll interval is then the initial delay plus 3% of the time already waited."""
 METRICS_TIMEOUT_SECONDS = 10.0
 
 StatusCallback: TypeAlias = Callable[[JobStatus], None]
@@ -153,7 +155,7 @@ class AsyncClient:
     ) -> JobStatus:
         job_id = await self._resolve_job(job_id)
         status: JobStatus | None = None
-        delays = generate_backoff_delays(MAXIMUM_POLL_INTERVAL_SECONDS)
+        delays = generate_backoff_delays(MAXIMUM_POLL_INTERVAL_SECONDS, POLL_BACKOFF_FACTOR)
         try:
             async with asyncio.timeout(timeout_seconds) as timeout:
                 while True:

@@ -12,11 +12,11 @@ INITIAL_BACKOFF_SECONDS = 0.02
 MAXIMUM_BACKOFF_SECONDS = 1.0
 
 
-def generate_backoff_delays(maximum_seconds: float = MAXIMUM_BACKOFF_SECONDS) -> Iterator[float]:
+def generate_backoff_delays(maximum_seconds: float = MAXIMUM_BACKOFF_SECONDS, factor: float = 2.0) -> Iterator[float]:
     delay_seconds = INITIAL_BACKOFF_SECONDS
     while True:
         yield delay_seconds
-        delay_seconds = min(2 * delay_seconds, maximum_seconds)
+        delay_seconds = min(factor * delay_seconds, maximum_seconds)
 
 
 class Peer:
