@@ -9,7 +9,7 @@ from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.errors import InvalidInputError
 
 DEFAULT_MEMORY_BUDGET_BYTES = 5 * 2**30
-BACKLOG_BUDGET_FRACTION = 0.5
+BACKLOG_BUDGET_FRACTION = 0.45
 """The part of the budget that a worker which has fallen behind may fill with messages. One whole batch fits in it."""
 
 
@@ -47,15 +47,18 @@ class Profile(Config, frozen=True, kw_only=True):
     private_key: Path
 
 
-class WorkerConfig(Profile, frozen=True, kw_only=True):
+class ServiceConfig(Profile, frozen=True, kw_only=True):
     index: int
     listen_address: str
+    monitoring_address: str | None = None
+    """`host:port` of `/metrics` and `/health`. None disables them."""
+
+
+class WorkerConfig(ServiceConfig, frozen=True, kw_only=True):
     data_directory: Path
 
 
-class CoordinatorConfig(Profile, frozen=True, kw_only=True):
-    index: int
-    listen_address: str
+class CoordinatorConfig(ServiceConfig, frozen=True, kw_only=True):
     data_directory: Path
     """Holds `metadata.sqlite` when `etcd_endpoints` is empty."""
     etcd_endpoints: tuple[str, ...] = ()

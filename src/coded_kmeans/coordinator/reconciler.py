@@ -7,7 +7,7 @@ from coded_kmeans.api.control import ConnectPeers, DeleteObjects
 from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.leases import format_group_resource
-from coded_kmeans.coordinator.progress import JobProgress
+from coded_kmeans.coordinator.progress import HOME_GROUP_INDEX, JobProgress
 from coded_kmeans.coordinator.record_copies import RecordPublisher, has_durable_records
 from coded_kmeans.coordinator.registry import WorkerLink
 from coded_kmeans.mpc.messages import build_mask, iterate_mask
@@ -28,11 +28,14 @@ class Reconciler:
         context = self._context
         if context.view.changed.count == 0:
             return
-        for members in context.view.placement.groups:
+        groups = context.view.placement.groups
+        for group_index, members in enumerate(groups):
+            # Totals and centers move between the home group and each other group.
+            peers = sum(groups, ()) if group_index == HOME_GROUP_INDEX else members + groups[HOME_GROUP_INDEX]
             for link in filter(None, map(context.registry.links.get, members)):
-                if self._sent_peers.get(link) != members:
-                    link.send(ConnectPeers(members))
-                    self._sent_peers[link] = members
+                if self._sent_peers.get(link) != peers:
+                    link.send(ConnectPeers(peers))
+                    self._sent_peers[link] = peers
 
     async def reconcile_workers(self) -> None:
         context = self._context
@@ -44,6 +47,9 @@ class Reconciler:
             lease = context.view.leases.get(format_group_resource(group_index))
             if lease is None or lease.coordinator_index == context.index:
                 own_workers |= context.registry.get_responsive_mask(members)
+        if context.view.revocation_ids:  # Spares enforce them too.
+            all_workers = context.registry.get_responsive_mask(list(context.registry.links))
+            self._publisher.publish_records(all_workers, job_id="")
         self._publisher.publish_records(own_workers)
         if self._loop.time() >= self._next_collection_time:
             self._next_collection_time = self._loop.time() + COLLECTION_SECONDS
