@@ -89,7 +89,7 @@ class CsvSource(TableSource):
         """pyarrow accepts a quote that is still open at the end of the file, which hides all later records."""
         before, quote, after = tail.rpartition(b'"')
         separators = f"{self._header.delimiter}\r\n".encode()
-        if quote and before[-1:] in separators and (after[:1] not in separators or quote not in before):
+        if before and before[-1] in separators and (after[:1] not in separators or quote not in before):
             line_count = len((quote + after).splitlines())
             raise InvalidInputError(f"{self.name}: the quote on line {line_count} from the end is never closed")
 

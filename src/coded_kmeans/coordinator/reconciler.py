@@ -24,11 +24,10 @@ class Reconciler:
         self._loop = asyncio.get_running_loop()
         self._next_collection_time = 0.0
 
-    async def reconcile_workers(self) -> None:
+    async def send_peers(self) -> None:
         context = self._context
         if context.view.changed.count == 0:
             return
-        own_workers = 0
         groups = context.view.placement.groups
         for group_index, members in enumerate(groups):
             # Totals and centers move between the home group and each other group.
@@ -37,6 +36,14 @@ class Reconciler:
                 if self._sent_peers.get(link) != peers:
                     link.send(ConnectPeers(peers))
                     self._sent_peers[link] = peers
+
+    async def reconcile_workers(self) -> None:
+        context = self._context
+        if context.view.changed.count == 0:
+            return
+        await self.send_peers()
+        own_workers = 0
+        for group_index, members in enumerate(context.view.placement.groups):
             lease = context.view.leases.get(format_group_resource(group_index))
             if lease is None or lease.coordinator_index == context.index:
                 own_workers |= context.registry.get_responsive_mask(members)
