@@ -18,6 +18,7 @@ from coded_kmeans.cli import (
     job_commands,
     local_commands,
     metadata_commands,
+    plan_command,
     synthetic_commands,
 )
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
@@ -34,6 +35,7 @@ app = typer.Typer(
     context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 120},
 )
 app.add_typer(local_commands.app)
+app.add_typer(plan_command.app)
 app.add_typer(holder_commands.app)
 app.add_typer(cluster_commands.process_app)
 app.add_typer(cluster_commands.app, name="cluster")

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.requests import Encoding
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.coordinator.sizing import count_block_bytes
+from coded_kmeans.coordinator.sizing import count_disk_bytes
 from coded_kmeans.errors import RefusedError
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.mpc.messages import decode_mask
@@ -18,9 +18,7 @@ INVENTORY_WAIT_SECONDS = 5.0
 
 def check_free_disk(context: Context, group_index: int, parameters: JobParameters, block_count: int) -> None:
     """Refuse `block_count` blocks and their results if more than S workers are known to lack the space."""
-    center_bytes = parameters.cluster_count * (parameters.feature_count + 1) * 8
-    result_bytes = parameters.iteration_count * (block_count * parameters.label_bits + 2 * center_bytes)
-    byte_count = block_count * count_block_bytes(parameters) + result_bytes + RESERVED_DISK_BYTES
+    byte_count = count_disk_bytes(parameters, block_count) + RESERVED_DISK_BYTES
     links = [context.registry.links.get(index) for index in context.get_members(group_index)]
     full_workers = [link.index for link in links if link and link.heartbeat.free_bytes < byte_count]
     if len(full_workers) > context.cluster.fault_threshold:

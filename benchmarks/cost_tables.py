@@ -1,0 +1,74 @@
+"""Prints the Markdown tables of docs/cost.md: predictions, or with --measure, local runs next to their predictions."""
+
+import argparse
+import json
+import subprocess
+import sys
+from typing import Any
+
+NIGHTLY_JOB = {"rows": 600_000_000, "iterations": 20, "workers": 300, "privacy-threshold": 15, "fault-threshold": 15}
+VARIED_OPTIONS = {
+    "privacy-threshold": (1, 3, 7, 15),
+    "precision-bits": (8, 12, 16, 20, 24),
+    "group-size": (50, 60, 75, 100, 150),
+}
+LOCAL_JOB = {"rows": 50_000, "holders": 4, "workers": 24, "group-size": 24}
+MEASURED_OPTIONS = (
+    {"privacy-threshold": 1},
+    {"privacy-threshold": 3},
+    {"privacy-threshold": 7},
+    {"precision-bits": 8},
+    {"group-size": 12},
+)
+
+
+def run_command(command: str, options: dict[str, int]) -> Any:
+    arguments = [f"--{name}={value}" for name, value in options.items()]
+    return json.loads(subprocess.check_output([sys.executable, "-m", "coded_kmeans", command, "--json", *arguments]))
+
+
+def print_row(*cells: object) -> None:
+    print("|", " | ".join(map(str, cells)), "|", flush=True)
+
+
+def print_header(*titles: str) -> None:
+    print_row(*titles)
+    print("|---" * len(titles) + "|")
+
+
+def print_predictions(name: str, values: tuple[int, ...]) -> None:
+    titles = "Groups", "kB per row-pass", "Hops per batch", "Hops per update", "Predicted hours", "With pauses"
+    print_header(f"`--{name}`", *titles)
+    for value in values:
+        plan = run_command("plan", NIGHTLY_JOB | {name: value})
+        print_row(
+            value,
+            f"{plan['group_count']} of {plan['group_size']}",
+            f"{plan['bytes_per_row_pass'] / 1000:.1f}",
+            plan["batch_hop_count"],
+            plan["update_hop_count"],
+            *(f"{plan[key] / 3600:.1f}" for key in ("job_seconds", "paused_job_seconds")),
+        )
+    print()
+
+
+def print_measurements() -> None:
+    print_header("Option", "Predicted kB per row-pass", "Measured")
+    for options in MEASURED_OPTIONS:
+        reports = [run_command(command, LOCAL_JOB | options) for command in ("plan", "benchmark")]
+        label = " ".join(f"`--{name} {value}`" for name, value in options.items())
+        print_row(label, *(f"{report['bytes_per_row_pass'] / 1000:.1f}" for report in reports))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--measure", action="store_true", help="Run `benchmark` on 24 local workers.")
+    if parser.parse_args().measure:
+        print_measurements()
+    else:
+        for name, values in VARIED_OPTIONS.items():
+            print_predictions(name, values)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,95 @@
+"""`plan` against recorded measurements, against a local run, and on jobs that a cluster would refuse."""
+
+import json
+from pathlib import Path
+
+import pytest
+from typer.testing import CliRunner
+
+from coded_kmeans.cli.main import app
+from coded_kmeans.coordinator import sizing
+
+REPORT_PATH = Path(__file__).parents[2] / "benchmarks" / "results" / "150-machines.json"
+LARGE_GROUP = "--workers 150 --privacy-threshold 15 --fault-threshold 15"
+
+
+def predict(arguments):
+    result = CliRunner().invoke(app, ["plan", "--json", *arguments.split()], catch_exceptions=False)
+    return json.loads(result.stdout)
+
+
+def assert_predictions(prediction, measurements, tolerance=0.2):
+    for key, values in measurements.items():
+        for value in values:
+            assert prediction[key] == pytest.approx(value, rel=tolerance), key
+
+
+@pytest.fixture
+def recorded_concurrency(monkeypatch):
+    """The runs on separate machines had two batches in flight."""
+    monkeypatch.setattr(sizing, "BATCHES_IN_FLIGHT", 2)
+
+
+def test_plan_matches_150_machines(recorded_concurrency):
+    report = json.loads(REPORT_PATH.read_text())
+    # This budget gives the recorded 6 batches. The run's budget of 5632 MiB gave 5, rounded up to an even count.
+    prediction = predict(f"--rows 42000000 --iterations 5 {LARGE_GROUP} --worker-memory 5120")
+    assert prediction["batches_per_group"] == 6
+    measurements = {
+        "pass_seconds": [report["pass_seconds"][1]],
+        "paused_pass_seconds": report["pass_seconds"][2:5],
+        "last_pass_seconds": [report["pass_seconds"][5]],
+        "update_seconds": report["update_seconds"],
+        "paused_job_seconds": [report["seal_to_end_seconds"]],
+        "upload_seconds": [14.8],
+        "bytes_per_row_pass": [report["bytes_per_row_pass"]],
+        "peak_worker_bytes": [1.6 * 2**30, 1.9 * 2**30],
+        "paused_peak_worker_bytes": [report["peak_worker_bytes"]],
+    }
+    assert_predictions(prediction, measurements)
+    assert_predictions(prediction, {"full_pass_bytes_per_row": [40_100]}, tolerance=0.01)
+
+
+def test_plan_matches_50_machines(recorded_concurrency):
+    prediction = predict("--rows 3260000 --workers 50 --privacy-threshold 5 --fault-threshold 5 --worker-memory 2600")
+    assert (prediction["batches_per_group"], prediction["batch_row_count"]) == (2, 1_630_000)
+    assert_predictions(prediction, {"pass_seconds": [12.7], "peak_worker_bytes": [2**30]})
+
+
+def test_plan_matches_a_local_run(runner):
+    arguments = "--rows 40000 --holders 2 --features 4 --clusters 8 --workers 6 --privacy-threshold 1"
+    arguments += " --fault-threshold 0 --worker-memory 32"
+    prediction, report = predict(arguments), runner.read_json("benchmark", *arguments.split())
+    assert 2 * prediction["batches_per_group"] == report["batch_count"] > 2
+    assert_predictions(prediction, {"bytes_per_row_pass": [report["bytes_per_row_pass"]]}, tolerance=0.1)
+
+
+def test_network_options_scale_time_but_not_traffic():
+    job = f"--rows 100000000 {LARGE_GROUP}"
+    fast = predict(f"{job} --worker-megabytes-per-second 200 --hop-milliseconds 10")
+    slow = predict(f"{job} --worker-megabytes-per-second 100 --hop-milliseconds 20")
+    for key, value in fast.items():
+        assert slow[key] == pytest.approx(value * (2 if key.endswith("_seconds") else 1)), key
+
+
+def test_table_shows_units(runner):
+    lines = runner.run_command("plan", "--rows", 600_000_000, "--iterations", 20, *LARGE_GROUP.split()).splitlines()
+    last_words = {line.split()[0]: line.split()[-1] for line in lines}
+    assert (last_words["job_seconds"], last_words["job_bytes"], last_words["group_size"]) == ("h", "TiB", "150")
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected"),
+    [
+        (("--workers", 5), "use at least 10 workers"),
+        (("--precision-bits", 30), "precision_bits <="),
+        (("--rows", 10**14), "cluster sums would overflow"),
+        (("--clusters", 10**9), "cluster_count must be between 1 and 1024"),
+        (("--features", 10**12), "--features must be at most 4096"),
+        (("--holders", 5000), "--holders must be at most 4096"),
+        (("--worker-megabytes-per-second", 0), "--worker-megabytes-per-second"),
+        (("--hop-milliseconds", "inf"), "--hop-milliseconds"),
+    ],
+)
+def test_plan_refuses_an_invalid_job(runner, arguments, expected):
+    assert expected in runner.read_error("plan", *arguments)
