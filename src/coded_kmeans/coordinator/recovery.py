@@ -56,6 +56,14 @@ class Recovery:
         reason = self._describe_missing_quorum(self._get_reporting_mask()) or "in progress"
         raise UnavailableError(f"the coordinator is reconciling the metadata with the workers' records: {reason}")
 
+    @property
+    def is_in_progress(self) -> bool:
+        """Whether requests are unavailable now, but will become available without further workers or a restore."""
+        view = self._context.view
+        if view.is_reconciled or view.generation.state == "restoring":
+            return False
+        return self._describe_missing_quorum(self._get_reporting_mask()) is None
+
     def _get_reporting_mask(self) -> int:
         return build_mask(self._context.registry.links)
 

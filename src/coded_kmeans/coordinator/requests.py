@@ -222,6 +222,8 @@ class RequestHandler:
             for index in registry.get_responsive_workers(members):
                 if not responsive & ~decode_mask(registry.links[index].heartbeat.connected_peers) & ~(1 << index):
                     ready.append(index)
+        if self._recovery.is_in_progress:  # A client that waits for readiness sends its first request next.
+            ready.clear()
         quorum = context.cluster.group.quorum
         margins = tuple(context.count_responsive(index) - quorum for index in range(context.cluster.group_count))
         return ClusterStatus(
