@@ -41,7 +41,7 @@ changes, and for none with 24 workers.
 | `simulate`, 10,000 rows | 4.70, 5.24, 5.93 | 5.02, 4.51 |
 | `cluster up --detach` | 1.77, 1.65, 1.66 | 1.50, 0.95 |
 | `job create`, `upload`, `job seal`, `job wait`, `download` | 5.05, 5.38, 4.71 | 5.30, 4.84 |
-| The same five, user CPU time | 8.4, 8.6, 8.8 | 2.3, 2.1 |
+| The same five, user CPU time | 8.5, 8.6, 8.8 | 2.3, 2.1 |
 | `job status` | 0.68, 0.57, 0.36 | 0.49, 0.53 |
 | The same job through the Python client | 2.76, 2.50, 2.51 | 3.09, 2.76 |
 

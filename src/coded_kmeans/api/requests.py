@@ -51,7 +51,7 @@ class ClusterStatus(Message, frozen=True):
     spare_workers: tuple[int, ...]
     responsive_workers: tuple[int, ...]
     ready_workers: tuple[int, ...]
-    """Responsive workers that are connected to every responsive member of their group."""
+    """Responsive workers that are connected to every responsive member of their group. Empty during a recovery."""
     quorum_margins: tuple[int, ...] = ()
     """For each group, the responsive workers minus the quorum. Jobs pause while one is negative."""
     certificate_expiry_times: dict[str, float] = msgspec.field(default_factory=dict)
