@@ -43,6 +43,13 @@ def test_invalid_arguments_exit_2_and_create_nothing(runner, arguments, expected
     assert list(runner.directory.rglob("*")) == [runner.temporary_directory]
 
 
+def test_interrupt_before_the_command_starts_has_no_traceback():
+    script = "import signal, typer; typer.main.get_command = lambda _: signal.raise_signal(signal.SIGINT)"
+    command = [sys.executable, "-c", f"{script}; from coded_kmeans.cli.main import main; main()"]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert (result.returncode, result.stderr) == (1, "error: interrupted\n")
+
+
 def test_reference_writes_lloyds_result(runner, rows):
     runner.run_command("reference", "job.toml", "a.npy", "b.parquet", "--output-directory", "out")
     assert_result(runner.directory / "out", rows, 2, {"labels/a.npy": "a", "labels/b.npy": "b"})

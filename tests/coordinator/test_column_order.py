@@ -29,7 +29,10 @@ def test_first_table_fixes_the_columns_until_it_is_withdrawn(cluster):
     holder_a.withdraw_upload(job_id, "rows")
     holder_b.upload(job_id, create_table("b", "xy"))
     holder_a.upload(job_id, create_table("a", "XY"))
-    cluster.finish_job(job_id)
+    result = holder_a.download(cluster.finish_job(job_id))
+    assert result.predict(create_table("a", "xy")).tolist() == result.labels_.tolist()
+    with pytest.raises(InvalidInputError, match=MESSAGE):
+        result.predict(create_table("a", "yx"))
 
 
 def test_commit_is_refused_after_a_concurrent_upload_with_other_columns(cluster):

@@ -135,6 +135,7 @@ class ResultLocation(Message, frozen=True):
     """The caller's uploads by name, in the order of their acknowledgement, with segments in row order."""
     unverified_workers: tuple[int, ...] = ()
     """Not to be read from: they missed a reconciliation, so their commit records may name other objects."""
+    column_digest: str | None = None
 
 
 # Requests to a coordinator, from a holder.

@@ -57,6 +57,8 @@ def main() -> NoReturn:
     except typer.TyperException as error:
         command_path = context.command_path if (context := getattr(error, "ctx", None)) else PROGRAM_NAME
         _exit_with_error(f"{error.format_message()} (see `{command_path} --help`)", error.exit_code)
+    except KeyboardInterrupt:  # Before typer has started the command.
+        exit_status = TYPER_INTERRUPT_STATUS
     except InvalidInputError as error:
         _exit_with_error(str(error), 2)
     except (CodedKMeansError, OSError) as error:

@@ -13,17 +13,15 @@ import numpy as np
 from coded_kmeans.api import requests
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.objects import JobId
-from coded_kmeans.api.records import check_column_digest
 from coded_kmeans.api.requests import ClusterStatus, JobStatus, TaskTiming, UploadReceipt, WorkerMetrics
 from coded_kmeans.client.download import download_result
 from coded_kmeans.client.job_file import JobSpec, load_job
 from coded_kmeans.client.peers import generate_backoff_delays
 from coded_kmeans.client.result import Result
 from coded_kmeans.client.row_check import RowCheck, check_sources
-from coded_kmeans.client.scanned_rows import format_source_names
 from coded_kmeans.client.session import ProgressCallback, Session
 from coded_kmeans.client.share_writer import ShareWriter, StoredEncoding
-from coded_kmeans.client.source_files import UploadData, check_column_names, open_sources
+from coded_kmeans.client.source_files import UploadData, open_sources
 from coded_kmeans.client.task_scope import TaskScope
 from coded_kmeans.client.upload import upload_rows
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError, NotFoundError, UnavailableError
@@ -100,9 +98,7 @@ class AsyncClient:
 
     async def check_upload(self, job_id: str, data: UploadData) -> RowCheck:
         status = await self.get_status(job_id)
-        sources = await asyncio.to_thread(open_sources, data, status.parameters.feature_names)
-        column_digest = check_column_names(sources, status.parameters.feature_names)
-        check_column_digest(format_source_names(sources), column_digest, status.column_digest)
+        sources = await asyncio.to_thread(open_sources, data, status.parameters.feature_names, status.column_digest)
         return await asyncio.to_thread(check_sources, sources, status.parameters)
 
     async def list_uploads(self, job_id: str) -> list[requests.StoredUpload]:

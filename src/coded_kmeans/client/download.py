@@ -67,6 +67,7 @@ class _Download:
                 await scope.wait_for_tasks()
         row_counts = [sum(segment.row_count for segment in segments) for segments in location.uploads.values()]
         return Result(
+            column_digest=location.column_digest,
             job_id=self._job_id,
             parameters=location.parameters,
             iteration=location.iteration,

@@ -34,6 +34,8 @@ class Result:
     """In input order. Several uploads are concatenated in the order of their acknowledgement."""
     labels_by_upload: dict[str, NDArray[np.int32]] = field(repr=False)
     """Views of `labels_` by upload name, in the same order."""
+    column_digest: str | None = field(default=None, repr=False)
+    """Of the column names of the job's uploads, if they were tables that were matched by position."""
 
     def create_reference(self) -> Reference:
         """Return centralized Lloyd at this iteration's centers."""
@@ -45,7 +47,8 @@ class Result:
 
     def predict(self, data: UploadData) -> NDArray[np.int32]:
         """Return each row's nearest center, with the job's validation, quantization and tie rule. It runs locally."""
-        chunks = read_quantized_chunks(open_sources(data, self.parameters.feature_names), self.parameters)
+        sources = open_sources(data, self.parameters.feature_names, self.column_digest)
+        chunks = read_quantized_chunks(sources, self.parameters)
         reference = self.create_reference()
         return np.concatenate([np.empty(0, np.int32), *(reference.assign(rows) for rows, _ in chunks)])
 

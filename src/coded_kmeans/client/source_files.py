@@ -7,16 +7,24 @@ from pathlib import Path
 from typing import TypeAlias
 
 from coded_kmeans.api.objects import compute_token
+from coded_kmeans.api.records import check_column_digest
 from coded_kmeans.client.sources import RowSource, SourceData, open_source
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
 
 UploadData: TypeAlias = SourceData | Sequence[str | os.PathLike[str]]
 
 
-def open_sources(data: UploadData, feature_names: Sequence[str] = ()) -> list[RowSource]:
+def open_sources(
+    data: UploadData, feature_names: Sequence[str] = (), expected_column_digest: str | None = None
+) -> list[RowSource]:
     """Return the sources in row order. Among several files, those with a valid header and no rows are omitted."""
-    if not (paths := _list_paths(data)):
-        return [open_source(data, feature_names)]  # type: ignore[arg-type]
+    paths = _list_paths(data)
+    sources = _open_files(paths, feature_names) if paths else [open_source(data, feature_names)]  # type: ignore[arg-type]
+    check_column_digest(sources[0].name, check_column_names(sources, feature_names), expected_column_digest)
+    return sources
+
+
+def _open_files(paths: list[Path], feature_names: Sequence[str]) -> list[RowSource]:
     files: dict[str, Path] = {}
     for file in (file for path in paths for file in _iterate_files(path)):
         if (real_path := os.path.realpath(file)) in files:
@@ -28,7 +36,6 @@ def open_sources(data: UploadData, feature_names: Sequence[str] = ()) -> list[Ro
             sources.append(open_source(file, feature_names))
     if not sources:
         raise InvalidInputError(f"{', '.join(map(str, paths))}: there are no rows")
-    check_column_names(sources, feature_names)
     return sources
 
 

@@ -202,7 +202,10 @@ class RequestHandler:
             raise PermissionDeniedError(f"holder {holder!r} has no upload in job {job.job_id}")
         view = self._context.view
         unverified_workers = view.generation.unverified_workers
-        return ResultLocation(iteration, job.parameters, view.placement.groups, uploads, unverified_workers)
+        column_digest = find_column_digest(progress.manifests)
+        return ResultLocation(
+            iteration, job.parameters, view.placement.groups, uploads, unverified_workers, column_digest
+        )
 
     async def _list_tasks(self, job_id: str) -> TaskList:
         await self._context.catalog.read_job(job_id)
