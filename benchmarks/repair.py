@@ -20,7 +20,8 @@ import psutil
 from coded_kmeans import Client
 from coded_kmeans.client.synthetic import SyntheticData
 from coded_kmeans.cluster.launcher import LocalCluster
-from coded_kmeans.cluster.temporary import start_temporary_cluster, wait_until_ready
+from coded_kmeans.cluster.readiness import wait_until_ready
+from coded_kmeans.cluster.temporary import start_temporary_cluster
 from coded_kmeans.lloyd.reference import Reference
 
 TIMEOUT_SECONDS = 1800

@@ -10,7 +10,7 @@ import pytest
 from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, load_config
 from coded_kmeans.client.sync_client import Client
 from coded_kmeans.cluster.launcher import LocalCluster
-from coded_kmeans.cluster.temporary import wait_until_ready
+from coded_kmeans.cluster.readiness import wait_until_ready
 from coded_kmeans.errors import UnavailableError
 from tests.cli.support import SMALL_CLUSTER, assert_result, wait_until
 

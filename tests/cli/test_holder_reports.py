@@ -1,6 +1,6 @@
 """The verification that is split over holders must find every kind of wrong result."""
 
-from dataclasses import dataclass, replace
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -11,18 +11,10 @@ from coded_kmeans.client.result import Result
 from coded_kmeans.client.synthetic import SyntheticData
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.reference import Reference
+from tests.cli.support import StubHolder
 
 DATA = SyntheticData(seed=0, row_count=2000, holder_count=2, feature_count=2, cluster_count=3)
 JOB = DATA.create_job(2)
-
-
-@dataclass
-class StubHolder:
-    source: object
-    results: dict
-
-    def download_iterations(self, job_id, iterations):
-        return (self.results[iteration] for iteration in iterations)
 
 
 @pytest.fixture(autouse=True)

@@ -1,7 +1,7 @@
 """The benchmark's verification, arithmetic and pause schedule."""
 
 import subprocess
-from dataclasses import dataclass, replace
+from dataclasses import replace
 
 import numpy as np
 import psutil
@@ -16,16 +16,7 @@ from coded_kmeans.client.result import Result
 from coded_kmeans.client.synthetic import SyntheticData
 from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.lloyd.reference import Reference
-from tests.cli.support import count_paused, wait_until
-
-
-@dataclass
-class StubHolder:
-    source: object
-    results: dict
-
-    def download_iterations(self, job_id, iterations):
-        return (self.results[iteration] for iteration in iterations)
+from tests.cli.support import StubHolder, count_paused, wait_until
 
 
 @pytest.mark.parametrize("iteration", [1, 2])

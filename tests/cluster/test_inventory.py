@@ -11,6 +11,7 @@ from coded_kmeans.cluster.directory import initialize_bundles
 from coded_kmeans.cluster.etcd import MemberConfig, build_member_command
 from coded_kmeans.cluster.inventory import Inventory
 from coded_kmeans.coordinator.catalog import Placement
+from coded_kmeans.coordinator.replacement import assign_spare
 from coded_kmeans.errors import InvalidInputError, RefusedError
 
 
@@ -94,7 +95,7 @@ def test_replacement_counts_current_and_former_members():
     )
 
     def replace_worker(placement, worker_index):
-        return placement.replace_worker(cluster, worker_index, placement.spare_workers)
+        return assign_spare(placement, cluster, worker_index, placement.spare_workers)
 
     placement = replace_worker(replace_worker(Placement.create_initial(cluster), 0), 9)
     assert (placement.groups[0], placement.spare_workers) == ((11, 1, 2, 3), (8, 10))

@@ -12,7 +12,8 @@ from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, Profile, W
 from coded_kmeans.api.requests import BeginUpload, Done, Encoding, StoreShare, UploadPlan
 from coded_kmeans.client.job_file import JobSpec
 from coded_kmeans.client.sync_client import Client
-from coded_kmeans.cluster.temporary import start_temporary_cluster, wait_until_ready
+from coded_kmeans.cluster.readiness import wait_until_ready
+from coded_kmeans.cluster.temporary import start_temporary_cluster
 from coded_kmeans.coordinator.catalog import Catalog
 from coded_kmeans.coordinator.main import open_configured_store
 from coded_kmeans.lloyd.shares import encode_rows

@@ -16,7 +16,7 @@ import pytest
 from coded_kmeans import Client
 from coded_kmeans.cluster.directory import initialize_cluster
 from coded_kmeans.cluster.launcher import LocalCluster
-from coded_kmeans.cluster.temporary import wait_until_ready
+from coded_kmeans.cluster.readiness import wait_until_ready
 from tests.faults.checker import DEFAULT_CLOCK_SKEW_SECONDS, check_history
 from tests.faults.history import Recorder
 from tests.faults.patches import CLOCK_OFFSET_FILE_NAME, install_patches

@@ -14,7 +14,7 @@ from coded_kmeans import Client, JobSpec
 from coded_kmeans.cluster.addresses import get_host
 from coded_kmeans.cluster.directory import initialize_cluster
 from coded_kmeans.cluster.launcher import LocalCluster
-from coded_kmeans.cluster.temporary import wait_until_ready
+from coded_kmeans.cluster.readiness import wait_until_ready
 from coded_kmeans.lloyd.quantization import quantize_rows
 from coded_kmeans.lloyd.reference import Reference
 from tests.support.proxy import start_recording_proxy

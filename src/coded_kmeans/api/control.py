@@ -1,6 +1,6 @@
 """One-way messages on the connection that a worker keeps to each coordinator.
 
-The connection is the worker's incarnation: when it closes, the worker leaves that coordinator's attempts for good.
+The connection is the worker's incarnation: when it closes, the worker leaves that coordinator's attempts permanently.
 """
 
 from typing import Literal, TypeAlias

@@ -1,6 +1,7 @@
 """Names of the immutable objects on workers' disks: `<job>/<kind>-<suffix>`."""
 
 import hashlib
+from collections.abc import Iterable
 from typing import Annotated, Literal, TypeAlias
 
 import msgspec
@@ -32,6 +33,12 @@ def format_uploaded_name(
     It is bound to `owner` and `byte_count`, so no client can write or claim another's, or commit one of the wrong size.
     """
     return format_object_name(job_id, kind, f"{compute_token(*owner, key, byte_count)}-{encoding_id}")
+
+
+def list_suffixes(names: Iterable[str], job_id: str, kind: ObjectKind) -> list[str]:
+    """Return the sorted suffixes of the `names` that have `job_id` and `kind`."""
+    prefix = format_object_name(job_id, kind, "")
+    return sorted(name.removeprefix(prefix) for name in names if name.startswith(prefix))
 
 
 def parse_object_name(name: str) -> tuple[str, str, str]:

@@ -8,7 +8,7 @@ from typing import Literal, TypeVar
 
 import msgspec
 
-from coded_kmeans.api.objects import compute_token, format_object_name
+from coded_kmeans.api.objects import compute_token, format_object_name, list_suffixes
 from coded_kmeans.api.requests import DEFAULT_WINDOW_SECONDS, Segment
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.errors import CodedKMeansError
@@ -165,8 +165,7 @@ def format_revocation_name(revocation_id: str) -> str:
 
 
 def list_revocation_ids(names: Iterable[str]) -> list[str]:
-    prefix = format_revocation_name("")
-    return sorted(name.removeprefix(prefix) for name in names if name.startswith(prefix))
+    return list_suffixes(names, CLUSTER_SCOPE, "revocation")
 
 
 def is_record_name(name: str) -> bool:

@@ -12,10 +12,13 @@ from coded_kmeans.coding.group import POINT_COUNT
 from coded_kmeans.lloyd.parameters import JobParameters
 
 JobState: TypeAlias = Literal["open", "running", "paused", "succeeded", "failed", "cancelled"]
+TaskKind: TypeAlias = Literal["assign", "gather", "update", "scatter"]
 Name: TypeAlias = Annotated[str, msgspec.Meta(min_length=1, max_length=255)]
-HolderName: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z")]
+IDENTIFIER_PATTERN = r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}"
+IDENTIFIER_RULE = "1 to 64 ASCII letters, digits, '_', '.' or '-', starting with a letter or digit"
+HolderName: TypeAlias = Annotated[str, msgspec.Meta(pattern=rf"\A{IDENTIFIER_PATTERN}\Z")]
 HolderNames: TypeAlias = Annotated[tuple[HolderName, ...], msgspec.Meta(max_length=1024)]
-JobName: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A(?![0-9A-Fa-f]{16}\Z)[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z")]
+JobName: TypeAlias = Annotated[str, msgspec.Meta(pattern=rf"\A(?![0-9A-Fa-f]{{16}}\Z){IDENTIFIER_PATTERN}\Z")]
 """Never a job id, so one argument can be either."""
 Groups: TypeAlias = tuple[tuple[int, ...], ...]
 """The worker index at each position of each group."""
@@ -238,7 +241,7 @@ class ListTasks(Message, frozen=True):
 
 class TaskTiming(Message, frozen=True):
     pass_index: int
-    kind: Literal["assign", "gather", "update", "scatter"]
+    kind: TaskKind
     group_index: int
     row_count: int
     started_at: float
@@ -250,7 +253,7 @@ class TaskList(Message, frozen=True):
 
 
 class ReplaceWorker(Message, frozen=True):
-    """Answered by ClusterStatus. Gives the worker's position to a spare, for good."""
+    """Answered by ClusterStatus. Gives the worker's position to a spare, permanently."""
 
     worker_index: int
 

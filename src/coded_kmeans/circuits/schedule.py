@@ -32,10 +32,6 @@ class Circuit:
     def depth(self) -> int:
         return len(self.layers) - 1
 
-    @property
-    def product_count(self) -> int:
-        return sum(len(layer.destinations) for layer in self.layers)
-
 
 class _Scheduler:
     """Runs product gates as early and XOR gates as late as possible, and reuses the rows of dead wires."""

@@ -106,7 +106,7 @@ def start_cluster(
     """Start every local process that is not running. Without --detach, run until interrupted."""
     from coded_kmeans.cli.progress import show_progress
     from coded_kmeans.cluster.launcher import LocalCluster
-    from coded_kmeans.cluster.temporary import wait_until_ready
+    from coded_kmeans.cluster.readiness import wait_until_ready
 
     if restart and detach:
         raise InvalidInputError("--restart and --detach exclude each other")

@@ -4,7 +4,7 @@ from pathlib import Path
 
 from coded_kmeans.cli.output import format_time, print_json, print_table
 from coded_kmeans.client.sync_client import Client
-from coded_kmeans.cluster.temporary import wait_for_workers
+from coded_kmeans.cluster.readiness import wait_for_workers
 
 EXPIRY_ROW_COUNT = 5
 

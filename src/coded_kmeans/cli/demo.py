@@ -1,4 +1,4 @@
-"""A small job on synthetic data that shows the whole system at work."""
+"""A small job on synthetic data that exercises the whole system."""
 
 import time
 

@@ -22,7 +22,7 @@ def create_job(
     profile: Profile,
     cutoff_hours: Annotated[
         float | None,
-        typer.Option("--cutoff-after", metavar="HOURS", help="Set the cutoff relative to now, in place of the file's."),
+        typer.Option("--cutoff-after", metavar="HOURS", help="Set the cutoff relative to now, instead of the file's."),
     ] = None,
 ) -> None:
     """Create a job and print its id."""
@@ -133,7 +133,7 @@ def cancel_job(job_id: JobId, profile: Profile) -> None:
 
 @app.command("retry")
 def retry_job(job_id: JobId, profile: Profile) -> None:
-    """Resume a failed job from its last committed iteration."""
+    """Resume a failed or cancelled job from its last committed iteration."""
     with open_client(profile) as client:
         client.retry_job(job_id)
 

@@ -93,7 +93,7 @@ def fit_centers(
 
     from coded_kmeans.client.initial_centers import fit_initial_centers
     from coded_kmeans.client.job_file import open_job_file
-    from coded_kmeans.client.result import open_atomic_file
+    from coded_kmeans.storage.files import open_atomic_file
 
     if output_file.suffix != ".npy" or output_file.resolve() in map(Path.resolve, data_paths):
         raise InvalidInputError(f"--output must be a .npy file that is not an input, got {output_file}")

@@ -59,7 +59,7 @@ def create_data(
 
 
 def resolve_job_id(client: "Client", job_id: str) -> str:
-    """Replace `latest` by the id of the newest job, unless it is a job's name, as which every command reads it."""
+    """Replace `latest` by the id of the newest job, unless a job has that name."""
     if job_id != "latest":
         return job_id
     if not (jobs := client.list_jobs()):

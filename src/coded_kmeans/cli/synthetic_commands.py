@@ -105,7 +105,7 @@ def verify_labels(
 ) -> None:
     """Check a holder's labels of every iteration, and record its totals. Exit with status 1 on a mismatch."""
     from coded_kmeans.cli.holder_reports import verify_holder
-    from coded_kmeans.client.result import open_atomic_file
+    from coded_kmeans.storage.files import open_atomic_file
 
     data = options.create_data(seed, row_count, holder_count, feature_count, cluster_count)
     if report_file.is_dir() or not report_file.parent.is_dir():

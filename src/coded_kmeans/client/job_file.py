@@ -13,7 +13,13 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from coded_kmeans.api.requests import DEFAULT_WINDOW_SECONDS, MAXIMUM_WINDOW_SECONDS, HolderNames, JobName
+from coded_kmeans.api.requests import (
+    DEFAULT_WINDOW_SECONDS,
+    IDENTIFIER_RULE,
+    MAXIMUM_WINDOW_SECONDS,
+    HolderNames,
+    JobName,
+)
 from coded_kmeans.client.sources import open_source
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import MAX_CLUSTER_COUNT, check_parameters
@@ -22,7 +28,6 @@ from coded_kmeans.lloyd.quantization import NUMERIC_KINDS, check_rows, dequantiz
 
 DEFAULT_PRECISION_BITS = 16
 DEFAULT_WINDOW_HOURS = DEFAULT_WINDOW_SECONDS / 3600
-_NAME_RULE = "1 to 64 ASCII letters, digits, '_', '.' or '-', starting with a letter or digit"
 
 
 @dataclass(frozen=True, eq=False)
@@ -85,16 +90,16 @@ class JobSpec:
         if (is_rounded_up := np.greater(centers, upper) & np.less_equal(centers, grid_upper)).any():
             centers = np.where(is_rounded_up, upper, centers)
         check_rows(centers, msgspec.structs.replace(parameters, clip=False), "initial_centers")
-        name = _convert_value("name", name, JobName | None, f"{_NAME_RULE}, and not 16 hexadecimal digits")
-        holders = _convert_value("required_holders", required_holders, HolderNames, f"a list of names of {_NAME_RULE}")
+        name = _convert_value("name", name, JobName | None, f"{IDENTIFIER_RULE}, and not 16 hexadecimal digits")
+        holders = _convert_value(
+            "required_holders", required_holders, HolderNames, f"a list of names of {IDENTIFIER_RULE}"
+        )
         if cutoff is not None and (not isinstance(cutoff, datetime) or cutoff.utcoffset() is None):
             raise InvalidInputError(
                 f"cutoff must be a date and time with a UTC offset, such as 2027-03-01T01:00:00Z, got {cutoff}"
             )
-        window_hours, maximum_hours = (
-            _convert_value("window_hours", window_hours, float, "a number"),
-            MAXIMUM_WINDOW_SECONDS / 3600,
-        )
+        window_hours = _convert_value("window_hours", window_hours, float, "a number")
+        maximum_hours = MAXIMUM_WINDOW_SECONDS / 3600
         if not 0 < window_hours <= maximum_hours:
             raise InvalidInputError(f"window_hours must be positive and at most {maximum_hours:g}, got {window_hours}")
         centers = centers.astype(np.float64, order="C")

@@ -2,11 +2,8 @@
 
 import json
 import os
-from collections.abc import Iterator
-from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import BinaryIO
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,6 +13,7 @@ from coded_kmeans.client.source_files import UploadData, open_sources
 from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.reference import Reference
+from coded_kmeans.storage.files import open_atomic_file
 
 RESULT_FORMAT_VERSION = 1
 LABEL_TABLE_NAME = "labels.parquet"
@@ -82,17 +80,3 @@ class Result:
                 file.write(f"{json.dumps(summary, indent=2)}\n".encode())
         except OSError as error:
             raise CodedKMeansError(f"{directory}: cannot write the result: {error.strerror or error}") from error
-
-
-@contextmanager
-def open_atomic_file(path: Path) -> Iterator[BinaryIO]:
-    """Open a temporary file that replaces `path` if the block succeeds."""
-    temporary_path = path.with_name(f".{os.urandom(8).hex()}.tmp")
-    try:
-        with temporary_path.open("xb") as file:
-            yield file
-            file.flush()
-            os.fsync(file.fileno())
-        temporary_path.replace(path)
-    finally:
-        temporary_path.unlink(missing_ok=True)

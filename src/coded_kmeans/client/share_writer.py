@@ -7,13 +7,12 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Literal
 
-import numpy as np
-
 from coded_kmeans.api.requests import ClusterStatus, Encoding, GetClusterStatus, StoreShare
 from coded_kmeans.client.peers import WorkerCall, check_quorum, is_quorum_decided
 from coded_kmeans.client.session import Session
 from coded_kmeans.client.task_scope import TaskScope
 from coded_kmeans.fields.field import Array
+from coded_kmeans.mpc.messages import build_mask, encode_mask
 
 BACKGROUND_WINDOW_BYTES = 128 * 2**20
 """The limit for unconfirmed shares of encodings that have their quorum. Worker repair replaces dropped shares."""
@@ -29,8 +28,8 @@ class StoredEncoding:
 
     def create_message(self) -> Encoding:
         """Return the encoding with the receipts that have arrived so far."""
-        is_stored = [call.has_succeeded for call in self.calls]
-        return Encoding(self.encoding_id, np.packbits(is_stored, bitorder="little").tobytes())
+        receipts = build_mask(position for position, call in enumerate(self.calls) if call.has_succeeded)
+        return Encoding(self.encoding_id, encode_mask(receipts))
 
 
 class ShareWriter:

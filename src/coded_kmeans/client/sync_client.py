@@ -149,7 +149,7 @@ class Client:
         self._run_operation(self._client.cancel_job(job_id))
 
     def retry_job(self, job_id: str) -> None:
-        """Resume a failed job from its last committed iteration. For administrators."""
+        """Resume a failed or cancelled job from its last committed iteration. For administrators."""
         self._run_operation(self._client.retry_job(job_id))
 
     def delete_job(self, job_id: str) -> None:

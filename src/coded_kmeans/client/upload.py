@@ -23,10 +23,9 @@ from coded_kmeans.client.session import ProgressCallback, Session
 from coded_kmeans.client.share_writer import ShareWriter, StoredEncoding
 from coded_kmeans.client.source_files import UploadData, get_default_name, open_sources
 from coded_kmeans.client.task_scope import TaskScope
-from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.errors import InvalidInputError, UnavailableError
 from coded_kmeans.fields.field import Array
-from coded_kmeans.lloyd.shares import count_blocks, encode_rows
+from coded_kmeans.lloyd.shares import count_block_bytes, count_blocks, encode_rows
 
 PIPELINE_BYTES = 1280 * 2**20
 """The memory for segments that do not have their quorum yet."""
@@ -117,9 +116,7 @@ class _Upload:
 
     def _compute_pipeline_depth(self, segment_row_count: int) -> int:
         group = self._session.group
-        share_bytes = (
-            8 * LANE_COUNT * count_blocks(segment_row_count, group) * (self._rows.parameters.feature_count + 1)
-        )
+        share_bytes = count_blocks(segment_row_count, group) * count_block_bytes(self._rows.parameters)
         # Shares exist twice, in the encoder's output and in the send queues. So do rows, inside the encoder.
         segment_bytes = 2 * (group.size + group.slot_count) * share_bytes
         return max(1, min(PIPELINE_BYTES // segment_bytes, MAXIMUM_PIPELINE_DEPTH))

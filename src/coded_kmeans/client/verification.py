@@ -20,6 +20,7 @@ from coded_kmeans.client.sources import RowSource
 from coded_kmeans.client.tables import TableSource
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 from coded_kmeans.lloyd.quantization import quantize_rows
+from coded_kmeans.storage.files import create_synced_file
 
 LABEL_COLUMN_NAMES = ("cluster_label", "source_file", "source_row")
 
@@ -42,10 +43,8 @@ class Verification:
             Path(output_directory).mkdir(parents=True, exist_ok=True)
             with tempfile.TemporaryDirectory(prefix=".", dir=output_directory) as directory:
                 table_path = Path(directory, LABEL_TABLE_NAME)
-                with table_path.open("wb") as file:
+                with create_synced_file(table_path) as file:
                     upload_name = self._verify_rows(file)
-                    file.flush()
-                    os.fsync(file.fileno())
                 self.result.save(output_directory, label_table=table_path)
         except OSError as error:
             raise CodedKMeansError(f"{output_directory}: cannot write the result: {error.strerror or error}") from error

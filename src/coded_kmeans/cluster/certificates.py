@@ -2,9 +2,7 @@
 
 import datetime
 import ipaddress
-import os
 import secrets
-import tempfile
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Self
@@ -17,6 +15,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import SERIAL_RANDOM_BITS
+from coded_kmeans.storage.files import write_private_file
 
 MAXIMUM_CLOCK_SKEW = datetime.timedelta(days=1)
 VALIDITY_PERIOD = datetime.timedelta(days=3650)
@@ -177,15 +176,5 @@ def _write_key_pair(
 
 def write_key(private_key: ec.EllipticCurvePrivateKey, path: Path) -> None:
     encoding, key_format = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8
-    write_secret(private_key.private_bytes(encoding, key_format, serialization.NoEncryption()), path)
-
-
-def write_secret(content: bytes, path: Path) -> None:
-    """Replace `path` atomically, with mode 0600."""
     path.parent.mkdir(parents=True, exist_ok=True)
-    descriptor, temporary_path = tempfile.mkstemp(prefix=f".{path.name}.", dir=path.parent)
-    with open(descriptor, "wb") as file:
-        file.write(content)
-        file.flush()
-        os.fsync(descriptor)
-    os.replace(temporary_path, path)
+    write_private_file(path, private_key.private_bytes(encoding, key_format, serialization.NoEncryption()))

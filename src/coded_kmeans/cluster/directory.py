@@ -30,6 +30,7 @@ from coded_kmeans.api.config import (
     WorkerConfig,
     load_config,
 )
+from coded_kmeans.api.requests import IDENTIFIER_PATTERN, IDENTIFIER_RULE
 from coded_kmeans.cluster.addresses import allocate_addresses, list_certificate_hosts
 from coded_kmeans.cluster.certificates import CertificateAuthority
 from coded_kmeans.cluster.etcd import MemberConfig
@@ -39,7 +40,7 @@ from coded_kmeans.cluster.inventory import (
     ETCD_PEER_PORT_OFFSET,
     Host,
     Inventory,
-    place_workers,
+    assign_worker_indexes,
 )
 from coded_kmeans.coding.group import GroupParameters, choose_groups
 from coded_kmeans.errors import InvalidInputError
@@ -47,7 +48,6 @@ from coded_kmeans.net.interface import Identity, Role
 
 ETCD_MEMBER_COUNT = 3
 
-_HOLDER_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
 _RESERVED_ROLES: dict[str, Role] = {"admin": "admin", "monitor": "monitor"}
 _WORKER_MEMORY_FRACTION = 0.6
 _ROOT = Path("../..")
@@ -128,7 +128,7 @@ def initialize_bundles(
     hosts = inventory.hosts
     worker_count = sum(host.workers for host in hosts)
     group, group_count = choose_groups(worker_count, privacy_threshold, fault_threshold, group_size)
-    workers = place_workers(hosts, group, group_count)
+    workers = assign_worker_indexes(hosts, group, group_count)
     if worker_memory_budget_bytes is None:
         worker_memory_budget_bytes = DEFAULT_MEMORY_BUDGET_BYTES // max(host.workers for host in hosts)
 
@@ -248,11 +248,8 @@ def _check_holders(holders: Sequence[str]) -> None:
         raise InvalidInputError("holders must contain at least one name")
     used_names = set()
     for holder in holders:
-        if not _HOLDER_PATTERN.fullmatch(holder):
-            raise InvalidInputError(
-                f"holder name {holder!r} must be 1 to 64 ASCII letters, digits, '_', '.' or '-', "
-                f"starting with a letter or digit"
-            )
+        if not re.fullmatch(IDENTIFIER_PATTERN, holder):
+            raise InvalidInputError(f"holder name {holder!r} must be {IDENTIFIER_RULE}")
         if holder.lower() in _RESERVED_ROLES:
             raise InvalidInputError(f"holder name {holder!r} is reserved")
         if holder.lower() in used_names:

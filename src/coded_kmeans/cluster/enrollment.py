@@ -18,6 +18,7 @@ from coded_kmeans.cluster.directory import get_client_identity
 from coded_kmeans.cluster.etcd import MemberConfig
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.net.interface import Identity
+from coded_kmeans.storage.files import write_private_file
 
 _REQUEST_PATTERN = re.compile(rb"-----BEGIN CERTIFICATE REQUEST-----.*?-----END CERTIFICATE REQUEST-----", re.DOTALL)
 
@@ -110,7 +111,7 @@ def install_certificates(target: Path, certificate_path: Path) -> None:
         if credential.pending_key.exists():
             if credential.identity.role == "holder" and credential.private_key.exists():
                 fingerprint_key = load_fingerprint_key(credential.private_key)
-                certificates.write_secret(fingerprint_key, get_fingerprint_key_path(credential.private_key))
+                write_private_file(get_fingerprint_key_path(credential.private_key), fingerprint_key)
             os.replace(credential.pending_key, credential.private_key)
         credential.certificate.write_bytes(certificate.public_bytes(Encoding.PEM))
 

@@ -76,7 +76,7 @@ class Inventory(Config, frozen=True, kw_only=True):
             raise ValueError(f"{coordinator_count} coordinators need hosts with etcd = true: SQLite serves one host")
 
 
-def place_workers(hosts: Sequence[Host], group: GroupParameters, group_count: int) -> list[tuple[Host, int]]:
+def assign_worker_indexes(hosts: Sequence[Host], group: GroupParameters, group_count: int) -> list[tuple[Host, int]]:
     """Return the host and the port offset of each worker index. An operator's counts per group differ by at most 1.
 
     The spares are taken from the operators with the most workers, and then from hosts with a coordinator or etcd.

@@ -19,8 +19,6 @@ from coded_kmeans.cluster.etcd import MemberConfig, build_member_command, replac
 from coded_kmeans.cluster.process import LocalProcess, ProcessStatus
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 
-__all__ = ["LocalCluster", "ProcessStatus"]
-
 _CONFIG_TYPES: dict[str, type[WorkerConfig | CoordinatorConfig | MemberConfig]] = {
     "workers": WorkerConfig,
     "coordinators": CoordinatorConfig,

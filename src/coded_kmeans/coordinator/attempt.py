@@ -30,6 +30,8 @@ STALL_SECONDS = 8.0
 """How long an attempt may go without progress when waiting cannot help, for example after a lost message."""
 PAUSED_STALL_SECONDS = 60.0
 """The same when a silent member may still resume and deliver what the others are waiting for."""
+MAXIMUM_TIMEOUT_FACTOR = 8
+"""The stall timeouts double after each stalled attempt, up to this factor."""
 BLOCKED_SECONDS = 1.25
 """Without progress for this long, an attempt is not using the links."""
 MISSED_HEARTBEAT_SECONDS = 1.2 * HEARTBEAT_SECONDS
@@ -205,7 +207,7 @@ class Attempt:
                 raise AttemptLostError(self._describe_stall(responsive), is_stalled=True)
             await self._changed.wait(TICK_SECONDS)
 
-    async def linger(self) -> None:
+    async def wait_for_stragglers(self) -> None:
         """Give the slower members time to finish, which is cheaper than repairing their outputs."""
         deadline = self._loop.time() + LINGER_SECONDS + (self._loop.time() - self._started_at) / 4
         while self._get_member_masks()[1] & ~self._finished and self._loop.time() < deadline:

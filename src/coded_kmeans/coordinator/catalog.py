@@ -1,21 +1,19 @@
 """The layout of the metadata store: its keys, its records and typed access to them."""
 
-from collections import Counter
-from collections.abc import Mapping, Sequence
-from typing import Literal, NamedTuple, TypeAlias, TypeVar
+from collections.abc import Mapping
+from typing import Literal, NamedTuple, TypeVar
 from urllib.parse import quote
 
 import msgspec
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.records import JobRecord, Manifest, decode_record, encode_record
-from coded_kmeans.api.requests import Groups
+from coded_kmeans.api.requests import Groups, TaskKind
 from coded_kmeans.coordinator.waiting import ChangeSignal
-from coded_kmeans.errors import NotFoundError, RefusedError
+from coded_kmeans.errors import NotFoundError
 from coded_kmeans.metadata.interface import MAXIMUM_VALUE_BYTES, MetadataStore
 
 Record = TypeVar("Record")
-TaskKind: TypeAlias = Literal["assign", "gather", "update", "scatter"]
 
 VERSION_KEY = "version"
 """Every transaction writes it, so that one read tells whether anything has changed."""
@@ -80,27 +78,6 @@ class Placement(msgspec.Struct, frozen=True):
         groups = tuple(workers[index * size : (index + 1) * size] for index in range(cluster.group_count))
         return cls(groups, workers[cluster.group_count * size :])
 
-    def replace_worker(self, cluster: ClusterConfig, worker_index: int, candidates: Sequence[int]) -> "Placement":
-        """Give the position to the first spare in `candidates` whose operator stays within T workers of the group.
-
-        Former members count, because they may still hold their shares.
-        """
-        group_index = next(index for index, members in enumerate(self.groups) if worker_index in members)
-        if operators := cluster.worker_operators:
-            former_members = [worker for index, worker in self.former_members if index == group_index]
-            worker_counts = Counter(operators[worker] for worker in (*self.groups[group_index], *former_members))
-            candidates = [spare for spare in candidates if worker_counts[operators[spare]] < cluster.privacy_threshold]
-            if not candidates:
-                raise RefusedError(
-                    f"the operator of every available spare already has {cluster.privacy_threshold} current or former "
-                    f"workers in group {group_index}, which is the privacy threshold"
-                )
-        return Placement(
-            tuple(tuple(candidates[0] if each == worker_index else each for each in row) for row in self.groups),
-            tuple(each for each in self.spare_workers if each != candidates[0]),
-            (*self.former_members, (group_index, worker_index)),
-        )
-
 
 class Generation(msgspec.Struct, frozen=True):
     """One period without a loss of metadata. The defaults describe a new or wiped store."""
@@ -117,7 +94,7 @@ class CoordinatorRecord(msgspec.Struct, frozen=True):
     reachable_groups: tuple[int, ...]
     """The groups in which a quorum answers this coordinator."""
     stalls: dict[str, str]
-    """The reason for each job that one of its tasks holds up."""
+    """The reason for each job that has a stalled task on this coordinator."""
     is_reconciled: bool
 
 

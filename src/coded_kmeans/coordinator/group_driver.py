@@ -5,8 +5,9 @@ import logging
 from collections.abc import Collection
 
 from coded_kmeans.api.control import TransferTask
-from coded_kmeans.coordinator.attempt import BLOCKED_SECONDS, Attempt, AttemptLostError
-from coded_kmeans.coordinator.catalog import TOMBSTONE_PREFIX, TaskKey, TaskKind, TaskResult
+from coded_kmeans.api.requests import TaskKind
+from coded_kmeans.coordinator.attempt import BLOCKED_SECONDS, MAXIMUM_TIMEOUT_FACTOR, Attempt, AttemptLostError
+from coded_kmeans.coordinator.catalog import TOMBSTONE_PREFIX, TaskKey, TaskResult
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.lifecycle import fail_job
 from coded_kmeans.coordinator.progress import ReadyTask
@@ -18,7 +19,6 @@ from coded_kmeans.mpc.messages import build_mask
 
 INCONSISTENT_ATTEMPT_LIMIT = 3
 """A task whose shares fail their checks this often, with no sender identified, fails its job."""
-MAXIMUM_TIMEOUT_FACTOR = 8
 MAXIMUM_RETRY_SECONDS = 5.0
 INPUT_STALL_SECONDS = 10.0
 STAGGER_FRACTION = 0.7
@@ -58,7 +58,7 @@ class GroupDriver:
                 self._last_start_time = self._loop.time()
 
     def _is_due(self, ready: ReadyTask, ready_count: int) -> bool:
-        """Space out the batches, so that one is in its large hops while the others are in their small ones."""
+        """Stagger the batches, so that one is in its large hops while the others are in their small ones."""
         interval = self._seconds_per_row * ready.row_count * STAGGER_FRACTION / BATCHES_IN_FLIGHT
         if all(attempt.is_blocked for attempt in self._attempts.values()):  # No attempt is using the links.
             interval = min(interval, BLOCKED_SECONDS)
@@ -69,7 +69,7 @@ class GroupDriver:
         )
 
     def _has_capacity(self, kind: TaskKind) -> bool:
-        """An attempt that waits for a paused worker is kept, and the others go on with a further batch meanwhile."""
+        """An attempt that waits for a paused worker is kept, and the others continue with a further batch meanwhile."""
         peers = [key for key in self._running if key.kind == kind]
         blocked_count = sum(key in self._attempts and self._attempts[key].is_blocked for key in peers)
         return kind == "scatter" or len(peers) < BATCHES_IN_FLIGHT + min(blocked_count, SPARE_BATCH_COUNT)
@@ -83,7 +83,7 @@ class GroupDriver:
         registry, excluded = self._context.registry, build_mask(excluded_workers)
         masks = [registry.get_responsive_mask(members) & ~excluded for members in self._get_workers(ready)]
         for name in ready.task.inputs:
-            masks[0] &= registry.holders.get(name, 0)
+            masks[0] &= registry.location_masks.get(name, 0)
         return min(mask.bit_count() for mask in masks)
 
     async def _wait_for_quorum(self, ready: ReadyTask, excluded_workers: set[int]) -> None:
@@ -159,7 +159,7 @@ class GroupDriver:
             self._attempts.pop(key, None)
         if ready.row_count:
             self._seconds_per_row = (self._loop.time() - started_at) / ready.row_count
-        self._tasks.create_task(attempt.linger()).add_done_callback(lambda _: attempt.end())
+        self._tasks.create_task(attempt.wait_for_stragglers()).add_done_callback(lambda _: attempt.end())
         return attempt.plan.attempt_id.hex()
 
     async def _record_result(self, result: TaskResult) -> None:

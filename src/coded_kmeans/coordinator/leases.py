@@ -75,7 +75,7 @@ class LeaseKeeper:
         self._partition_times = {index: self._partition_times.get(index, now) for index in partitioned}
         return [index for index in live if now - self._partition_times.get(index, now) < PARTITION_SECONDS]
 
-    def _choose_owners(self) -> dict[str, int | None]:
+    def _choose_owners(self) -> dict[str, int]:
         """Return the coordinator that should hold each resource. A busy lease moves only if its owner cannot work."""
         view = self._context.view
         live = sorted(index for index, record in view.coordinators.items() if record.is_reconciled)
@@ -92,7 +92,7 @@ class LeaseKeeper:
                 owners[resource] = lease.coordinator_index
             elif capable:
                 owners[resource] = capable[number % len(capable)]
-        return dict(owners)
+        return owners
 
     async def update_leases(self) -> None:
         context, view = self._context, self._context.view

@@ -170,7 +170,7 @@ async def delete_job(context: Context, job_id: str, revision: int | None = None)
     catalog, key = context.catalog, JOB_PREFIX + job_id
     # The tombstone is read second, so that a concurrent deletion cannot be missed.
     if (is_stored := await catalog.store.get(key)) or not await catalog.store.get(TOMBSTONE_PREFIX + job_id):
-        if not is_stored and not any(parse_object_name(name)[0] == job_id for name in context.registry.holders):
+        if not is_stored and not any(parse_object_name(name)[0] == job_id for name in context.registry.location_masks):
             raise NotFoundError(f"job {job_id} does not exist")
         conditions = {} if revision is None else {key: revision}
         if await catalog.write(conditions, {key: None, TOMBSTONE_PREFIX + job_id: context.get_time()}) is None:

@@ -12,8 +12,9 @@ from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.control import AssignTask, JobTask, TransferTask, UpdateTask
 from coded_kmeans.api.objects import ObjectKind, format_object_name
 from coded_kmeans.api.records import Batch, Commit, JobRecord, Manifest, format_manifest_name, list_batches
+from coded_kmeans.api.requests import TaskKind
 from coded_kmeans.coding.group import LANE_COUNT
-from coded_kmeans.coordinator.catalog import TaskKey, TaskKind, TaskResult
+from coded_kmeans.coordinator.catalog import TaskKey, TaskResult
 from coded_kmeans.coordinator.segments import iterate_segment_names
 from coded_kmeans.lloyd.shares import count_blocks
 
@@ -150,7 +151,7 @@ class JobProgress:
 
     @functools.cached_property
     def live_objects(self) -> dict[str, LiveObject]:
-        """The committed results and, unless the job has succeeded, what it needs to go on."""
+        """The committed results and, unless the job has succeeded, the inputs of its remaining tasks."""
         job = self.job
         objects: dict[str, LiveObject] = {}
         label_objects = [

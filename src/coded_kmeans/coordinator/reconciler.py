@@ -1,4 +1,4 @@
-"""Brings workers in line with the metadata: their peers, their commit records, and the objects they may delete."""
+"""Synchronizes workers with the metadata: their peers, their record copies, and the objects they may delete."""
 
 import asyncio
 import weakref
@@ -10,7 +10,7 @@ from coded_kmeans.coordinator.leases import format_group_resource
 from coded_kmeans.coordinator.progress import HOME_GROUP_INDEX, JobProgress
 from coded_kmeans.coordinator.record_copies import RecordPublisher, has_durable_records
 from coded_kmeans.coordinator.registry import WorkerLink
-from coded_kmeans.mpc.messages import build_mask, iterate_mask
+from coded_kmeans.mpc.messages import iterate_mask
 
 PERIOD_SECONDS = 0.25
 COLLECTION_SECONDS = 2.0
@@ -47,16 +47,16 @@ class Reconciler:
             lease = context.view.leases.get(format_group_resource(group_index))
             if lease is None or lease.coordinator_index == context.index:
                 own_workers |= context.registry.get_responsive_mask(members)
+        all_workers = context.registry.get_responsive_mask(list(context.registry.links))
         if context.view.revocation_ids:  # Spares enforce them too.
-            all_workers = context.registry.get_responsive_mask(list(context.registry.links))
             self._publisher.publish_records(all_workers, job_id="")
         self._publisher.publish_records(own_workers)
         if self._loop.time() >= self._next_collection_time:
             self._next_collection_time = self._loop.time() + COLLECTION_SECONDS
-            self._collect_garbage(build_mask(context.registry.get_responsive_workers(list(context.registry.links))))
+            self._collect_garbage(all_workers)
 
     def _is_released(self, name: str, durable_jobs: dict[str, JobProgress]) -> bool:
-        """Only a tombstone or a job's success releases an object. Absence from the metadata does not."""
+        """Only a tombstone, a withdrawal or a job's success releases an object. Absence from the metadata does not."""
         job_id, kind, _ = parse_object_name(name)
         if job_id in self._context.view.tombstones:
             return True
@@ -75,7 +75,7 @@ class Reconciler:
             if (progress.job.state == "succeeded" or progress.job.withdrawals)
             and has_durable_records(context, progress)
         }
-        held_names = (name for name, holders in registry.holders.items() if holders & workers)
+        held_names = (name for name, locations in registry.location_masks.items() if locations & workers)
         released = {name for name in held_names if self._is_released(name, durable_jobs)}
         for index in iterate_mask(workers if released else 0):
             if names := sorted(released & registry.links[index].objects):

@@ -52,11 +52,11 @@ def iterate_job_records(progress: JobProgress) -> Iterator[tuple[str, object]]:
 
 def has_durable_records(context: Context, progress: JobProgress) -> bool:
     """Return whether Q workers of one group hold every record of the job."""
-    holders = -1
+    locations = -1
     for name, _ in iterate_job_records(progress):
-        holders &= context.registry.holders.get(name, 0)
+        locations &= context.registry.location_masks.get(name, 0)
     groups = context.view.placement.groups
-    return any((holders & build_mask(members)).bit_count() >= context.cluster.group.quorum for members in groups)
+    return any((locations & build_mask(members)).bit_count() >= context.cluster.group.quorum for members in groups)
 
 
 class RecordPublisher:
@@ -90,7 +90,7 @@ class RecordPublisher:
                 del times[name]
         for name, record in self._iterate_records(job_id):
             payload = b""
-            for index in iterate_mask(workers & ~registry.holders.get(name, 0)):
+            for index in iterate_mask(workers & ~registry.location_masks.get(name, 0)):
                 link = registry.links[index]
                 times = self._resend_times.setdefault(link, {})
                 if name not in times and link.connection.queued_bytes < MAXIMUM_RECORD_BACKLOG_BYTES:
@@ -110,13 +110,13 @@ class RecordPublisher:
             # A record that is no longer listed has been superseded, for example a manifest by the seal.
             if not names <= (current_names := {name for name, _ in self._iterate_records(job_id)}):
                 names = current_names
-            holders, pending_workers = self._get_verified_mask(-1), 0
+            locations, pending_workers = self._get_verified_mask(-1), 0
             for name in names:
-                holders &= context.registry.holders.get(name, 0)
+                locations &= context.registry.location_masks.get(name, 0)
             for members in context.view.placement.groups:
                 responsive = context.registry.get_responsive_mask(members)
-                if (holders & build_mask(members)).bit_count() < context.cluster.group.quorum:
-                    pending_workers |= responsive if responsive & ~holders else 0
+                if (locations & build_mask(members)).bit_count() < context.cluster.group.quorum:
+                    pending_workers |= responsive if responsive & ~locations else 0
             if not names or not pending_workers:
                 return True
             if self._loop.time() > deadline:

@@ -8,7 +8,7 @@ from typing import Any, TypeAlias
 
 from msgspec.structs import replace
 
-from coded_kmeans.api.objects import parse_object_name
+from coded_kmeans.api.objects import format_object_name, list_suffixes, parse_object_name
 from coded_kmeans.api.records import (
     CLUSTER_SCOPE,
     Commit,
@@ -73,18 +73,13 @@ def find_lost_scopes(view: MetadataView, names: Collection[str]) -> set[str]:
     return scopes
 
 
-def _list_suffixes(names: Collection[str], scope: str, kind: str) -> list[str]:
-    prefix = f"{scope}/{kind}-"
-    return sorted(name.removeprefix(prefix) for name in names if name.startswith(prefix))
-
-
 def merge_revocations(names: Collection[str]) -> Writes:
     return {REVOCATION_PREFIX + each: True for each in list_revocation_ids(names)}
 
 
 async def merge_placement(names: Collection[str], read_record: RecordReader) -> Writes:
     """Each replacement uses up a spare, so the latest placement has the fewest."""
-    spare_count = min(map(int, _list_suffixes(names, CLUSTER_SCOPE, "placement")))
+    spare_count = min(map(int, list_suffixes(names, CLUSTER_SCOPE, "placement")))
     return {PLACEMENT_KEY: await read_record(format_placement_name(spare_count), Placement)}
 
 
@@ -92,7 +87,7 @@ async def _merge_manifests(
     job: JobRecord, known: tuple[Manifest, ...], names: Collection[str], read_record: RecordReader
 ) -> tuple[Manifest, ...]:
     job_id, withdrawn_ids = job.job_id, job.withdrawn_ids
-    lost_names = {f"{job_id}/manifest-{suffix}" for suffix in _list_suffixes(names, job_id, "manifest")}
+    lost_names = {format_object_name(job_id, "manifest", suffix) for suffix in list_suffixes(names, job_id, "manifest")}
     lost_names -= {format_manifest_name(job_id, manifest) for manifest in known}
     lost = [await read_record(name, Manifest) for name in sorted(lost_names)]
     merged: list[Manifest] = []
@@ -106,12 +101,12 @@ async def _merge_manifests(
 async def merge_job(context: Context, job_id: str, names: Collection[str], read_record: RecordReader) -> Writes:
     """Return the writes for one job. Its JobRecord is last, and makes the other writes visible."""
     catalog, progress = context.catalog, context.view.stored_jobs.get(job_id)
-    if job_id in _list_suffixes(names, CLUSTER_SCOPE, "tombstone"):
+    if job_id in list_suffixes(names, CLUSTER_SCOPE, "tombstone"):
         data_keys = [entry.key for entry in await catalog.store.get_range(format_data_prefix(job_id))]
         return {**dict.fromkeys(data_keys), TOMBSTONE_PREFIX + job_id: context.get_time(), JOB_PREFIX + job_id: None}
 
     versions: list[JobRecord] = [progress.job] if progress else []
-    if state_versions := _list_suffixes(names, job_id, "job"):
+    if state_versions := list_suffixes(names, job_id, "job"):
         versions.append(await read_record(format_job_name(job_id, max(map(int, state_versions))), JobRecord))
     seal: Seal | None = None
     if progress and progress.job.sealed_at is not None:

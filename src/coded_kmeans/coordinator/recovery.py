@@ -69,8 +69,8 @@ class Recovery:
     def _list_records(self) -> dict[str, int]:
         """Return the mask of the verified workers that hold each record."""
         verified = ~build_mask(self._context.view.generation.unverified_workers)
-        holders = self._context.registry.holders.items()
-        return {name: mask & verified for name, mask in holders if is_record_name(name) and mask & verified}
+        locations = self._context.registry.location_masks.items()
+        return {name: mask & verified for name, mask in locations if is_record_name(name) and mask & verified}
 
     async def advance_recovery(self) -> None:
         context, view, now = self._context, self._context.view, self._loop.time()
@@ -169,9 +169,9 @@ class Recovery:
         logger.info("cluster generation %s is active", generation.generation_id)
         await view.refresh()
 
-    async def _fetch_record(self, name: str, holders: Collection[int]) -> bytes:
+    async def _fetch_record(self, name: str, locations: Collection[int]) -> bytes:
         registry = self._context.registry
-        for index in registry.get_responsive_workers(list(holders)):
+        for index in registry.get_responsive_workers(list(locations)):
             if (link := registry.links.get(index)) and (content := await link.read_record(name, READ_TIMEOUT_SECONDS)):
                 return content
-        raise UnavailableError(f"none of workers {sorted(holders)} returned record {name}")
+        raise UnavailableError(f"none of workers {sorted(locations)} returned record {name}")

@@ -59,7 +59,7 @@ class WorkerRegistry:
         self._loop = asyncio.get_running_loop()
         self.links: dict[int, WorkerLink] = {}
         """The workers whose inventory is complete."""
-        self.holders: dict[str, int] = {}
+        self.location_masks: dict[str, int] = {}
         """For each object, the mask of the indexes of the connected workers that hold it."""
         self.attempt_handlers: dict[bytes, Callable[[WorkerLink, Reported | Finished | Failed], None]] = {}
         self.changed = ChangeSignal()
@@ -94,7 +94,7 @@ class WorkerRegistry:
                 link.objects.update(message.added)
                 link.objects.difference_update(message.removed)
                 if self.links.get(link.index) is link:
-                    self._update_holders(link.index, message.added, message.removed)
+                    self._update_location_masks(link.index, message.added, message.removed)
             case RecordContent():
                 if future := link.record_reads.pop(message.name, None):
                     future.set_result(bytes(payload))
@@ -102,15 +102,15 @@ class WorkerRegistry:
                 if handler := self.attempt_handlers.get(message.attempt_id):
                     handler(link, message)
 
-    def _update_holders(self, worker_index: int, added: Sequence[str], removed: Sequence[str]) -> None:
+    def _update_location_masks(self, worker_index: int, added: Sequence[str], removed: Sequence[str]) -> None:
         bit = 1 << worker_index
         for name in added:
-            self.holders[name] = self.holders.get(name, 0) | bit
+            self.location_masks[name] = self.location_masks.get(name, 0) | bit
         for name in removed:
-            if mask := self.holders.get(name, 0) & ~bit:
-                self.holders[name] = mask
+            if mask := self.location_masks.get(name, 0) & ~bit:
+                self.location_masks[name] = mask
             else:
-                self.holders.pop(name, None)
+                self.location_masks.pop(name, None)
         self.changed.notify()
 
     def _add_link(self, link: WorkerLink) -> None:
@@ -118,13 +118,13 @@ class WorkerRegistry:
             self._remove_link(previous)
             previous.connection.close()
         self.links[link.index] = link
-        self._update_holders(link.index, sorted(link.objects), ())
+        self._update_location_masks(link.index, sorted(link.objects), ())
         self.link_added.notify()
 
     def _remove_link(self, link: WorkerLink) -> None:
         if self.links.get(link.index) is link:
             del self.links[link.index]
-            self._update_holders(link.index, (), list(link.objects))
+            self._update_location_masks(link.index, (), list(link.objects))
 
     def close(self) -> None:
         for link in list(self.links.values()):

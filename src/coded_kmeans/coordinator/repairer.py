@@ -8,7 +8,7 @@ from contextlib import contextmanager
 
 from coded_kmeans.api.control import RepairTask
 from coded_kmeans.api.objects import parse_object_name
-from coded_kmeans.coordinator.attempt import Attempt, AttemptLostError
+from coded_kmeans.coordinator.attempt import MAXIMUM_TIMEOUT_FACTOR, Attempt, AttemptLostError
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.progress import LiveObject
 from coded_kmeans.mpc.messages import build_mask
@@ -17,7 +17,7 @@ NEEDED_SCAN_SECONDS = 0.05
 NEEDED_DELAY_SECONDS = 0.5
 BACKGROUND_SCAN_SECONDS = 1.0
 BACKGROUND_DELAY_SECONDS = 2.0
-"""A missing copy is often still on its way, from an upload or from a slow member of an attempt."""
+"""A missing copy is often still in flight, from an upload or from a slow member of an attempt."""
 BACKGROUND_BYTES_PER_SECOND = 16 * 2**20
 """Of repaired shares. Each worker sends about 1.5 times as much."""
 MAXIMUM_REPAIR_BYTES = 32 * 2**20
@@ -27,8 +27,8 @@ FAILED_TARGET_DELAY_SECONDS = 5.0
 logger = logging.getLogger(__name__)
 
 
-def _count_bytes(live_object: LiveObject) -> int:
-    return live_object.element_count * (1 if live_object.is_binary else 8)
+def _count_bytes(element_count: int, is_binary: bool) -> int:
+    return element_count * (1 if is_binary else 8)
 
 
 class GroupRepairer:
@@ -59,27 +59,27 @@ class GroupRepairer:
         members = context.get_members(self._group_index)
         responsive = context.registry.get_responsive_mask(members)
         eligible = responsive & ~build_mask(index for index, time in self._retry_times.items() if time > now)
-        holders = {name: context.registry.holders.get(name, 0) & responsive for name in names}
-        missing = {name: missing_since.get(name, now) for name, mask in holders.items() if eligible & ~mask}
+        locations = {name: context.registry.location_masks.get(name, 0) & responsive for name in names}
+        missing = {name: missing_since.get(name, now) for name, mask in locations.items() if eligible & ~mask}
         missing_since.clear()
         missing_since.update(missing)
         due = [name for name, since in missing.items() if name in self._blocking or now - since >= delay]
-        due.sort(key=lambda name: (name not in self._blocking, holders[name].bit_count()))
+        due.sort(key=lambda name: (name not in self._blocking, locations[name].bit_count()))
 
         chosen: dict[str, LiveObject] = {}
         senders, byte_count = responsive, 0
         byte_limit = min(MAXIMUM_REPAIR_BYTES, context.cluster.worker_memory_budget_bytes // 32)
         for name in due:
-            if not (live_object := self._get_live_object(name)) or holders[name].bit_count() <= group.degree:
+            if not (live_object := self._get_live_object(name)) or locations[name].bit_count() <= group.degree:
                 continue
             if chosen:  # Leave enough common senders for S of them to pause.
                 sender_count = min(senders.bit_count(), group.degree + 1 + group.fault_threshold)
                 is_same_field = live_object.is_binary == next(iter(chosen.values())).is_binary
-                if not is_same_field or (senders & holders[name]).bit_count() < sender_count:
+                if not is_same_field or (senders & locations[name]).bit_count() < sender_count:
                     continue
             chosen[name] = live_object
-            senders &= holders[name]
-            byte_count += _count_bytes(live_object)
+            senders &= locations[name]
+            byte_count += _count_bytes(live_object.element_count, live_object.is_binary)
             if byte_count >= byte_limit or len(chosen) == MAXIMUM_REPAIR_OBJECTS:
                 break
         if not chosen or responsive.bit_count() < group.quorum:
@@ -104,7 +104,7 @@ class GroupRepairer:
         except AttemptLostError as error:
             logger.warning("repair abandoned: %s", error.reason)
             await asyncio.sleep(NEEDED_DELAY_SECONDS)
-            return min(timeout_factor * (1 + error.is_stalled), 8)
+            return min(timeout_factor * (1 + error.is_stalled), MAXIMUM_TIMEOUT_FACTOR)
         finally:
             attempt.end()
             retry_time = self._loop.time() + FAILED_TARGET_DELAY_SECONDS
@@ -133,7 +133,7 @@ class GroupRepairer:
                 and name not in self._needed
             )
             if task := self._choose_task(names, missing_since, BACKGROUND_DELAY_SECONDS):
-                byte_count = sum(task.element_counts.values()) * (1 if task.is_binary else 8)
+                byte_count = _count_bytes(sum(task.element_counts.values()), task.is_binary)
                 next_time = self._loop.time() + byte_count / BACKGROUND_BYTES_PER_SECOND
                 timeout_factor = await self._run_task(task, timeout_factor)
                 await asyncio.sleep(max(next_time - self._loop.time(), NEEDED_SCAN_SECONDS))

@@ -33,9 +33,7 @@ from coded_kmeans.api.requests import (
 )
 from coded_kmeans.coordinator import lifecycle
 from coded_kmeans.coordinator.catalog import (
-    PLACEMENT_KEY,
     REVOCATION_PREFIX,
-    Placement,
     TaskResult,
     encode_records,
     format_data_prefix,
@@ -44,9 +42,10 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.progress import JobProgress
 from coded_kmeans.coordinator.record_copies import RecordPublisher
 from coded_kmeans.coordinator.recovery import Recovery
+from coded_kmeans.coordinator.replacement import replace_worker
 from coded_kmeans.coordinator.uploads import UploadService
 from coded_kmeans.coordinator.withdrawals import withdraw_upload
-from coded_kmeans.errors import InvalidInputError, NotFoundError, PermissionDeniedError, RefusedError, UnavailableError
+from coded_kmeans.errors import NotFoundError, PermissionDeniedError, RefusedError, UnavailableError
 from coded_kmeans.mpc.messages import decode_mask
 from coded_kmeans.net.interface import Buffer, Connection, Identity
 
@@ -79,9 +78,9 @@ class RequestHandler:
                 has_withdrawals = isinstance(request, WithdrawUpload) or not progress or progress.job.withdrawals
                 if has_withdrawals and not await self._publisher.wait_for_copies(job_id):
                     raise UnavailableError(f"too few workers have stored the withdrawals of job {job_id}")
-            case ListUploads(job_id), _:
-                await self._publisher.wait_for_copies(job_id)
-            case GetJobStatus(job_id) | LocateResult(job_id) | CreateJob(job_id) | ChangeJob(job_id), _:
+            case GetJobStatus(job_id) | ListUploads(job_id) | LocateResult(job_id) | CreateJob(job_id) | ChangeJob(
+                job_id
+            ), _:
                 await self._publisher.wait_for_copies(job_id)
             case AddRevocations(), _:
                 if not await self._publisher.wait_for_copies(job_id=""):
@@ -128,7 +127,7 @@ class RequestHandler:
             case "admin", ListTasks(job_id):
                 return await self._list_tasks(job_id)
             case "admin", ReplaceWorker(worker_index):
-                await self._replace_worker(worker_index)
+                await replace_worker(context, worker_index)
                 return await self._get_cluster_status()
             case "admin", AddRevocations(revocation_ids):
                 records = {REVOCATION_PREFIX + revocation_id: True for revocation_id in revocation_ids}
@@ -222,37 +221,10 @@ class RequestHandler:
             for index in registry.get_responsive_workers(members):
                 if not responsive & ~decode_mask(registry.links[index].heartbeat.connected_peers) & ~(1 << index):
                     ready.append(index)
-        quorum = context.cluster.group.quorum
-        margins = tuple(context.count_responsive(index) - quorum for index in range(context.cluster.group_count))
+        margins = tuple(map(context.get_quorum_margin, range(context.cluster.group_count)))
         return ClusterStatus(
             placement.groups, placement.spare_workers, tuple(all_responsive), tuple(sorted(ready)), margins
         )
-
-    def _list_usable_spares(self, placement: Placement) -> list[int]:
-        """A spare that holds shares had a position under a placement that was lost with the metadata."""
-        registry, jobs = self._context.registry, self._context.view.jobs.values()
-        return [
-            index
-            for index in registry.get_responsive_workers(placement.spare_workers)
-            if all(registry.links[index].objects.isdisjoint(progress.live_objects) for progress in jobs)
-        ]
-
-    async def _replace_worker(self, worker_index: int) -> None:
-        """A replaced worker never becomes a spare: it may still hold the shares of its position."""
-        context = self._context
-        if not 0 <= worker_index < len(context.cluster.worker_addresses):
-            raise InvalidInputError(f"workers are 0 to {len(context.cluster.worker_addresses) - 1}, not {worker_index}")
-        while True:
-            placement, revision = await context.catalog.read_placement(context.cluster)
-            if worker_index in placement.spare_workers:
-                raise InvalidInputError(f"worker {worker_index} is a spare")
-            if not any(worker_index in members for members in placement.groups):
-                return
-            if not (spares := self._list_usable_spares(placement)):
-                raise RefusedError("no spare worker is responsive and free of the shares of current jobs")
-            changed = placement.replace_worker(context.cluster, worker_index, spares)
-            if await context.catalog.write({PLACEMENT_KEY: revision}, {PLACEMENT_KEY: changed}):
-                return
 
 
 def _describe_failure(job: JobRecord, receipts: dict[int, UploadReceipt]) -> str | None:

@@ -9,8 +9,7 @@ from coded_kmeans.coordinator.context import Context
 
 def collect_samples(context: Context) -> Iterator[Sample]:
     for group_index in range(context.cluster.group_count):
-        margin = context.count_responsive(group_index) - context.cluster.group.quorum
-        yield Sample("quorum_margin", margin, {"group": str(group_index)})
+        yield Sample("quorum_margin", context.get_quorum_margin(group_index), {"group": str(group_index)})
     yield Sample("stalled_tasks", len(context.stalls))
     yield Sample("revocations", len(context.view.revocation_ids))
     job_counts = Counter(progress.job.state for progress in context.view.jobs.values())

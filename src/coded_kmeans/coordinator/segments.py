@@ -5,8 +5,7 @@ from collections.abc import Iterator
 from coded_kmeans.api.objects import compute_token, format_uploaded_name
 from coded_kmeans.api.records import JobRecord
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.coordinator.sizing import count_block_bytes
-from coded_kmeans.lloyd.shares import count_blocks
+from coded_kmeans.lloyd.shares import count_block_bytes, count_blocks
 from coded_kmeans.net.interface import Identity
 
 

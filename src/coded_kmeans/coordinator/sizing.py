@@ -3,9 +3,9 @@
 import itertools
 
 from coded_kmeans.api.config import BACKLOG_BUDGET_FRACTION, ClusterConfig
-from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.lloyd.assignment import AssignmentPass
 from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.lloyd.shares import count_block_bytes
 from coded_kmeans.mpc.preprocessing import Preprocessing
 from coded_kmeans.net.interface import MAXIMUM_PAYLOAD_BYTES
 
@@ -17,11 +17,6 @@ MAXIMUM_SEGMENT_BLOCKS = 1024
 MAXIMUM_SEGMENT_BYTES = 2**20
 """Of one worker's share."""
 _PROBE_BLOCK_COUNT = 2**16
-
-
-def count_block_bytes(parameters: JobParameters) -> int:
-    """Return the size of one worker's share of one block of rows."""
-    return (parameters.feature_count + 1) * LANE_COUNT * 8
 
 
 def choose_batch_block_limit(cluster: ClusterConfig, parameters: JobParameters) -> int:

@@ -5,9 +5,7 @@ A snapshot file is a magic string, a format version byte, the SHA-256 digest of 
 
 import asyncio
 import hashlib
-import os
 import secrets
-import tempfile
 from pathlib import Path
 
 import msgspec
@@ -26,6 +24,7 @@ from coded_kmeans.coordinator.catalog import (
 from coded_kmeans.coordinator.leases import LEASE_SECONDS
 from coded_kmeans.errors import InvalidInputError, RefusedError, UnavailableError
 from coded_kmeans.metadata.interface import MetadataStore
+from coded_kmeans.storage.files import write_private_file
 
 MAGIC = b"coded-kmeans metadata snapshot\n"
 FORMAT_VERSION = 1
@@ -89,21 +88,8 @@ async def restore_snapshot(store: MetadataStore, cluster_id: str, snapshot: Snap
 
 
 def write_snapshot(path: Path, snapshot: Snapshot) -> None:
-    """Replace `path` atomically and durably, with mode 0600."""
     content = msgspec.msgpack.encode(snapshot)
-    with tempfile.TemporaryDirectory(prefix=f".{path.name}.", dir=path.parent) as temporary_directory:
-        temporary_path = Path(temporary_directory, path.name)
-        temporary_path.touch(0o600)
-        with temporary_path.open("wb") as file:
-            file.writelines((MAGIC, bytes([FORMAT_VERSION]), hashlib.sha256(content).digest(), content))
-            file.flush()
-            os.fsync(file.fileno())
-        temporary_path.replace(path)
-    descriptor = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+    write_private_file(path, MAGIC + bytes([FORMAT_VERSION]) + hashlib.sha256(content).digest() + content)
 
 
 def read_snapshot(path: Path) -> Snapshot:

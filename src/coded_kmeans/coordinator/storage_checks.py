@@ -1,4 +1,4 @@
-"""Checks that a group has room for new shares, and that it holds the ones that a client claims to have stored."""
+"""Checks that a group has disk space for new shares, and holds those that a client claims to have stored."""
 
 import asyncio
 from collections.abc import Sequence
@@ -6,9 +6,9 @@ from collections.abc import Sequence
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.requests import Encoding
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.coordinator.sizing import count_block_bytes
 from coded_kmeans.errors import RefusedError
 from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.lloyd.shares import count_block_bytes
 from coded_kmeans.mpc.messages import decode_mask
 
 RESERVED_DISK_BYTES = 32 * 2**20

@@ -95,12 +95,14 @@ class UploadService:
     def _find_stored_encodings(self, job_id: str) -> dict[tuple[str, int], Encoding]:
         """Return the encodings that a quorum holds, by their name without the encoding id and by group."""
         context, encodings = self._context, {}
-        for name, holders in context.registry.holders.items():
-            if name.startswith(f"{job_id}/rows-") and holders.bit_count() >= context.cluster.group.quorum:
+        for name, locations in context.registry.location_masks.items():
+            if name.startswith(f"{job_id}/rows-") and locations.bit_count() >= context.cluster.group.quorum:
                 prefix, _, encoding_id = name.rpartition("-")
                 for group_index, members in enumerate(context.view.placement.groups):
-                    if holders & build_mask(members):
-                        receipts = build_mask(position for position, each in enumerate(members) if holders >> each & 1)
+                    if locations & build_mask(members):
+                        receipts = build_mask(
+                            position for position, each in enumerate(members) if locations >> each & 1
+                        )
                         if receipts.bit_count() >= context.cluster.group.quorum:
                             encodings[f"{prefix}-", group_index] = Encoding(encoding_id, encode_mask(receipts))
         return encodings

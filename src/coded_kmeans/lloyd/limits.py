@@ -4,11 +4,10 @@ import sys
 
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.errors import InvalidInputError
+from coded_kmeans.fields.prime import PRIME_BITS
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.quantization import compute_step
 
-FIELD_BITS = 61
-"""A value and its guard bits must fit one element of F_p, p = 2**61 - 1."""
 MIN_GUARD_BITS = 1
 MAX_CLUSTER_COUNT = 1024
 MAX_FEATURE_COUNT = 4096
@@ -50,23 +49,23 @@ def check_job_limits(parameters: JobParameters, group: GroupParameters, row_coun
         _check_score_bits(parameters, group.guard_bits, threshold_description)
     check_parameters(parameters)
     division_bits = parameters.get_division_bits(row_count)
-    excess_bits = division_bits + group.guard_bits - FIELD_BITS
+    excess_bits = division_bits + group.guard_bits - PRIME_BITS
     if excess_bits > 0:
         advice = f"use at most {(1 << row_count.bit_length() - excess_bits) - 1} rows"
         if excess_bits < parameters.precision_bits:
             advice += f" or precision_bits <= {parameters.precision_bits - excess_bits}"
         raise InvalidInputError(
-            f"cluster sums would overflow the {FIELD_BITS}-bit field: {row_count} rows at precision_bits "
+            f"cluster sums would overflow the {PRIME_BITS}-bit field: {row_count} rows at precision_bits "
             f"{parameters.precision_bits} need {division_bits} bits, plus {group.guard_bits} guard bits "
             f"for {threshold_description}; {advice}"
         )
 
 
 def _check_score_bits(parameters: JobParameters, guard_bits: int, threshold_description: str) -> None:
-    excess_bits = parameters.score_bits + guard_bits - FIELD_BITS
+    excess_bits = parameters.score_bits + guard_bits - PRIME_BITS
     if excess_bits > 0:
         raise InvalidInputError(
-            f"squared distances would overflow the {FIELD_BITS}-bit field: feature_count {parameters.feature_count} "
+            f"squared distances would overflow the {PRIME_BITS}-bit field: feature_count {parameters.feature_count} "
             f"at precision_bits {parameters.precision_bits} needs {parameters.score_bits} bits, plus {guard_bits} for "
             f"the guard bits of {threshold_description}; "
             f"use precision_bits <= {parameters.precision_bits - (excess_bits + 1) // 2}"

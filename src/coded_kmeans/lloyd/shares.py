@@ -20,6 +20,11 @@ def count_blocks(row_count: int, group: GroupParameters) -> int:
     return -(-row_count // group.block_row_count)
 
 
+def count_block_bytes(parameters: JobParameters) -> int:
+    """Return the size of one worker's share of one block of rows."""
+    return (parameters.feature_count + 1) * LANE_COUNT * PRIME_FIELD.dtype.itemsize
+
+
 def encode_rows(quantized_rows: Array, group: GroupParameters) -> Array:
     """Return shares[worker, :] of one segment, each a flat (feature + weight, block, lane) array.
 

@@ -1,1 +1,1 @@
-"""Durable, checksummed, immutable objects."""
+"""Durable files, and checksummed, immutable objects."""

@@ -20,6 +20,7 @@ from pathlib import Path
 import xxhash
 
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
+from coded_kmeans.storage.files import create_synced_file, sync_directory
 
 FORMAT_VERSION = 1
 
@@ -64,8 +65,8 @@ class ObjectStore:
                     if self._read_or_remove(name, path) is None:
                         self._write_file(path, self._header, self._compute_checksum(name, data), data)
                     # Also for an existing object: its writer may have crashed before these calls.
-                    _sync_directory(path.parent)
-                    _sync_directory(self._directory)
+                    sync_directory(path.parent)
+                    sync_directory(self._directory)
                     return
                 except FileNotFoundError:  # The directory was removed during the write.
                     if attempt == _WRITE_ATTEMPT_COUNT:
@@ -131,10 +132,8 @@ class ObjectStore:
     def _write_file(self, path: Path, *parts: bytes | bytearray | memoryview) -> None:
         temporary_path = self._directory / (secrets.token_hex(16) + _TEMPORARY_SUFFIX)
         try:
-            with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+            with create_synced_file(temporary_path, 0o600) as file:
                 file.writelines(parts)
-                file.flush()
-                os.fsync(file.fileno())
             with self._directory_lock:
                 path.parent.mkdir(mode=0o700, exist_ok=True)
                 temporary_path.replace(path)
@@ -151,7 +150,7 @@ class ObjectStore:
             except BlockingIOError:
                 raise CodedKMeansError(f"data directory {self._directory} is in use by another process") from None
             os.fchmod(self._descriptor, 0o700)
-            _sync_directory(self._directory.parent)
+            sync_directory(self._directory.parent)
 
     def _check_owner(self) -> None:
         """Refuse another owner's directory. Without an intact marker, the object headers identify the owner."""
@@ -195,11 +194,3 @@ def _parse_owner_digest(path: Path, content: bytes) -> bytes | None:
 
 def _read_owner_digests(paths: Iterable[Path]) -> set[bytes]:
     return {digest for path in paths if (digest := _parse_owner_digest(path, _read_file(path, _HEADER_BYTES)))}
-
-
-def _sync_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

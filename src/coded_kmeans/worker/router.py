@@ -54,7 +54,7 @@ class FrameRouter:
         return early.frames
 
     def limit_backlog(self, byte_limit: int) -> None:
-        """Leave the newest attempts while unused messages exceed `byte_limit`. The oldest one always goes on."""
+        """Leave the newest attempts while unused messages exceed `byte_limit`. The oldest one always continues."""
         byte_count = 0
         for attempt in list(self.attempts.values()):
             backlog_bytes = attempt.count_backlog_bytes()

@@ -71,7 +71,7 @@ class ShareStore:
         self._record_missing(names)
 
     async def scan_forever(self) -> None:
-        """Notice removed files at once and damaged ones at a slow pace, so that repair replaces them."""
+        """Detect removed files at once and damaged ones by a rate-limited scrub, so that repair replaces them."""
         unverified: list[str] = []
         while True:
             await asyncio.sleep(SCAN_SECONDS)

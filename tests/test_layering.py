@@ -1,0 +1,103 @@
+"""The import rules of docs/architecture.md, checked on the syntax tree. Local and type-only imports count."""
+
+import ast
+from pathlib import Path
+
+import pytest
+
+import coded_kmeans
+
+ROOT = Path(coded_kmeans.__file__).parent
+LAYERS = (
+    {"__init__", "__main__"},
+    {"cli"},
+    {"cluster"},
+    {"client", "coordinator", "worker"},
+    {"api"},
+    {"net", "storage", "metadata"},
+    {"lloyd"},
+    {"mpc"},
+    {"circuits"},
+    {"coding"},
+    {"fields"},
+    {"errors"},
+)
+LAYER_INDEXES = {package: index for index, packages in enumerate(LAYERS) for package in packages}
+PURE_MODULES = {
+    *("abc", "bisect", "collections", "concurrent", "dataclasses", "functools", "hashlib", "itertools", "math"),
+    *("typing", "cryptography", "msgspec", "numpy"),
+}
+PURE_ATTRIBUTES = {
+    *("asyncio.Event", "asyncio.Queue", "asyncio.TaskGroup"),
+    *("os.cpu_count", "os.urandom", "sys.float_info"),
+}
+"""What the pure layers may use of modules that also have I/O or clocks."""
+IO_NAMES = {"open", "print", "input", "load", "loadtxt", "save", "savez", "savetxt", "fromfile", "tofile", "memmap"}
+
+
+def list_imports(tree):
+    names = []
+    for node in ast.walk(tree):
+        if isinstance(node, ast.Import):
+            names += [alias.name for alias in node.names]
+        elif isinstance(node, ast.ImportFrom):
+            assert node.level == 0, "imports must be absolute"
+            names += [f"{node.module}.{alias.name}" for alias in node.names]
+    return names
+
+
+def find_layer_violations(package, source):
+    imported = {name.split(".")[1] for name in list_imports(ast.parse(source)) if name.startswith("coded_kmeans.")}
+    return {other for other in imported - {package} if LAYER_INDEXES.get(other, 0) <= LAYER_INDEXES[package]}
+
+
+def find_impure_names(source):
+    tree, restricted_modules = ast.parse(source), {name.partition(".")[0] for name in PURE_ATTRIBUTES}
+    names = {name for name in list_imports(tree) if name.partition(".")[0] not in {*PURE_MODULES, "coded_kmeans"}}
+    for node in ast.walk(tree):
+        if isinstance(node, ast.Attribute) and ast.unparse(node.value) in restricted_modules:
+            names.add(ast.unparse(node))
+        if isinstance(node, ast.Call) and ast.unparse(node.func).rpartition(".")[2] in IO_NAMES:
+            names.add(ast.unparse(node.func))
+    return names - restricted_modules - PURE_ATTRIBUTES
+
+
+def iterate_modules():
+    for path in sorted(ROOT.rglob("*.py")):
+        name = path.relative_to(ROOT)
+        yield str(name), name.parts[0].removesuffix(".py"), path.read_text()
+
+
+def test_imports_point_downwards():
+    violations = {name: find_layer_violations(package, source) for name, package, source in iterate_modules()}
+    assert {name: packages for name, packages in violations.items() if packages} == {}
+
+
+def test_lloyd_and_lower_layers_use_no_socket_disk_or_clock():
+    violations = {
+        name: find_impure_names(source)
+        for name, package, source in iterate_modules()
+        if LAYER_INDEXES[package] >= LAYER_INDEXES["lloyd"]
+    }
+    assert "mpc/session.py" in violations
+    assert {name: impure_names for name, impure_names in violations.items() if impure_names} == {}
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "import coded_kmeans.client.peers",
+        "def load():\n from coded_kmeans import cli",
+        "from coded_kmeans import Client",
+    ],
+)
+def test_upward_and_lateral_imports_are_detected(source):
+    assert find_layer_violations("worker", source)
+
+
+@pytest.mark.parametrize(
+    "source",
+    ["import socket", "from time import monotonic", "asyncio.sleep(1)", "from os import stat", "np.load(path)"],
+)
+def test_impure_names_are_detected(source):
+    assert find_impure_names(source)
