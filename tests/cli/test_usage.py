@@ -43,6 +43,13 @@ def test_invalid_arguments_exit_2_and_create_nothing(runner, arguments, expected
     assert list(runner.directory.rglob("*")) == [runner.temporary_directory]
 
 
+def test_interrupt_before_the_command_starts_has_no_traceback():
+    script = "import signal, typer; typer.main.get_command = lambda _: signal.raise_signal(signal.SIGINT)"
+    command = [sys.executable, "-c", f"{script}; from coded_kmeans.cli.main import main; main()"]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert (result.returncode, result.stderr) == (1, "error: interrupted\n")
+
+
 def test_reference_writes_lloyds_result(runner, rows):
     runner.run_command("reference", "job.toml", "a.npy", "b.parquet", "--output-directory", "out")
     assert_result(runner.directory / "out", rows, 2, {"labels/a.npy": "a", "labels/b.npy": "b"})
@@ -66,6 +73,14 @@ def test_invalid_value_is_located_and_nothing_is_saved(runner, rows, command, va
     np.save(runner.directory / "c.npy", invalid_rows)
     error = runner.read_error(*command, "job.toml", "a.npy", "c.npy", "--output-directory", "out")
     assert "c.npy: row 600000, column 1" in error and cause in error
+    assert not (runner.directory / "out").exists()
+
+
+@pytest.mark.parametrize("command", LOCAL_COMMANDS)
+def test_holders_with_another_column_order_are_refused(runner, rows, command):
+    (runner.directory / "c.csv").write_text("y,x\n1,2\n")
+    error = runner.read_error(*command, "job.toml", "b.parquet", "a.npy", "c.csv", "--output-directory", "out")
+    assert "b.parquet and c.csv differ in the names or order" in error
     assert not (runner.directory / "out").exists()
 
 

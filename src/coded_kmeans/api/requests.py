@@ -54,7 +54,7 @@ class ClusterStatus(Message, frozen=True):
     spare_workers: tuple[int, ...]
     responsive_workers: tuple[int, ...]
     ready_workers: tuple[int, ...]
-    """Responsive workers that are connected to every responsive member of their group."""
+    """Responsive workers that are connected to every responsive member of their group. Empty during a recovery."""
     quorum_margins: tuple[int, ...] = ()
     """For each group, the responsive workers minus the quorum. Jobs pause while one is negative."""
     certificate_expiry_times: dict[str, float] = msgspec.field(default_factory=dict)
@@ -103,6 +103,8 @@ class JobStatus(Message, frozen=True, kw_only=True):
     withdrawal_count: int = 0
     window_seconds: float = DEFAULT_WINDOW_SECONDS
     """The time after the seal by which the job should succeed. It is reported, not enforced."""
+    column_digest: str | None = None
+    """The `BeginUpload.column_digest` of the job's uploads, if any has one."""
 
 
 class ListJobs(Message, frozen=True):
@@ -136,6 +138,7 @@ class ResultLocation(Message, frozen=True):
     """The caller's uploads by name, in the order of their acknowledgement, with segments in row order."""
     unverified_workers: tuple[int, ...] = ()
     """Not to be read from: they missed a reconciliation, so their commit records may name other objects."""
+    column_digest: str | None = None
 
 
 # Requests to a coordinator, from a holder.
@@ -151,6 +154,8 @@ class BeginUpload(Message, frozen=True):
     """A MAC of job id, name and quantized rows under a key that only the holder has. It identifies a retry."""
     withdrawal_count: Annotated[int, msgspec.Meta(ge=0)] = 0
     """From a JobStatus read at the start of the upload. A later withdrawal of `name` invalidates the request."""
+    column_digest: Token | None = None
+    """Of the ordered column names, if the rows are from tables and the job has no `feature_names`."""
 
 
 class PlannedSegment(Message, frozen=True):

@@ -18,6 +18,7 @@ from coded_kmeans.cli import (
     job_commands,
     local_commands,
     metadata_commands,
+    plan_command,
     synthetic_commands,
 )
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
@@ -34,6 +35,7 @@ app = typer.Typer(
     context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 120},
 )
 app.add_typer(local_commands.app)
+app.add_typer(plan_command.app)
 app.add_typer(holder_commands.app)
 app.add_typer(cluster_commands.process_app)
 app.add_typer(cluster_commands.app, name="cluster")
@@ -55,6 +57,8 @@ def main() -> NoReturn:
     except typer.TyperException as error:
         command_path = context.command_path if (context := getattr(error, "ctx", None)) else PROGRAM_NAME
         _exit_with_error(f"{error.format_message()} (see `{command_path} --help`)", error.exit_code)
+    except KeyboardInterrupt:  # Before typer has started the command.
+        exit_status = TYPER_INTERRUPT_STATUS
     except InvalidInputError as error:
         _exit_with_error(str(error), 2)
     except (CodedKMeansError, OSError) as error:

@@ -97,8 +97,9 @@ class AsyncClient:
         return await upload_rows(self._session, self._fingerprint_key, job_id, data, name, on_progress)
 
     async def check_upload(self, job_id: str, data: UploadData) -> RowCheck:
-        parameters = (await self.get_status(job_id)).parameters
-        return await asyncio.to_thread(lambda: check_sources(open_sources(data, parameters.feature_names), parameters))
+        status = await self.get_status(job_id)
+        sources = await asyncio.to_thread(open_sources, data, status.parameters.feature_names, status.column_digest)
+        return await asyncio.to_thread(check_sources, sources, status.parameters)
 
     async def list_uploads(self, job_id: str) -> list[requests.StoredUpload]:
         request = requests.ListUploads(await self._resolve_job(job_id))

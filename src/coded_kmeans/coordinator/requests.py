@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from coded_kmeans.api.records import JobRecord, list_missing_holders
+from coded_kmeans.api.records import JobRecord, find_column_digest, list_missing_holders
 from coded_kmeans.api.requests import (
     AddRevocations,
     BeginUpload,
@@ -133,7 +133,10 @@ class RequestHandler:
                 records = {REVOCATION_PREFIX + revocation_id: True for revocation_id in revocation_ids}
                 await context.catalog.write_in_chunks({}, encode_records(records))
                 return Done()
-        raise PermissionDeniedError(f"{peer.role} {peer.name!r} may not send {type(request).__name__} requests")
+        raise PermissionDeniedError(
+            f"{peer.role} {peer.name!r} may not send {type(request).__name__} requests; "
+            f"use the profile of {'a holder' if peer.role == 'admin' else 'the administrator'}"
+        )
 
     async def _get_progress(self, job_id: str) -> JobProgress:
         await lifecycle.read_current_job(self._context, job_id)
@@ -180,6 +183,7 @@ class RequestHandler:
             missing_holders=list_missing_holders(job, progress.manifests),
             withdrawal_count=len(job.withdrawals),
             window_seconds=job.window_seconds,
+            column_digest=find_column_digest(progress.manifests),
         )
 
     def _locate_result(self, holder: str, progress: JobProgress, iteration: int | None) -> ResultLocation:
@@ -197,7 +201,10 @@ class RequestHandler:
             raise PermissionDeniedError(f"holder {holder!r} has no upload in job {job.job_id}")
         view = self._context.view
         unverified_workers = view.generation.unverified_workers
-        return ResultLocation(iteration, job.parameters, view.placement.groups, uploads, unverified_workers)
+        column_digest = find_column_digest(progress.manifests)
+        return ResultLocation(
+            iteration, job.parameters, view.placement.groups, uploads, unverified_workers, column_digest
+        )
 
     async def _list_tasks(self, job_id: str) -> TaskList:
         await self._context.catalog.read_job(job_id)
@@ -221,6 +228,8 @@ class RequestHandler:
             for index in registry.get_responsive_workers(members):
                 if not responsive & ~decode_mask(registry.links[index].heartbeat.connected_peers) & ~(1 << index):
                     ready.append(index)
+        if self._recovery.is_in_progress:  # A client that waits for readiness sends its first request next.
+            ready.clear()
         margins = tuple(map(context.get_quorum_margin, range(context.cluster.group_count)))
         return ClusterStatus(
             placement.groups, placement.spare_workers, tuple(all_responsive), tuple(sorted(ready)), margins
