@@ -9,7 +9,7 @@ from coded_kmeans.coordinator.group_driver import STAGGER_FRACTION
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.limits import check_job_limits
 from coded_kmeans.lloyd.parameters import JobParameters
-from coded_kmeans.lloyd.shares import count_blocks
+from coded_kmeans.lloyd.shares import count_block_bytes, count_blocks
 from coded_kmeans.lloyd.update import CenterUpdate
 from coded_kmeans.mpc.preprocessing import Cost, Preprocessing
 from coded_kmeans.mpc.reshare import Transfer
@@ -95,7 +95,7 @@ def predict_job(
     group, row_count, iteration_count = cluster.group, sum(holder_row_counts), parameters.iteration_count
     check_job_limits(parameters, group, row_count)
     holder_block_counts = [count_blocks(count, group) for count in holder_row_counts]
-    block_count, block_bytes = -(-sum(holder_block_counts) // cluster.group_count), sizing.count_block_bytes(parameters)
+    block_count, block_bytes = -(-sum(holder_block_counts) // cluster.group_count), count_block_bytes(parameters)
     block_limit = sizing.choose_batch_block_limit(cluster, parameters)
     segment_block_count = min(sizing.choose_segment_block_count(parameters, block_limit), max(holder_block_counts))
     batch_count = sizing.count_batches(block_count, segment_block_count, block_limit)
