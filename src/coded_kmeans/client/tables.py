@@ -4,6 +4,7 @@ import os
 from abc import ABC, abstractmethod
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -136,11 +137,13 @@ class ParquetSource(TableSource):
             raise InvalidInputError(f"{self.name}: not a valid .parquet file: {error}") from error
 
     def _read_batches(self, names: list[str]) -> Iterator[pa.RecordBatch]:
-        with self._open_file() as file:
+        with self._open_file() as file, ThreadPoolExecutor(1) as executor:
             if file.schema_arrow != self._schema:
                 raise InvalidInputError(f"{self.name}: the schema changed while the file was being read")
-            row_count = 0
-            for batch in file.iter_batches(self._batch_row_count, columns=names):
+            row_count, batches = 0, file.iter_batches(self._batch_row_count, columns=names)
+            next_batch = executor.submit(next, batches, None)
+            while (batch := next_batch.result()) is not None:
+                next_batch = executor.submit(next, batches, None)  # Decoding overlaps the caller's conversion.
                 yield batch.select(names)
                 row_count += batch.num_rows
             if row_count != file.metadata.num_rows:
