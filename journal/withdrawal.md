@@ -37,4 +37,4 @@ does not match the manifests means a deleted job (the view, which would briefly 
 night's job).
 
 `tests/coordinator/test_withdrawal.py` covers duplicates, the race with the seal and three kinds of metadata loss. The
-simulation's workload has no withdrawals.
+recorded workload and the simulation withdraw uploads under faults.

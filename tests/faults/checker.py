@@ -17,7 +17,7 @@ import numpy as np
 from tests.faults.history import decode_array, read_history
 
 PROMISES = {
-    1: "acknowledged uploads are kept, and others are wholly in or wholly out",
+    1: "acknowledged uploads are kept unless withdrawn, and each upload is wholly in or wholly out",
     2: "committed results never change or vanish, and holders see only their own",
     3: "results are bit-identical to centralized Lloyd",
     4: "colluding workers and listeners see only random elements",
@@ -94,8 +94,18 @@ def list_upload_keys(status):
     return [(each["holder"], each["name"], each["row_count"]) for each in status.response["uploads"]]
 
 
+def group_by_upload_key(operations):
+    groups = defaultdict(list)
+    for operation in operations:
+        groups[operation.client, operation.arguments["name"], operation.arguments["row_count"]].append(operation)
+    return groups
+
+
 class JobChecker:
-    """An upload's key is its holder, name and row count. The workload never reuses a key for other rows."""
+    """An upload's key is its holder, name and row count. The workload never reuses a key for other rows.
+
+    An upload that is withdrawn from an open job has a row count that no other upload of its holder has.
+    """
 
     def __init__(self, report, creation, operations, events, clock_skew_seconds):
         self._report, self._job, self._job_id = report, creation.arguments, creation.response["job_id"]
@@ -109,16 +119,30 @@ class JobChecker:
         }
         self._statuses = select_operations(operations, "get_status", "ok")
         self._downloads = select_operations(operations, "download", "ok")
-        self._uploads = defaultdict(list)
-        for upload in select_operations(operations, "upload"):
-            self._uploads[upload.client, upload.arguments["name"], upload.arguments["row_count"]].append(upload)
+        self._uploads = group_by_upload_key(select_operations(operations, "upload"))
+        self._withdrawals = group_by_upload_key(select_operations(operations, "withdraw_upload"))
+        final_keys = {key[::2] for key in list_upload_keys(self._statuses[-1])} if self._statuses else set()
+        self._withdrawn = {key[::2]: key for key in self._withdrawals if key[::2] not in final_keys}
+        """The uploads that had a withdrawal request and are not in the last status, by holder and row count."""
         self._included = self._merge_upload_keys()
+
+    def _list_kept_keys(self, status):
+        return [key for key in list_upload_keys(status) if key[::2] not in self._withdrawn]
+
+    def _hide_names(self, keys, client):
+        return [key if client == key[0] or client not in self._holders else (key[0], "", key[2]) for key in keys]
+
+    def _get_closing_time(self):
+        """Return a time by which the job was closed."""
+        closing_times = [status.finished_at for status in self._statuses if status.response["state"] != "open"]
+        closing_times += [seal.finished_at for seal in select_operations(self._operations, "seal_job", "ok")]
+        return min([*closing_times, (self._job["cutoff"] or math.inf) + self._clock_skew_seconds])
 
     def _merge_upload_keys(self):
         """Return the last status's uploads. A name that it hides comes from the statuses of the other clients."""
         names = {}
         for status in self._statuses:
-            names |= {index: key[1] for index, key in enumerate(list_upload_keys(status)) if key[1]}
+            names |= {index: key[1] for index, key in enumerate(self._list_kept_keys(status)) if key[1]}
         keys = list_upload_keys(self._statuses[-1]) if self._statuses else []
         return [(holder, names.get(index, ""), row_count) for index, (holder, _, row_count) in enumerate(keys)]
 
@@ -133,6 +157,9 @@ class JobChecker:
         if self._statuses:
             self._check_membership()
             self._check_upload_outcomes()
+            self._check_withdrawal_outcomes()
+            for key in self._withdrawn.values():
+                self._check_withdrawn_listing(key)
             self._check_read_order()
             self._check_results()
             self._check_final_state()
@@ -142,9 +169,9 @@ class JobChecker:
         self._report.check_condition(promise, condition, f"job {self._job_id}{location}: {message}")
 
     def _check_membership(self):
-        """Every status lists a prefix of the final uploads, and all of them once the job is closed."""
+        """A closed job lists the final uploads. An open one lists a prefix of them, and uploads withdrawn later."""
         get_known_count = create_lower_bound(
-            [(status.finished_at, len(status.response["uploads"])) for status in self._statuses]
+            [(status.finished_at, len(self._list_kept_keys(status))) for status in self._statuses]
             + [
                 (upload.finished_at, index + 1)
                 for index, key in enumerate(self._included)
@@ -152,22 +179,22 @@ class JobChecker:
             ]
         )
         for status in self._statuses:
-            keys, is_open = list_upload_keys(status), status.response["state"] == "open"
+            all_keys, is_open = list_upload_keys(status), status.response["state"] == "open"
+            keys = self._list_kept_keys(status) if is_open else all_keys
             expected = self._included[: len(keys)] if is_open else self._included
-            self._check(1, len({key[:2] for key in expected}) == len(expected), f"duplicate in {expected}", status)
-            if status.client in self._holders:
-                expected = [key if key[0] == status.client else (key[0], "", key[2]) for key in expected]
+            named = expected + [self._withdrawn[key[::2]] for key in all_keys if key[::2] in self._withdrawn]
+            self._check(1, len({key[:2] for key in named}) == len(named), f"duplicate in {named}", status)
+            expected = self._hide_names(expected, status.client)
             self._check(1, keys == expected, f"uploads are {keys}, expected {expected}", status)
             self._check(1, len(keys) >= get_known_count(status.started_at), f"uploads {keys} are stale", status)
             row_count = status.response["row_count"]
-            self._check(1, row_count == sum(key[2] for key in keys), f"row_count {row_count} != sum of {keys}", status)
+            is_sum = row_count == sum(key[2] for key in all_keys)
+            self._check(1, is_sum, f"row_count {row_count} != sum of {all_keys}", status)
         for key in self._included:
             self._check(1, key in self._uploads, f"upload {key} is included, but no holder sent it")
 
     def _check_upload_outcomes(self):
-        closing_times = [status.finished_at for status in self._statuses if status.response["state"] != "open"]
-        closing_times += [seal.finished_at for seal in select_operations(self._operations, "seal_job", "ok")]
-        closing_time = min([*closing_times, (self._job["cutoff"] or math.inf) + self._clock_skew_seconds])
+        closing_time = self._get_closing_time()
         for key, uploads in self._uploads.items():
             is_included = key in self._included
             if uploads[0].started_at > closing_time:
@@ -180,7 +207,11 @@ class JobChecker:
                 if upload.outcome == "ok":
                     receipt = tuple(upload.response[name] for name in ("holder", "name", "row_count"))
                     self._check(1, receipt == key, f"the receipt is {receipt}, expected {key}", upload)
-                    self._check(1, is_included, f"acknowledged upload {key} is not included", upload)
+                    is_withdrawn = any(
+                        each.outcome != "refused" and each.started_at > upload.finished_at
+                        for each in self._withdrawals.get(key, [])
+                    )
+                    self._check(1, is_included or is_withdrawn, f"acknowledged upload {key} is not included", upload)
                 elif upload.outcome == "refused":
                     # A refusal while the job is open, such as for a full disk, does not bind other attempts.
                     has_other_attempt = upload.started_at < closing_time and any(
@@ -191,6 +222,38 @@ class JobChecker:
                     )
                     is_valid = not is_acknowledged and (has_other_attempt or not is_included)
                     self._check(1, is_valid, f"included upload {key} was refused: {upload.error}", upload)
+
+    def _check_withdrawal_outcomes(self):
+        """The workload withdraws only acknowledged uploads, and repeats a withdrawal only if its outcome is unknown."""
+        closing_time = self._get_closing_time()
+        open_time = max((each.started_at for each in self._statuses if each.response["state"] == "open"), default=0)
+        for key, withdrawals in self._withdrawals.items():
+            is_included, first, last = key in self._included, withdrawals[0], withdrawals[-1]
+            is_late = first.started_at > closing_time
+            self._check(1, is_included or not is_late, f"upload {key} was withdrawn after the cutoff", first)
+            if not is_late:
+                outcome = f"first {first.outcome}, finally {'included' if is_included else 'excluded'}"
+                self._report.counts[f"withdrawals before or racing the cutoff, {outcome}"] += 1
+            if last.outcome == "ok" or last.is_not_found:
+                self._check(1, not is_included, f"withdrawn upload {key} is included", last)
+            elif last.outcome == "refused":
+                self._check(1, is_included, f"upload {key} is not included, but its withdrawal was refused", last)
+                self._check(1, last.finished_at > open_time, f"an open job refused a withdrawal: {last.error}", last)
+
+    def _check_withdrawn_listing(self, key):
+        """It is listed from its acknowledgement until its withdrawal, and never after a read that omitted it."""
+        uploads, withdrawals = self._uploads.get(key, []), self._withdrawals[key]
+        acknowledged_at = min((each.finished_at for each in uploads if each.outcome == "ok"), default=math.inf)
+        removed_at = min((each.finished_at for each in withdrawals if each.outcome != "unknown"), default=math.inf)
+        for status in self._statuses:
+            if listed := [each for each in list_upload_keys(status) if each[::2] == key[::2]]:
+                expected = self._hide_names([key], status.client)
+                self._check(1, listed == expected, f"uploads are {listed}, expected {expected}", status)
+                self._check(1, status.started_at < removed_at, f"withdrawn upload {key} is still listed", status)
+            elif status.started_at > acknowledged_at:
+                is_requested = status.finished_at > withdrawals[0].started_at
+                self._check(1, is_requested, f"upload {key} is missing before its withdrawal", status)
+                removed_at = min(removed_at, status.finished_at)
 
     def _check_read_order(self):
         """Each read reflects every read that completed before it began."""

@@ -129,7 +129,7 @@ class FaultRun:
                 return is_committed and operation.client != "admin"
             if stage == "seal":
                 return operation.name == "seal_job" and status["state"] == "open" and not status["cutoff"]
-            return stage == operation.name == "upload" and status["state"] == "open"
+            return stage == operation.name and status["state"] == "open"
 
         self.require_operation(stage, is_match)
         time.sleep(self.generator.uniform(0, 0.1 if stage == "upload" else 0.01))

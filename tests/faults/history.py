@@ -39,6 +39,10 @@ class Operation:
     def is_pending(self):
         return self.finished_at == math.inf
 
+    @property
+    def is_not_found(self):
+        return (self.error or "").startswith("NotFoundError")
+
 
 def encode_array(array):
     data = base64.b64encode(zlib.compress(np.ascontiguousarray(array).tobytes(), 1)).decode()

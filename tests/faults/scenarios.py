@@ -213,6 +213,13 @@ def lose_etcd_quorum(run):
     run.restart_processes()
 
 
+def interrupt_withdrawals(run):
+    for inject_fault in (kill_all_processes, kill_coordinator, pause_too_many_workers, lose_etcd_quorum):
+        run.wait_for_stage("withdraw_upload")
+        inject_fault(run)
+        run.require_progress()
+
+
 def replace_worker_by_spare(run):
     """After the replacement S others are killed, so the group has its quorum only with the spare."""
     run.wait_for_commits()
@@ -278,6 +285,7 @@ SCENARIOS = {
             kill_all_processes_after_commit,
             wipe_etcd_members,
             replace_worker_by_spare,
+            interrupt_withdrawals,
         )
     },
     "skew_coordinator_clock": Scenario(

@@ -20,6 +20,7 @@ ROWS = [[1], [2], [6], [9]]
 """Row 2 is a tie, both means are rounded up, and the last cluster is empty."""
 RECEIPT = {"holder": "a", "name": "first", "row_count": 4}
 LATE_RECEIPT = {"holder": "a", "name": "late", "row_count": 4}
+WITHDRAWN_RECEIPT = {"holder": "a", "name": "first", "row_count": 3}
 
 
 def create_status(state="succeeded", iteration=1, uploads=(RECEIPT,)):
@@ -37,11 +38,19 @@ def create_upload(receipt, is_refused=False):
     return "upload", {"name": receipt["name"], "row_count": receipt["row_count"]}, None if is_refused else receipt
 
 
+def create_withdrawal(receipt, is_refused=False):
+    return "withdraw_upload", *create_upload(receipt, is_refused)[1:]
+
+
 STEPS = {
+    "withdrawn upload": create_upload(WITHDRAWN_RECEIPT),
+    "status before withdrawal": create_status("open", 0, (WITHDRAWN_RECEIPT,)),
+    "withdrawal": create_withdrawal(WITHDRAWN_RECEIPT),
     "upload": create_upload(RECEIPT),
     "open status": create_status("open", 0),
     "seal": ("seal_job", {}, None),
     "late upload": create_upload(LATE_RECEIPT, is_refused=True),
+    "late withdrawal": create_withdrawal(RECEIPT, is_refused=True),
     "download": create_download(),
     "status": create_status(),
     "second download": create_download(),
@@ -81,6 +90,17 @@ def test_correct_history_is_valid(tmp_path):
         ({"final status": create_status(uploads=(RECEIPT, LATE_RECEIPT))}, 1, "began after the cutoff"),
         ({"upload": create_upload(RECEIPT, is_refused=True)}, 1, "was refused"),
         ({"late upload": create_upload(RECEIPT, is_refused=True)}, 1, "was refused"),
+        ({"withdrawal": create_withdrawal(WITHDRAWN_RECEIPT, is_refused=True)}, 1, "its withdrawal was refused"),
+        ({"withdrawal": create_withdrawal(WITHDRAWN_RECEIPT, is_refused=True)}, 1, "an open job refused"),
+        ({"late withdrawal": create_withdrawal(RECEIPT)}, 1, "withdrawn upload ('a', 'first', 4) is included"),
+        (
+            {"late withdrawal": create_withdrawal(RECEIPT), "final status": create_status(uploads=())},
+            1,
+            "after the cutoff",
+        ),
+        ({"status before withdrawal": create_status("open", 0, ())}, 1, "missing before its withdrawal"),
+        ({"open status": create_status("open", 0, (WITHDRAWN_RECEIPT, RECEIPT))}, 1, "is still listed"),
+        ({"status": create_status(uploads=(WITHDRAWN_RECEIPT, RECEIPT))}, 1, "uploads are"),
         ({"status": create_status("running", 0)}, 2, "committed_iteration is 0 after a read of 1"),
         ({"status": ("get_status", {}, None)}, 2, "vanished"),
         ({"second download": ("download", {"iteration": 1}, None)}, 2, "iteration 1 is committed"),
@@ -90,7 +110,7 @@ def test_correct_history_is_valid(tmp_path):
         ({"download": create_download(centers=(1, 8, 15))}, 3, "centers of iteration 1 differ"),
         ({"download": create_download(labels=(0, 0, 0, 1))}, 3, "labels of"),
         ({"final status": create_status("paused", 0)}, 5, "did not finish"),
-        ({"open status": create_upload(RECEIPT)}, 5, "has 0 commits"),
+        (dict.fromkeys(["status before withdrawal", "open status"], create_upload(RECEIPT)), 5, "has 0 commits"),
     ],
 )
 def test_corrupted_history_violates_promise(changed_steps, promise, expected_message, tmp_path):

@@ -9,3 +9,4 @@ def test_promises_hold_under_faults(name, tmp_path):
     report = run_scenario(SCENARIOS[name], tmp_path)
     print(report.format_text())
     assert report.is_valid
+    assert report.counts["jobs with several batches per group"] > 0

@@ -1,6 +1,9 @@
 """Concurrent clients that run one job after another against any cluster and record a history.
 
-Usage: python -m tests.faults.workload --profiles DIR --history FILE --seconds N --seed N
+Usage: python -m tests.faults.workload --profiles DIR --history FILE --seconds N --seed N --rows N
+
+The batch size follows from the cluster's `--worker-memory`. For groups of 12 with T = S = 2, each MiB allows 2,100 to
+4,500 rows, so `--worker-memory 4` and `--rows 40000` give several batches per pass. The checker counts such jobs.
 """
 
 import argparse
@@ -174,6 +177,13 @@ class Workload:
         arguments = {"name": upload.name, "row_count": len(upload.rows), "fault": fault}
         return self._recorder.record_operation(upload.holder, "upload", upload.job_id, arguments, execute)
 
+    def _withdraw_upload(self, upload):
+        def withdraw(api):
+            return api.withdraw_upload(upload.job_id, upload.name)
+
+        arguments = {"name": upload.name, "row_count": len(upload.rows)}
+        return self._call_client(upload.holder, "withdraw_upload", upload.job_id, arguments, withdraw)
+
     def _run_job(self, job_index):
         generator = self._create_generator(job_index)
         arguments = {
@@ -193,17 +203,21 @@ class Workload:
         job_id = job.response["job_id"]
         self._job_ids.append(job_id)
 
-        uploads_by_holder = run_concurrently(lambda holder: self._upload_early(job, job_index, holder), self._holders)
-        self._race_closing(job, job_index)
+        with ThreadPoolExecutor(len(self._holders)) as executor:
+            remaining = executor.map(lambda holder: self._withdraw_early(job, job_index, holder), self._holders)
+            uploads_by_holder = run_concurrently(lambda each: self._upload_early(job, job_index, each), self._holders)
+            withdrawable_uploads = list(filter(None, remaining))
+        self._race_closing(job, job_index, withdrawable_uploads)
 
         def upload_late(uploads):
-            """Repeat earlier uploads, add a new one, and reuse a name with other rows."""
+            """Repeat earlier uploads, add a new one, reuse a name with other rows, and withdraw an upload."""
             holder = uploads[0].holder
             holder_generator = self._create_generator(job_index, holder, "late")
             late = self._create_upload(job, holder, "late", holder_generator)
             conflicting = self._create_upload(job, holder, uploads[0].name, holder_generator, len(uploads[0].rows) + 1)
-            for upload in (*uploads, late, conflicting):
-                self._retry_while_unknown(self._send_upload, upload)
+            sent = [self._retry_while_unknown(self._send_upload, upload) for upload in (*uploads, late, conflicting)]
+            if sent[0].outcome == "ok":
+                self._retry_while_unknown(self._withdraw_upload, uploads[0])
 
         if self._retry_while_unknown(self._change_job, "seal_job", job_id).outcome == "refused":  # It has no uploads.
             self._retry_while_unknown(self._change_job, "cancel_job", job_id)
@@ -213,8 +227,8 @@ class Workload:
         late_uploads.result()
         self._call_client(ADMIN, "list_tasks", job_id, {}, lambda api: {"tasks": api.list_tasks(job_id)})
 
-    def _race_closing(self, job, job_index):
-        """Every holder uploads just before the cutoff. Without one, the seal is sent when one is about to commit."""
+    def _race_closing(self, job, job_index, withdrawable_uploads):
+        """Holders upload and withdraw just before the cutoff. Without one, the seal precedes an upload's commit."""
         cutoff, is_committing = job.arguments["cutoff"], threading.Event()
 
         def report_progress(completed_row_count, row_count):
@@ -235,7 +249,36 @@ class Workload:
                 time.sleep(generator.uniform(0, 0.15))
                 self._retry_while_unknown(self._change_job, "seal_job", job.response["job_id"])
 
-        run_concurrently(run_client, self._profiles)
+        def withdraw(upload):
+            generator = self._create_generator(job_index, upload.holder, "withdrawal race")
+            if not cutoff:
+                is_committing.wait()
+            time.sleep(
+                max(0, cutoff - time.time() - generator.uniform(0, 0.1)) if cutoff else generator.uniform(0, 0.15)
+            )
+            self._retry_while_unknown(self._withdraw_upload, upload)
+
+        with ThreadPoolExecutor(len(self._holders)) as executor:
+            withdrawals = executor.map(withdraw, withdrawable_uploads)
+            run_concurrently(run_client, self._profiles)
+            list(withdrawals)
+
+    def _withdraw_early(self, job, job_index, holder):
+        """Upload, withdraw and replace under one name. Return an acknowledged upload to withdraw later, or None.
+
+        No other upload of the holder has these row counts, so they identify an upload whose name is hidden.
+        """
+        generator = self._create_generator(job_index, holder, "withdrawal")
+        for row_count in generator.sample(range(3, self._options.row_count // 2), 2):
+            upload = self._create_upload(job, holder, "withdrawable", generator, row_count)
+            if self._retry_while_unknown(self._send_upload, upload).outcome != "ok" or generator.random() < 0.15:
+                return None
+            if generator.random() < 0.5:
+                return upload
+            withdrawal = self._retry_while_unknown(self._withdraw_upload, upload)
+            if withdrawal.outcome != "ok" and not withdrawal.is_not_found:
+                return None
+        return None
 
     def _upload_early(self, job, job_index, holder):
         """Send one upload twice concurrently, and one from a faulty process that is not always retried."""
@@ -304,7 +347,9 @@ def run_command():
     parser.add_argument("--history", type=Path, required=True)
     parser.add_argument("--seconds", type=float, required=True, help="no job starts after this time")
     parser.add_argument("--seed", type=int, default=WorkloadOptions.seed)
-    parser.add_argument("--rows", type=int, default=WorkloadOptions.row_count, help="rows of the largest upload")
+    parser.add_argument(
+        "--rows", type=int, default=WorkloadOptions.row_count, help="of the largest upload; at least 10"
+    )
     parser.add_argument("--iterations", type=int, default=WorkloadOptions.iteration_count)
     parser.add_argument("--stall-timeout", type=float, default=WorkloadOptions.stall_timeout_seconds)
     arguments = parser.parse_args()

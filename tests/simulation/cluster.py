@@ -10,7 +10,7 @@ from coded_kmeans.coordinator.service import Coordinator
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.worker.service import Worker
 from tests.simulation.disk import SimulatedDisk
-from tests.simulation.invariants import StorageMonitor
+from tests.simulation.invariants import StorageMonitor, read_manifests
 from tests.simulation.metadata import MemoryDatabase, SimulatedStore
 from tests.simulation.network import Fabric, SimulatedNetwork, format_host
 from tests.simulation.scheduler import ProcessLoop
@@ -22,6 +22,7 @@ _REQUEST_PHASES = {
     b"CreateJob": "create",
     b"StoreShare": "upload",
     b"CommitUpload": "upload",
+    b"WithdrawUpload": "withdrawal",
     b"seal": "seal",
     b"delete": "delete",
     b"LocateResult": "download",
@@ -78,6 +79,8 @@ class SimulatedCluster:
         self.on_phase = lambda phase: None
         self.metadata_failure_count = 0
         """The number of active faults that make metadata requests fail with an unknown outcome."""
+        self.previous_manifests = []
+        """The job's manifests before each change to them."""
         self._is_verbose = is_verbose
         self.fabric = Fabric(scheduler, scenario.latency_seconds, scenario.socket_buffer_bytes, self._observe_frame)
         self.database = MemoryDatabase(lambda: scheduler.now, self._observe_transaction)
@@ -139,6 +142,7 @@ class SimulatedCluster:
         self.monitor.check_transaction(writes)
         for key in writes:
             if "/manifest/" in key:
+                self.previous_manifests.append(read_manifests(self, key.split("/")[1]))
                 self.on_phase("acknowledgement")
             elif "/commit/" in key or ("/assign/" in key and "/result/000000/" not in key):
                 self.on_phase("commit")

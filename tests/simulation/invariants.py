@@ -56,7 +56,8 @@ class StorageMonitor:
                 continue
             job_id = key.split("/")[1]
             if value is None:
-                self._check(TOMBSTONE_PREFIX + job_id in entries, f"{key} was deleted without a tombstone")
+                is_released = TOMBSTONE_PREFIX + job_id in entries or self._is_withdrawal(job_id, key, writes)
+                self._check(is_released, f"{key} was deleted without a tombstone or a withdrawal")
                 continue
             self._check(key not in entries, f"{key} was overwritten")
             if "/manifest/" in key:
@@ -69,6 +70,14 @@ class StorageMonitor:
             elif "/commit/" in key:
                 commit = decode_record(value, Commit)
                 self._check_quorum(key, commit.centers + commit.labels)
+
+    def _is_withdrawal(self, job_id, key, writes):
+        if "/manifest/" not in key or JOB_PREFIX + job_id not in writes:
+            return False
+        old = self._cluster.read_record(JOB_PREFIX + job_id, JobRecord)
+        new, manifest = decode_record(writes[JOB_PREFIX + job_id], JobRecord), self._cluster.read_record(key, Manifest)
+        is_recorded = [each.upload_id for each in new.withdrawals[len(old.withdrawals) :]] == [manifest.upload_id]
+        return old.state == "open" and is_recorded and new.row_count == old.row_count - manifest.row_count
 
     def _check_job_change(self, old, new):
         if old is not None:

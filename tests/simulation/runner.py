@@ -36,6 +36,7 @@ class Outcome:
     virtual_seconds: float
     cpu_seconds: float
     coverage: Counter
+    withdrawal_counts: Counter
 
 
 class _LogMonitor(logging.Handler):
@@ -131,4 +132,6 @@ def run_scenario(scenario, seed, is_verbose=False, prepare_cluster=lambda cluste
         for machine in cluster.machines:
             machine.kill()
     cpu_seconds = time.process_time() - start_time
-    return Outcome(seed, scheduler.violations, digest, scheduler.now, cpu_seconds, injector.coverage)
+    return Outcome(
+        seed, scheduler.violations, digest, scheduler.now, cpu_seconds, injector.coverage, workload.withdrawal_counts
+    )

@@ -22,6 +22,8 @@ PHASE_EVENT_COUNTS = {
     "delete": 1,
 }
 """A fault starts at one of the first so many events of its phase."""
+FIRST_WITHDRAWAL_SEED = 10_000
+"""Lower seeds have no withdrawals, so that the regression seeds keep their scenarios."""
 _PHASE_WEIGHTS = (1, 4, 3, 3, 10, 2, 4, 3, 1)
 _GROUP_WEIGHTS = {
     GroupParameters(4, 1, 1): 24,
@@ -39,6 +41,9 @@ class Upload:
     start_seconds: float
     """Since the creation of the job."""
     rows: np.ndarray = field(repr=False)
+    withdrawal_seconds: float | None = None
+    """Since the creation of the job."""
+    is_repeated_after_withdrawal: bool = False
 
 
 @dataclass(frozen=True)
@@ -74,6 +79,20 @@ def _draw_fault(random, kind, phase):
     delay_seconds = random.choice([0.0, random.uniform(0, 0.05), random.uniform(0, 0.3)])
     duration_seconds = random.choice([0.1, 1.0, 1.0, 4.0, 4.0, 8.0, 15.0]) * random.uniform(0.7, 1.3)
     return Fault(kind, phase, random.randint(1, PHASE_EVENT_COUNTS[phase]), delay_seconds, duration_seconds)
+
+
+def _add_withdrawals(scenario, random, generator):
+    """Add uploads that are withdrawn at once or close to the seal, and a fault during the first withdrawal."""
+    uploads, faults = list(scenario.uploads), list(scenario.faults)
+    for index in range(random.randint(1, 2)):
+        other = random.choice(scenario.uploads)
+        seconds = random.choice([0.0, scenario.seal_seconds + random.uniform(-0.1, 0.2)])
+        rows = generator.random(other.rows.shape)
+        uploads.append(Upload(other.holder, f"withdrawable-{index}", 0.0, rows, seconds, random.random() < 0.5))
+    if scenario.mode == "faults":
+        fault = _draw_fault(random, random.choice(FAULT_KINDS), "seal")
+        faults.append(replace(fault, phase="withdrawal"))
+    return replace(scenario, uploads=tuple(uploads), faults=tuple(faults))
 
 
 def draw_scenario(seed):
@@ -115,7 +134,7 @@ def draw_scenario(seed):
     else:
         phases = random.choices(list(PHASE_EVENT_COUNTS), _PHASE_WEIGHTS, k=random.randint(2, 10))
         faults = [_draw_fault(random, random.choice(FAULT_KINDS), phase) for phase in phases]
-    return Scenario(
+    scenario = Scenario(
         cluster=cluster,
         latency_seconds=latency_seconds,
         socket_buffer_bytes=random.choice([128, 1024, 65536]),
@@ -131,3 +150,4 @@ def draw_scenario(seed):
         rotation_seconds=rotation_seconds,
         faults=tuple(faults),
     )
+    return _add_withdrawals(scenario, random, generator) if seed >= FIRST_WITHDRAWAL_SEED else scenario

@@ -16,11 +16,11 @@ from coded_kmeans.coordinator.requests import RequestHandler
 from coded_kmeans.worker.router import ATTEMPT_ID_BYTES, FrameRouter
 from tests.simulation.faults import FAULT_KINDS, PERMANENT_FAULT_KINDS, ROTATION_PERIODS
 from tests.simulation.runner import run_seed
-from tests.simulation.scenario import PHASE_EVENT_COUNTS, draw_scenario
+from tests.simulation.scenario import FIRST_WITHDRAWAL_SEED, PHASE_EVENT_COUNTS, draw_scenario
 
 REGRESSION_SEEDS = (644, 1023, 1413)
 """A coordinator is cut off from one group and holds the lease of another."""
-SEEDS = (*REGRESSION_SEEDS, *range(120))
+SEEDS = (*REGRESSION_SEEDS, *range(120), *range(FIRST_WITHDRAWAL_SEED, FIRST_WITHDRAWAL_SEED + 30))
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -33,7 +33,7 @@ def test_seeds_cover_every_fault_phase_and_rotation_period():
     scenarios = [draw_scenario(seed) for seed in SEEDS]
     faults = [fault for scenario in scenarios for fault in scenario.faults]
     assert {fault.kind for fault in faults} >= {*FAULT_KINDS, *PERMANENT_FAULT_KINDS}
-    assert {fault.phase for fault in faults} == set(PHASE_EVENT_COUNTS)
+    assert {fault.phase for fault in faults} == {*PHASE_EVENT_COUNTS, "withdrawal"}
     assert {scenario.rotation_seconds for scenario in scenarios if scenario.mode == "rotation"} == set(ROTATION_PERIODS)
 
 
@@ -92,6 +92,10 @@ def keep_leases_of_partitioned_coordinator(monkeypatch):
     monkeypatch.setattr(LeaseKeeper, "_exclude_partitioned", lambda _, live: live)
 
 
+def ignore_withdrawals(monkeypatch):
+    monkeypatch.setattr("coded_kmeans.coordinator.requests.withdraw_upload", mock.AsyncMock())
+
+
 def leak_attempts(monkeypatch):
     monkeypatch.setattr(FrameRouter, "end_attempt", lambda *_: None)
 
@@ -106,8 +110,10 @@ def leak_attempts(monkeypatch):
         (hide_pauses, r"S \+ 1 workers are down"),
         (keep_leases_of_partitioned_coordinator, "timeout in step 'run the job'"),
         (leak_attempts, r"keeps \[Plan"),
+        (ignore_withdrawals, "has a manifest after its withdrawal"),
     ],
 )
 def test_planted_bug_is_detected(monkeypatch, plant_bug, expected_pattern):
     plant_bug(monkeypatch)
-    assert any(re.search(expected_pattern, violation) for seed in SEEDS for violation in run_seed(seed).violations)
+    seeds = SEEDS[::-1] if plant_bug is ignore_withdrawals else SEEDS
+    assert any(re.search(expected_pattern, violation) for seed in seeds for violation in run_seed(seed).violations)

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import functools
-from collections import deque
+from collections import Counter, deque
 from datetime import UTC, datetime
 
 import numpy as np
@@ -13,7 +13,7 @@ from coded_kmeans.api.requests import UploadReceipt
 from coded_kmeans.client.async_client import AsyncClient
 from coded_kmeans.client.job_file import JobSpec
 from coded_kmeans.coordinator.catalog import JOB_PREFIX
-from coded_kmeans.errors import InvalidInputError, PermissionDeniedError, RefusedError, UnavailableError
+from coded_kmeans.errors import InvalidInputError, NotFoundError, PermissionDeniedError, RefusedError, UnavailableError
 from coded_kmeans.lloyd.reference import Reference
 from tests.simulation.cluster import RETENTION_SECONDS
 from tests.simulation.invariants import list_leaks, list_storage_differences, read_manifests
@@ -45,9 +45,12 @@ class Workload:
         self.job_id = None
         self.step = "create the job"
         self.is_finished = False
+        self.withdrawal_counts = Counter()
         self._created_at = None
         self._is_acknowledged = {}
-        """By upload name. False for a refused upload."""
+        """The final outcome, by upload name. False for a refused or withdrawn upload."""
+        self._withdrawal_states = {}
+        """By upload name: `requested`, and then `withdrawn` unless it is refused."""
         self._committed_iteration = 0
         self._finished_holders = set()
         self._admin_operations = deque()
@@ -77,39 +80,87 @@ class Workload:
         assert job.state != "failed" or not job.row_count, f"the job failed: {job.reason}"
         return job.state in ("succeeded", "failed")
 
+    def _list_manifest_names(self):
+        return [manifest.name for manifest in read_manifests(self._cluster, self.job_id)]
+
+    def _find_listed_names(self, status, holder, change_count):
+        """Return the uploads' names. They must equal the manifests at some time after `change_count` changes."""
+        uploads = {upload.name: upload for upload in self._scenario.uploads}
+        candidates = [
+            [each.name for each in manifests] for manifests in self._cluster.previous_manifests[change_count:]
+        ]
+        candidates.append(self._list_manifest_names())
+        for names in candidates:
+            if list(status.uploads) == [
+                UploadReceipt(each.holder, each.name if holder in (None, each.holder) else "", len(each.rows))
+                for each in map(uploads.get, names)
+            ]:
+                return names
+        raise AssertionError(f"{status} differs from the manifests {candidates}")
+
     async def _get_status(self, client, holder=None):
         """Check that the status includes every acknowledgement and commit that any client saw before the request."""
         acknowledged_names = {name for name, is_acknowledged in self._is_acknowledged.items() if is_acknowledged}
+        earlier_outcomes, change_count = dict(self._is_acknowledged), len(self._cluster.previous_manifests)
         committed_iteration = self._committed_iteration
         status = await call_until_answered(client.get_status, self.job_id)
         assert status.committed_iteration >= committed_iteration, f"{status} precedes iteration {committed_iteration}"
         self._committed_iteration = max(self._committed_iteration, status.committed_iteration)
-        names = [manifest.name for manifest in read_manifests(self._cluster, self.job_id)][: len(status.uploads)]
-        uploads = {upload.name: upload for upload in self._scenario.uploads}
-        assert list(status.uploads) == [
-            UploadReceipt(each.holder, each.name if holder in (None, each.holder) else "", len(each.rows))
-            for each in map(uploads.get, names)
-        ], f"{status} differs from the manifests {names}"
+        names = self._find_listed_names(status, holder, change_count)
         assert len(set(names)) == len(names) and acknowledged_names <= set(names), f"{status}: {acknowledged_names}"
-        assert all(self._is_acknowledged.get(name, True) for name in names), f"{status} includes a refused upload"
+        for name in names:  # The status may precede a withdrawal that ended during the request.
+            outcomes = earlier_outcomes if name in self._withdrawal_states else self._is_acknowledged
+            assert outcomes.get(name, True), f"{status} includes the refused or withdrawn upload {name}"
         assert status.row_count == sum(len(upload.rows) for upload in self._scenario.uploads if upload.name in names)
         assert status.state != "paused" or self._scenario.mode != "rotation", f"S paused workers caused {status}"
         return status
 
     async def _upload_rows(self, client, upload):
         await asyncio.sleep(self._created_at + upload.start_seconds - self._scheduler.now)
-        if self._is_acknowledged.get(upload.name) is False:
-            return
+        name = upload.name
+        if upload.withdrawal_seconds is not None and name not in self._is_acknowledged:
+            await self._upload_and_withdraw(client, upload)
+        if self._is_acknowledged.get(name) is not False:
+            self._is_acknowledged[name] = await self._send_upload(client, upload)
+
+    async def _upload_and_withdraw(self, client, upload):
+        """Record the final outcome, unless the upload is to be repeated."""
+        name, states = upload.name, self._withdrawal_states
+        if name not in states:
+            if not await self._send_upload(client, upload):
+                self._is_acknowledged[name] = False
+                return
+            await asyncio.sleep(self._created_at + upload.withdrawal_seconds - self._scheduler.now)
+            assert name in self._list_manifest_names(), f"{name} is missing before its withdrawal"
+            states[name] = "requested"
+        if states[name] == "requested":
+            try:
+                with contextlib.suppress(NotFoundError):  # An earlier request has taken effect.
+                    await call_until_answered(client.withdraw_upload, self.job_id, name)
+            except RefusedError as error:
+                self._cluster.log_event(f"the withdrawal of {name} was refused: {error}")
+                assert self._read_job().state != "open", f"an open job refused the withdrawal of {name}"
+                self.withdrawal_counts["refused"] += 1
+                self._is_acknowledged[name] = True
+                return
+            self._cluster.log_event(f"{name} was withdrawn")
+            assert name not in self._list_manifest_names(), f"{name} has a manifest after its withdrawal"
+            self.withdrawal_counts["withdrawn"] += 1
+            states[name] = "withdrawn"
+        if not upload.is_repeated_after_withdrawal:
+            self._is_acknowledged[name] = False
+
+    async def _send_upload(self, client, upload):
+        """Return whether it was acknowledged."""
         try:
             receipt = await call_until_answered(client.upload, self.job_id, upload.rows, name=upload.name)
         except RefusedError as error:
             self._cluster.log_event(f"{upload.name} was refused: {error}")
             assert upload.name not in self._is_acknowledged, f"{upload.name} was refused after its acknowledgement"
-            self._is_acknowledged[upload.name] = False
-        else:
-            self._cluster.log_event(f"{upload.name} was acknowledged")
-            assert (receipt.holder, receipt.name, receipt.row_count) == (upload.holder, upload.name, len(upload.rows))
-            self._is_acknowledged[upload.name] = True
+            return False
+        self._cluster.log_event(f"{upload.name} was acknowledged")
+        assert (receipt.holder, receipt.name, receipt.row_count) == (upload.holder, upload.name, len(upload.rows))
+        return True
 
     async def _check_iteration(self, client, uploads, iteration):
         try:
@@ -118,7 +169,7 @@ class Workload:
             assert not any(self._is_acknowledged[each.name] for each in uploads), "a holder of the job was refused"
             return
         assert any(self._is_acknowledged[each.name] for each in uploads), "a holder without an upload read a result"
-        names = [manifest.name for manifest in read_manifests(self._cluster, self.job_id)]
+        names = self._list_manifest_names()
         rows = np.concatenate([upload.rows for upload in self._scenario.uploads if upload.name in names])
         reference = Reference(self._read_job().parameters, self._scenario.initial_centers)
         for _ in range(iteration):
@@ -210,8 +261,10 @@ class Workload:
         if self._scenario.has_cutoff:
             self._cluster.on_phase("seal")
             return True
+        uploads = self._scenario.uploads
+        kept_names = {upload.name for upload in uploads if upload.withdrawal_seconds is None}
         await wait_until(
-            lambda: self._read_job().row_count or len(self._is_acknowledged) == len(self._scenario.uploads)
+            lambda: kept_names.intersection(self._list_manifest_names()) or len(self._is_acknowledged) == len(uploads)
         )
         if self._read_job().row_count:
             await call_until_answered(client.seal_job, self.job_id)
