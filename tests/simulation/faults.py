@@ -229,9 +229,11 @@ class FaultInjector:
     def exceed_fault_threshold(self):
         """The workload ends this fault, after it has seen the state `paused`."""
         stop_machines = self._random.choice([self._pause_machines, self._kill_machines])
-        steps = stop_machines(self._choose_workers(self._group.fault_threshold + 1))
+        machines = self._choose_workers(self._group.fault_threshold + 1)
+        steps, worker_index = stop_machines(machines), int(machines[0].identity.name)
+        group_index = next(index for index, each in enumerate(self._cluster.read_groups()) if worker_index in each)
         description = next(steps)
-        self._workload.expect_pause(functools.partial(next, steps, None))
+        self._workload.expect_pause(group_index, functools.partial(next, steps, None))
         yield description
 
     def wipe_and_pause_workers(self):

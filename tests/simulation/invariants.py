@@ -41,9 +41,15 @@ class StorageMonitor:
                 self._check(data == other_data, f"worker {worker_index} stored a different share of {name}")
         self._shares[name][worker_index] = data
 
+    def _count_copies(self, name):
+        return len({self._positions[worker_index] for worker_index in self._shares[name]})
+
+    def list_quorum_objects(self):
+        return {name for name in self._shares if self._count_copies(name) >= self._cluster.config.group.quorum}
+
     def _check_quorum(self, key, names):
         for name in names:
-            count = len({self._positions[worker_index] for worker_index in self._shares[name]})
+            count = self._count_copies(name)
             self._check(count >= self._cluster.config.group.quorum, f"{key} names {name}, stored by {count} workers")
 
     def check_transaction(self, writes):
@@ -90,6 +96,15 @@ class StorageMonitor:
 def read_manifests(cluster, job_id):
     manifests = cluster.read_records(format_data_prefix(job_id, "manifest/"), Manifest)
     return tuple(sorted(manifests, key=lambda manifest: manifest.sequence))
+
+
+def list_last_commit_objects(cluster, job_id, group_index):
+    """Return the names of the group's centers and labels in the job's last commit."""
+    job = cluster.read_record(JOB_PREFIX + job_id, JobRecord)
+    commit = cluster.read_records(format_data_prefix(job_id, "commit/"), Commit)[-1]
+    batches = list_batches(job, read_manifests(cluster, job_id), cluster.config.group)
+    labels = [commit.labels[batch.index] for batch in batches if batch.group_index == group_index]
+    return [commit.centers[group_index], *labels]
 
 
 def list_storage_differences(cluster, job_id):

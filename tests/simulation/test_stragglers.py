@@ -18,9 +18,11 @@ from coded_kmeans.worker import service
 from coded_kmeans.worker.attempt import WorkerAttempt
 from coded_kmeans.worker.pair_keys import PairKeys
 from coded_kmeans.worker.router import FrameRouter
+from coded_kmeans.worker.shares import ShareStore
 from tests.simulation.runner import run_scenario
 from tests.simulation.scenario import Upload, draw_scenario
 from tests.simulation.scheduler import run_in_virtual_time
+from tests.simulation.workload import wait_until
 
 PAUSE_SECONDS = 30.0
 
@@ -141,7 +143,18 @@ def test_router_leaves_the_attempts_that_exceed_the_backlog_limit(backlogs, expe
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("byte_limit", [1, 2000])
 def test_job_finishes_within_the_backlog_limit_under_rotating_pauses(monkeypatch, byte_limit, seed):
-    limit_backlog, excess_counts, retained_bytes = FrameRouter.limit_backlog, [], []
+    """Until a backlog exceeds the limit, worker 6 reads no rows and no batch finishes. Then the pauses begin."""
+    limit_backlog, excess_counts, retained_bytes, rotation_starters = FrameRouter.limit_backlog, [], [], []
+
+    def delay_until_excess(method_name, kind, hosts):
+        method = getattr(ShareStore, method_name)
+
+        async def call_after_excess(store, name, *arguments):
+            if f"/{kind}-" in name and asyncio.get_running_loop().name in hosts:
+                await wait_until(lambda: any(excess_counts))
+            return await method(store, name, *arguments)
+
+        monkeypatch.setattr(ShareStore, method_name, call_after_excess)
 
     def observe_limit(router, limit):
         backlogs = {attempt: size for attempt in router.attempts.values() if (size := attempt.count_backlog_bytes())}
@@ -154,19 +167,33 @@ def test_job_finishes_within_the_backlog_limit_under_rotating_pauses(monkeypatch
                 asyncio.get_running_loop().call_later(0.1, record_retained_bytes, attempt)
         excess_counts.append(len(backlogs) > 1 and sum(backlogs.values()) > byte_limit)
         assert bool(left) == excess_counts[-1]
+        if left and rotation_starters:
+            rotation_starters.pop()()
 
     def record_retained_bytes(attempt):
         retained_bytes.append(attempt.count_backlog_bytes())
 
+    def prepare_cluster(cluster, injector):
+        rotation_starters.append(lambda: cluster.scheduler.call_later(0, injector.start_rotation, 1.0))
+
     monkeypatch.setattr(service, "BACKLOG_BUDGET_FRACTION", 0)
     monkeypatch.setattr(service, "MINIMUM_BACKLOG_BYTES", byte_limit)
     monkeypatch.setattr(FrameRouter, "limit_backlog", observe_limit)
-    run_job(seed, 4, lambda cluster, injector: cluster.scheduler.call_at(2.0, injector.start_rotation, 1.0))
+    delay_until_excess("read", "rows", ["worker-6"])
+    delay_until_excess("write", "totals", [f"worker-{index}" for index in range(7)])
+    run_job(seed, BATCHES_IN_FLIGHT + 2, prepare_cluster)
     assert any(excess_counts)
     assert set(retained_bytes) == {0}
 
 
-@pytest.mark.parametrize("blocked_count", [0, 1, 2, 3])
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("period_seconds", [1.0, 5.0, 30.0])
+def test_job_finishes_if_pauses_begin_before_the_workers_connect(period_seconds, seed):
+    """The seeded rotation schedules start later, because here a pause may abandon an attempt."""
+    run_job(seed, 1, lambda cluster, injector: cluster.scheduler.call_at(1e-3, injector.start_rotation, period_seconds))
+
+
+@pytest.mark.parametrize("blocked_count", range(BATCHES_IN_FLIGHT + SPARE_BATCH_COUNT + 1))
 def test_spare_batch_starts_only_while_a_batch_is_blocked(monkeypatch, batches, blocked_count):
     """The first `blocked_count` batches receive no frame for 6 seconds. They must be kept."""
     receive, release_times = WorkerAttempt.receive, {}

@@ -16,7 +16,7 @@ from coded_kmeans.coordinator.catalog import JOB_PREFIX
 from coded_kmeans.errors import InvalidInputError, NotFoundError, PermissionDeniedError, RefusedError, UnavailableError
 from coded_kmeans.lloyd.reference import Reference
 from tests.simulation.cluster import RETENTION_SECONDS
-from tests.simulation.invariants import list_leaks, list_storage_differences, read_manifests
+from tests.simulation.invariants import list_last_commit_objects, list_leaks, list_storage_differences, read_manifests
 
 POLL_SECONDS = 0.5
 PAUSE_REPORT_TIMEOUT_SECONDS = 10.0
@@ -66,8 +66,8 @@ class Workload:
     def request_cancellation(self):
         self._admin_operations.append(self._cancel_job)
 
-    def expect_pause(self, end_fault):
-        self._admin_operations.append(functools.partial(self._wait_for_pause, end_fault))
+    def expect_pause(self, group_index, end_fault):
+        self._admin_operations.append(functools.partial(self._wait_for_pause, group_index, end_fault))
 
     def _create_client(self, machine, network):
         return AsyncClient(self._cluster.config, network, machine.host.encode(), self._timeout_seconds)
@@ -211,18 +211,22 @@ class Workload:
             with contextlib.suppress(RefusedError):
                 await call_until_answered(client.cancel_job, self.job_id)
 
-    async def _wait_for_pause(self, end_fault, client):
+    async def _wait_for_pause(self, group_index, end_fault, client):
         deadline = self._scheduler.now + PAUSE_REPORT_TIMEOUT_SECONDS
         while (status := await self._get_status(client)).state not in ("paused", "succeeded"):
             assert self._scheduler.now < deadline, f"S + 1 workers are down, and the status is {status}"
             await asyncio.sleep(POLL_SECONDS)
+        stored_names = self._cluster.monitor.list_quorum_objects()
         await asyncio.sleep(self._random.uniform(0, 12))
         later_status = await self._get_status(client)
-        # The group may have stored its part of the next iteration before it lost its quorum.
-        assert later_status.committed_iteration <= status.committed_iteration + 1, f"{status} became {later_status}"
-        assert later_status.state in ("paused", "succeeded"), (
-            f"S + 1 workers are down, and the status is {later_status}"
-        )
+        expected = status.state, status.committed_iteration
+        if later_status.committed_iteration > status.committed_iteration and stored_names.issuperset(
+            list_last_commit_objects(self._cluster, self.job_id, group_index)
+        ):  # The group had stored its part of the next iteration before the job paused.
+            iteration = status.committed_iteration + 1
+            expected = "succeeded" if iteration == self._scenario.iteration_count else "paused", iteration
+        actual = later_status.state, later_status.committed_iteration
+        assert actual == expected, f"S + 1 workers are down, and {status} became {later_status}"
         self._scheduler.call_later(0, end_fault)
 
     async def _run_admin_operations(self, client):
