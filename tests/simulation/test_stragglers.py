@@ -181,7 +181,7 @@ def test_job_finishes_within_the_backlog_limit_under_rotating_pauses(monkeypatch
     monkeypatch.setattr(FrameRouter, "limit_backlog", observe_limit)
     delay_until_excess("read", "rows", ["worker-6"])
     delay_until_excess("write", "totals", [f"worker-{index}" for index in range(7)])
-    run_job(seed, BATCHES_IN_FLIGHT + 2, prepare_cluster)
+    run_job(seed, 4, prepare_cluster)
     assert any(excess_counts)
     assert set(retained_bytes) == {0}
 
