@@ -41,9 +41,15 @@ class StorageMonitor:
                 self._check(data == other_data, f"worker {worker_index} stored a different share of {name}")
         self._shares[name][worker_index] = data
 
+    def _count_copies(self, name):
+        return len({self._positions[worker_index] for worker_index in self._shares[name]})
+
+    def list_quorum_objects(self):
+        return {name for name in self._shares if self._count_copies(name) >= self._cluster.config.group.quorum}
+
     def _check_quorum(self, key, names):
         for name in names:
-            count = len({self._positions[worker_index] for worker_index in self._shares[name]})
+            count = self._count_copies(name)
             self._check(count >= self._cluster.config.group.quorum, f"{key} names {name}, stored by {count} workers")
 
     def check_transaction(self, writes):
@@ -56,7 +62,8 @@ class StorageMonitor:
                 continue
             job_id = key.split("/")[1]
             if value is None:
-                self._check(TOMBSTONE_PREFIX + job_id in entries, f"{key} was deleted without a tombstone")
+                is_released = TOMBSTONE_PREFIX + job_id in entries or self._is_withdrawal(job_id, key, writes)
+                self._check(is_released, f"{key} was deleted without a tombstone or a withdrawal")
                 continue
             self._check(key not in entries, f"{key} was overwritten")
             if "/manifest/" in key:
@@ -70,6 +77,14 @@ class StorageMonitor:
                 commit = decode_record(value, Commit)
                 self._check_quorum(key, commit.centers + commit.labels)
 
+    def _is_withdrawal(self, job_id, key, writes):
+        if "/manifest/" not in key or JOB_PREFIX + job_id not in writes:
+            return False
+        old = self._cluster.read_record(JOB_PREFIX + job_id, JobRecord)
+        new, manifest = decode_record(writes[JOB_PREFIX + job_id], JobRecord), self._cluster.read_record(key, Manifest)
+        is_recorded = [each.upload_id for each in new.withdrawals[len(old.withdrawals) :]] == [manifest.upload_id]
+        return old.state == "open" and is_recorded and new.row_count == old.row_count - manifest.row_count
+
     def _check_job_change(self, old, new):
         if old is not None:
             self._check(new.committed_iteration - old.committed_iteration in (0, 1), f"{old} became {new}")
@@ -81,6 +96,15 @@ class StorageMonitor:
 def read_manifests(cluster, job_id):
     manifests = cluster.read_records(format_data_prefix(job_id, "manifest/"), Manifest)
     return tuple(sorted(manifests, key=lambda manifest: manifest.sequence))
+
+
+def list_last_commit_objects(cluster, job_id, group_index):
+    """Return the names of the group's centers and labels in the job's last commit."""
+    job = cluster.read_record(JOB_PREFIX + job_id, JobRecord)
+    commit = cluster.read_records(format_data_prefix(job_id, "commit/"), Commit)[-1]
+    batches = list_batches(job, read_manifests(cluster, job_id), cluster.config.group)
+    labels = [commit.labels[batch.index] for batch in batches if batch.group_index == group_index]
+    return [commit.centers[group_index], *labels]
 
 
 def list_storage_differences(cluster, job_id):

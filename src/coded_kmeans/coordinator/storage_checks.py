@@ -1,4 +1,4 @@
-"""Checks that a group has room for new shares, and that it holds the ones that a client claims to have stored."""
+"""Checks that a group has disk space for new shares, and holds those that a client claims to have stored."""
 
 import asyncio
 from collections.abc import Sequence
