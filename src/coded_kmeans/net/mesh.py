@@ -118,6 +118,14 @@ class Mesh:
                     connection.discard(key)
                     self.sent_bytes -= queued_bytes - connection.queued_bytes
 
+    def list_queued_bytes(self) -> list[int]:
+        """Return the size of the unsent frames of each peer."""
+        return [
+            sum(connection.queued_bytes for connection in peer.connections)
+            + sum(len(payload) for _, payload, _ in peer.pending_frames)
+            for peer in self._peers.values()
+        ]
+
     def get_connected_peers(self) -> list[int]:
         """Return the sorted indexes of the other workers with an open connection. A paused worker stays connected."""
         return sorted(index for index, peer in self._peers.items() if peer.get_connection() is not None)

@@ -114,7 +114,9 @@ class Worker:
         byte_limit = max(int(self._cluster.worker_memory_budget_bytes * BACKLOG_BUDGET_FRACTION), MINIMUM_BACKLOG_BYTES)
         while True:
             await asyncio.sleep(HEARTBEAT_SECONDS)
-            self._router.limit_backlog(byte_limit)
+            # S peers may be paused. Long queues to more than S mean that this worker sends too slowly.
+            queued_bytes = sum(sorted(self._mesh.list_queued_bytes(), reverse=True)[self._cluster.fault_threshold :])
+            self._router.limit_backlog(max(byte_limit - queued_bytes, 0))
 
     def _accept_connection(self, connection: Connection) -> None:
         if connection.peer.role == "worker":
