@@ -140,6 +140,21 @@ def test_router_leaves_the_attempts_that_exceed_the_backlog_limit(backlogs, expe
     assert [index for index, attempt in router.attempts.items() if attempt.leave.called] == expected_left
 
 
+@pytest.mark.parametrize(
+    ("queued_bytes", "expected_limit"), [([900, 0, 800], 100), ([30, 900, 800, 10], 60), ([200, 200, 200], 0)]
+)
+def test_send_queues_to_more_than_s_peers_reduce_the_backlog_limit(monkeypatch, queued_bytes, expected_limit):
+    async def run_one_period():
+        worker = mock.Mock(_cluster=mock.Mock(worker_memory_budget_bytes=0, fault_threshold=2))
+        worker._mesh.list_queued_bytes.return_value = queued_bytes
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(service.Worker._limit_backlog_forever(worker), 1.5 * service.HEARTBEAT_SECONDS)
+        worker._router.limit_backlog.assert_called_once_with(expected_limit)
+
+    monkeypatch.setattr(service, "MINIMUM_BACKLOG_BYTES", 100)
+    run_in_virtual_time(run_one_period())
+
+
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("byte_limit", [1, 2000])
 def test_job_finishes_within_the_backlog_limit_under_rotating_pauses(monkeypatch, byte_limit, seed):
@@ -158,14 +173,15 @@ def test_job_finishes_within_the_backlog_limit_under_rotating_pauses(monkeypatch
 
     def observe_limit(router, limit):
         backlogs = {attempt: size for attempt in router.attempts.values() if (size := attempt.count_backlog_bytes())}
+        assert 0 <= limit <= byte_limit
         limit_backlog(router, limit)
         if left := [attempt for attempt in backlogs if not attempt._is_active]:
             oldest, kept_bytes = next(iter(backlogs)), sum(backlogs.values()) - sum(map(backlogs.get, left))
             assert oldest not in left
-            assert kept_bytes <= max(byte_limit, backlogs[oldest])
+            assert kept_bytes <= max(limit, backlogs[oldest])
             for attempt in left:
                 asyncio.get_running_loop().call_later(0.1, record_retained_bytes, attempt)
-        excess_counts.append(len(backlogs) > 1 and sum(backlogs.values()) > byte_limit)
+        excess_counts.append(len(backlogs) > 1 and sum(backlogs.values()) > limit)
         assert bool(left) == excess_counts[-1]
         if left and rotation_starters:
             rotation_starters.pop()()
