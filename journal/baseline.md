@@ -9,7 +9,7 @@ processes. Later versions are measured against it.
 two groups of 150, 40 holders, d = 32, k = 64, 16 bits, one 32-core machine. The full report is
 `benchmarks/results/baseline-300-local-workers.json`.
 
-The run used the tree at bca141c, eleven minutes of commits before the tag. Those commits changed fault handling, the
+The run used the tree at bca141c, a few commits before the tag. Those commits changed fault handling, the
 transport's chunk size and tests, but not the protocol. Other work, including a second 300-worker cluster, shared the
 machine (load average 300 to 550), so the times are upper bounds. The bytes do not depend on load.
 

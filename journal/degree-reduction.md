@@ -3,7 +3,7 @@
 ## Problem
 
 Every AND and every product doubles the degree of a sharing. It must come back to D before the next one, with up to S
-workers absent, a different S in each hop, and nothing decoded in the clear. About 95% of all bytes are spent here.
+workers absent, a different S in each hop, and nothing decoded in the clear. About 85% of all bytes are spent here.
 
 ## Options
 

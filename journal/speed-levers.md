@@ -262,7 +262,8 @@ coded-kmeans benchmark --workers 31 --privacy-threshold 3 --fault-threshold 3 \
 
 The rate rises by 29%, and the ranges are narrow and do not overlap. CPU time and peak memory differ within the noise.
 The change was not measured without pauses. In all six runs the reported total is below the assignment bytes, which it
-should include. The cause was not investigated, so these byte counts are not reliable.
+should include. The two count different things: a stage counts what it queues, and the total leaves out the frames
+that were still queued for a paused worker when their attempt ended.
 
 ## 11. Keep all freed memory while busy
 

@@ -7,7 +7,7 @@ S = 15. Resumed workers must catch up within about one period, or the group stal
 
 ## Retention: queues in place of a replay log
 
-The first design had kings keep all second-hop messages until the attempt ends, and drop first-hop messages that a slow peer no
+My first plan had kings keep all second-hop messages until the attempt ends, and drop first-hop messages that a slow peer no
 longer needs. On paper that fails in the case that matters. Let A be paused and then B. A needs Q second-hop messages for each
 old step. B's copies are stuck in B's queue, so A's own members must serve as kings for those steps, and for that they need the first
 hop. So nothing is dropped. Messages simply stay in the per-peer queue, copied, until they are sent or the attempt ends. That

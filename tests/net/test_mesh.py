@@ -79,7 +79,9 @@ def test_sent_bytes_excludes_frames_discarded_from_a_connection(harness):
         await harness.wait_until(sender.mesh.get_connected_peers)
         for _ in range(100):
             sender.mesh.send(0, b"", bytes(100_000), "key")
+        assert sender.mesh.list_queued_bytes()[0] > 50 * 100_000
         sender.mesh.discard("key")
+        assert sender.mesh.list_queued_bytes()[0] <= 100_000 + 1000
         sender.mesh.send(0, b"last", b"", None)
         await harness.wait_until(lambda: (1, b"last", b"") in receiver.frames)
         assert len(receiver.frames) < 50

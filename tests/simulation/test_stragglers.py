@@ -232,3 +232,19 @@ def test_task_that_waits_for_its_inputs_does_not_delay_the_next_batch(monkeypatc
 
     monkeypatch.setattr(group_driver.GroupDriver, "_wait_for_quorum", lambda *_: asyncio.Event().wait())
     run_in_virtual_time(schedule_tasks())
+
+
+@pytest.mark.parametrize(
+    ("queued_bytes", "expected_limit"), [([900, 0, 900, 0], 1000), ([900, 200, 900, 100], 700), ([900] * 4, 0)]
+)
+def test_send_queues_beyond_the_s_longest_reduce_the_backlog_limit(monkeypatch, queued_bytes, expected_limit):
+    monkeypatch.setattr(service, "MINIMUM_BACKLOG_BYTES", 1000)
+    worker = mock.Mock(_cluster=mock.Mock(worker_memory_budget_bytes=0, fault_threshold=2))
+    worker._mesh.list_queued_bytes.return_value = queued_bytes
+
+    async def check_once():
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(service.Worker._limit_backlog_forever(worker), 1.5 * service.HEARTBEAT_SECONDS)
+
+    run_in_virtual_time(check_once())
+    worker._router.limit_backlog.assert_called_once_with(expected_limit)
