@@ -73,7 +73,7 @@ commits was 1.7 s, and a longer one can include the uploads of a new job.
 
 ## Findings
 
-### TCP backoff delays recovery after a partition (open)
+### TCP backoff delays recovery after a partition (see the second run)
 
 - **Symptom.** Jobs resumed 9 to 10 s after the heal of each partition that had paused them.
 - **Probable cause.** Connections survive a partition, and the kernel doubles their retransmission timeout from about
@@ -120,4 +120,89 @@ Their counters for run 3 include about 250 MB of other traffic, probably that re
 - **Several batches per group.** The guess that 64 MiB would split passes of up to 132,000 rows was wrong: every
   pass had one batch per group. Recovery of a partly finished pass from several batches was not tested here.
 - Partitions longer than 19 s, and so the keepalive timeout of 60 s.
+- Faults were timed by the schedule, not by protocol stage, and each ran once. The total power loss ran twice.
+
+## Second run, on commit eec13a8
+
+The model that ran it had not written the system. The setup differed from the first run in three ways:
+
+- `--worker-memory 2`, so that a pass has several batches per group.
+- `deploy/90-coded-kmeans.conf` was applied on every virtual machine before `cluster up`. Their kernel, Linux 7.3,
+  accepted `tcp_rto_max_ms = 5000`.
+- A third workload with a new seed, and four cores for the clients. The workload now also withdraws uploads.
+
+```sh
+python -m tests.faults.workload --profiles DIR --history h1.jsonl --seconds 405 --seed 1 --rows 20000 --iterations 6
+python -m tests.faults.workload --profiles DIR --history h2.jsonl --seconds 405 --seed 2 --rows 1500 --iterations 3
+python -m tests.faults.workload --profiles DIR --history h3.jsonl --seconds 405 --seed 3 --rows 8000 --iterations 3
+```
+
+### Verdict
+
+The checker of the same commit, with its default tolerance for clock skew, exits with status 0 for all three histories.
+
+| Promise | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| 1. Acknowledged uploads are kept unless withdrawn | OK, 11,189 checks | OK, 12,955 checks | OK, 10,009 checks |
+| 2. Committed results never change or vanish | OK, 8,632 checks | OK, 9,370 checks | OK, 8,190 checks |
+| 3. Bit-identical to centralized Lloyd | OK, 1,206 checks | OK, 1,675 checks | OK, 1,316 checks |
+| 4. Privacy | NOT CHECKED | NOT CHECKED | NOT CHECKED |
+| 5. Iterations finish, or jobs pause and resume | OK, 18 checks | OK, 22 checks | OK, 22 checks |
+| Jobs with several batches per group | 5, with up to 10 | 0 | 8, with up to 5 |
+
+The histories have 31 jobs, 96 committed iterations, 52 withdrawals, 1,223 downloads and 13.6 million compared labels.
+Of 44 uploads whose first outcome was unknown, 30 were finally included. 26 jobs succeeded. The other five had a cutoff
+2.8 to 4.6 s after their creation began, and no upload before it. Two of these five ran while no fault was active.
+
+The 12 windows marked below were taken from the schedule, and passed `check_window` on the statuses of the three
+histories together. No worker or coordinator logged a traceback.
+
+### Faults and recovery times
+
+The median interval between commits was 2.4 s. The load was higher than in the first run, so the times of the two runs
+are not directly comparable: `get_status` of seed 2 took 1.2 s at the 90th percentile, against 0.67 s. One sample showed
+95% CPU on a one-core machine with a coordinator and an etcd member.
+
+| Fault | Duration | Window | Observation |
+|---|---|---|---|
+| Power loss on all 27 service machines, twice | 2 s each | | First commit 3.7 s and 6.5 s after `cluster up` began. |
+| Power loss on S workers | 18 s | progress | No interval between commits above 4.1 s. |
+| Power loss on a coordinator and its etcd member | 20 s | progress | Its group's lease moved after 7.7 s. First commit after 14 s. |
+| Power loss on the third etcd member | 12 s | progress | Longest interval 7.1 s. |
+| S workers partitioned from all others | 16 s | progress | Longest interval 6.9 s. |
+| The same, only their outgoing packets | 12 s | progress | First commit after 7.1 s. One interval of 10.9 s spans both faults. |
+| S + 2 workers of one group and S of the other partitioned from all others | 40 s | paused | `paused` after 3.5 s. `running` 3.3 s and first commit 6.0 s after the heal. |
+| Packets from the other workers to S workers dropped | 18 s | progress | Longest interval 6.9 s. |
+| S + 2 and S workers partitioned from the other workers only | 18 s | paused | `paused` after 13 s. `running` 4.6 s and first commit 8.8 s after the heal. |
+| A coordinator partitioned from the workers, not from etcd | 18 s | progress | Longest interval 5.4 s. It held no group's lease. |
+| The other coordinator, only its outgoing packets | 16 s | progress | Both groups' leases moved after 5 s. First commit after 8.0 s. |
+| One etcd member and its coordinator partitioned from the other members | 18 s | progress | Both groups' leases moved after 8 s. First commit after 11.6 s. |
+| All etcd members partitioned from each other | 13 s | | No commit, and no job was running. Uploads succeeded from 2 s, and the first commit came 12 s, after the heal. |
+| Both of the next two at once | 29 s | progress | Longest interval 5.4 s. |
+| - Clocks: 2 workers +1 h, 2 workers -1 h, a coordinator +30 s | 29 s | | No job creation was refused. |
+| - Full disk on S workers | 29 s | | 199 `ENOSPC` warnings. |
+
+The two partitions that paused jobs were planned as S + 1 workers in each group. The schedule wrongly assumed that
+consecutive hosts form a group, but `cluster init` alternates them. Every fault on S workers did hit S in each group.
+
+### Findings
+
+- **Capping the TCP backoff shortens the recovery.** Jobs were `running` 3.3 s after a partition of 40 s and 4.6 s after
+  one of 18 s, both within the cap of 5 s. The first run needed 9 to 10 s after partitions of at most 19 s. First commits
+  came after 6.0 s and 8.8 s, against 10 s and 14.5 s. This run had no control without the setting, and the code differs.
+- **A request can wait for its whole timeout after a power loss (open).** In the two total power losses, 11 operations
+  failed with an unknown outcome after the workload's timeout of 20 s, although the service was back within 9 s. The
+  client sends a request once to each coordinator and repeats it only if the connection fails. A host that loses power
+  closes nothing, so an idle connection probably fails only at the first keepalive probe, after 20 s. No packets were
+  captured. It costs time only. Prediction: with the default timeout of 60 s, such a request succeeds after about 20 s.
+- **The pause reason can omit the failing links (open).** In the partition between workers, one of four stalled batches
+  reported "64 links between workers fail", and three reported "group 0 made no progress". A coordinator publishes one
+  reason per job, the last one, so clients saw only the second message.
+- **etcd logs a line per request (open).** The busiest member wrote "ignoring common name in gRPC-gateway proxy request"
+  at least 41,000 times in 8 minutes, which is about 8 MB.
+
+### Not covered
+
+- Partitions longer than 40 s, and so the keepalive timeout of 60 s.
+- The first run's replaced worker, partitioned clients and slow link were not repeated.
 - Faults were timed by the schedule, not by protocol stage, and each ran once. The total power loss ran twice.
