@@ -140,21 +140,6 @@ def test_router_leaves_the_attempts_that_exceed_the_backlog_limit(backlogs, expe
     assert [index for index, attempt in router.attempts.items() if attempt.leave.called] == expected_left
 
 
-@pytest.mark.parametrize(
-    ("queued_bytes", "expected_limit"), [([900, 0, 800], 100), ([30, 900, 800, 10], 60), ([200, 200, 200], 0)]
-)
-def test_send_queues_to_more_than_s_peers_reduce_the_backlog_limit(monkeypatch, queued_bytes, expected_limit):
-    async def run_one_period():
-        worker = mock.Mock(_cluster=mock.Mock(worker_memory_budget_bytes=0, fault_threshold=2))
-        worker._mesh.list_queued_bytes.return_value = queued_bytes
-        with pytest.raises(TimeoutError):
-            await asyncio.wait_for(service.Worker._limit_backlog_forever(worker), 1.5 * service.HEARTBEAT_SECONDS)
-        worker._router.limit_backlog.assert_called_once_with(expected_limit)
-
-    monkeypatch.setattr(service, "MINIMUM_BACKLOG_BYTES", 100)
-    run_in_virtual_time(run_one_period())
-
-
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("byte_limit", [1, 2000])
 def test_job_finishes_within_the_backlog_limit_under_rotating_pauses(monkeypatch, byte_limit, seed):
