@@ -206,3 +206,5 @@ consecutive hosts form a group, but `cluster init` alternates them. Every fault 
 - Partitions longer than 40 s, and so the keepalive timeout of 60 s.
 - The first run's replaced worker, partitioned clients and slow link were not repeated.
 - Faults were timed by the schedule, not by protocol stage, and each ran once. The total power loss ran twice.
+
+After this run, members were changed to log only errors, which stops etcd's warning per request. The other two findings are open.

@@ -63,6 +63,8 @@ def build_member_command(member: MemberConfig, cluster_state: Literal["new", "ex
         "max-txn-ops": 2 * MAXIMUM_OPERATION_COUNT,
         "max-request-bytes": (MAXIMUM_OPERATION_COUNT + 1) * MAXIMUM_VALUE_BYTES,
         "logger": "zap",
+        # The JSON gateway warns about the certificate's common name on every request, which is 1 MB per minute.
+        "log-level": "error",
     }
     for prefix in ("", "peer-"):
         options[f"{prefix}client-cert-auth"] = "true"
