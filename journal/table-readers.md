@@ -59,6 +59,21 @@ That is 1.4 times at best and at the median, but the median without read-ahead w
 on an idle machine. `benchmarks/readers.py` gave medians of 0.28 s against 0.37 s and 0.50 s against 1.35 s, with peaks
 of 289 and 293 MiB. The runs at 15 million rows timed out under this load; without read-ahead the peak was 288 MiB.
 
+## Parquet on an idle machine
+
+`python benchmarks/readers.py --formats parquet --repeats 7` at `eec13a8`, with pyarrow 27, on an otherwise idle 32-core
+AMD EPYC virtual machine:
+
+| Reader | Median seconds (range) | CPU seconds | Peak MiB |
+|---|---|---|---|
+| ours | 0.10 (0.08 to 0.37) | 0.30 | 319 |
+| pyarrow streaming | 0.09 (0.09 to 0.53) | 0.19 | 484 |
+| pyarrow whole table | 0.10 (0.08 to 0.25) | 0.20 | 602 |
+
+At 15 million rows (one run), ours took 0.87 s with a peak of 330 MiB. The medians meet the target against both readers,
+at about 1.1 and 1.0 times, but they have a resolution of 0.01 s and the ranges are still wide. The reader without
+read-ahead was not in this series, so the gain from read-ahead itself remains unconfirmed.
+
 ## A wrong conclusion
 
 The first Parquet reader used one thread and seemed faster than pyarrow (0.20 s against 0.79 s). That was the machine's
