@@ -23,7 +23,8 @@ from coded_kmeans.coding.conversion_code import MAXIMUM_ROTATION_COUNT, Conversi
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
-from coded_kmeans.mpc import arbiter, coordinates
+from coded_kmeans.mpc import coordinates
+from coded_kmeans.mpc.runtime import arbiter
 from experiments.consortium import CLUSTER_COUNT, GROUP, predict_row_cost, reserve_conversion
 
 Term = TypeVar("Term")

@@ -11,8 +11,10 @@ ROOT = Path(coded_kmeans.__file__).parent
 LAYERS = (
     {"__init__", "__main__"},
     {"cli"},
+    {"evaluation"},
     {"cluster"},
     {"client", "coordinator", "worker"},
+    {"planning", "service"},
     {"api"},
     {"net", "storage", "metadata"},
     {"lloyd"},
@@ -79,14 +81,14 @@ def test_lloyd_and_lower_layers_use_no_socket_disk_or_clock():
         for name, package, source in iterate_modules()
         if LAYER_INDEXES[package] >= LAYER_INDEXES["lloyd"]
     }
-    assert "mpc/session.py" in violations
+    assert "mpc/runtime/session.py" in violations
     assert {name: impure_names for name, impure_names in violations.items() if impure_names} == {}
 
 
 @pytest.mark.parametrize(
     "source",
     [
-        "import coded_kmeans.client.peers",
+        "import coded_kmeans.client.connections.peers",
         "def load():\n from coded_kmeans import cli",
         "from coded_kmeans import Client",
     ],

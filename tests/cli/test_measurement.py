@@ -7,7 +7,8 @@ import numpy as np
 import psutil
 import pytest
 
-from coded_kmeans.api.requests import StageMetrics, TaskTiming, WorkerMetrics
+from coded_kmeans.api.requests import TaskTiming
+from coded_kmeans.api.worker_requests import StageMetrics, WorkerMetrics
 from coded_kmeans.cli.benchmark_report import summarize_tasks, summarize_workers
 from coded_kmeans.cli.comparison import Comparison, check_comparisons, compare_with_reference, read_chunks
 from coded_kmeans.cli.local_benchmark import PauseSchedule

@@ -7,7 +7,7 @@ import pytest
 from typer.testing import CliRunner
 
 from coded_kmeans.cli.main import app
-from coded_kmeans.coordinator import sizing
+from coded_kmeans.planning import sizing
 
 REPORT_PATH = Path(__file__).parents[2] / "benchmarks" / "results" / "150-machines.json"
 LARGE_GROUP = "--workers 150 --privacy-threshold 15 --fault-threshold 15"

@@ -27,8 +27,18 @@ from coded_kmeans import (
 )
 from coded_kmeans.api import requests
 from coded_kmeans.api.config import CoordinatorConfig, Profile, WorkerConfig, load_config
+from coded_kmeans.api.messages import Done
 from coded_kmeans.api.objects import compute_token
-from coded_kmeans.client import share_writer
+from coded_kmeans.api.upload_requests import (
+    BeginUpload,
+    CommitUpload,
+    MissingSegments,
+    PlannedSegment,
+    UploadPlan,
+    UploadReceipt,
+)
+from coded_kmeans.api.worker_requests import ReadCenters, StoreShare, WorkerRequest
+from coded_kmeans.client.transfer import share_writer
 from coded_kmeans.cluster.directory import initialize_cluster
 from coded_kmeans.cluster.launcher import LocalCluster
 from coded_kmeans.coding.lagrange import get_code
@@ -94,12 +104,12 @@ class MockService:
         return [request for request in self.received if isinstance(request, request_type)]
 
     def count_receipts(self):
-        encodings = self.get_requests(requests.CommitUpload)[-1].encodings
+        encodings = self.get_requests(CommitUpload)[-1].encodings
         return [int.from_bytes(encoding.receipts, "little").bit_count() for encoding in encodings]
 
     def assert_committed_rows(self, rows):
         group, segments = self.cluster.group, []
-        for encoding in self.get_requests(requests.CommitUpload)[-1].encodings:
+        for encoding in self.get_requests(CommitUpload)[-1].encodings:
             receipts = int.from_bytes(encoding.receipts, "little")
             shares = {index: self.shares[encoding.encoding_id][index] for index in range(8) if receipts >> index & 1}
             assert len(shares) >= group.quorum
@@ -129,16 +139,16 @@ class MockService:
 
     async def _listen(self, role, index):
         config_type = WorkerConfig if role == "worker" else CoordinatorConfig
-        request_type = requests.WorkerRequest if role == "worker" else requests.CoordinatorRequest
+        request_type = WorkerRequest if role == "worker" else requests.CoordinatorRequest
         config = load_config(self.directory / f"{role}s" / str(index) / "config.toml", config_type)
 
         async def handle_request(peer, request, payload):
             self.received.append(request)
             if self.intercept_request and (response := await self.intercept_request(role, index, request)):
                 return response, b""
-            if isinstance(request, requests.ReadCenters):
-                return requests.Done(), self.center_shares[index].tobytes()
-            if isinstance(request, requests.StoreShare):
+            if isinstance(request, ReadCenters):
+                return Done(), self.center_shares[index].tobytes()
+            if isinstance(request, StoreShare):
                 self.shares.setdefault(request.encoding_id, {})[index] = bytes(payload)
             return self._create_response(request), b""
 
@@ -154,17 +164,17 @@ class MockService:
                 return self.status
             case requests.GetClusterStatus():
                 return requests.ClusterStatus(self.groups, (), self.responsive_workers, self.responsive_workers)
-            case requests.BeginUpload():
+            case BeginUpload():
                 segments = []
                 for start in range(0, request.row_count, SEGMENT_ROW_COUNT):
                     key, row_count = compute_token(start), min(SEGMENT_ROW_COUNT, request.row_count - start)
-                    segments.append(requests.PlannedSegment(key, 0, row_count, self.stored_encodings.get(key)))
-                return requests.UploadPlan(self.groups, tuple(segments))
-            case requests.CommitUpload():
-                return requests.UploadReceipt("a", request.upload.name, request.upload.row_count)
+                    segments.append(PlannedSegment(key, 0, row_count, self.stored_encodings.get(key)))
+                return UploadPlan(self.groups, tuple(segments))
+            case CommitUpload():
+                return UploadReceipt("a", request.upload.name, request.upload.row_count)
             case requests.LocateResult():
                 return requests.ResultLocation(1, self.job.parameters, self.groups, {})
-        return requests.Done()
+        return Done()
 
 
 @pytest.fixture
@@ -227,7 +237,7 @@ def test_upload_without_a_quorum_commits_nothing(service):
     pause_servers(service, "worker", (0, 1, 2))
     with pytest.raises(UnavailableError, match="6 are required; worker 0"):
         service.run_client(lambda client: client.upload(JOB_ID, create_rows(10)), timeout_seconds=1)
-    assert not service.get_requests(requests.CommitUpload)
+    assert not service.get_requests(CommitUpload)
 
 
 def test_upload_reports_the_refusal_of_workers(service):
@@ -243,24 +253,24 @@ def test_upload_reports_the_refusal_of_workers(service):
 def test_upload_skips_stored_segments_and_encodes_missing_ones_again(service):
     rows = create_rows(3 * SEGMENT_ROW_COUNT)
     service.run_client(lambda client: client.upload(JOB_ID, rows))
-    first_encodings = service.get_requests(requests.CommitUpload)[0].encodings
+    first_encodings = service.get_requests(CommitUpload)[0].encodings
     service.stored_encodings = {compute_token(index * SEGMENT_ROW_COUNT): first_encodings[index] for index in (0, 1)}
     service.received.clear()
 
     async def lose_segment(role, index, request):
-        if isinstance(request, requests.CommitUpload) and request.encodings[1] == first_encodings[1]:
-            return requests.MissingSegments((1,))
+        if isinstance(request, CommitUpload) and request.encodings[1] == first_encodings[1]:
+            return MissingSegments((1,))
         return None
 
     service.intercept_request = lose_segment
     service.run_client(lambda client: client.upload(JOB_ID, rows))
-    encodings = service.get_requests(requests.CommitUpload)[-1].encodings
+    encodings = service.get_requests(CommitUpload)[-1].encodings
     assert [new.encoding_id == old.encoding_id for new, old in zip(encodings, first_encodings, strict=True)] == [
         True,
         False,
         False,
     ]
-    assert len({request.encoding_id for request in service.get_requests(requests.StoreShare)}) == 2
+    assert len({request.encoding_id for request in service.get_requests(StoreShare)}) == 2
     service.assert_committed_rows(rows)
 
 
@@ -280,20 +290,20 @@ def test_file_that_changes_between_passes_is_not_committed(service, tmp_path, ch
     changed_rows = {"value": -rows, "append": np.vstack([rows, rows[:1]]), "truncate": rows[:8192]}[change]
 
     async def change_file(role, index, request):
-        if isinstance(request, requests.BeginUpload):
+        if isinstance(request, BeginUpload):
             np.save(path, changed_rows)
 
     service.intercept_request = change_file
     with pytest.raises(InvalidInputError, match="changed during the upload"):
         service.run_client(lambda client: client.upload(JOB_ID, path))
-    assert not service.get_requests(requests.CommitUpload)
+    assert not service.get_requests(CommitUpload)
     assert change != "value" or not service.shares  # A later upload of the original rows would reuse such shares.
 
 
 def test_default_array_name_and_fingerprint_depend_on_rows_job_and_key(service):
     def begin_upload(job_id, rows, key):
         service.run_client(lambda client: client.upload(job_id, rows), fingerprint_key=key)
-        return service.get_requests(requests.BeginUpload)[-1]
+        return service.get_requests(BeginUpload)[-1]
 
     rows = create_rows(10)
     original = begin_upload(JOB_ID, rows, b"key")
@@ -305,7 +315,7 @@ def test_default_array_name_and_fingerprint_depend_on_rows_job_and_key(service):
 
 def test_unanswered_commit_is_an_unknown_outcome(service):
     async def ignore_commit(role, index, request):
-        if isinstance(request, requests.CommitUpload):
+        if isinstance(request, CommitUpload):
             await asyncio.Event().wait()
 
     service.intercept_request = ignore_commit
@@ -371,7 +381,7 @@ def test_download_needs_only_degree_plus_one_workers_and_retries_them(service):
 def test_download_excludes_a_wrong_share_and_a_truncated_share(service):
     async def order_responses(role, index, request):
         if role == "worker" and index == 1:
-            return requests.Done()
+            return Done()
         if role == "worker" and index > 4:
             await asyncio.sleep(1)
         return None

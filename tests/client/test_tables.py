@@ -10,10 +10,10 @@ import pyarrow.parquet as pq
 import pytest
 
 from coded_kmeans import InvalidInputError, JobSpec, fit_initial_centers, load_job
-from coded_kmeans.client import csv_source
-from coded_kmeans.client.row_check import FeatureUsage, check_sources
-from coded_kmeans.client.source_files import get_default_name, open_sources
-from coded_kmeans.client.sources import open_source
+from coded_kmeans.client.sources import csv_source
+from coded_kmeans.client.sources.row_check import FeatureUsage, check_sources
+from coded_kmeans.client.sources.row_source import open_source
+from coded_kmeans.client.sources.source_files import get_default_name, open_sources
 from coded_kmeans.lloyd.quantization import dequantize_centers, quantize_rows
 from coded_kmeans.lloyd.reference import Reference
 

@@ -10,8 +10,8 @@ from coded_kmeans.api.config import ClusterConfig, Profile, WorkerConfig, load_c
 from coded_kmeans.cluster.directory import initialize_bundles
 from coded_kmeans.cluster.etcd import MemberConfig, build_member_command
 from coded_kmeans.cluster.inventory import Inventory
-from coded_kmeans.coordinator.catalog import Placement
-from coded_kmeans.coordinator.replacement import assign_spare
+from coded_kmeans.coordinator.handlers.replacement import assign_spare
+from coded_kmeans.coordinator.state.catalog import Placement
 from coded_kmeans.errors import InvalidInputError, RefusedError
 
 

@@ -9,13 +9,15 @@ import numpy as np
 import psutil
 
 from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, Profile, WorkerConfig, load_config
-from coded_kmeans.api.requests import BeginUpload, Done, Encoding, StoreShare, UploadPlan
+from coded_kmeans.api.messages import Done, Encoding
+from coded_kmeans.api.upload_requests import BeginUpload, UploadPlan
+from coded_kmeans.api.worker_requests import StoreShare
 from coded_kmeans.client.job_file import JobSpec
 from coded_kmeans.client.sync_client import Client
 from coded_kmeans.cluster.readiness import wait_until_ready
 from coded_kmeans.cluster.temporary import start_temporary_cluster
-from coded_kmeans.coordinator.catalog import Catalog
 from coded_kmeans.coordinator.main import open_configured_store
+from coded_kmeans.coordinator.state.catalog import Catalog
 from coded_kmeans.lloyd.shares import encode_rows
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.rpc import RpcClient

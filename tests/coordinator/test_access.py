@@ -7,11 +7,12 @@ import pytest
 from msgspec.structs import replace
 
 from coded_kmeans.api.records import Commit, encode_record
-from coded_kmeans.api.requests import GetMetrics, ListJobs, LocateResult, ReadCenters, ReadLabels, ResultLocation
+from coded_kmeans.api.requests import ListJobs, LocateResult, ResultLocation
+from coded_kmeans.api.worker_requests import GetMetrics, ReadCenters, ReadLabels
 from coded_kmeans.cluster.certificates import load_certificates
 from coded_kmeans.cluster.enrollment import create_requests, install_certificates, sign_requests
-from coded_kmeans.coordinator.catalog import format_commit_key
-from coded_kmeans.coordinator.snapshot import create_snapshot, restore_snapshot
+from coded_kmeans.coordinator.recovery.snapshot import create_snapshot, restore_snapshot
+from coded_kmeans.coordinator.state.catalog import format_commit_key
 from coded_kmeans.errors import CodedKMeansError, PermissionDeniedError
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import compute_identity_revocation_id, compute_key_revocation_id

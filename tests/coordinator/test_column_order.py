@@ -3,7 +3,7 @@
 import pyarrow as pa
 import pytest
 
-from coded_kmeans.api.requests import BeginUpload, CommitUpload, UploadPlan, UploadReceipt
+from coded_kmeans.api.upload_requests import BeginUpload, CommitUpload, UploadPlan, UploadReceipt
 from coded_kmeans.errors import InvalidInputError
 from tests.coordinator.support import COORDINATOR, HOLDER_B, ROWS, start_cluster
 

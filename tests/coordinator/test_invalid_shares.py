@@ -4,7 +4,8 @@ import secrets
 
 import pytest
 
-from coded_kmeans.api.requests import CommitUpload, StoreShare, UploadReceipt
+from coded_kmeans.api.upload_requests import CommitUpload, UploadReceipt
+from coded_kmeans.api.worker_requests import StoreShare
 from coded_kmeans.errors import CodedKMeansError, NotFoundError
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import RandomStream

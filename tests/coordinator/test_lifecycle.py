@@ -11,8 +11,9 @@ import pytest
 from msgspec.structs import replace
 
 from coded_kmeans.api.records import Manifest
-from coded_kmeans.api.requests import CommitUpload, Segment, UploadReceipt
-from coded_kmeans.coordinator.catalog import format_upload_key
+from coded_kmeans.api.requests import Segment
+from coded_kmeans.api.upload_requests import CommitUpload, UploadReceipt
+from coded_kmeans.coordinator.state.catalog import format_upload_key
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError, NotFoundError, RefusedError
 from coded_kmeans.fields.prime import PRIME
 from coded_kmeans.net.interface import Identity

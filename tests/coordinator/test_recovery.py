@@ -7,7 +7,7 @@ import pytest
 
 from coded_kmeans.api.records import Commit, decode_record, encode_record
 from coded_kmeans.api.requests import JobList, ListJobs
-from coded_kmeans.coordinator.catalog import GENERATION_KEY, Catalog, Generation
+from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, Catalog, Generation
 from coded_kmeans.errors import NotFoundError, RefusedError, UnavailableError
 from tests.cli.support import COMMAND, wait_until
 from tests.coordinator.support import ADMIN, COORDINATOR, ROWS, TIMEOUT_SECONDS, start_cluster

@@ -4,9 +4,8 @@ import asyncio
 
 import pytest
 
-from coded_kmeans.coordinator import snapshot as snapshot_module
-from coded_kmeans.coordinator.catalog import GENERATION_KEY, Catalog, Generation
-from coded_kmeans.coordinator.snapshot import (
+from coded_kmeans.coordinator.recovery import snapshot as snapshot_module
+from coded_kmeans.coordinator.recovery.snapshot import (
     MAGIC,
     Snapshot,
     create_snapshot,
@@ -14,6 +13,7 @@ from coded_kmeans.coordinator.snapshot import (
     restore_snapshot,
     write_snapshot,
 )
+from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, Catalog, Generation
 from coded_kmeans.errors import InvalidInputError, RefusedError, UnavailableError
 from coded_kmeans.metadata.sqlite import SqliteStore
 from tests.support.etcd import run_with_store, start_etcd

@@ -4,12 +4,12 @@ import asyncio
 
 from msgspec.structs import replace
 
-from coded_kmeans.api.control import AssignTask, UpdateTask
 from coded_kmeans.api.records import Commit, JobRecord, Manifest
 from coded_kmeans.api.requests import Segment
-from coded_kmeans.coordinator.catalog import GENERATION_KEY, JOB_PREFIX, Catalog, Generation, format_commit_key
-from coded_kmeans.coordinator.progress import JobProgress
-from coded_kmeans.coordinator.view import MetadataView
+from coded_kmeans.api.tasks import AssignTask, UpdateTask
+from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, JOB_PREFIX, Catalog, Generation, format_commit_key
+from coded_kmeans.coordinator.state.progress import JobProgress
+from coded_kmeans.coordinator.state.view import MetadataView
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.net.peer_certificates import PeerCertificates
 from tests.simulation.metadata import MemoryDatabase, MemoryStore

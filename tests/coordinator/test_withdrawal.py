@@ -5,7 +5,8 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 
-from coded_kmeans.api.requests import ChangeJob, CommitUpload, UploadPlan, UploadReceipt, WithdrawUpload
+from coded_kmeans.api.requests import ChangeJob
+from coded_kmeans.api.upload_requests import CommitUpload, UploadPlan, UploadReceipt, WithdrawUpload
 from coded_kmeans.cli.options import resolve_job_id
 from coded_kmeans.errors import CodedKMeansError, NotFoundError, PermissionDeniedError, RefusedError
 from tests.cli.support import wait_until

@@ -7,12 +7,13 @@ import sys
 import time
 from pathlib import Path
 
-from coded_kmeans.client import share_writer
+from coded_kmeans.client.transfer import share_writer
 from coded_kmeans.coding.lagrange import LagrangeCode
-from coded_kmeans.coordinator import storage_checks, uploads
+from coded_kmeans.coordinator.handlers import uploads
 from coded_kmeans.coordinator.service import Coordinator
+from coded_kmeans.coordinator.state import storage_checks
 from coded_kmeans.lloyd.update import CenterUpdate
-from coded_kmeans.mpc.session import DIGEST_BYTES
+from coded_kmeans.mpc.runtime.session import DIGEST_BYTES
 from coded_kmeans.net.mesh import Mesh
 from coded_kmeans.worker.attempt import WorkerAttempt
 from coded_kmeans.worker.router import ATTEMPT_ID_BYTES, FrameRouter

@@ -14,7 +14,8 @@ import sys
 import msgspec
 
 from coded_kmeans import Client
-from coded_kmeans.api.requests import CommitUpload, StoreShare
+from coded_kmeans.api.upload_requests import CommitUpload
+from coded_kmeans.api.worker_requests import StoreShare
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.net.rpc import RpcClient
 from tests.faults.history import capture_outcome

@@ -13,7 +13,7 @@ from coded_kmeans.lloyd.assignment import AssignmentPass
 from coded_kmeans.lloyd.quantization import quantize_rows
 from coded_kmeans.lloyd.shares import count_blocks, decode_centers, decode_labels, encode_centers, encode_rows
 from coded_kmeans.lloyd.update import CenterUpdate
-from coded_kmeans.mpc.session import ProtocolError
+from coded_kmeans.mpc.runtime.session import ProtocolError
 from tests.support.lloyd_cases import EDGE_CASES, create_integer_case, create_random_case
 from tests.support.protocol import ALL_FAULTS, Network
 from tests.support.sharing import SEEDS, draw_groups

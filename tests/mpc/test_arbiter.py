@@ -5,9 +5,16 @@ from hypothesis import given, settings, strategies
 
 from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.mpc.arbiter import Arbiter
-from coded_kmeans.mpc.messages import NO_OWNER, DealReport, PivotAssignment, PivotReport, build_mask, encode_mask
 from coded_kmeans.mpc.preprocessing import DEAL_STEP
+from coded_kmeans.mpc.runtime.arbiter import Arbiter
+from coded_kmeans.mpc.runtime.messages import (
+    NO_OWNER,
+    DealReport,
+    PivotAssignment,
+    PivotReport,
+    build_mask,
+    encode_mask,
+)
 from tests.support.sharing import SEEDS, draw_groups
 
 GROUP = GroupParameters(7, 2, 2)

@@ -9,7 +9,7 @@ from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_BITS, PRIME_FIELD
 from coded_kmeans.fields.random import RandomStream
 from coded_kmeans.mpc.conversion import BinaryConversion, PrimeConversion
-from coded_kmeans.mpc.messages import PivotAssignment, PivotDecision
+from coded_kmeans.mpc.runtime.messages import PivotAssignment, PivotDecision
 from tests.support.protocol import ALL_FAULTS, Faults, Network, stop_first_pivot_owners
 from tests.support.sharing import SEEDS, draw_groups, embed_bits, extract_bits, open_shares, share_secrets
 

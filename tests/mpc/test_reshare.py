@@ -8,7 +8,7 @@ from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME, PRIME_FIELD
 from coded_kmeans.mpc.repair import Repair
 from coded_kmeans.mpc.reshare import Reshare
-from coded_kmeans.mpc.session import ProtocolError
+from coded_kmeans.mpc.runtime.session import ProtocolError
 from tests.support.protocol import ALL_FAULTS, OPERATION_STAGE, Faults, Network, build_transfer
 from tests.support.sharing import FIELDS, SEEDS, draw_groups, open_shares, sample_elements, share_secrets
 

@@ -15,9 +15,10 @@ from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import SEED_BYTES, RandomStream
 from coded_kmeans.lloyd.shares import encode_rows
-from coded_kmeans.mpc import arbiter, coordinates, dealing
-from coded_kmeans.mpc.messages import PivotAssignment
+from coded_kmeans.mpc import coordinates, dealing
 from coded_kmeans.mpc.preprocessing import Preprocessing
+from coded_kmeans.mpc.runtime import arbiter
+from coded_kmeans.mpc.runtime.messages import PivotAssignment
 from tests.support import scenarios
 from tests.support.audit import RankTest, Recorder
 from tests.support.protocol import NO_FAULTS, Faults, Network

@@ -5,8 +5,8 @@ import hashlib
 import traceback
 
 from coded_kmeans.api.records import decode_record
-from coded_kmeans.coordinator.catalog import PLACEMENT_KEY, Placement
 from coded_kmeans.coordinator.service import Coordinator
+from coded_kmeans.coordinator.state.catalog import PLACEMENT_KEY, Placement
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.worker.service import Worker
 from tests.simulation.disk import SimulatedDisk

@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 
 from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.records import Commit, JobRecord, Manifest, decode_record, format_commit_name, list_batches
-from coded_kmeans.coordinator.catalog import JOB_PREFIX, TOMBSTONE_PREFIX, TaskResult, format_data_prefix
+from coded_kmeans.coordinator.state.catalog import JOB_PREFIX, TOMBSTONE_PREFIX, TaskResult, format_data_prefix
 
 SHARE_KINDS = ("rows", "centers", "labels", "totals")
 

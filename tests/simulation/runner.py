@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from random import Random
 from unittest import mock
 
-from coded_kmeans.api.control import RepairTask
+from coded_kmeans.api.tasks import RepairTask
 from coded_kmeans.worker.attempt import WorkerAttempt
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.faults import FaultInjector
@@ -77,7 +77,7 @@ def _patch_environment(cluster, scenario, seed):
         mock.patch("os.urandom", read_random_bytes),
         mock.patch("secrets.token_bytes", read_random_bytes),
         mock.patch(
-            "coded_kmeans.coordinator.lifecycle.choose_batch_block_limit", lambda *_: scenario.batch_block_limit
+            "coded_kmeans.coordinator.state.lifecycle.choose_batch_block_limit", lambda *_: scenario.batch_block_limit
         ),
         mock.patch.object(WorkerAttempt, "enter_stage", observe_stage),
         mock.patch.multiple(logger, handlers=[_LogMonitor(cluster, scenario)], propagate=False),

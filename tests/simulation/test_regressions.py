@@ -7,15 +7,16 @@ from unittest import mock
 import msgspec
 import pytest
 
-from coded_kmeans.api.control import Failed, Heartbeat, Plan, RepairTask
+from coded_kmeans.api.control import Failed, Heartbeat, Plan
 from coded_kmeans.api.records import JobRecord, encode_record
-from coded_kmeans.api.requests import StageMetrics
+from coded_kmeans.api.tasks import RepairTask
+from coded_kmeans.api.worker_requests import StageMetrics
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.coordinator import lifecycle
-from coded_kmeans.coordinator.attempt import STALL_SECONDS, Attempt, AttemptLostError
-from coded_kmeans.coordinator.catalog import Catalog
-from coded_kmeans.coordinator.registry import WorkerRegistry
+from coded_kmeans.coordinator.scheduling.attempt import STALL_SECONDS, Attempt, AttemptLostError
 from coded_kmeans.coordinator.service import Coordinator
+from coded_kmeans.coordinator.state import lifecycle
+from coded_kmeans.coordinator.state.catalog import Catalog
+from coded_kmeans.coordinator.state.registry import WorkerRegistry
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.worker.attempt import WorkerAttempt

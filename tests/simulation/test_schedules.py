@@ -9,10 +9,10 @@ from unittest import mock
 
 import pytest
 
-from coded_kmeans.coordinator.attempt import Attempt
-from coded_kmeans.coordinator.leases import LeaseKeeper
-from coded_kmeans.coordinator.repairer import GroupRepairer
-from coded_kmeans.coordinator.requests import RequestHandler
+from coded_kmeans.coordinator.handlers.requests import RequestHandler
+from coded_kmeans.coordinator.scheduling.attempt import Attempt
+from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
+from coded_kmeans.coordinator.state.leases import LeaseKeeper
 from coded_kmeans.worker.router import ATTEMPT_ID_BYTES, FrameRouter
 from tests.simulation.faults import FAULT_KINDS, PERMANENT_FAULT_KINDS, ROTATION_PERIODS
 from tests.simulation.runner import run_seed
@@ -68,10 +68,12 @@ def ignore_attempt_tags(monkeypatch):
 
 
 def acknowledge_before_quorum(monkeypatch):
-    monkeypatch.setattr("coded_kmeans.client.share_writer.is_quorum_decided", lambda *_: True)
-    monkeypatch.setattr("coded_kmeans.client.share_writer.check_quorum", lambda *_: None)
-    monkeypatch.setattr("coded_kmeans.client.share_writer.ShareWriter.wait_for_background_writes", mock.AsyncMock())
-    for module in ("uploads", "lifecycle"):
+    monkeypatch.setattr("coded_kmeans.client.transfer.share_writer.is_quorum_decided", lambda *_: True)
+    monkeypatch.setattr("coded_kmeans.client.transfer.share_writer.check_quorum", lambda *_: None)
+    monkeypatch.setattr(
+        "coded_kmeans.client.transfer.share_writer.ShareWriter.wait_for_background_writes", mock.AsyncMock()
+    )
+    for module in ("handlers.uploads", "state.lifecycle"):
         monkeypatch.setattr(f"coded_kmeans.coordinator.{module}.has_receipt_quorum", lambda *_: True)
         monkeypatch.setattr(f"coded_kmeans.coordinator.{module}.find_missing_objects", mock.AsyncMock(return_value=[]))
 
@@ -93,7 +95,7 @@ def keep_leases_of_partitioned_coordinator(monkeypatch):
 
 
 def ignore_withdrawals(monkeypatch):
-    monkeypatch.setattr("coded_kmeans.coordinator.requests.withdraw_upload", mock.AsyncMock())
+    monkeypatch.setattr("coded_kmeans.coordinator.handlers.requests.withdraw_upload", mock.AsyncMock())
 
 
 def leak_attempts(monkeypatch):

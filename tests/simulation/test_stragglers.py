@@ -8,12 +8,13 @@ import msgspec
 import numpy as np
 import pytest
 
-from coded_kmeans.api.control import AssignTask, Plan
-from coded_kmeans.coordinator import group_driver
-from coded_kmeans.coordinator.attempt import BLOCKED_SECONDS, Attempt
-from coded_kmeans.coordinator.catalog import TaskKey
-from coded_kmeans.coordinator.progress import ReadyTask
-from coded_kmeans.coordinator.sizing import BATCHES_IN_FLIGHT, SPARE_BATCH_COUNT
+from coded_kmeans.api.control import Plan
+from coded_kmeans.api.tasks import AssignTask
+from coded_kmeans.coordinator.scheduling import group_driver
+from coded_kmeans.coordinator.scheduling.attempt import BLOCKED_SECONDS, Attempt
+from coded_kmeans.coordinator.state.catalog import TaskKey
+from coded_kmeans.coordinator.state.progress import ReadyTask
+from coded_kmeans.planning.sizing import BATCHES_IN_FLIGHT, SPARE_BATCH_COUNT
 from coded_kmeans.worker import service
 from coded_kmeans.worker.attempt import WorkerAttempt
 from coded_kmeans.worker.pair_keys import PairKeys

@@ -9,10 +9,10 @@ from datetime import UTC, datetime
 import numpy as np
 
 from coded_kmeans.api.records import JobRecord
-from coded_kmeans.api.requests import UploadReceipt
+from coded_kmeans.api.upload_requests import UploadReceipt
 from coded_kmeans.client.async_client import AsyncClient
 from coded_kmeans.client.job_file import JobSpec
-from coded_kmeans.coordinator.catalog import JOB_PREFIX
+from coded_kmeans.coordinator.state.catalog import JOB_PREFIX
 from coded_kmeans.errors import InvalidInputError, NotFoundError, PermissionDeniedError, RefusedError, UnavailableError
 from coded_kmeans.lloyd.reference import Reference
 from tests.simulation.cluster import RETENTION_SECONDS

@@ -10,11 +10,11 @@ from types import SimpleNamespace
 import msgspec
 
 from coded_kmeans.fields.prime import PRIME_FIELD
-from coded_kmeans.mpc.arbiter import Arbiter
-from coded_kmeans.mpc.messages import PivotAssignment, PivotDecision, build_mask
 from coded_kmeans.mpc.preprocessing import Preprocessing
 from coded_kmeans.mpc.reshare import Transfer
-from coded_kmeans.mpc.session import Session
+from coded_kmeans.mpc.runtime.arbiter import Arbiter
+from coded_kmeans.mpc.runtime.messages import PivotAssignment, PivotDecision, build_mask
+from coded_kmeans.mpc.runtime.session import Session
 from coded_kmeans.worker.pair_keys import PairKeys
 
 TICK_SECONDS = 0.001

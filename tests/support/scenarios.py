@@ -14,11 +14,11 @@ from coded_kmeans.lloyd.assignment import AssignmentPass
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.update import CenterUpdate
 from coded_kmeans.mpc.conversion import BinaryConversion, PrimeConversion
-from coded_kmeans.mpc.messages import PivotAssignment
 from coded_kmeans.mpc.pads import ExtractedPadPool
 from coded_kmeans.mpc.repair import Repair
 from coded_kmeans.mpc.reshare import Reshare
-from coded_kmeans.mpc.session import ProtocolError
+from coded_kmeans.mpc.runtime.messages import PivotAssignment
+from coded_kmeans.mpc.runtime.session import ProtocolError
 from tests.support.audit import Recorder
 from tests.support.protocol import NO_FAULTS, Network, bind_operation, build_transfer
 from tests.support.randomness import IdealRandomness

@@ -11,29 +11,28 @@ import pytest
 from msgspec.structs import replace
 
 from coded_kmeans.api import control, requests
+from coded_kmeans.api.messages import Encoding
 from coded_kmeans.api.requests import (
     AddRevocations,
-    BeginUpload,
     ChangeJob,
-    CommitUpload,
     CreateJob,
-    Encoding,
     GetClusterStatus,
     GetJobStatus,
-    GetMetrics,
     ListJobs,
     ListTasks,
-    ListUploads,
     LocateResult,
-    MissingSegments,
-    ReadCenters,
-    ReadLabels,
     ReplaceWorker,
     ResultLocation,
-    StoreShare,
+)
+from coded_kmeans.api.upload_requests import (
+    BeginUpload,
+    CommitUpload,
+    ListUploads,
+    MissingSegments,
     UploadReceipt,
     WithdrawUpload,
 )
+from coded_kmeans.api.worker_requests import GetMetrics, ReadCenters, ReadLabels, StoreShare, WorkerRequest
 from coded_kmeans.cluster.certificates import CertificateAuthority
 from coded_kmeans.errors import InvalidInputError, PermissionDeniedError, RefusedError, UnavailableError
 from coded_kmeans.net.framing import FRAME_PREFIX, encode_frame
@@ -114,7 +113,7 @@ def build_request_matrix(cluster, job_id):
 @pytest.mark.parametrize("identity", [HOLDER_A, ADMIN, COORDINATOR, METADATA_MEMBER], ids=lambda each: each.role)
 def test_request_matrix(cluster, job_id, identity, tmp_path):
     matrix, network = build_request_matrix(cluster, job_id), issue_network(cluster, identity, tmp_path)
-    request_types = typing.get_args(requests.CoordinatorRequest | requests.WorkerRequest)
+    request_types = typing.get_args(requests.CoordinatorRequest | WorkerRequest)
     assert {type(request) for _, request, _ in matrix} == set(request_types)
 
     async def is_authorized(server, request):

@@ -5,9 +5,10 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from coded_kmeans.api.control import Plan, RepairTask
+from coded_kmeans.api.control import Plan
+from coded_kmeans.api.tasks import RepairTask
 from coded_kmeans.fields.random import SEED_BYTES
-from coded_kmeans.mpc.session import DIGEST_BYTES, Step
+from coded_kmeans.mpc.runtime.session import DIGEST_BYTES, Step
 from coded_kmeans.worker.pair_keys import KEYS_PER_PEER
 from coded_kmeans.worker.router import FrameRouter
 

@@ -6,7 +6,7 @@ from contextlib import AbstractContextManager, nullcontext
 from pathlib import Path
 from typing import Any
 
-from coded_kmeans.api.requests import WorkerMetrics
+from coded_kmeans.api.worker_requests import WorkerMetrics
 from coded_kmeans.cli.benchmark_report import EMPTY_METRICS, summarize_tasks, summarize_workers
 from coded_kmeans.cli.comparison import compare_with_reference
 from coded_kmeans.cli.holders import ADMINISTRATOR_PROFILE_NAME, create_holders, download_all, seal_and_wait, upload_all

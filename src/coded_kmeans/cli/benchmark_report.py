@@ -6,7 +6,8 @@ from typing import Any
 
 import numpy as np
 
-from coded_kmeans.api.requests import StageMetrics, TaskTiming, WorkerMetrics
+from coded_kmeans.api.requests import TaskTiming
+from coded_kmeans.api.worker_requests import StageMetrics, WorkerMetrics
 from coded_kmeans.cli.output import print_table
 from coded_kmeans.errors import UnavailableError
 

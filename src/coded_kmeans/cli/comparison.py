@@ -13,7 +13,7 @@ from coded_kmeans.cli.holders import Holder, map_holders
 from coded_kmeans.cli.progress import show_progress
 from coded_kmeans.client.job_file import JobSpec
 from coded_kmeans.client.result import Result
-from coded_kmeans.client.sources import RowSource
+from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.lloyd.reference import Reference
 

@@ -9,7 +9,7 @@ from typing import TypeVar
 
 from coded_kmeans.cli.progress import Progress, show_progress
 from coded_kmeans.client.result import Result
-from coded_kmeans.client.sources import RowSource
+from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sync_client import Client
 from coded_kmeans.errors import InvalidInputError
 

@@ -10,7 +10,7 @@ from coded_kmeans.cli.options import convert_mebibytes
 from coded_kmeans.cli.progress import show_progress
 from coded_kmeans.client.job_file import JobSpec
 from coded_kmeans.client.result import Result
-from coded_kmeans.client.sources import RowSource
+from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sync_client import Client
 from coded_kmeans.cluster.launcher import LocalCluster
 from coded_kmeans.cluster.temporary import start_temporary_cluster

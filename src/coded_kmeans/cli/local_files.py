@@ -13,8 +13,8 @@ from coded_kmeans.cli.comparison import read_chunks
 from coded_kmeans.cli.progress import show_progress
 from coded_kmeans.client.job_file import JobSpec, load_job
 from coded_kmeans.client.result import RESULT_FORMAT_VERSION
-from coded_kmeans.client.source_files import check_column_names
-from coded_kmeans.client.sources import RowSource, open_source
+from coded_kmeans.client.sources.row_source import RowSource, open_source
+from coded_kmeans.client.sources.source_files import check_column_names
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.quantization import check_rows
 from coded_kmeans.storage.files import open_atomic_file

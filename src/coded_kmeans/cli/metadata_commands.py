@@ -23,7 +23,7 @@ app = typer.Typer(help="Back up and restore the metadata store.")
 @app.command("backup")
 def back_up_metadata(snapshot_file: SnapshotFile, config_file: CoordinatorConfigFile) -> None:
     """Write a consistent snapshot of the metadata. The cluster may be running."""
-    from coded_kmeans.coordinator.snapshot import create_snapshot, write_snapshot
+    from coded_kmeans.coordinator.recovery.snapshot import create_snapshot, write_snapshot
 
     if snapshot_file.is_dir() or not snapshot_file.parent.is_dir():
         raise InvalidInputError(f"{snapshot_file} must be a file in an existing directory")
@@ -36,7 +36,7 @@ def back_up_metadata(snapshot_file: SnapshotFile, config_file: CoordinatorConfig
 def restore_metadata(snapshot_file: SnapshotFile, config_file: CoordinatorConfigFile) -> None:
     """Replace the metadata by a snapshot. Every coordinator must be stopped."""
     from coded_kmeans.cluster.addresses import is_listening
-    from coded_kmeans.coordinator.snapshot import read_snapshot, restore_snapshot
+    from coded_kmeans.coordinator.recovery.snapshot import read_snapshot, restore_snapshot
 
     snapshot = read_snapshot(snapshot_file)
 

@@ -46,10 +46,10 @@ def plan_job(
     """Predict a job's time, traffic, memory and disk. It assumes one machine per worker, and starts nothing."""
     from coded_kmeans.api.config import DEFAULT_MEMORY_BUDGET_BYTES, ClusterConfig
     from coded_kmeans.coding.group import choose_groups
-    from coded_kmeans.coordinator.prediction import NetworkModel, predict_job
-    from coded_kmeans.coordinator.uploads import MAXIMUM_UPLOAD_COUNT
+    from coded_kmeans.coordinator.handlers.uploads import MAXIMUM_UPLOAD_COUNT
     from coded_kmeans.lloyd.limits import MAX_FEATURE_COUNT
     from coded_kmeans.lloyd.parameters import JobParameters
+    from coded_kmeans.planning.prediction import NetworkModel, predict_job
 
     for option, value, maximum in (
         ("--features", feature_count, MAX_FEATURE_COUNT),

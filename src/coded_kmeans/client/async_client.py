@@ -12,18 +12,21 @@ import numpy as np
 
 from coded_kmeans.api import requests
 from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.messages import Done
 from coded_kmeans.api.objects import JobId
-from coded_kmeans.api.requests import ClusterStatus, JobStatus, TaskTiming, UploadReceipt, WorkerMetrics
-from coded_kmeans.client.download import download_result
+from coded_kmeans.api.requests import ClusterStatus, JobStatus, TaskTiming
+from coded_kmeans.api.upload_requests import ListUploads, StoredUpload, UploadList, UploadReceipt, WithdrawUpload
+from coded_kmeans.api.worker_requests import GetMetrics, WorkerMetrics
+from coded_kmeans.client.connections.peers import generate_backoff_delays
+from coded_kmeans.client.connections.session import ProgressCallback, Session
+from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.client.job_file import JobSpec, load_job
-from coded_kmeans.client.peers import generate_backoff_delays
 from coded_kmeans.client.result import Result
-from coded_kmeans.client.row_check import RowCheck, check_sources
-from coded_kmeans.client.session import ProgressCallback, Session
-from coded_kmeans.client.share_writer import ShareWriter, StoredEncoding
-from coded_kmeans.client.source_files import UploadData, open_sources
-from coded_kmeans.client.task_scope import TaskScope
-from coded_kmeans.client.upload import upload_rows
+from coded_kmeans.client.sources.row_check import RowCheck, check_sources
+from coded_kmeans.client.sources.source_files import UploadData, open_sources
+from coded_kmeans.client.transfer.download import download_result
+from coded_kmeans.client.transfer.share_writer import ShareWriter, StoredEncoding
+from coded_kmeans.client.transfer.upload import upload_rows
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError, NotFoundError, UnavailableError
 from coded_kmeans.lloyd.limits import check_job_limits
 from coded_kmeans.lloyd.quantization import quantize_rows
@@ -101,16 +104,16 @@ class AsyncClient:
         sources = await asyncio.to_thread(open_sources, data, status.parameters.feature_names, status.column_digest)
         return await asyncio.to_thread(check_sources, sources, status.parameters)
 
-    async def list_uploads(self, job_id: str) -> list[requests.StoredUpload]:
-        request = requests.ListUploads(await self._resolve_job(job_id))
-        return list((await self._coordinators.call(request, requests.UploadList)).uploads)
+    async def list_uploads(self, job_id: str) -> list[StoredUpload]:
+        request = ListUploads(await self._resolve_job(job_id))
+        return list((await self._coordinators.call(request, UploadList)).uploads)
 
     async def withdraw_upload(self, job_id: str, name: str) -> None:
         job_id = await self._resolve_job(job_id)
         upload_ids = {upload.name: upload.upload_id for upload in await self.list_uploads(job_id)}
         if name not in upload_ids:
             raise NotFoundError(f"job {job_id} has no upload named {name!r}; this holder's are {list(upload_ids)}")
-        await self._coordinators.call(requests.WithdrawUpload(job_id, upload_ids[name]), requests.Done, fail_fast=False)
+        await self._coordinators.call(WithdrawUpload(job_id, upload_ids[name]), Done, fail_fast=False)
 
     async def verify_result(
         self,
@@ -189,7 +192,7 @@ class AsyncClient:
         return await self._coordinators.call(request, ClusterStatus)
 
     async def add_revocations(self, revocation_ids: Sequence[str]) -> None:
-        await self._coordinators.call(requests.AddRevocations(tuple(revocation_ids)), requests.Done)
+        await self._coordinators.call(requests.AddRevocations(tuple(revocation_ids)), Done)
 
     async def get_worker_metrics(self) -> dict[int, WorkerMetrics]:
         metrics: dict[int, WorkerMetrics] = {}
@@ -197,7 +200,7 @@ class AsyncClient:
         async def read_metrics(worker_index: int) -> None:
             with contextlib.suppress(UnavailableError):
                 rpc_client = await self._session.get_worker(worker_index).connect()
-                metrics[worker_index], _ = await rpc_client.call(requests.GetMetrics(), WorkerMetrics)
+                metrics[worker_index], _ = await rpc_client.call(GetMetrics(), WorkerMetrics)
 
         async with TaskScope() as scope:
             for worker_index in (await self.get_cluster_status()).responsive_workers:
@@ -220,7 +223,7 @@ class AsyncClient:
 
     async def _change_job(self, job_id: str, action: Literal["seal", "cancel", "retry", "delete"]) -> None:
         job_id = await self._resolve_job(job_id)
-        await self._coordinators.call(requests.ChangeJob(job_id, action), requests.Done)
+        await self._coordinators.call(requests.ChangeJob(job_id, action), Done)
 
     async def _poll_status(self, job_id: str) -> JobStatus | None:
         """Return None during an outage. A cluster that has never responded to this client is an error."""

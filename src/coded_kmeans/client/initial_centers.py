@@ -8,8 +8,8 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from coded_kmeans.client.source_files import UploadData, open_sources
-from coded_kmeans.client.sources import RowSource
+from coded_kmeans.client.sources.row_source import RowSource
+from coded_kmeans.client.sources.source_files import UploadData, open_sources
 from coded_kmeans.errors import InvalidInputError
 
 DEFAULT_MINIMUM_ROW_COUNT = 20

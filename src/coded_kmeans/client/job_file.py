@@ -20,7 +20,7 @@ from coded_kmeans.api.requests import (
     HolderNames,
     JobName,
 )
-from coded_kmeans.client.sources import open_source
+from coded_kmeans.client.sources.row_source import open_source
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import MAX_CLUSTER_COUNT, check_parameters
 from coded_kmeans.lloyd.parameters import JobParameters

@@ -8,8 +8,8 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from coded_kmeans.client.scanned_rows import read_quantized_chunks
-from coded_kmeans.client.source_files import UploadData, open_sources
+from coded_kmeans.client.sources.scanned_rows import read_quantized_chunks
+from coded_kmeans.client.sources.source_files import UploadData, open_sources
 from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.reference import Reference

@@ -15,14 +15,16 @@ from typing import Any, ParamSpec, Self, TypeAlias, TypeVar
 import uvloop
 
 from coded_kmeans.api.config import ClusterConfig, Profile, load_config
-from coded_kmeans.api.requests import ClusterStatus, JobStatus, StoredUpload, TaskTiming, UploadReceipt, WorkerMetrics
+from coded_kmeans.api.requests import ClusterStatus, JobStatus, TaskTiming
+from coded_kmeans.api.upload_requests import StoredUpload, UploadReceipt
+from coded_kmeans.api.worker_requests import WorkerMetrics
 from coded_kmeans.client.async_client import DEFAULT_TIMEOUT_SECONDS, AsyncClient, StatusCallback
+from coded_kmeans.client.connections.session import ProgressCallback
 from coded_kmeans.client.fingerprint_key import load_fingerprint_key
 from coded_kmeans.client.job_file import JobSpec
 from coded_kmeans.client.result import Result
-from coded_kmeans.client.row_check import RowCheck
-from coded_kmeans.client.session import ProgressCallback
-from coded_kmeans.client.source_files import UploadData
+from coded_kmeans.client.sources.row_check import RowCheck
+from coded_kmeans.client.sources.source_files import UploadData
 from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.net.tls import TlsNetwork
 

@@ -8,9 +8,9 @@ from statistics import NormalDist
 import numpy as np
 from numpy.typing import NDArray
 
-from coded_kmeans.client.chunking import rechunk_rows
 from coded_kmeans.client.job_file import DEFAULT_PRECISION_BITS, JobSpec
-from coded_kmeans.client.sources import RowSource
+from coded_kmeans.client.sources.chunking import rechunk_rows
+from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.errors import InvalidInputError
 
 BOUND = 8.0

@@ -13,11 +13,16 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from coded_kmeans.api.requests import StoredUpload
+from coded_kmeans.api.upload_requests import StoredUpload
 from coded_kmeans.client.result import LABEL_TABLE_NAME, Result
-from coded_kmeans.client.scanned_rows import RowHasher, compute_fingerprint, format_source_names, get_chunk_row_count
-from coded_kmeans.client.sources import RowSource
-from coded_kmeans.client.tables import TableSource
+from coded_kmeans.client.sources.row_source import RowSource
+from coded_kmeans.client.sources.scanned_rows import (
+    RowHasher,
+    compute_fingerprint,
+    format_source_names,
+    get_chunk_row_count,
+)
+from coded_kmeans.client.sources.tables import TableSource
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 from coded_kmeans.lloyd.quantization import quantize_rows
 from coded_kmeans.storage.files import create_synced_file

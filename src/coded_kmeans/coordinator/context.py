@@ -4,9 +4,9 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from coded_kmeans.api.config import ClusterConfig
-from coded_kmeans.coordinator.catalog import Catalog, TaskKey
-from coded_kmeans.coordinator.registry import WorkerRegistry
-from coded_kmeans.coordinator.view import MetadataView
+from coded_kmeans.coordinator.state.catalog import Catalog, TaskKey
+from coded_kmeans.coordinator.state.registry import WorkerRegistry
+from coded_kmeans.coordinator.state.view import MetadataView
 
 
 @dataclass(frozen=True)

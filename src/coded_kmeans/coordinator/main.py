@@ -5,11 +5,11 @@ from contextlib import asynccontextmanager
 from pathlib import Path
 
 from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, load_config
-from coded_kmeans.api.process import run_service, start_monitoring
 from coded_kmeans.coordinator.service import Coordinator
 from coded_kmeans.metadata.factory import open_store
 from coded_kmeans.metadata.interface import MetadataStore
 from coded_kmeans.net.tls import TlsNetwork
+from coded_kmeans.service.process import run_service, start_monitoring
 
 
 @asynccontextmanager

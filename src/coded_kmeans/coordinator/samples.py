@@ -3,8 +3,8 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from coded_kmeans.api.monitoring import Sample
 from coded_kmeans.coordinator.context import Context
+from coded_kmeans.service.monitoring import Sample
 
 
 def collect_samples(context: Context) -> Iterator[Sample]:

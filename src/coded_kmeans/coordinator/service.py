@@ -7,24 +7,25 @@ import time
 from collections.abc import Callable, Iterator
 
 from coded_kmeans.api.config import ClusterConfig
-from coded_kmeans.api.monitoring import Sample
 from coded_kmeans.api.requests import CoordinatorRequest
-from coded_kmeans.coordinator import lifecycle, samples
-from coded_kmeans.coordinator.catalog import Catalog
+from coded_kmeans.coordinator import samples
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.coordinator.group_driver import GroupDriver
-from coded_kmeans.coordinator.leases import RENEWAL_SECONDS, LeaseKeeper
-from coded_kmeans.coordinator.reconciler import PERIOD_SECONDS, Reconciler
-from coded_kmeans.coordinator.record_copies import RecordPublisher
-from coded_kmeans.coordinator.recovery import Recovery
-from coded_kmeans.coordinator.registry import WorkerRegistry
-from coded_kmeans.coordinator.requests import RequestHandler
-from coded_kmeans.coordinator.view import POLL_SECONDS, MetadataView
+from coded_kmeans.coordinator.handlers.requests import RequestHandler
+from coded_kmeans.coordinator.recovery.reconciliation import Recovery
+from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
+from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
+from coded_kmeans.coordinator.scheduling.worker_synchronizer import PERIOD_SECONDS, WorkerSynchronizer
+from coded_kmeans.coordinator.state import lifecycle
+from coded_kmeans.coordinator.state.catalog import Catalog
+from coded_kmeans.coordinator.state.leases import RENEWAL_SECONDS, LeaseKeeper
+from coded_kmeans.coordinator.state.registry import WorkerRegistry
+from coded_kmeans.coordinator.state.view import POLL_SECONDS, MetadataView
 from coded_kmeans.coordinator.waiting import ChangeSignal, repeat_forever
 from coded_kmeans.errors import NotFoundError, UnavailableError
 from coded_kmeans.metadata.interface import MetadataStore
 from coded_kmeans.net.interface import Connection, Network
 from coded_kmeans.net.rpc import serve_requests
+from coded_kmeans.service.monitoring import Sample
 
 SHUTDOWN_SECONDS = 1.0
 HEALTH_TIMEOUT_SECONDS = 3.0
@@ -52,7 +53,7 @@ class Coordinator:
         """Run until cancelled."""
         context, tasks = self._context, asyncio.TaskGroup()
         view, leases = context.view, LeaseKeeper(context, tasks, self._drive_resource)
-        reconciler = Reconciler(context, self._publisher)
+        synchronizer = WorkerSynchronizer(context, self._publisher)
         listener = await self._network.listen(listen_address, self._accept_connection)
         try:
             async with tasks:
@@ -60,8 +61,8 @@ class Coordinator:
                 tasks.create_task(repeat_forever(view.refresh, context.catalog.written, POLL_SECONDS))
                 tasks.create_task(repeat_forever(leases.update_leases, view.changed, PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(self._recovery.advance_recovery, ChangeSignal(), POLL_SECONDS))
-                tasks.create_task(repeat_forever(reconciler.reconcile_workers, view.changed, PERIOD_SECONDS))
-                tasks.create_task(repeat_forever(reconciler.send_peers, context.registry.link_added, PERIOD_SECONDS))
+                tasks.create_task(repeat_forever(synchronizer.synchronize_workers, view.changed, PERIOD_SECONDS))
+                tasks.create_task(repeat_forever(synchronizer.send_peers, context.registry.link_added, PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(self._apply_deadlines, view.changed, PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(self._finish_deletions, ChangeSignal(), RENEWAL_SECONDS))
         finally:

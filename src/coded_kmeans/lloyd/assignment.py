@@ -13,7 +13,7 @@ from coded_kmeans.mpc.conversion import BinaryConversion, PrimeConversion
 from coded_kmeans.mpc.evaluator import CircuitEvaluation
 from coded_kmeans.mpc.preprocessing import Preprocessing
 from coded_kmeans.mpc.reshare import Reshare
-from coded_kmeans.mpc.session import Session
+from coded_kmeans.mpc.runtime.session import Session
 
 
 class Labelling:

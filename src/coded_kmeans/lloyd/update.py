@@ -11,7 +11,7 @@ from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.mpc.conversion import BinaryConversion, PrimeConversion
 from coded_kmeans.mpc.evaluator import CircuitEvaluation
 from coded_kmeans.mpc.preprocessing import Preprocessing
-from coded_kmeans.mpc.session import ProtocolError, Session
+from coded_kmeans.mpc.runtime.session import ProtocolError, Session
 
 
 class CenterUpdate:

@@ -17,7 +17,7 @@ from coded_kmeans.mpc.coordinates import CoordinateExchange, Direction
 from coded_kmeans.mpc.evaluator import CircuitEvaluation
 from coded_kmeans.mpc.preprocessing import Preprocessing
 from coded_kmeans.mpc.reshare import Reshare
-from coded_kmeans.mpc.session import Session
+from coded_kmeans.mpc.runtime.session import Session
 
 
 class BinaryConversion:

@@ -18,9 +18,16 @@ from coded_kmeans.fields.field import Array, Field, split_rows
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import RandomStream
 from coded_kmeans.mpc.dealing import Dealing, DealRound, Part, ShareReader
-from coded_kmeans.mpc.messages import NO_OWNER, PivotAssignment, PivotDecision, PivotReport, build_mask, encode_mask
 from coded_kmeans.mpc.preprocessing import Preprocessing
-from coded_kmeans.mpc.session import Session, Step
+from coded_kmeans.mpc.runtime.messages import (
+    NO_OWNER,
+    PivotAssignment,
+    PivotDecision,
+    PivotReport,
+    build_mask,
+    encode_mask,
+)
+from coded_kmeans.mpc.runtime.session import Session, Step
 
 
 @dataclass(frozen=True)

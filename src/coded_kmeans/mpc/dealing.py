@@ -13,7 +13,7 @@ import numpy as np
 from coded_kmeans.coding.lagrange import LagrangeCode, Points
 from coded_kmeans.fields.field import Array, Field
 from coded_kmeans.fields.random import RandomStream
-from coded_kmeans.mpc.session import Payload, Session, Step
+from coded_kmeans.mpc.runtime.session import Payload, Session, Step
 
 
 class Part(NamedTuple):

@@ -11,7 +11,7 @@ from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.field import Array
 from coded_kmeans.mpc.preprocessing import Preprocessing
 from coded_kmeans.mpc.reshare import Reshare
-from coded_kmeans.mpc.session import Session
+from coded_kmeans.mpc.runtime.session import Session
 
 
 class CircuitEvaluation:

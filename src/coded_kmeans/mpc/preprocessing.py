@@ -15,9 +15,9 @@ from coded_kmeans.coding.lagrange import Points, get_code
 from coded_kmeans.fields.field import Field
 from coded_kmeans.fields.random import SEED_BYTES
 from coded_kmeans.mpc.dealing import Contribution, DealRound, Generator, Part
-from coded_kmeans.mpc.messages import DealDecision, DealReport, encode_mask
 from coded_kmeans.mpc.pads import PadPool, Pads
-from coded_kmeans.mpc.session import Session
+from coded_kmeans.mpc.runtime.messages import DealDecision, DealReport, encode_mask
+from coded_kmeans.mpc.runtime.session import Session
 
 DEAL_STEP = 0
 

@@ -3,7 +3,7 @@
 from coded_kmeans.fields.field import Array, Field
 from coded_kmeans.mpc.pads import ExtractedPadPool, Pads
 from coded_kmeans.mpc.preprocessing import Preprocessing
-from coded_kmeans.mpc.session import Session, Step
+from coded_kmeans.mpc.runtime.session import Session, Step
 from coded_kmeans.mpc.stripes import FROM_KINGS, StripeExchange
 
 

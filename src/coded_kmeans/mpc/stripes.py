@@ -11,7 +11,7 @@ from coded_kmeans.coding.lagrange import Shares, get_code
 from coded_kmeans.fields.field import Array, Field, split_rows
 from coded_kmeans.mpc.pads import PadPool, Pads
 from coded_kmeans.mpc.preprocessing import Preprocessing
-from coded_kmeans.mpc.session import Result, Session, Step
+from coded_kmeans.mpc.runtime.session import Result, Session, Step
 
 TO_KINGS, FROM_KINGS = 0, 1
 

@@ -10,11 +10,11 @@ from typing import TypeVar
 import msgspec
 
 from coded_kmeans.api.control import Failed, Finished, Plan, Reported, WorkerMessage
-from coded_kmeans.api.requests import StageMetrics
+from coded_kmeans.api.worker_requests import StageMetrics
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.mpc.messages import Report
 from coded_kmeans.mpc.preprocessing import Preprocessing
-from coded_kmeans.mpc.session import Payload, ProtocolError, Session
+from coded_kmeans.mpc.runtime.messages import Report
+from coded_kmeans.mpc.runtime.session import Payload, ProtocolError, Session
 from coded_kmeans.net.diagnostics import describe_exception
 from coded_kmeans.net.mesh import Mesh
 from coded_kmeans.worker.pair_keys import PairKeys

@@ -4,8 +4,8 @@ import asyncio
 from pathlib import Path
 
 from coded_kmeans.api.config import ClusterConfig, WorkerConfig, load_config
-from coded_kmeans.api.process import run_service, start_monitoring
 from coded_kmeans.net.tls import TlsNetwork
+from coded_kmeans.service.process import run_service, start_monitoring
 from coded_kmeans.storage.objects import ObjectStore
 from coded_kmeans.worker.heap import retain_heap_while_busy
 from coded_kmeans.worker.service import Worker

@@ -6,8 +6,9 @@ from typing import TypeAlias
 
 import numpy as np
 
-from coded_kmeans.api.control import AssignTask, Plan, RepairTask, TransferTask, UpdateTask
+from coded_kmeans.api.control import Plan
 from coded_kmeans.api.objects import ObjectKind, format_object_name
+from coded_kmeans.api.tasks import AssignTask, RepairTask, TransferTask, UpdateTask
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
@@ -16,7 +17,7 @@ from coded_kmeans.lloyd.update import CenterUpdate
 from coded_kmeans.mpc.preprocessing import Preprocessing
 from coded_kmeans.mpc.repair import Repair
 from coded_kmeans.mpc.reshare import Transfer
-from coded_kmeans.mpc.session import Session
+from coded_kmeans.mpc.runtime.session import Session
 from coded_kmeans.worker.shares import ShareStore
 
 Program: TypeAlias = Callable[[Session, ShareStore], Awaitable[dict[str, Array]]]

@@ -9,12 +9,11 @@ import numpy as np
 import psutil
 
 from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.messages import Done, Message
 from coded_kmeans.api.objects import ObjectKind, format_uploaded_name, parse_object_name
 from coded_kmeans.api.records import Commit, Seal, decode_record, format_commit_name, list_batches
-from coded_kmeans.api.requests import (
-    Done,
+from coded_kmeans.api.worker_requests import (
     GetMetrics,
-    Message,
     ReadCenters,
     ReadLabels,
     StageMetrics,

@@ -27,14 +27,14 @@ from coded_kmeans.api.control import (
     StoreRecord,
     WorkerMessage,
 )
-from coded_kmeans.api.monitoring import Sample
 from coded_kmeans.api.records import is_record_name, list_revocation_ids
-from coded_kmeans.api.requests import StageMetrics, WorkerRequest
+from coded_kmeans.api.worker_requests import StageMetrics, WorkerRequest
 from coded_kmeans.errors import CodedKMeansError, UnavailableError
-from coded_kmeans.mpc.messages import build_mask, encode_mask
+from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
 from coded_kmeans.net.interface import Buffer, Connection, Identity, Network
 from coded_kmeans.net.mesh import Mesh
 from coded_kmeans.net.rpc import serve_requests
+from coded_kmeans.service.monitoring import Sample
 from coded_kmeans.storage.objects import ObjectStore
 from coded_kmeans.worker.attempt import WorkerAttempt
 from coded_kmeans.worker.requests import RequestHandler

@@ -1,0 +1,27 @@
+"""The parts that all requests and responses share."""
+
+from typing import Annotated, TypeAlias
+
+import msgspec
+
+from coded_kmeans.api.objects import Token
+from coded_kmeans.coding.group import POINT_COUNT
+
+Groups: TypeAlias = tuple[tuple[int, ...], ...]
+"""The worker index at each position of each group."""
+
+
+class Message(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class Done(Message, frozen=True):
+    pass
+
+
+class Encoding(Message, frozen=True):
+    """One encoding of a segment or of the initial centers, stored under `StoreShare.encoding_id`."""
+
+    encoding_id: Token
+    receipts: Annotated[bytes, msgspec.Meta(max_length=POINT_COUNT // 8)]
+    """Little-endian bitmap of the positions that confirmed a durable write."""

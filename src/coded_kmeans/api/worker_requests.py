@@ -1,0 +1,59 @@
+"""Clients' requests to a worker, and their responses."""
+
+from typing import Annotated, Literal, TypeAlias
+
+import msgspec
+
+from coded_kmeans.api.messages import Message
+from coded_kmeans.api.objects import JobId, Token
+
+
+class StoreShare(Message, frozen=True):
+    """The payload is the share. Answered by Done once it is durable. Holders store rows, administrators centers."""
+
+    job_id: JobId
+    kind: Literal["rows", "centers"]
+    key: Token
+    encoding_id: Token
+    """Random, and new for every encoding: shares of two encodings must never mix."""
+
+
+class ReadCenters(Message, frozen=True):
+    """Answered by Done with the share as payload, to the job's holders. UnavailableError until the worker has it."""
+
+    job_id: JobId
+    iteration: int
+
+
+class ReadLabels(Message, frozen=True):
+    """As ReadCenters, for the caller's segments in this worker's group. The payload is one (bit, block) array."""
+
+    job_id: JobId
+    iteration: int
+    segment_names: Annotated[tuple[str, ...], msgspec.Meta(min_length=1, max_length=256)]
+
+
+class GetMetrics(Message, frozen=True):
+    """Answered by WorkerMetrics, to administrators only."""
+
+
+class StageMetrics(msgspec.Struct):
+    seconds: float = 0.0
+    sent_bytes: int = 0
+
+
+class WorkerMetrics(Message, frozen=True):
+    """Totals since the process started."""
+
+    cpu_seconds: float
+    peak_memory_bytes: int
+    open_file_count: int
+    sent_bytes: int
+    """Frame bytes sent to other workers."""
+    stages: dict[str, StageMetrics]
+    """Wall time and payload bytes, keyed `<task kind>/<stage>`, such as `assign/argmin`."""
+    started_at: float = 0.0
+    """Differs between two snapshots if the process was restarted."""
+
+
+WorkerRequest: TypeAlias = StoreShare | ReadCenters | ReadLabels | GetMetrics

@@ -1,0 +1,1 @@
+"""Connections to coordinators and workers."""

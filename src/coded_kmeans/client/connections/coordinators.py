@@ -1,0 +1,123 @@
+"""Requests to whichever coordinator answers."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import Generic, TypeVar
+
+from coded_kmeans.api.requests import AddRevocations, ChangeJob, CoordinatorRequest, CreateJob, ReplaceWorker
+from coded_kmeans.api.upload_requests import CommitUpload, WithdrawUpload
+from coded_kmeans.client.connections.peers import Peer, generate_backoff_delays
+from coded_kmeans.client.connections.task_scope import TaskScope
+from coded_kmeans.errors import CodedKMeansError, RefusedError, UnavailableError
+
+FAILOVER_SECONDS = 1.0
+"""A request that is unanswered after this time is also sent to the next coordinator."""
+UNREACHABLE_TIMEOUT_SECONDS = 3.0
+"""The timeout while every connection attempt fails."""
+
+R = TypeVar("R")
+
+
+class CoordinatorPool:
+    def __init__(self, coordinators: Sequence[Peer], timeout_seconds: float) -> None:
+        self.has_responded = False
+        self._coordinators = list(coordinators)
+        """In order of preference: the one that answered last is first."""
+        self._timeout_seconds = timeout_seconds
+
+    async def call(self, request: CoordinatorRequest, response_type: type[R], *, fail_fast: bool = True) -> R:
+        """Return the first response. `fail_fast` enables UNREACHABLE_TIMEOUT_SECONDS."""
+        async with TaskScope() as scope:
+            call = _CoordinatorCall(request, response_type, tuple(self._coordinators), scope)
+            scope.start_task(call.start_attempts())
+            timeout_seconds = self._timeout_seconds
+            if fail_fast and timeout_seconds > UNREACHABLE_TIMEOUT_SECONDS:
+                await scope.wait_until(lambda: call.responses, UNREACHABLE_TIMEOUT_SECONDS)
+                timeout_seconds -= UNREACHABLE_TIMEOUT_SECONDS
+            await scope.wait_until(lambda: call.responses or (fail_fast and call.is_unreachable), timeout_seconds)
+        if not call.responses:
+            for coordinator in self._coordinators:
+                coordinator.close()  # The next request must not queue behind a broken connection.
+            raise call.create_timeout_error(self._timeout_seconds)
+        coordinator, response = call.responses[0]
+        self._coordinators.sort(key=lambda other: other is not coordinator)
+        self.has_responded = True
+        if isinstance(response, CodedKMeansError):
+            raise call.translate_refusal(response)
+        return response
+
+
+class _CoordinatorCall(Generic[R]):
+    def __init__(
+        self, request: CoordinatorRequest, response_type: type[R], coordinators: Sequence[Peer], scope: TaskScope
+    ) -> None:
+        self.responses: list[tuple[Peer, R | CodedKMeansError]] = []
+        self._request, self._response_type = request, response_type
+        self._coordinators, self._scope = coordinators, scope
+        self._errors: dict[Peer, CodedKMeansError] = {}
+        self._sent_count = 0
+
+    @property
+    def is_unreachable(self) -> bool:
+        return self._sent_count == 0 and len(self._errors) == len(self._coordinators)
+
+    async def start_attempts(self) -> None:
+        """Add one coordinator after another. Earlier attempts continue, since their coordinator may only be slow."""
+        for coordinator in self._coordinators:
+            await self._start_attempt(coordinator)
+            if self.responses:
+                return
+        await self._scope.wait_until(lambda: self.is_unreachable)
+        if not any(isinstance(error, UnavailableError) for error in self._errors.values()):
+            raise self._errors[self._coordinators[0]]  # Every handshake was rejected, so a retry cannot succeed.
+
+    def create_timeout_error(self, timeout_seconds: float) -> UnavailableError:
+        causes = "; ".join(
+            str(self._errors.get(coordinator, f"no response from {coordinator.description}"))
+            for coordinator in self._coordinators
+        )
+        if self.is_unreachable:
+            return UnavailableError(f"no coordinator is reachable; check that the cluster is running: {causes}")
+        summary = f"{type(self._request).__name__} did not complete within {timeout_seconds:g} seconds"
+        if self._sent_count and isinstance(
+            self._request, CommitUpload | CreateJob | ChangeJob | ReplaceWorker | WithdrawUpload | AddRevocations
+        ):
+            summary += ", and its outcome is unknown"
+        return UnavailableError(f"{summary}: {causes}")
+
+    def translate_refusal(self, error: CodedKMeansError) -> CodedKMeansError:
+        """Return the error to raise. An unanswered attempt of a state change may succeed in another state."""
+        request = self._request
+        is_repeated_change = self._sent_count > 1 and isinstance(request, ChangeJob | ReplaceWorker)
+        if not is_repeated_change or type(error) is not RefusedError:
+            return error
+        return UnavailableError(
+            f"the outcome of {type(request).__name__} is unknown: an unanswered attempt may have succeeded, "
+            f"and its repetition was refused: {error}"
+        )
+
+    async def _start_attempt(self, coordinator: Peer) -> None:
+        self._scope.start_task(self._call_until_answered(coordinator))
+        await self._scope.wait_until(lambda: self.responses or coordinator in self._errors, FAILOVER_SECONDS)
+
+    async def _call_until_answered(self, coordinator: Peer) -> None:
+        for delay_seconds in generate_backoff_delays():
+            try:
+                self.responses.append((coordinator, await self._call_once(coordinator)))
+                return
+            except CodedKMeansError as error:
+                self._errors[coordinator] = error
+            self._scope.notify_waiters()
+            await asyncio.sleep(delay_seconds)
+
+    async def _call_once(self, coordinator: Peer) -> R | CodedKMeansError:
+        """Return the coordinator's answer, which may be a refusal. Raise if there is none."""
+        rpc_client = await coordinator.connect()
+        self._sent_count += 1
+        try:
+            response, _ = await rpc_client.call(self._request, self._response_type)
+        except UnavailableError:
+            raise
+        except CodedKMeansError as error:
+            return error
+        return response

@@ -1,0 +1,119 @@
+"""Connections to workers and coordinators, opened on demand, and requests that are retried on them."""
+
+import asyncio
+from collections.abc import Callable, Iterator, Sequence
+
+from coded_kmeans.api.messages import Done
+from coded_kmeans.api.worker_requests import WorkerRequest
+from coded_kmeans.errors import CodedKMeansError, UnavailableError
+from coded_kmeans.net.interface import Buffer, Connection, Identity, Network
+from coded_kmeans.net.rpc import RpcClient
+
+INITIAL_BACKOFF_SECONDS = 0.02
+MAXIMUM_BACKOFF_SECONDS = 1.0
+
+
+def generate_backoff_delays(maximum_seconds: float = MAXIMUM_BACKOFF_SECONDS, factor: float = 2.0) -> Iterator[float]:
+    delay_seconds = INITIAL_BACKOFF_SECONDS
+    while True:
+        yield delay_seconds
+        delay_seconds = min(factor * delay_seconds, maximum_seconds)
+
+
+class Peer:
+    def __init__(self, network: Network, address: str, identity: Identity) -> None:
+        self.description = f"{identity.role} {identity.name} at {address}"
+        self._network, self._address, self._identity = network, address, identity
+        self._connection: Connection | None = None
+        self._rpc_client: RpcClient | None = None
+        self._connect_lock = asyncio.Lock()
+
+    @property
+    def queued_bytes(self) -> int:
+        return self._connection.queued_bytes if self._connection else 0
+
+    async def connect(self) -> RpcClient:
+        """Return the open connection, or a new one."""
+        async with self._connect_lock:
+            if self._rpc_client is None or self._rpc_client.is_closed:
+                self._connection = await self._network.connect(self._address, self._identity)
+                self._rpc_client = RpcClient(self._connection)
+            return self._rpc_client
+
+    def close(self) -> None:
+        if self._rpc_client is not None:
+            self._rpc_client.close()
+
+
+class WorkerCall:
+    """One request to one worker, repeated after every UnavailableError."""
+
+    def __init__(self, worker: Peer, payload: Buffer = b"") -> None:
+        self.worker = worker
+        self._payload = memoryview(payload)
+        self.response_payload: Buffer | None = None
+        self.error: CodedKMeansError | None = None
+        """The error of the latest failed attempt."""
+
+    @property
+    def has_succeeded(self) -> bool:
+        return self.response_payload is not None
+
+    @property
+    def is_refused(self) -> bool:
+        return self.error is not None and not isinstance(self.error, UnavailableError)
+
+    @property
+    def is_first_attempt_pending(self) -> bool:
+        return not self.has_succeeded and self.error is None
+
+    def copy_payload(self) -> None:
+        """Stop referencing the buffer that the payload is part of, even from an attempt that awaits its response."""
+        with self._payload as view:
+            self._payload = memoryview(view.tobytes())
+
+    async def run(self, request: WorkerRequest, on_retry: Callable[[], None]) -> None:
+        try:
+            await self._run_attempts(request, on_retry)
+        finally:
+            self._payload = memoryview(b"")
+
+    async def _run_attempts(self, request: WorkerRequest, on_retry: Callable[[], None]) -> None:
+        for delay_seconds in generate_backoff_delays():
+            try:
+                rpc_client = await self.worker.connect()
+                _, self.response_payload = await rpc_client.call(request, Done, self._payload)
+                return
+            except CodedKMeansError as error:
+                # The traceback references this frame, and the cycle would keep the payload allocated.
+                self.error = type(error)(str(error))
+            if self.is_refused:
+                return
+            on_retry()
+            await asyncio.sleep(delay_seconds)
+
+
+def is_quorum_decided(calls: Sequence[WorkerCall], required_count: int) -> bool:
+    """Return whether `required_count` of `calls` have succeeded, or too many were refused for that."""
+    return count_successes(calls) >= required_count or _is_quorum_refused(calls, required_count)
+
+
+def count_successes(calls: Sequence[WorkerCall]) -> int:
+    return sum(call.has_succeeded for call in calls)
+
+
+def check_quorum(calls: Sequence[WorkerCall], required_count: int, operation: str) -> None:
+    """Raise unless `required_count` of `calls` have succeeded."""
+    if (success_count := count_successes(calls)) >= required_count:
+        return
+    summary = f"cannot {operation}: {success_count} of {len(calls)} workers succeeded and {required_count} are required"
+    if _is_quorum_refused(calls, required_count):
+        call = next(call for call in calls if call.is_refused)
+        assert call.error is not None
+        raise type(call.error)(f"{summary}; {call.worker.description}: {call.error}")
+    call = next(call for call in calls if not call.has_succeeded)
+    raise UnavailableError(f"{summary}; {call.worker.description}: {call.error or 'no response before the timeout'}")
+
+
+def _is_quorum_refused(calls: Sequence[WorkerCall], required_count: int) -> bool:
+    return sum(not call.is_refused for call in calls) < required_count

@@ -1,0 +1,1 @@
+"""Readers of a holder's rows."""

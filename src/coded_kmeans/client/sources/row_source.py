@@ -1,0 +1,145 @@
+"""Streaming access to a holder's rows in an array, a data frame or a file."""
+
+import os
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from io import BufferedReader
+from pathlib import Path
+from tokenize import TokenError
+from typing import Any, Protocol, TypeAlias, runtime_checkable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coded_kmeans.errors import EmptySourceError, InvalidInputError
+from coded_kmeans.lloyd.quantization import NUMERIC_KINDS
+
+
+@runtime_checkable
+class RowSource(Protocol):
+    name: str
+    """Identifies the source in error messages."""
+
+    def read_chunks(self, row_count: int) -> Iterator[NDArray[Any]]:
+        """Yield all rows as 2-D arrays of exactly `row_count` rows, except for the last. Each call starts at row 0."""
+
+
+class DataFrame(Protocol):
+    """A pyarrow table, or a pandas or Polars data frame."""
+
+    def __arrow_c_stream__(self, requested_schema: Any = None) -> object: ...
+
+
+SourceData: TypeAlias = str | os.PathLike[str] | NDArray[Any] | DataFrame | RowSource
+
+
+def open_source(data: SourceData, feature_names: Sequence[str] = ()) -> RowSource:
+    """Validate the format, type and shape of `data`. The values are validated by `check_rows`.
+
+    `feature_names` selects the columns of a table. The columns of an array are matched by position.
+    """
+    if isinstance(data, np.ndarray):
+        return ArraySource(data)
+    if isinstance(data, RowSource):
+        return data
+    if hasattr(data, "__arrow_c_stream__"):
+        from coded_kmeans.client.sources.tables import FrameSource  # Importing pyarrow is slow.
+
+        return FrameSource(data, feature_names)
+    if not isinstance(data, str | os.PathLike):
+        raise InvalidInputError(
+            f"expected a file path, a numpy array, a data frame or a RowSource, got {type(data).__name__}"
+        )
+    path = Path(data)
+    match path.suffix.lower():
+        case ".npy":
+            return NpySource(path)
+        case ".parquet":
+            from coded_kmeans.client.sources.tables import ParquetSource
+
+            return ParquetSource(path, feature_names)
+        case ".csv" | ".tsv":
+            from coded_kmeans.client.sources.csv_source import CsvSource
+
+            return CsvSource(path, feature_names)
+    cause = "unsupported file type" if os.path.exists(path) else "no such file"
+    raise InvalidInputError(f"{path}: {cause}: expected a .npy, .parquet, .csv or .tsv file")
+
+
+class ArraySource:
+    def __init__(self, array: NDArray[Any]) -> None:
+        self.name = "array"
+        if np.ma.is_masked(array):
+            raise InvalidInputError(f"{self.name}: masked values are not supported")
+        self._rows = np.asarray(array).reshape(_get_table_shape(self.name, array.shape, array.dtype))
+
+    def read_chunks(self, row_count: int) -> Iterator[NDArray[Any]]:
+        for start in range(0, len(self._rows), row_count):
+            yield self._rows[start : start + row_count]
+
+
+class NpySource:
+    """Reads with system calls: the pages of a memory map would accumulate in the resident set."""
+
+    def __init__(self, path: Path) -> None:
+        self.name = str(path)
+        with self._open_file() as file:
+            self._read_header(file)
+
+    def read_chunks(self, row_count: int) -> Iterator[NDArray[Any]]:
+        with self._open_file() as file:
+            (total_row_count, column_count), is_fortran_order, dtype = self._read_header(file)
+            data_offset = file.tell()
+            for start in range(0, total_row_count, row_count):
+                shape = (min(row_count, total_row_count - start), column_count)
+                chunk = np.empty(shape, dtype, order="F" if is_fortran_order else "C")
+                if is_fortran_order:
+                    for column_index, column in enumerate(chunk.T):
+                        file.seek(data_offset + (column_index * total_row_count + start) * dtype.itemsize)
+                        self._read_values(file, column)
+                else:
+                    self._read_values(file, chunk)
+                yield chunk
+
+    @contextmanager
+    def _open_file(self) -> Iterator[BufferedReader]:
+        try:
+            with open(self.name, "rb") as file:
+                yield file
+        except OSError as error:
+            raise InvalidInputError(f"{self.name}: cannot read the file: {error.strerror}") from error
+
+    def _read_header(self, file: BufferedReader) -> tuple[tuple[int, int], bool, np.dtype[Any]]:
+        try:
+            major_version, _ = np.lib.format.read_magic(file)
+            # Version 3 differs from version 2 only in the encoding of field names, which numeric dtypes lack.
+            read = np.lib.format.read_array_header_1_0 if major_version == 1 else np.lib.format.read_array_header_2_0
+            shape, is_fortran_order, dtype = read(file)
+        except (ValueError, TypeError, SyntaxError, TokenError):
+            # numpy's message quotes the first bytes of the file, which may be secret.
+            raise InvalidInputError(f"{self.name}: not a .npy file: the header is missing or damaged") from None
+        row_count, column_count = _get_table_shape(self.name, shape, dtype)
+        expected_size = file.tell() + row_count * column_count * dtype.itemsize
+        if (size := os.fstat(file.fileno()).st_size) != expected_size:
+            cause = "is truncated" if size < expected_size else "has data after the array"
+            raise InvalidInputError(
+                f"{self.name}: the file {cause}: shape {shape} of {dtype} needs {expected_size} bytes, found {size}"
+            )
+        return (row_count, column_count), is_fortran_order, dtype
+
+    def _read_values(self, file: BufferedReader, values: NDArray[Any]) -> None:
+        if file.readinto(values.view(np.uint8).data) != values.nbytes:
+            raise InvalidInputError(f"{self.name}: the file was truncated while it was being read")
+
+
+def _get_table_shape(name: str, shape: tuple[int, ...], dtype: np.dtype[Any]) -> tuple[int, int]:
+    """Return the row count and the column count of a valid array. A 1-D array is one column."""
+    if dtype.kind not in NUMERIC_KINDS:
+        raise InvalidInputError(f"{name}: expected real numbers, got dtype {dtype}")
+    if len(shape) not in (1, 2):
+        raise InvalidInputError(f"{name}: expected a 1-D or 2-D array, got shape {shape}")
+    row_count, column_count = (*shape, 1)[:2]
+    if row_count < 1 or column_count < 1:
+        error_type = InvalidInputError if row_count else EmptySourceError
+        raise error_type(f"{name}: the array is empty: {row_count} rows and {column_count} columns")
+    return row_count, column_count

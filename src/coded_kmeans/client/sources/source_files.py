@@ -1,0 +1,82 @@
+"""The sources of one upload: several files, directories, or one table or array."""
+
+import os
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import TypeAlias
+
+from coded_kmeans.api.objects import compute_token
+from coded_kmeans.api.records import check_column_digest
+from coded_kmeans.client.sources.row_source import RowSource, SourceData, open_source
+from coded_kmeans.errors import EmptySourceError, InvalidInputError
+
+UploadData: TypeAlias = SourceData | Sequence[str | os.PathLike[str]]
+
+
+def open_sources(
+    data: UploadData, feature_names: Sequence[str] = (), expected_column_digest: str | None = None
+) -> list[RowSource]:
+    """Return the sources in row order. Among several files, those with a valid header and no rows are omitted."""
+    paths = _list_paths(data)
+    sources = _open_files(paths, feature_names) if paths else [open_source(data, feature_names)]  # type: ignore[arg-type]
+    check_column_digest(sources[0].name, check_column_names(sources, feature_names), expected_column_digest)
+    return sources
+
+
+def _open_files(paths: list[Path], feature_names: Sequence[str]) -> list[RowSource]:
+    files: dict[str, Path] = {}
+    for file in (file for path in paths for file in _iterate_files(path)):
+        if (real_path := os.path.realpath(file)) in files:
+            raise InvalidInputError(f"{files[real_path]} and {file} are the same file, so its rows would count twice")
+        files[real_path] = file
+    sources = []
+    for file in files.values():
+        with suppress(*([EmptySourceError] if len(files) > 1 else [])):
+            sources.append(open_source(file, feature_names))
+    if not sources:
+        raise InvalidInputError(f"{', '.join(map(str, paths))}: there are no rows")
+    return sources
+
+
+def check_column_names(sources: Sequence[RowSource], feature_names: Sequence[str]) -> str | None:
+    """Refuse tables that are matched by position and have different columns. Return the digest of their names."""
+    source_names_by_digest = {
+        compute_token(*map(str.casefold, column_names)): source.name
+        for source in sources
+        if not feature_names and (column_names := getattr(source, "column_names", None))
+    }
+    if len(source_names_by_digest) > 1:
+        first_name, second_name, *_ = source_names_by_digest.values()
+        raise InvalidInputError(
+            f"{first_name} and {second_name} differ in the names or order of their columns, "
+            "and the job has no feature_names to match them by"
+        )
+    return next(iter(source_names_by_digest), None)
+
+
+def get_default_name(data: UploadData) -> str | None:
+    """Return the base names of the paths in `data`, or None for an array or a data frame."""
+    if isinstance(data, RowSource):
+        return Path(data.name).name
+    return "+".join(os.path.basename(os.path.abspath(path)) for path in _list_paths(data)) or None
+
+
+def _list_paths(data: UploadData) -> list[Path]:
+    items = data if isinstance(data, list | tuple) else [data]
+    paths = [Path(item) for item in items if isinstance(item, str | os.PathLike)]
+    return paths if len(paths) == len(items) else []
+
+
+def _iterate_files(path: Path) -> Iterator[Path]:
+    """Traverse depth-first, in the code point order of the names. Names that start with `.` or `_` are skipped."""
+    if not os.path.isdir(path):
+        yield path
+        return
+    try:
+        names = sorted(os.listdir(path))
+    except OSError as error:
+        raise InvalidInputError(f"{path}: cannot read the directory: {error.strerror}") from error
+    for name in names:
+        if not name.startswith((".", "_")):
+            yield from _iterate_files(path / name)

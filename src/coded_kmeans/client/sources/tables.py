@@ -1,0 +1,153 @@
+"""Streaming access to rows with named columns: the common part, .parquet files and data frames."""
+
+import os
+from abc import ABC, abstractmethod
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from numpy.typing import NDArray
+
+from coded_kmeans.client.sources.chunking import rechunk_rows
+from coded_kmeans.errors import EmptySourceError, InvalidInputError
+
+BATCH_VALUE_COUNT = 2**21
+MAXIMUM_BATCH_ROW_COUNT = 2**16
+COLUMN_BUFFER_BYTES = 1 << 16
+"""Without a buffer size, pyarrow reads whole row groups into memory."""
+NUMERIC_TYPE_PREDICATES = (pa.types.is_floating, pa.types.is_integer, pa.types.is_decimal, pa.types.is_boolean)
+
+
+class TableSource(ABC):
+    """Yields the columns `feature_names` as float64. Without names, it yields all data columns in their order."""
+
+    name: str
+    column_names: list[str]
+    """The feature columns."""
+    _available_names: list[str]
+
+    @property
+    def _batch_row_count(self) -> int:
+        return max(1, min(BATCH_VALUE_COUNT // len(self.column_names), MAXIMUM_BATCH_ROW_COUNT))
+
+    def read_chunks(self, row_count: int) -> Iterator[NDArray[Any]]:
+        return rechunk_rows((rows for rows, _ in self.read_blocks()), row_count)
+
+    def read_blocks(self, id_column: str | None = None) -> Iterator[tuple[NDArray[np.float64], pa.Array | None]]:
+        """Yield consecutive blocks of rows, each with its values of `id_column`."""
+        id_names = [] if id_column is None else self._match_names([id_column])
+        if id_names and id_names[0] in self.column_names:
+            raise InvalidInputError(f"{self.name}: id column {id_column!r} is a feature column of the job")
+        first_row_index = 0
+        for batch in self._read_batches(self.column_names + id_names):
+            yield self._convert_batch(batch, first_row_index), batch.column(id_names[0]) if id_names else None
+            first_row_index += batch.num_rows
+
+    @abstractmethod
+    def _read_batches(self, names: list[str]) -> Iterator[pa.RecordBatch]:
+        """Yield batches with the columns `names`, in that order."""
+
+    def _match_names(self, names: Sequence[str], advice: str = "") -> list[str]:
+        """Return the table's spelling of `names`. Case is ignored for a name that has no exact match."""
+        spellings: defaultdict[str, list[str]] = defaultdict(list)
+        for name in self._available_names:
+            spellings[name.casefold()].append(name)
+        if missing := [name for name in names if name.casefold() not in spellings]:
+            raise InvalidInputError(f"{self.name}: columns {missing} are missing{advice}")
+        matches = []
+        for name in names:
+            candidates = [each for each in spellings[name.casefold()] if each == name] or spellings[name.casefold()]
+            if len(candidates) > 1:
+                raise InvalidInputError(f"{self.name}: column name {name!r} is ambiguous: it matches {candidates}")
+            matches += candidates
+        return matches
+
+    def _select_columns(self, schema: pa.Schema, row_count: int, feature_names: Sequence[str]) -> None:
+        """Set and validate `column_names`. A stored pandas index is not a data column."""
+        index_names = (schema.pandas_metadata or {}).get("index_columns", [])
+        self._available_names = schema.names
+        self.column_names = self._match_names(
+            feature_names or [name for name in schema.names if name not in index_names]
+        )
+        if row_count == 0 or not self.column_names:
+            error_type = InvalidInputError if row_count else EmptySourceError
+            raise error_type(f"{self.name}: the table is empty: {row_count} rows and {len(self.column_names)} columns")
+        for column_index, field in enumerate(map(schema.field, self.column_names)):
+            if not any(predicate(field.type) for predicate in NUMERIC_TYPE_PREDICATES):
+                raise InvalidInputError(
+                    f"{self.name}: column {column_index} (0-based index, name {field.name!r}) has the non-numeric "
+                    f"type {field.type}" + ("" if feature_names else "; the job's feature_names can exclude it")
+                )
+
+    def _convert_batch(self, batch: pa.RecordBatch, first_row_index: int) -> NDArray[np.float64]:
+        block = np.empty((batch.num_rows, len(self.column_names)), order="F")
+        for column_index, name in enumerate(self.column_names):
+            column = batch.column(column_index)
+            if column.null_count:
+                row_index = first_row_index + column.is_null().index(True).as_py()
+                raise InvalidInputError(
+                    f"{self.name}: row {row_index}, column {column_index} (0-based indexes, name {name!r}) is null"
+                )
+            if pa.types.is_decimal(column.type):  # Parsing rounds correctly, unlike the direct cast.
+                column = column.cast(pa.string()).cast(pa.float64())
+            block[:, column_index] = column.to_numpy(zero_copy_only=False)
+        return block
+
+
+class FrameSource(TableSource):
+    """A pyarrow table, or any data frame that implements the Arrow PyCapsule interface."""
+
+    def __init__(self, frame: object, feature_names: Sequence[str]) -> None:
+        self.name = "data frame"
+        try:
+            self._table = pa.table(frame)
+        except (TypeError, ValueError, pa.ArrowException) as error:
+            # pyarrow's message may quote a value, which is secret.
+            raise InvalidInputError(f"{self.name}: pyarrow cannot convert it ({type(error).__name__})") from None
+        self._select_columns(self._table.schema, self._table.num_rows, feature_names)
+
+    def _read_batches(self, names: list[str]) -> Iterator[pa.RecordBatch]:
+        yield from self._table.select(names).to_batches(self._batch_row_count)
+
+
+class ParquetSource(TableSource):
+    def __init__(self, path: Path, feature_names: Sequence[str]) -> None:
+        self.name = str(path)
+        with self._open_file() as file:
+            self._schema = file.schema_arrow
+            self._select_columns(self._schema, file.metadata.num_rows, feature_names)
+
+    @contextmanager
+    def _open_file(self) -> Iterator[pq.ParquetFile]:
+        try:
+            # OSFile prevents pyarrow from interpreting the path as the URI of a remote file system.
+            with pa.OSFile(os.fsencode(self.name)) as file:
+                yield pq.ParquetFile(
+                    file, buffer_size=COLUMN_BUFFER_BYTES, pre_buffer=False, page_checksum_verification=True
+                )
+        except (OSError, ValueError, pa.ArrowException) as error:
+            if isinstance(error, OSError) and error.errno:
+                raise InvalidInputError(f"{self.name}: cannot read the file: {os.strerror(error.errno)}") from error
+            raise InvalidInputError(f"{self.name}: not a valid .parquet file: {error}") from error
+
+    def _read_batches(self, names: list[str]) -> Iterator[pa.RecordBatch]:
+        with self._open_file() as file, ThreadPoolExecutor(1) as executor:
+            if file.schema_arrow != self._schema:
+                raise InvalidInputError(f"{self.name}: the schema changed while the file was being read")
+            row_count, batches = 0, file.iter_batches(self._batch_row_count, columns=names)
+            next_batch = executor.submit(next, batches, None)
+            while (batch := next_batch.result()) is not None:
+                next_batch = executor.submit(next, batches, None)  # Decoding overlaps the caller's conversion.
+                yield batch.select(names)
+                row_count += batch.num_rows
+            if row_count != file.metadata.num_rows:
+                raise InvalidInputError(
+                    f"{self.name}: not a valid .parquet file: its metadata declares {file.metadata.num_rows} rows "
+                    f"and its pages contain {row_count}"
+                )

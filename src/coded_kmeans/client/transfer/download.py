@@ -1,0 +1,183 @@
+"""The download of one committed iteration: the centers and the caller's labels."""
+
+import asyncio
+import functools
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coded_kmeans.api.requests import LocateResult, ResultLocation, Segment
+from coded_kmeans.api.worker_requests import ReadCenters, ReadLabels
+from coded_kmeans.client.connections.peers import WorkerCall, check_quorum, count_successes, is_quorum_decided
+from coded_kmeans.client.connections.session import ProgressCallback, Session
+from coded_kmeans.client.connections.task_scope import TaskScope
+from coded_kmeans.client.result import Result
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.coding.lagrange import Shares
+from coded_kmeans.errors import CodedKMeansError, UnavailableError
+from coded_kmeans.fields.field import Array
+from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.lloyd.quantization import dequantize_centers
+from coded_kmeans.lloyd.shares import count_blocks, decode_centers, decode_labels
+
+SURPLUS_SHARE_COUNT = 2
+"""One surplus share detects a wrong share, and two identify it."""
+SURPLUS_TIMEOUT_SECONDS = 0.25
+GROUP_FAILOVER_SECONDS = 1.0
+"""Centers that have not arrived after this time are also requested from the next group."""
+MAXIMUM_READ_SEGMENT_COUNT = 256
+MAXIMUM_READ_BYTES = 16 * 2**20
+"""The limit for the label shares of one read, from all workers together."""
+CONCURRENT_READ_COUNT = 4
+
+
+class _LabelTarget(NamedTuple):
+    segment: Segment
+    labels: NDArray[np.int32]
+    """The segment's slice of the result."""
+
+
+async def download_result(
+    session: Session, job_id: str, iteration: int | None, on_progress: ProgressCallback
+) -> Result:
+    location = await session.coordinator_pool.call(LocateResult(job_id, iteration), ResultLocation)
+    return await _Download(session, job_id, location, on_progress).run()
+
+
+class _Download:
+    def __init__(self, session: Session, job_id: str, location: ResultLocation, on_progress: ProgressCallback) -> None:
+        self._session, self._job_id, self._location, self._on_progress = session, job_id, location, on_progress
+        self._segments = [segment for segments in location.uploads.values() for segment in segments]
+        self._row_count = sum(segment.row_count for segment in self._segments)
+        self._decoded_row_count = 0
+
+    async def run(self) -> Result:
+        location = self._location
+        self._on_progress(0, self._row_count)
+        quantized_centers = await self._read_centers()
+        labels = np.zeros(self._row_count, np.int32)
+        if location.parameters.label_bits == 0:
+            self._on_progress(self._row_count, self._row_count)
+        else:
+            async with TaskScope() as scope:
+                for targets in self._plan_label_reads(labels):
+                    await scope.wait_for_tasks(remaining_count=CONCURRENT_READ_COUNT - 1)
+                    scope.start_task(self._read_labels(targets))
+                await scope.wait_for_tasks()
+        row_counts = [sum(segment.row_count for segment in segments) for segments in location.uploads.values()]
+        return Result(
+            column_digest=location.column_digest,
+            job_id=self._job_id,
+            parameters=location.parameters,
+            iteration=location.iteration,
+            is_final=location.iteration == location.parameters.iteration_count,
+            cluster_centers_=dequantize_centers(quantized_centers, location.parameters),
+            quantized_centers=quantized_centers,
+            labels_=labels,
+            labels_by_upload=dict(zip(location.uploads, _split_labels(labels, row_counts), strict=True)),
+        )
+
+    async def _read_centers(self) -> Array:
+        """Return the centers from the first group that delivers them, starting with one that has the caller's rows."""
+        parameters, group_count = self._location.parameters, len(self._location.groups)
+        request = ReadCenters(self._job_id, self._location.iteration)
+        share_bytes = 8 * parameters.cluster_count * parameters.feature_count
+        first_group_index = self._segments[0].group_index if self._segments else 0
+        results: list[Array] = []
+        errors: list[CodedKMeansError] = []
+
+        async def read_from_group(group_index: int) -> None:
+            try:
+                results.append(await self._read_object(group_index, request, share_bytes, decode_centers))
+            except CodedKMeansError as error:
+                errors.append(error)
+
+        async with TaskScope() as scope:
+            for offset in range(group_count):
+                scope.start_task(read_from_group((first_group_index + offset) % group_count))
+                timeout_seconds = GROUP_FAILOVER_SECONDS if offset < group_count - 1 else None
+                await scope.wait_until(lambda: results or scope.task_count == 0, timeout_seconds)
+                if results:
+                    return results[0]
+        raise errors[0]
+
+    def _plan_label_reads(self, labels: NDArray[np.int32]) -> Iterator[list[_LabelTarget]]:
+        """Yield the segments of each read. They belong to one group."""
+        group = self._session.group
+        row_counts = [segment.row_count for segment in self._segments]
+        segment_bytes = group.size * self._location.parameters.label_bits * count_blocks(max([1, *row_counts]), group)
+        segment_count = max(1, min(MAXIMUM_READ_BYTES // segment_bytes, MAXIMUM_READ_SEGMENT_COUNT))
+        targets_by_group: dict[int, list[_LabelTarget]] = {}
+        for target in map(_LabelTarget, self._segments, _split_labels(labels, row_counts)):
+            targets_by_group.setdefault(target.segment.group_index, []).append(target)
+        for targets in targets_by_group.values():
+            for start in range(0, len(targets), segment_count):
+                yield targets[start : start + segment_count]
+
+    async def _read_labels(self, targets: list[_LabelTarget]) -> None:
+        group = self._session.group
+        request = ReadLabels(
+            self._job_id, self._location.iteration, tuple(segment.object_name for segment, _ in targets)
+        )
+        block_counts = [count_blocks(segment.row_count, group) for segment, _ in targets]
+        share_bytes = self._location.parameters.label_bits * sum(block_counts)
+        padded_labels = await self._read_object(targets[0].segment.group_index, request, share_bytes, decode_labels)
+        padded_row_counts = [block_count * group.block_row_count for block_count in block_counts]
+        for (segment, labels), values in zip(targets, _split_labels(padded_labels, padded_row_counts), strict=True):
+            labels[:] = values[: segment.row_count]
+            self._decoded_row_count += segment.row_count
+        self._on_progress(self._decoded_row_count, self._row_count)
+
+    async def _read_object(
+        self,
+        group_index: int,
+        request: ReadCenters | ReadLabels,
+        share_bytes: int,
+        decode: Callable[[Shares, GroupParameters, JobParameters], Array],
+    ) -> Array:
+        """Send `request` to all workers of a group and decode the first D + 1 shares, checked by surplus shares."""
+        group, timeout_seconds = self._session.group, self._session.timeout_seconds
+        required_count = group.degree + 1
+        checked_count = required_count + SURPLUS_SHARE_COUNT
+        calls = [WorkerCall(self._session.get_worker(index)) for index in self._location.groups[group_index]]
+        shares: dict[int, bytes | bytearray | memoryview] = {}
+
+        async def read_share(position: int, call: WorkerCall) -> None:
+            if self._location.groups[group_index][position] in self._location.unverified_workers:
+                call.error = UnavailableError("its commit records have not been verified since a metadata recovery")
+                return
+            await call.run(request, scope.notify_waiters)
+            if (share := call.response_payload) is None:
+                return
+            if len(share) != share_bytes:
+                call.response_payload = None
+                call.error = CodedKMeansError(f"the share has {len(share)} bytes, expected {share_bytes}")
+            elif len(shares) < checked_count:
+                shares[position] = share
+
+        async def decode_shares() -> Array:
+            return await asyncio.to_thread(decode, dict(shares), group, self._location.parameters)
+
+        async with TaskScope() as scope:
+            for position, call in enumerate(calls):
+                scope.start_task(read_share(position, call))
+            await scope.wait_while_progressing(
+                lambda: is_quorum_decided(calls, required_count),
+                functools.partial(count_successes, calls),
+                timeout_seconds,
+            )
+            check_quorum(calls, required_count, f"read iteration {request.iteration} from group {group_index}")
+            await scope.wait_until(lambda: is_quorum_decided(calls, checked_count), SURPLUS_TIMEOUT_SECONDS)
+            if len(shares) < checked_count:
+                try:
+                    return await decode_shares()
+                except UnavailableError:  # One share is wrong, and one more share identifies it.
+                    await scope.wait_until(lambda: is_quorum_decided(calls, checked_count), timeout_seconds)
+        return await decode_shares()
+
+
+def _split_labels(labels: NDArray[np.int32], row_counts: list[int]) -> list[NDArray[np.int32]]:
+    """Return consecutive views of `labels` with lengths `row_counts`."""
+    return np.split(labels, np.cumsum(row_counts, dtype=np.intp))[:-1]

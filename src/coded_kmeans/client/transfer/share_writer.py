@@ -1,0 +1,100 @@
+"""Storage of encodings on a quorum of workers, while the other workers finish in the background."""
+
+import asyncio
+import contextlib
+import os
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Literal
+
+from coded_kmeans.api.messages import Encoding
+from coded_kmeans.api.requests import ClusterStatus, GetClusterStatus
+from coded_kmeans.api.worker_requests import StoreShare
+from coded_kmeans.client.connections.peers import WorkerCall, check_quorum, is_quorum_decided
+from coded_kmeans.client.connections.session import Session
+from coded_kmeans.client.connections.task_scope import TaskScope
+from coded_kmeans.fields.field import Array
+from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
+
+BACKGROUND_WINDOW_BYTES = 128 * 2**20
+"""The limit for unconfirmed shares of encodings that have their quorum. Worker repair replaces dropped shares."""
+GRACE_IDLE_SECONDS = 2.0
+GRACE_MAXIMUM_SECONDS = 15.0
+
+
+@dataclass(frozen=True)
+class StoredEncoding:
+    encoding_id: str
+    calls: Sequence[WorkerCall]
+    """By position."""
+
+    def create_message(self) -> Encoding:
+        """Return the encoding with the receipts that have arrived so far."""
+        receipts = build_mask(position for position, call in enumerate(self.calls) if call.has_succeeded)
+        return Encoding(self.encoding_id, encode_mask(receipts))
+
+
+class ShareWriter:
+    """Background writes are tasks of `scope` and end with it."""
+
+    def __init__(self, session: Session, scope: TaskScope, job_id: str, kind: Literal["rows", "centers"]) -> None:
+        self._session, self._scope = session, scope
+        self._job_id, self._kind = job_id, kind
+        self._pending_writes: dict[WorkerCall, asyncio.Task[None]] = {}
+        self._background_bytes: dict[WorkerCall, int] = {}
+        """The share sizes of the pending writes whose encoding has its quorum, oldest first."""
+        self._receipt_count = 0
+
+    async def store_encoding(
+        self, key: str, worker_indexes: Sequence[int], encode: Callable[[], Array]
+    ) -> StoredEncoding:
+        """Run `encode` on a thread, and return when Q of `worker_indexes` hold their row of its result."""
+        request = StoreShare(self._job_id, self._kind, key, encoding_id=os.urandom(16).hex())
+        shares = await asyncio.to_thread(encode)
+        calls = [
+            WorkerCall(self._session.get_worker(worker_index), share.data.cast("B"))
+            for worker_index, share in zip(worker_indexes, shares, strict=True)
+        ]
+        for call in calls:
+            self._pending_writes[call] = self._scope.start_task(self._write_share(call, request))
+        quorum = self._session.group.quorum
+        await self._scope.wait_while_progressing(
+            lambda: is_quorum_decided(calls, quorum), self._get_progress, self._session.timeout_seconds
+        )
+        check_quorum(calls, quorum, f"store the {self._kind} of job {self._job_id}")
+        for call in calls:
+            if call in self._pending_writes:
+                call.copy_payload()  # A paused worker must not keep all of `shares` allocated.
+                self._background_bytes[call] = shares[0].nbytes
+        while sum(self._background_bytes.values()) > BACKGROUND_WINDOW_BYTES:
+            self._remove_write(next(iter(self._background_bytes))).cancel()
+        return StoredEncoding(request.encoding_id, calls)
+
+    async def wait_for_background_writes(self) -> None:
+        """Give responsive workers a grace period, which continues while they make progress."""
+        if not self._pending_writes:
+            return
+        status = await self._session.coordinator_pool.call(GetClusterStatus(), ClusterStatus, fail_fast=False)
+        responsive_workers = {self._session.get_worker(index) for index in status.responsive_workers}
+        calls = [call for call in self._pending_writes if call.worker in responsive_workers]
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(GRACE_MAXIMUM_SECONDS):
+                await self._scope.wait_while_progressing(
+                    lambda: not any(call.is_first_attempt_pending for call in calls),
+                    self._get_progress,
+                    GRACE_IDLE_SECONDS,
+                )
+
+    async def _write_share(self, call: WorkerCall, request: StoreShare) -> None:
+        await call.run(request, self._scope.notify_waiters)
+        self._receipt_count += call.has_succeeded
+        self._remove_write(call)
+
+    def _remove_write(self, call: WorkerCall) -> asyncio.Task[None]:
+        self._background_bytes.pop(call, None)
+        return self._pending_writes.pop(call)
+
+    def _get_progress(self) -> tuple[int, int]:
+        """Include unsent bytes, because on a slow link the first receipt can take longer than the timeout."""
+        unsent_bytes = sum(call.worker.queued_bytes for call in self._pending_writes if call.is_first_attempt_pending)
+        return self._receipt_count, unsent_bytes

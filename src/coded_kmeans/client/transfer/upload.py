@@ -1,0 +1,129 @@
+"""The upload of one holder's rows: scan, plan, store the segments, commit."""
+
+import asyncio
+import functools
+from typing import Any
+
+import msgspec
+
+from coded_kmeans.api.messages import Encoding
+from coded_kmeans.api.requests import GetJobStatus, JobStatus
+from coded_kmeans.api.upload_requests import (
+    BeginUpload,
+    CommitUpload,
+    MissingSegments,
+    Name,
+    PlannedSegment,
+    UploadPlan,
+    UploadReceipt,
+)
+from coded_kmeans.client.connections.session import ProgressCallback, Session
+from coded_kmeans.client.connections.task_scope import TaskScope
+from coded_kmeans.client.sources.scanned_rows import ScannedRows, compute_fingerprint, compute_mac
+from coded_kmeans.client.sources.source_files import UploadData, check_column_names, get_default_name, open_sources
+from coded_kmeans.client.transfer.share_writer import ShareWriter, StoredEncoding
+from coded_kmeans.errors import InvalidInputError, UnavailableError
+from coded_kmeans.fields.field import Array
+from coded_kmeans.lloyd.shares import count_block_bytes, count_blocks, encode_rows
+
+PIPELINE_BYTES = 1280 * 2**20
+"""The memory for segments that do not have their quorum yet."""
+MAXIMUM_PIPELINE_DEPTH = 8
+MAXIMUM_COMMIT_ATTEMPTS = 4
+
+_BEGIN_RESPONSE_TYPE: Any = UploadReceipt | UploadPlan
+_COMMIT_RESPONSE_TYPE: Any = UploadReceipt | MissingSegments
+
+
+async def upload_rows(
+    session: Session,
+    fingerprint_key: bytes,
+    job_id: str,
+    data: UploadData,
+    name: str | None,
+    on_progress: ProgressCallback,
+) -> UploadReceipt:
+    if name is None:
+        name = get_default_name(data)
+    if name is not None:
+        _check_name(name)
+    status = await session.coordinator_pool.call(GetJobStatus(job_id), JobStatus)
+    sources = await asyncio.to_thread(open_sources, data, status.parameters.feature_names)
+    rows = await ScannedRows.scan_sources(sources, status.parameters)
+    if name is None:
+        name = f"array-{compute_mac(fingerprint_key, 'name', job_id, rows.digests[-1])}"
+    fingerprint = compute_fingerprint(fingerprint_key, job_id, name, rows.digests[-1])
+    column_digest = check_column_names(sources, status.parameters.feature_names)
+    request = BeginUpload(job_id, name, rows.row_count, fingerprint, status.withdrawal_count, column_digest)
+    receipt = await _Upload(session, request, rows, on_progress).run()
+    on_progress(rows.row_count, rows.row_count)
+    return msgspec.structs.replace(receipt, clipped_value_count=rows.clipped_value_count)
+
+
+class _Upload:
+    def __init__(
+        self, session: Session, request: BeginUpload, rows: ScannedRows, on_progress: ProgressCallback
+    ) -> None:
+        self._session, self._request, self._rows, self._on_progress = session, request, rows, on_progress
+        self._stored_row_count = 0
+
+    async def run(self) -> UploadReceipt:
+        pool = self._session.coordinator_pool
+        encodings: dict[str, Encoding | None] = {}  # By segment key. None means that it must be stored.
+        for _ in range(MAXIMUM_COMMIT_ATTEMPTS):
+            # A repetition returns the current groups, in which a worker may have been replaced.
+            plan: UploadReceipt | UploadPlan = await pool.call(self._request, _BEGIN_RESPONSE_TYPE, fail_fast=False)
+            if isinstance(plan, UploadReceipt):
+                return plan
+            encodings = {segment.key: encodings.get(segment.key, segment.stored) for segment in plan.segments}
+            encodings |= await self._store_segments(plan, encodings)
+            commit = CommitUpload(self._request, tuple(filter(None, encodings.values())))
+            outcome: UploadReceipt | MissingSegments = await pool.call(commit, _COMMIT_RESPONSE_TYPE, fail_fast=False)
+            if isinstance(outcome, UploadReceipt):
+                return outcome
+            encodings |= {plan.segments[index].key: None for index in outcome.indexes}
+        raise UnavailableError(
+            f"upload {self._request.name!r} is not committed: after {MAXIMUM_COMMIT_ATTEMPTS} attempts, fewer than "
+            f"{self._session.group.quorum} workers hold some of its segments"
+        )
+
+    async def _store_segments(self, plan: UploadPlan, encodings: dict[str, Encoding | None]) -> dict[str, Encoding]:
+        """Store the segments whose entry in `encodings` is None, and return their new encodings."""
+        self._stored_row_count = sum(segment.row_count for segment in plan.segments if encodings[segment.key])
+        self._on_progress(self._stored_row_count, self._rows.row_count)
+        segment_rows = self._rows.read_segments(plan.segments[0].row_count)
+        pipeline_depth = self._compute_pipeline_depth(plan.segments[0].row_count)
+        stored_encodings: dict[str, StoredEncoding] = {}
+
+        async def store_segment(segment: PlannedSegment, quantized_rows: Array) -> None:
+            encode = functools.partial(encode_rows, quantized_rows, self._session.group)
+            worker_indexes = plan.groups[segment.group_index]
+            stored_encodings[segment.key] = await writer.store_encoding(segment.key, worker_indexes, encode)
+            self._stored_row_count += segment.row_count
+            self._on_progress(self._stored_row_count, self._rows.row_count)
+
+        async with TaskScope() as write_scope, TaskScope() as pipeline:
+            writer = ShareWriter(self._session, write_scope, self._request.job_id, "rows")
+            planned_segments = iter(plan.segments)
+            while (quantized_rows := await asyncio.to_thread(lambda: next(segment_rows, None))) is not None:
+                segment = next(planned_segments)
+                if encodings[segment.key] is None:
+                    await pipeline.wait_for_tasks(remaining_count=pipeline_depth - 1)
+                    pipeline.start_task(store_segment(segment, quantized_rows))
+            await pipeline.wait_for_tasks()
+            await writer.wait_for_background_writes()
+        return {key: encoding.create_message() for key, encoding in stored_encodings.items()}
+
+    def _compute_pipeline_depth(self, segment_row_count: int) -> int:
+        group = self._session.group
+        share_bytes = count_blocks(segment_row_count, group) * count_block_bytes(self._rows.parameters)
+        # Shares exist twice, in the encoder's output and in the send queues. So do rows, inside the encoder.
+        segment_bytes = 2 * (group.size + group.slot_count) * share_bytes
+        return max(1, min(PIPELINE_BYTES // segment_bytes, MAXIMUM_PIPELINE_DEPTH))
+
+
+def _check_name(name: str) -> None:
+    try:
+        msgspec.convert(name, Name).encode()
+    except (msgspec.ValidationError, UnicodeEncodeError) as error:
+        raise InvalidInputError(f"invalid upload name {name!r}: {error}; pass another name") from None

@@ -1,0 +1,60 @@
+"""Replacement of a group member by a spare."""
+
+from collections import Counter
+from collections.abc import Sequence
+
+from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.state.catalog import PLACEMENT_KEY, Placement
+from coded_kmeans.errors import InvalidInputError, RefusedError
+
+
+def assign_spare(
+    placement: Placement, cluster: ClusterConfig, worker_index: int, candidates: Sequence[int]
+) -> Placement:
+    """Give the position to the first spare in `candidates` whose operator stays within T workers of the group.
+
+    Former members count, because they may still hold their shares.
+    """
+    group_index = next(index for index, members in enumerate(placement.groups) if worker_index in members)
+    if operators := cluster.worker_operators:
+        former_members = [worker for index, worker in placement.former_members if index == group_index]
+        worker_counts = Counter(operators[worker] for worker in (*placement.groups[group_index], *former_members))
+        candidates = [spare for spare in candidates if worker_counts[operators[spare]] < cluster.privacy_threshold]
+        if not candidates:
+            raise RefusedError(
+                f"the operator of every available spare already has {cluster.privacy_threshold} current or former "
+                f"workers in group {group_index}, which is the privacy threshold"
+            )
+    return Placement(
+        tuple(tuple(candidates[0] if each == worker_index else each for each in row) for row in placement.groups),
+        tuple(each for each in placement.spare_workers if each != candidates[0]),
+        (*placement.former_members, (group_index, worker_index)),
+    )
+
+
+def _list_usable_spares(context: Context, placement: Placement) -> list[int]:
+    """A spare that holds shares had a position under a placement that was lost with the metadata."""
+    registry, jobs = context.registry, context.view.jobs.values()
+    return [
+        index
+        for index in registry.get_responsive_workers(placement.spare_workers)
+        if all(registry.links[index].objects.isdisjoint(progress.live_objects) for progress in jobs)
+    ]
+
+
+async def replace_worker(context: Context, worker_index: int) -> None:
+    """A replaced worker never becomes a spare: it may still hold the shares of its position."""
+    if not 0 <= worker_index < len(context.cluster.worker_addresses):
+        raise InvalidInputError(f"workers are 0 to {len(context.cluster.worker_addresses) - 1}, not {worker_index}")
+    while True:
+        placement, revision = await context.catalog.read_placement(context.cluster)
+        if worker_index in placement.spare_workers:
+            raise InvalidInputError(f"worker {worker_index} is a spare")
+        if not any(worker_index in members for members in placement.groups):
+            return
+        if not (spares := _list_usable_spares(context, placement)):
+            raise RefusedError("no spare worker is responsive and free of the shares of current jobs")
+        changed = assign_spare(placement, context.cluster, worker_index, spares)
+        if await context.catalog.write({PLACEMENT_KEY: revision}, {PLACEMENT_KEY: changed}):
+            return

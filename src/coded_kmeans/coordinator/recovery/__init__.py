@@ -1,0 +1,1 @@
+"""Copies of the records, and recovery from a loss of metadata."""

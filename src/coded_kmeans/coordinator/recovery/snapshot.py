@@ -1,0 +1,107 @@
+"""Logical snapshots of the metadata store, which are independent of its implementation.
+
+A snapshot file is a magic string, a format version byte, the SHA-256 digest of the rest, and a MessagePack Snapshot.
+"""
+
+import asyncio
+import hashlib
+import secrets
+from pathlib import Path
+
+import msgspec
+
+from coded_kmeans.api.records import decode_record
+from coded_kmeans.coordinator.state.catalog import (
+    COORDINATOR_PREFIX,
+    GENERATION_KEY,
+    JOB_PREFIX,
+    LEASE_PREFIX,
+    VERSION_KEY,
+    Catalog,
+    Generation,
+    encode_records,
+)
+from coded_kmeans.coordinator.state.leases import LEASE_SECONDS
+from coded_kmeans.errors import InvalidInputError, RefusedError, UnavailableError
+from coded_kmeans.metadata.interface import MetadataStore
+from coded_kmeans.storage.files import write_private_file
+
+MAGIC = b"coded-kmeans metadata snapshot\n"
+FORMAT_VERSION = 1
+LEASE_POLL_SECONDS = 0.1
+_DIGEST_BYTES = 32
+
+
+class Snapshot(msgspec.Struct, frozen=True):
+    cluster_id: str
+    values: dict[str, bytes]
+
+    @property
+    def job_count(self) -> int:
+        return sum(key.startswith(JOB_PREFIX) for key in self.values)
+
+
+def _is_snapshot_key(key: str) -> bool:
+    return key not in (VERSION_KEY, GENERATION_KEY) and not key.startswith((LEASE_PREFIX, COORDINATOR_PREFIX))
+
+
+async def create_snapshot(store: MetadataStore, cluster_id: str) -> Snapshot:
+    """Read the store at one revision. Coordinators may be running."""
+    values = {entry.key: entry.value for entry in await store.get_range("")}
+    if GENERATION_KEY not in values or decode_record(values[GENERATION_KEY], Generation).state != "active":
+        raise RefusedError("the metadata store is empty or not reconciled with the workers; start the cluster first")
+    return Snapshot(cluster_id, {key: value for key, value in values.items() if _is_snapshot_key(key)})
+
+
+async def _begin_restore(catalog: Catalog) -> tuple[Generation, int]:
+    """Start a new generation once no coordinator has a lease. That of a killed one expires after LEASE_SECONDS."""
+    loop = asyncio.get_running_loop()
+    deadline = loop.time() + LEASE_SECONDS + 1
+    while True:
+        version = await catalog.store.get(VERSION_KEY)
+        if not (coordinators := await catalog.store.get_range(COORDINATOR_PREFIX)):
+            previous, _ = await catalog.read_generation()
+            generation = Generation(secrets.token_hex(8), "restoring", previous.unverified_workers)
+            conditions = {VERSION_KEY: version.revision if version else 0}
+            if revision := await catalog.write(conditions, {GENERATION_KEY: generation}):
+                return generation, revision
+        if loop.time() > deadline:
+            indexes = [int(entry.key.removeprefix(COORDINATOR_PREFIX)) for entry in coordinators]
+            raise RefusedError(f"coordinators {indexes} are running; stop every coordinator before a restore")
+        await asyncio.sleep(LEASE_POLL_SECONDS)
+
+
+async def restore_snapshot(store: MetadataStore, cluster_id: str, snapshot: Snapshot) -> str:
+    """Replace the store's content and return the new generation's id. Coordinators use no partial restore."""
+    if snapshot.cluster_id != cluster_id:
+        raise InvalidInputError(f"the snapshot is of cluster {snapshot.cluster_id}, not of cluster {cluster_id}")
+    catalog = Catalog(store)
+    generation, revision = await _begin_restore(catalog)
+    values: dict[str, bytes | None] = dict.fromkeys(
+        entry.key for entry in await store.get_range("") if _is_snapshot_key(entry.key)
+    )
+    values |= snapshot.values
+    values |= encode_records({GENERATION_KEY: msgspec.structs.replace(generation, state="reconciling")})
+    if not await catalog.write_in_chunks({GENERATION_KEY: revision}, values):
+        raise UnavailableError("another restore has started, so this one was abandoned")
+    return generation.generation_id
+
+
+def write_snapshot(path: Path, snapshot: Snapshot) -> None:
+    content = msgspec.msgpack.encode(snapshot)
+    write_private_file(path, MAGIC + bytes([FORMAT_VERSION]) + hashlib.sha256(content).digest() + content)
+
+
+def read_snapshot(path: Path) -> Snapshot:
+    try:
+        with path.open("rb") as file:
+            if file.read(len(MAGIC)) != MAGIC:
+                raise InvalidInputError(f"{path} is not a metadata snapshot")
+            version, digest, content = file.read(1), file.read(_DIGEST_BYTES), file.read()
+    except OSError as error:
+        raise InvalidInputError(f"cannot read {path}: {error.strerror}") from error
+    if version and version[0] != FORMAT_VERSION:
+        raise InvalidInputError(f"{path} has format version {version[0]}; this release reads {FORMAT_VERSION}")
+    if hashlib.sha256(content).digest() != digest:
+        raise InvalidInputError(f"{path} is truncated or damaged: its checksum does not match")
+    return msgspec.msgpack.decode(content, type=Snapshot)

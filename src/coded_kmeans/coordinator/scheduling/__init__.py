@@ -1,0 +1,1 @@
+"""Attempts, repairs and their retries."""

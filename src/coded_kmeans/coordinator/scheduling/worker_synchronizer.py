@@ -1,0 +1,82 @@
+"""Synchronizes workers with the metadata: their peers, their record copies, and the objects they may delete."""
+
+import asyncio
+import weakref
+
+from coded_kmeans.api.control import ConnectPeers, DeleteObjects
+from coded_kmeans.api.objects import parse_object_name
+from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher, has_durable_records
+from coded_kmeans.coordinator.state.leases import format_group_resource
+from coded_kmeans.coordinator.state.progress import HOME_GROUP_INDEX, JobProgress
+from coded_kmeans.coordinator.state.registry import WorkerLink
+from coded_kmeans.mpc.runtime.messages import iterate_mask
+
+PERIOD_SECONDS = 0.25
+COLLECTION_SECONDS = 2.0
+MAXIMUM_DELETIONS = 10_000
+
+
+class WorkerSynchronizer:
+    def __init__(self, context: Context, publisher: RecordPublisher) -> None:
+        self._context, self._publisher = context, publisher
+        self._sent_peers: weakref.WeakKeyDictionary[WorkerLink, tuple[int, ...]] = weakref.WeakKeyDictionary()
+        self._loop = asyncio.get_running_loop()
+        self._next_collection_time = 0.0
+
+    async def send_peers(self) -> None:
+        context = self._context
+        if context.view.changed.count == 0:
+            return
+        groups = context.view.placement.groups
+        for group_index, members in enumerate(groups):
+            # Totals and centers move between the home group and each other group.
+            peers = sum(groups, ()) if group_index == HOME_GROUP_INDEX else members + groups[HOME_GROUP_INDEX]
+            for link in filter(None, map(context.registry.links.get, members)):
+                if self._sent_peers.get(link) != peers:
+                    link.send(ConnectPeers(peers))
+                    self._sent_peers[link] = peers
+
+    async def synchronize_workers(self) -> None:
+        context = self._context
+        if context.view.changed.count == 0:
+            return
+        await self.send_peers()
+        own_workers = 0
+        for group_index, members in enumerate(context.view.placement.groups):
+            lease = context.view.leases.get(format_group_resource(group_index))
+            if lease is None or lease.coordinator_index == context.index:
+                own_workers |= context.registry.get_responsive_mask(members)
+        all_workers = context.registry.get_responsive_mask(list(context.registry.links))
+        if context.view.revocation_ids:  # Spares enforce them too.
+            self._publisher.publish_records(all_workers, job_id="")
+        self._publisher.publish_records(own_workers)
+        if self._loop.time() >= self._next_collection_time:
+            self._next_collection_time = self._loop.time() + COLLECTION_SECONDS
+            self._collect_garbage(all_workers)
+
+    def _is_released(self, name: str, durable_jobs: dict[str, JobProgress]) -> bool:
+        """Only a tombstone, a withdrawal or a job's success releases an object. Absence from the metadata does not."""
+        job_id, kind, _ = parse_object_name(name)
+        if job_id in self._context.view.tombstones:
+            return True
+        if (progress := durable_jobs.get(job_id)) is None:
+            return False
+        if progress.job.state == "succeeded":
+            return kind != "commit" and name not in progress.live_objects
+        return name[: name.rfind("-") + 1] in progress.withdrawn_prefixes
+
+    def _collect_garbage(self, workers: int) -> None:
+        context, registry = self._context, self._context.registry
+        # The rows stay until the last commit or their withdrawal would survive a loss of the metadata.
+        durable_jobs = {
+            job_id: progress
+            for job_id, progress in context.view.jobs.items()
+            if (progress.job.state == "succeeded" or progress.job.withdrawals)
+            and has_durable_records(context, progress)
+        }
+        held_names = (name for name, locations in registry.location_masks.items() if locations & workers)
+        released = {name for name in held_names if self._is_released(name, durable_jobs)}
+        for index in iterate_mask(workers if released else 0):
+            if names := sorted(released & registry.links[index].objects):
+                registry.links[index].send(DeleteObjects(names[:MAXIMUM_DELETIONS]))

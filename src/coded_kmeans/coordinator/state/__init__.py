@@ -1,0 +1,1 @@
+"""The stored records, the connected workers and what follows from them."""

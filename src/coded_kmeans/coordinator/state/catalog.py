@@ -1,0 +1,179 @@
+"""The layout of the metadata store: its keys, its records and typed access to them."""
+
+from collections.abc import Mapping
+from typing import Literal, NamedTuple, TypeVar
+from urllib.parse import quote
+
+import msgspec
+
+from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.messages import Groups
+from coded_kmeans.api.records import JobRecord, Manifest, decode_record, encode_record
+from coded_kmeans.api.requests import TaskKind
+from coded_kmeans.coordinator.waiting import ChangeSignal
+from coded_kmeans.errors import NotFoundError
+from coded_kmeans.metadata.interface import MAXIMUM_VALUE_BYTES, MetadataStore
+
+Record = TypeVar("Record")
+
+VERSION_KEY = "version"
+"""Every transaction writes it, so that one read tells whether anything has changed."""
+GENERATION_KEY = "generation"
+PLACEMENT_KEY = "placement"
+JOB_PREFIX = "job/"
+TOMBSTONE_PREFIX = "tombstone/"
+REVOCATION_PREFIX = "revocation/"
+LEASE_PREFIX = "lease/"
+COORDINATOR_PREFIX = "coordinator/"
+TRANSACTION_SIZE = 100
+
+
+def format_data_prefix(job_id: str, section: str = "") -> str:
+    """Sections: `allocation/`, `manifest/`, `result/` and `commit/`."""
+    return f"data/{job_id}/{section}"
+
+
+def format_upload_key(job_id: str, section: Literal["allocation/", "manifest/"], holder: str, name: str) -> str:
+    return f"{format_data_prefix(job_id, section)}{quote(holder, safe='')}/{quote(name, safe='')}"
+
+
+def format_commit_key(job_id: str, iteration: int) -> str:
+    return f"{format_data_prefix(job_id, 'commit/')}{iteration:06}"
+
+
+def format_pass_prefix(job_id: str, pass_index: int) -> str:
+    return f"{format_data_prefix(job_id, 'result/')}{pass_index:06}/"
+
+
+class TaskKey(NamedTuple):
+    job_id: str
+    pass_index: int
+    kind: TaskKind
+    number: int
+    """The batch index of an assignment, the other group's index of a gather or scatter, and 0 for the update."""
+
+    def format_key(self) -> str:
+        return f"{format_pass_prefix(self.job_id, self.pass_index)}{self.kind}/{self.number:06}"
+
+
+class TaskResult(msgspec.Struct, frozen=True):
+    """The one attempt whose outputs count. Q workers have stored them."""
+
+    key: TaskKey
+    attempt_id: str
+    group_index: int
+    row_count: int
+    started_at: float
+    finished_at: float
+
+
+class Placement(msgspec.Struct, frozen=True):
+    groups: Groups
+    spare_workers: tuple[int, ...]
+    former_members: tuple[tuple[int, int], ...] = ()
+    """The group index and worker index of each replaced worker."""
+
+    @classmethod
+    def create_initial(cls, cluster: ClusterConfig) -> "Placement":
+        workers, size = tuple(range(len(cluster.worker_addresses))), cluster.group_size
+        groups = tuple(workers[index * size : (index + 1) * size] for index in range(cluster.group_count))
+        return cls(groups, workers[cluster.group_count * size :])
+
+
+class Generation(msgspec.Struct, frozen=True):
+    """One period without a loss of metadata. The defaults describe a new or wiped store."""
+
+    generation_id: str = ""
+    state: Literal["restoring", "reconciling", "active"] = "reconciling"
+    unverified_workers: tuple[int, ...] = ()
+    """The workers that took no part in a reconciliation, and whose record copies have not been replaced since."""
+
+
+class CoordinatorRecord(msgspec.Struct, frozen=True):
+    """What a live coordinator tells the others. It expires with the coordinator's lease."""
+
+    reachable_groups: tuple[int, ...]
+    """The groups in which a quorum answers this coordinator."""
+    stalls: dict[str, str]
+    """The reason for each job that has a stalled task on this coordinator."""
+    is_reconciled: bool
+
+
+def encode_records(records: Mapping[str, object | None]) -> dict[str, bytes | None]:
+    return {key: None if record is None else encode_record(record) for key, record in records.items()}
+
+
+class Catalog:
+    def __init__(self, store: MetadataStore) -> None:
+        self.store = store
+        self.written = ChangeSignal()
+
+    async def read(self, key: str, record_type: type[Record]) -> tuple[Record | None, int]:
+        """Return the record and its revision, or None and 0."""
+        entry = await self.store.get(key)
+        return (decode_record(entry.value, record_type), entry.revision) if entry else (None, 0)
+
+    async def read_range(self, prefix: str, record_type: type[Record]) -> dict[str, tuple[Record, int]]:
+        """Return records and revisions by the rest of their key."""
+        entries = await self.store.get_range(prefix)
+        return {each.key[len(prefix) :]: (decode_record(each.value, record_type), each.revision) for each in entries}
+
+    async def read_records(self, prefix: str, record_type: type[Record]) -> list[Record]:
+        return [record for record, _ in (await self.read_range(prefix, record_type)).values()]
+
+    async def write(
+        self, conditions: Mapping[str, int], records: Mapping[str, object | None], lease: int | None = None
+    ) -> int | None:
+        """Write `records` if `conditions` hold, and return the new revision. A record of None deletes its key."""
+        return await self._write_values(conditions, encode_records(records), lease)
+
+    async def write_in_chunks(self, conditions: Mapping[str, int], values: Mapping[str, bytes | None]) -> bool:
+        """Write encoded `values` in order, in as many transactions as they need. Stop when `conditions` fail."""
+        chunk: dict[str, bytes | None] = {}
+        byte_count = 0
+        for key, value in values.items():
+            entry_bytes = len(key) + len(value or b"")
+            if len(chunk) == TRANSACTION_SIZE or (chunk and byte_count + entry_bytes > MAXIMUM_VALUE_BYTES):
+                if await self._write_values(conditions, chunk) is None:
+                    return False
+                chunk, byte_count = {}, 0
+            chunk[key] = value
+            byte_count += entry_bytes
+        return not chunk or await self._write_values(conditions, chunk) is not None
+
+    async def _write_values(
+        self, conditions: Mapping[str, int], values: Mapping[str, bytes | None], lease: int | None = None
+    ) -> int | None:
+        try:
+            return await self.store.transact(conditions, {**values, VERSION_KEY: b""}, lease)
+        finally:
+            self.written.notify()
+
+    async def read_job(self, job_id: str) -> tuple[JobRecord, int]:
+        job, revision = await self.read(JOB_PREFIX + job_id, JobRecord)
+        if job is None:
+            raise NotFoundError(f"job {job_id} does not exist")
+        return job, revision
+
+    async def write_job(
+        self,
+        job: JobRecord,
+        revision: int,
+        records: Mapping[str, object | None] | None = None,
+        fence: Mapping[str, int] | None = None,
+    ) -> bool:
+        """Replace the job's record, together with `records`, if it is still at `revision`."""
+        key = JOB_PREFIX + job.job_id
+        return await self.write({key: revision, **(fence or {})}, {key: job, **(records or {})}) is not None
+
+    async def read_manifests(self, job_id: str) -> tuple[Manifest, ...]:
+        manifests = await self.read_records(format_data_prefix(job_id, "manifest/"), Manifest)
+        return tuple(sorted(manifests, key=lambda manifest: manifest.sequence))
+
+    async def read_generation(self) -> tuple[Generation, int]:
+        generation, revision = await self.read(GENERATION_KEY, Generation)
+        return generation or Generation(), revision
+
+    async def read_placement(self, cluster: ClusterConfig) -> tuple[Placement, int]:
+        placement, revision = await self.read(PLACEMENT_KEY, Placement)
+        return placement or Placement.create_initial(cluster), revision

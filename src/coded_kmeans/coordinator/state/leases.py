@@ -1,0 +1,116 @@
+"""Shares the groups and the unfinished jobs among the live coordinators.
+
+A lease only avoids duplicate work. Safety comes from the fence: each write is conditional on the lease's revision.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable, Coroutine
+from dataclasses import dataclass
+from typing import Any, TypeAlias
+
+from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.state.catalog import COORDINATOR_PREFIX, LEASE_PREFIX, CoordinatorRecord
+from coded_kmeans.coordinator.state.view import Lease
+
+LEASE_SECONDS = 5
+RENEWAL_SECONDS = 1.0
+PARTITION_SECONDS = 5.0
+"""Longer than coordinators may disagree on a group that loses or regains its quorum."""
+
+Driver: TypeAlias = Callable[[str, dict[str, int]], Coroutine[Any, Any, None]]
+"""Runs a resource under a fence until it is cancelled."""
+
+logger = logging.getLogger(__name__)
+
+
+def format_group_resource(group_index: int) -> str:
+    return f"group/{group_index}"
+
+
+@dataclass
+class _HeldLease:
+    revision: int
+    task: asyncio.Task[None]
+
+
+class LeaseKeeper:
+    def __init__(self, context: Context, tasks: asyncio.TaskGroup, drive: Driver) -> None:
+        self._context, self._tasks, self._drive = context, tasks, drive
+        self._lease: int | None = None
+        self._published: CoordinatorRecord | None = None
+        self._held: dict[str, _HeldLease] = {}
+        self._partition_times: dict[int, float] = {}
+
+    async def renew_lease(self) -> None:
+        store = self._context.catalog.store
+        if self._lease is not None and not await store.renew_lease(self._lease):
+            logger.warning("the coordinator's lease has expired")
+            self._lease = None
+            for resource in list(self._held):
+                self._held.pop(resource).task.cancel()
+        if self._lease is None:
+            self._lease, self._published = await store.grant_lease(LEASE_SECONDS), None
+        self._context.view.invalidate()
+
+    async def revoke_lease(self) -> None:
+        if self._lease is not None:
+            await self._context.catalog.store.revoke_lease(self._lease)
+
+    async def _publish_record(self) -> None:
+        context = self._context
+        reachable_groups = tuple(filter(context.has_quorum, range(context.cluster.group_count)))
+        stalls = {key.job_id: reason for key, reason in context.stalls.items()}
+        record = CoordinatorRecord(reachable_groups, stalls, context.view.is_reconciled)
+        if record != self._published:
+            self._published = None
+            if await context.catalog.write({}, {f"{COORDINATOR_PREFIX}{context.index}": record}, self._lease):
+                self._published = record
+
+    def _exclude_partitioned(self, live: list[int]) -> list[int]:
+        """Drop the coordinators that reach only some of another one's groups: a transfer needs both of its groups."""
+        now = asyncio.get_running_loop().time()
+        groups = {index: set(self._context.view.coordinators[index].reachable_groups) for index in live}
+        partitioned = [index for index in live if any(groups[index] < other for other in groups.values())]
+        self._partition_times = {index: self._partition_times.get(index, now) for index in partitioned}
+        return [index for index in live if now - self._partition_times.get(index, now) < PARTITION_SECONDS]
+
+    def _choose_owners(self) -> dict[str, int]:
+        """Return the coordinator that should hold each resource. A busy lease moves only if its owner cannot work."""
+        view = self._context.view
+        live = sorted(index for index, record in view.coordinators.items() if record.is_reconciled)
+        active_jobs = [job_id for job_id, progress in view.jobs.items() if progress.job.state == "running"]
+        candidates = {f"job/{job_id}": (int(job_id, 16), live) for job_id in active_jobs}
+        connected = self._exclude_partitioned(live)
+        for group_index in range(self._context.cluster.group_count):
+            capable = [index for index in connected if group_index in view.coordinators[index].reachable_groups]
+            candidates[format_group_resource(group_index)] = group_index, capable
+        owners = {}
+        for resource, (number, capable) in candidates.items():
+            lease = view.leases.get(resource)
+            if lease and (not capable or (active_jobs and lease.coordinator_index in capable)):
+                owners[resource] = lease.coordinator_index
+            elif capable:
+                owners[resource] = capable[number % len(capable)]
+        return owners
+
+    async def update_leases(self) -> None:
+        context, view = self._context, self._context.view
+        if self._lease is None:
+            return
+        await self._publish_record()
+        await view.refresh()
+        owners = self._choose_owners()
+        for resource, held in list(self._held.items()):
+            if view.leases.get(resource) != Lease(context.index, held.revision):
+                self._held.pop(resource).task.cancel()
+        for resource, lease in view.leases.items():
+            if resource not in owners and lease.coordinator_index == context.index:
+                await context.catalog.write({LEASE_PREFIX + resource: lease.revision}, {LEASE_PREFIX + resource: None})
+        for resource in [each for each, owner in owners.items() if owner == context.index and each not in self._held]:
+            key, previous = LEASE_PREFIX + resource, view.leases.get(resource)
+            conditions = {key: previous.revision if previous else 0}
+            if self._lease and (revision := await context.catalog.write(conditions, {key: context.index}, self._lease)):
+                logger.info("acquired the lease on %s", resource)
+                task = self._tasks.create_task(self._drive(resource, {key: revision}))
+                self._held[resource] = _HeldLease(revision, task)

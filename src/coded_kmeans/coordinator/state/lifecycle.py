@@ -1,0 +1,184 @@
+"""The state transitions of a job. Each is one transaction, conditional on the revision of the job's record."""
+
+import asyncio
+import logging
+from collections.abc import Mapping
+from datetime import UTC, datetime
+from typing import Literal
+
+from msgspec.structs import replace
+
+from coded_kmeans.api.objects import format_uploaded_name, parse_object_name
+from coded_kmeans.api.records import JobRecord, list_group_segments, list_missing_holders
+from coded_kmeans.api.requests import INITIAL_CENTERS_KEY, CreateJob
+from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.state.catalog import (
+    JOB_PREFIX,
+    TOMBSTONE_PREFIX,
+    format_commit_key,
+    format_data_prefix,
+)
+from coded_kmeans.coordinator.state.progress import JobProgress, ReadyTask
+from coded_kmeans.coordinator.state.storage_checks import check_free_disk, find_missing_objects, has_receipt_quorum
+from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError
+from coded_kmeans.lloyd.limits import check_job_limits
+from coded_kmeans.lloyd.shares import count_blocks
+from coded_kmeans.net.interface import Identity
+from coded_kmeans.planning.sizing import choose_batch_block_limit, choose_batch_sizes, choose_segment_block_count
+
+LATEST_CUTOFF = datetime(9999, 1, 1, tzinfo=UTC).timestamp()
+"""Every client must be able to convert a listed job's cutoff to a date."""
+
+logger = logging.getLogger(__name__)
+
+
+async def create_job(context: Context, creator: Identity, request: CreateJob) -> None:
+    cluster, job_id, parameters = context.cluster, request.job_id, request.parameters
+    if (await context.catalog.read(JOB_PREFIX + job_id, JobRecord))[0]:
+        return
+    check_job_limits(parameters, cluster.group, row_count=1)
+    if request.cutoff is not None and not request.cutoff < LATEST_CUTOFF:
+        raise InvalidInputError(f"cutoff must be a time before the year 9999, got {request.cutoff}")
+    if request.cutoff is not None and not request.cutoff > context.get_time():
+        raise InvalidInputError("the cutoff has already passed")
+    encodings = request.initial_centers
+    if len(encodings) != cluster.group_count or not all(has_receipt_quorum(cluster, each) for each in encodings):
+        raise InvalidInputError(
+            f"the initial centers need a quorum of receipts in each of {cluster.group_count} groups"
+        )
+    for group_index in range(cluster.group_count):
+        check_free_disk(context, group_index, parameters, block_count=0)
+    byte_count = 8 * parameters.cluster_count * parameters.feature_count
+    names = tuple(
+        format_uploaded_name(job_id, "centers", creator, INITIAL_CENTERS_KEY, byte_count, each.encoding_id)
+        for each in encodings
+    )
+    if missing := await find_missing_objects(
+        context, [(index, names[index], each) for index, each in enumerate(encodings)]
+    ):
+        raise RefusedError(f"groups {missing} do not hold initial center shares of {byte_count} bytes on a quorum")
+    batch_block_limit = await asyncio.to_thread(choose_batch_block_limit, cluster, parameters)
+    job = JobRecord(
+        job_id=job_id,
+        parameters=parameters,
+        initial_centers=names,
+        segment_row_count=choose_segment_block_count(parameters, batch_block_limit) * cluster.group.block_row_count,
+        batch_block_limit=batch_block_limit,
+        cutoff=request.cutoff,
+        created_at=context.get_time(),
+        name=request.name,
+        required_holders=request.required_holders,
+        window_seconds=request.window_seconds,
+    )
+    await context.catalog.write_job(job, 0, fence={TOMBSTONE_PREFIX + job_id: 0})
+
+
+def _change_state(
+    job: JobRecord, state: Literal["running", "failed", "cancelled"], ended_at: float | None, reason: str | None = None
+) -> JobRecord:
+    version = job.state_version + 1
+    return replace(job, state=state, reason=reason, ended_at=ended_at, state_version=version, suspect_sequences=())
+
+
+async def _seal_record(context: Context, job: JobRecord) -> JobRecord:
+    """The manifests are read after `job`, so they match it if its revision still holds."""
+    now, group = context.get_time(), context.cluster.group
+    manifests = await context.catalog.read_manifests(job.job_id)
+    if missing := list_missing_holders(job, manifests):
+        reason = f"required holders had no upload at the cutoff: {', '.join(missing)}"
+        return _change_state(job, "failed", reason=reason, ended_at=now)
+    if not job.row_count:
+        return _change_state(job, "failed", reason="no rows were uploaded before the cutoff", ended_at=now)
+    batch_sizes = []
+    for group_index in range(context.cluster.group_count):
+        block_counts = [count_blocks(each.row_count, group) for each in list_group_segments(manifests, group_index)]
+        batch_sizes.append(choose_batch_sizes(block_counts, job.batch_block_limit))
+    return replace(job, state="running", batch_sizes=tuple(batch_sizes), sealed_at=now)
+
+
+def is_past_cutoff(context: Context, job: JobRecord) -> bool:
+    return job.state == "open" and job.cutoff is not None and context.get_time() >= job.cutoff
+
+
+async def read_current_job(context: Context, job_id: str) -> tuple[JobRecord, int]:
+    """Return the job and its revision, after sealing it if its cutoff has passed."""
+    while True:
+        job, revision = await context.catalog.read_job(job_id)
+        if not is_past_cutoff(context, job):
+            return job, revision
+        await context.catalog.write_job(await _seal_record(context, job), revision)
+
+
+async def _apply_action(context: Context, job: JobRecord, action: str) -> JobRecord:
+    is_sealed = job.sealed_at is not None
+    match action, job.state:
+        case "seal", "open":
+            if missing := list_missing_holders(job, await context.catalog.read_manifests(job.job_id)):
+                raise RefusedError(
+                    f"job {job.job_id} stays open: required holders have no upload: {', '.join(missing)}"
+                )
+            if not job.row_count:
+                raise RefusedError(f"job {job.job_id} has no uploads, so it stays open")
+            return await _seal_record(context, job)
+        case "seal", _ if is_sealed:
+            return job
+        case "cancel", "open" | "running":
+            return _change_state(job, "cancelled", ended_at=context.get_time())
+        case "retry", "failed" | "cancelled" if is_sealed:
+            return _change_state(job, "running", ended_at=None)
+        case ("cancel", "cancelled") | ("retry", "running" | "succeeded"):
+            return job
+    detail = "" if is_sealed or job.state == "open" else " and was never sealed"
+    raise RefusedError(f"cannot {action} job {job.job_id}: its state is {job.state}{detail}")
+
+
+async def change_job(context: Context, job_id: str, action: str) -> None:
+    """Seal, cancel or retry a job. Repeating an action that has taken effect does nothing."""
+    while True:
+        job, revision = await read_current_job(context, job_id)
+        changed = await _apply_action(context, job, action)
+        if changed is job or await context.catalog.write_job(changed, revision):
+            return
+
+
+async def fail_job(context: Context, ready: ReadyTask, reason: str, fence: Mapping[str, int]) -> None:
+    """Fail the job of `ready`, whose input shares are inconsistent, and record the uploads that they depend on."""
+    await context.view.refresh()
+    if (progress := context.view.jobs.get(ready.key.job_id)) and progress.job.state == "running":
+        failed = _change_state(progress.job, "failed", reason=reason, ended_at=context.get_time())
+        failed = replace(failed, suspect_sequences=progress.list_input_sequences(ready.task))
+        await context.catalog.write_job(failed, progress.revision, fence=fence)
+
+
+async def commit_iteration(context: Context, progress: JobProgress, fence: Mapping[str, int]) -> None:
+    """Publish the next iteration if all its objects are stored."""
+    if progress.job.state != "running" or not (commit := progress.build_next_commit()):
+        return
+    job = replace(progress.job, committed_iteration=commit.iteration)
+    if commit.iteration == job.parameters.iteration_count:
+        job = replace(job, state="succeeded", ended_at=context.get_time())
+    records = {format_commit_key(job.job_id, commit.iteration): commit}
+    if await context.catalog.write_job(job, progress.revision, records, fence):
+        logger.info("job %s: committed iteration %d", job.job_id, commit.iteration)
+
+
+async def delete_job(context: Context, job_id: str, revision: int | None = None) -> None:
+    """Replace the job by a tombstone, which releases its objects on the workers. `revision` makes it conditional.
+
+    A job that was never created can be deleted too, if a worker holds shares under `job_id`.
+    """
+    catalog, key = context.catalog, JOB_PREFIX + job_id
+    # The tombstone is read second, so that a concurrent deletion cannot be missed.
+    if (is_stored := await catalog.store.get(key)) or not await catalog.store.get(TOMBSTONE_PREFIX + job_id):
+        if not is_stored and not any(parse_object_name(name)[0] == job_id for name in context.registry.location_masks):
+            raise NotFoundError(f"job {job_id} does not exist")
+        conditions = {} if revision is None else {key: revision}
+        if await catalog.write(conditions, {key: None, TOMBSTONE_PREFIX + job_id: context.get_time()}) is None:
+            return
+    await delete_job_data(context, job_id)
+
+
+async def delete_job_data(context: Context, job_id: str) -> None:
+    """Delete the remaining records of a job that has a tombstone."""
+    keys = [entry.key for entry in await context.catalog.store.get_range(format_data_prefix(job_id))]
+    await context.catalog.write_in_chunks({}, dict.fromkeys(keys))

@@ -1,0 +1,185 @@
+"""What a job needs next, as a pure function of its records.
+
+Pass `p` labels the rows under centers `C_p`. With `c` iterations committed, the totals of pass `c` are gathered in the
+home group, which computes `C_(c+1)` and scatters it. Pass `c + 1` follows, and then commit `c + 1`.
+"""
+
+import functools
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.objects import ObjectKind, format_object_name
+from coded_kmeans.api.records import Batch, Commit, JobRecord, Manifest, format_manifest_name, list_batches
+from coded_kmeans.api.requests import TaskKind
+from coded_kmeans.api.tasks import AssignTask, JobTask, TransferTask, UpdateTask
+from coded_kmeans.coding.group import LANE_COUNT
+from coded_kmeans.coordinator.state.catalog import TaskKey, TaskResult
+from coded_kmeans.coordinator.state.segments import iterate_segment_names
+from coded_kmeans.lloyd.shares import count_blocks
+
+HOME_GROUP_INDEX = 0
+
+
+@dataclass(frozen=True)
+class ReadyTask:
+    key: TaskKey
+    group_index: int
+    task: JobTask
+    row_count: int = 0
+
+
+@dataclass(frozen=True)
+class LiveObject:
+    """An object that every worker of a group should hold."""
+
+    group_index: int
+    element_count: int
+    is_binary: bool = False
+
+
+@dataclass(frozen=True)
+class JobProgress:
+    cluster: ClusterConfig
+    job: JobRecord
+    revision: int
+    manifests: tuple[Manifest, ...]
+    commits: tuple[Commit, ...]
+    results: dict[TaskKey, TaskResult]
+    """Of the committed pass and the next one."""
+
+    @functools.cached_property
+    def batches(self) -> list[Batch]:
+        return list_batches(self.job, self.manifests, self.cluster.group)
+
+    @functools.cached_property
+    def manifest_names(self) -> frozenset[str]:
+        """Includes those of withdrawn uploads, whose copies remain on the workers."""
+        uploads = self.manifests + self.job.withdrawals
+        return frozenset(format_manifest_name(self.job.job_id, upload) for upload in uploads)
+
+    @functools.cached_property
+    def withdrawn_prefixes(self) -> frozenset[str]:
+        """The object names of the withdrawn segments, without the trailing encoding id."""
+        return frozenset(
+            prefix
+            for each in self.job.withdrawals
+            for _, prefix in iterate_segment_names(
+                self.job, self.cluster.group, each.holder, each.upload_id, each.fingerprint, each.row_count
+            )
+        )
+
+    @property
+    def _center_size(self) -> int:
+        return self.job.parameters.cluster_count * self.job.parameters.feature_count
+
+    @property
+    def _total_size(self) -> int:
+        return self._center_size + self.job.parameters.cluster_count
+
+    def _get_output(self, pass_index: int, kind: TaskKind, number: int, object_kind: ObjectKind) -> str | None:
+        result = self.results.get(TaskKey(self.job.job_id, pass_index, kind, number))
+        return format_object_name(self.job.job_id, object_kind, result.attempt_id) if result else None
+
+    def _get_centers(self, pass_index: int, group_index: int) -> str | None:
+        if pass_index == self.job.committed_iteration:
+            return (self.commits[-1].centers if self.commits else self.job.initial_centers)[group_index]
+        kind: TaskKind = "update" if group_index == HOME_GROUP_INDEX else "scatter"
+        return self._get_output(pass_index - 1, kind, group_index, "centers")
+
+    def _get_batch_totals(self, group_index: int) -> list[str | None]:
+        batches = [batch for batch in self.batches if batch.group_index == group_index]
+        return [self._get_output(self.job.committed_iteration, "assign", batch.index, "totals") for batch in batches]
+
+    def _iterate_assignments(self, pass_index: int) -> Iterator[ReadyTask]:
+        parameters = self.job.parameters
+        for batch in self.batches:
+            if centers := self._get_centers(pass_index, batch.group_index):
+                segments = tuple(segment.object_name for segment in batch.segments)
+                needs_labels, needs_totals = pass_index > 0, pass_index < parameters.iteration_count
+                task = AssignTask(parameters, segments, sum(batch.block_counts), centers, needs_labels, needs_totals)
+                key = TaskKey(self.job.job_id, pass_index, "assign", batch.index)
+                yield ReadyTask(key, batch.group_index, task, batch.row_count)
+
+    def _iterate_update_tasks(self) -> Iterator[ReadyTask]:
+        job, pass_index = self.job, self.job.committed_iteration
+        home_totals = self._get_batch_totals(HOME_GROUP_INDEX)
+        next_centers = self._get_centers(pass_index + 1, HOME_GROUP_INDEX)
+        for group_index in range(HOME_GROUP_INDEX + 1, self.cluster.group_count):
+            if totals := self._get_batch_totals(group_index):
+                home_totals.append(self._get_output(pass_index, "gather", group_index, "totals"))
+                if inputs := _require_all(totals):
+                    gather = TransferTask("totals", inputs, self._total_size, HOME_GROUP_INDEX)
+                    yield ReadyTask(TaskKey(job.job_id, pass_index, "gather", group_index), group_index, gather)
+            if next_centers:
+                scatter = TransferTask("centers", (next_centers,), self._center_size, group_index)
+                yield ReadyTask(TaskKey(job.job_id, pass_index, "scatter", group_index), HOME_GROUP_INDEX, scatter)
+        if (inputs := _require_all(home_totals)) and (centers := self._get_centers(pass_index, HOME_GROUP_INDEX)):
+            update = UpdateTask(job.parameters, job.row_count, inputs, centers)
+            yield ReadyTask(TaskKey(job.job_id, pass_index, "update", HOME_GROUP_INDEX), HOME_GROUP_INDEX, update)
+
+    @functools.cached_property
+    def ready_tasks(self) -> list[ReadyTask]:
+        """The tasks that have no result and whose inputs exist."""
+        if self.job.state != "running":
+            return []
+        committed = self.job.committed_iteration
+        tasks = [*self._iterate_assignments(committed), *self._iterate_update_tasks()]
+        return [task for task in [*tasks, *self._iterate_assignments(committed + 1)] if task.key not in self.results]
+
+    def list_input_sequences(self, task: JobTask) -> tuple[int, ...]:
+        """Return the `sequence` of each upload that has rows in the batch of `task`, or of all for another task."""
+        names = set(task.inputs)
+        return tuple(
+            manifest.sequence
+            for manifest in self.manifests
+            if not isinstance(task, AssignTask) or any(segment.object_name in names for segment in manifest.segments)
+        )
+
+    def build_next_commit(self) -> Commit | None:
+        iteration = self.job.committed_iteration + 1
+        centers = _require_all([self._get_centers(iteration, index) for index in range(self.cluster.group_count)])
+        labels = _require_all([self._get_output(iteration, "assign", batch.index, "labels") for batch in self.batches])
+        return Commit(iteration, centers, labels) if centers and labels else None
+
+    @property
+    def completed_row_passes(self) -> int:
+        committed = self.job.committed_iteration
+        if self.job.state == "succeeded":
+            return (committed + 1) * self.job.row_count
+        return committed * self.job.row_count + sum(result.row_count for result in self.results.values())
+
+    @functools.cached_property
+    def live_objects(self) -> dict[str, LiveObject]:
+        """The committed results and, unless the job has succeeded, the inputs of its remaining tasks."""
+        job = self.job
+        objects: dict[str, LiveObject] = {}
+        label_objects = [
+            LiveObject(batch.group_index, job.parameters.label_bits * sum(batch.block_counts), is_binary=True)
+            for batch in self.batches
+        ]
+        center_objects = [LiveObject(index, self._center_size) for index in range(self.cluster.group_count)]
+        for commit in self.commits:
+            objects |= dict(zip(commit.centers + commit.labels, center_objects + label_objects, strict=True))
+        if job.state == "succeeded":
+            return objects
+        objects |= dict(zip(job.initial_centers, center_objects, strict=True))
+        block_size = (job.parameters.feature_count + 1) * LANE_COUNT
+        for segment in (segment for manifest in self.manifests for segment in manifest.segments):
+            block_count = count_blocks(segment.row_count, self.cluster.group)
+            objects[segment.object_name] = LiveObject(segment.group_index, block_count * block_size)
+        for (_, pass_index, kind, number), result in self.results.items():
+            format_name = functools.partial(format_object_name, job.job_id, suffix=result.attempt_id)
+            if kind in ("update", "scatter"):
+                objects[format_name("centers")] = center_objects[number]
+            elif pass_index < job.parameters.iteration_count:
+                group_index = HOME_GROUP_INDEX if kind == "gather" else result.group_index
+                objects[format_name("totals")] = LiveObject(group_index, self._total_size)
+            if kind == "assign" and pass_index:
+                objects[format_name("labels")] = label_objects[number]
+        return objects
+
+
+def _require_all(names: list[str | None]) -> tuple[str, ...]:
+    """Return `names`, or nothing if one is missing."""
+    return tuple(filter(None, names)) if all(names) else ()

@@ -1,0 +1,131 @@
+"""The workers connected to this coordinator: their liveness and their inventories. Heartbeats bypass the metadata."""
+
+import asyncio
+import functools
+from collections.abc import Callable, Hashable, Sequence
+from dataclasses import dataclass, field
+
+import msgspec
+
+from coded_kmeans.api.control import (
+    CoordinatorMessage,
+    Failed,
+    Finished,
+    Heartbeat,
+    InventoryChange,
+    ReadRecord,
+    RecordContent,
+    Reported,
+    WorkerMessage,
+)
+from coded_kmeans.coordinator.waiting import ChangeSignal
+from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.net.interface import Buffer, Connection
+
+RESPONSIVE_SECONDS = 3.0
+MAXIMUM_BACKLOG_BYTES = 8 * 2**20
+"""A connection to a worker that has stopped reading is closed at this backlog."""
+
+_decoder: msgspec.msgpack.Decoder[WorkerMessage] = msgspec.msgpack.Decoder(WorkerMessage)
+
+
+@dataclass(eq=False)
+class WorkerLink:
+    index: int
+    connection: Connection
+    heartbeat: Heartbeat = field(default_factory=lambda: Heartbeat(b"", 0, b"", {}))
+    last_seen: float = 0.0
+    objects: set[str] = field(default_factory=set)
+    record_reads: dict[str, asyncio.Future[bytes]] = field(default_factory=dict)
+
+    def send(self, message: CoordinatorMessage | bytes, payload: Buffer = b"", key: Hashable = None) -> None:
+        """`message` may be encoded already."""
+        if self.connection.queued_bytes > MAXIMUM_BACKLOG_BYTES:
+            self.connection.close()
+        self.connection.send(message if isinstance(message, bytes) else msgspec.msgpack.encode(message), payload, key)
+
+    async def read_record(self, name: str, timeout_seconds: float) -> bytes:
+        """Return no bytes if the worker lacks the record or does not answer."""
+        future = self.record_reads[name] = asyncio.get_running_loop().create_future()
+        self.send(ReadRecord(name))
+        await asyncio.wait([future], timeout=timeout_seconds)
+        self.record_reads.pop(name, None)
+        return future.result() if future.done() else b""
+
+
+class WorkerRegistry:
+    def __init__(self, worker_count: int) -> None:
+        self._worker_count = worker_count
+        self._loop = asyncio.get_running_loop()
+        self.links: dict[int, WorkerLink] = {}
+        """The workers whose inventory is complete."""
+        self.location_masks: dict[str, int] = {}
+        """For each object, the mask of the indexes of the connected workers that hold it."""
+        self.attempt_handlers: dict[bytes, Callable[[WorkerLink, Reported | Finished | Failed], None]] = {}
+        self.changed = ChangeSignal()
+        self.link_added = ChangeSignal()
+
+    def accept(self, connection: Connection) -> None:
+        name = connection.peer.name
+        if not name.isdecimal() or int(name) >= self._worker_count:
+            connection.close()
+            return
+        link = WorkerLink(int(name), connection)
+        connection.start(functools.partial(self._handle_message, link), functools.partial(self._remove_link, link))
+
+    def get_responsive_workers(self, workers: Sequence[int], timeout_seconds: float = RESPONSIVE_SECONDS) -> list[int]:
+        oldest = self._loop.time() - timeout_seconds
+        links = filter(None, map(self.links.get, workers))
+        # A closed connection stays in `links` until the event loop runs its callback.
+        return [link.index for link in links if link.last_seen > oldest and not link.connection.is_closed]
+
+    def get_responsive_mask(self, workers: Sequence[int]) -> int:
+        """Return a mask of worker indexes."""
+        return build_mask(self.get_responsive_workers(workers))
+
+    def _handle_message(self, link: WorkerLink, header: bytes, payload: Buffer) -> None:
+        link.last_seen = self._loop.time()
+        match message := _decoder.decode(header):
+            case Heartbeat():
+                is_first, link.heartbeat = not link.heartbeat.incarnation, message
+                if is_first:
+                    self._add_link(link)
+            case InventoryChange():
+                link.objects.update(message.added)
+                link.objects.difference_update(message.removed)
+                if self.links.get(link.index) is link:
+                    self._update_location_masks(link.index, message.added, message.removed)
+            case RecordContent():
+                if future := link.record_reads.pop(message.name, None):
+                    future.set_result(bytes(payload))
+            case _:
+                if handler := self.attempt_handlers.get(message.attempt_id):
+                    handler(link, message)
+
+    def _update_location_masks(self, worker_index: int, added: Sequence[str], removed: Sequence[str]) -> None:
+        bit = 1 << worker_index
+        for name in added:
+            self.location_masks[name] = self.location_masks.get(name, 0) | bit
+        for name in removed:
+            if mask := self.location_masks.get(name, 0) & ~bit:
+                self.location_masks[name] = mask
+            else:
+                self.location_masks.pop(name, None)
+        self.changed.notify()
+
+    def _add_link(self, link: WorkerLink) -> None:
+        if previous := self.links.get(link.index):
+            self._remove_link(previous)
+            previous.connection.close()
+        self.links[link.index] = link
+        self._update_location_masks(link.index, sorted(link.objects), ())
+        self.link_added.notify()
+
+    def _remove_link(self, link: WorkerLink) -> None:
+        if self.links.get(link.index) is link:
+            del self.links[link.index]
+            self._update_location_masks(link.index, (), list(link.objects))
+
+    def close(self) -> None:
+        for link in list(self.links.values()):
+            link.connection.close()

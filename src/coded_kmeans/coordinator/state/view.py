@@ -1,0 +1,128 @@
+"""A coordinator's copy of the metadata. It may be stale, so every write that relies on it is conditional."""
+
+import asyncio
+from typing import NamedTuple
+
+from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.records import Commit, JobRecord
+from coded_kmeans.coordinator.state.catalog import (
+    COORDINATOR_PREFIX,
+    JOB_PREFIX,
+    LEASE_PREFIX,
+    REVOCATION_PREFIX,
+    TOMBSTONE_PREFIX,
+    VERSION_KEY,
+    Catalog,
+    CoordinatorRecord,
+    Generation,
+    Placement,
+    TaskKey,
+    TaskResult,
+    format_data_prefix,
+    format_pass_prefix,
+)
+from coded_kmeans.coordinator.state.progress import JobProgress
+from coded_kmeans.coordinator.waiting import ChangeSignal
+from coded_kmeans.net.peer_certificates import PeerCertificates
+
+POLL_SECONDS = 0.05
+
+
+class Lease(NamedTuple):
+    coordinator_index: int
+    revision: int
+
+
+class MetadataView:
+    def __init__(self, cluster: ClusterConfig, catalog: Catalog, peer_certificates: PeerCertificates) -> None:
+        self._cluster, self._catalog, self.peer_certificates = cluster, catalog, peer_certificates
+        self._lock = asyncio.Lock()
+        self.changed = ChangeSignal()
+        self.version: int | None = None
+        self._highest_version = 0
+        self.placement = Placement.create_initial(cluster)
+        self.generation, self.generation_revision = Generation(), 0
+        self._confirmed_generation_id: str | None = None
+        self.stored_jobs: dict[str, JobProgress] = {}
+        self.tombstones: dict[str, int] = {}
+        """The revision of each deleted job's tombstone."""
+        self.revocation_ids: list[str] = []
+        self.leases: dict[str, Lease] = {}
+        self.coordinators: dict[int, CoordinatorRecord] = {}
+
+    @property
+    def is_reconciled(self) -> bool:
+        return self.generation.state == "active" and self.generation.generation_id == self._confirmed_generation_id
+
+    @property
+    def jobs(self) -> dict[str, JobProgress]:
+        """The jobs to act on: none while the metadata may lack records that the workers hold."""
+        return self.stored_jobs if self.is_reconciled else {}
+
+    def confirm_generation(self) -> None:
+        """Record that the workers hold no record that the current generation lacks."""
+        if not self.is_reconciled:
+            self._confirmed_generation_id = self.generation.generation_id
+            self.changed.notify()
+
+    async def refresh(self) -> None:
+        """Afterwards the view includes every transaction that completed before the call."""
+        catalog = self._catalog
+        async with self._lock:
+            entry = await catalog.store.get(VERSION_KEY)
+            version = entry.revision if entry else 0
+            if version == self.version:
+                return
+            # Read first: a reconciliation activates its generation after its other writes.
+            generation, generation_revision = await catalog.read_generation()
+            # After a loss of metadata, revisions may repeat and an iteration may be committed with other objects.
+            if version < self._highest_version or generation.generation_id != self.generation.generation_id:
+                self.stored_jobs, self._confirmed_generation_id = {}, None
+            self._highest_version = version
+            (placement, _), jobs, tombstones, revocations, leases, coordinators = await asyncio.gather(
+                catalog.read_placement(self._cluster),
+                catalog.read_range(JOB_PREFIX, JobRecord),
+                catalog.read_range(TOMBSTONE_PREFIX, float),
+                catalog.read_range(REVOCATION_PREFIX, bool),
+                catalog.read_range(LEASE_PREFIX, int),
+                catalog.read_range(COORDINATOR_PREFIX, CoordinatorRecord),
+            )
+            loaded = [await self._load_job(job, revision) for job, revision in jobs.values()]
+            ordered = sorted(filter(None, loaded), key=lambda each: each.job.sealed_at or each.job.created_at)
+            self.generation, self.generation_revision = generation, generation_revision
+            self.stored_jobs = {progress.job.job_id: progress for progress in ordered}
+            self.tombstones = {job_id: revision for job_id, (_, revision) in tombstones.items()}
+            self.revocation_ids = list(revocations)
+            self.peer_certificates.add_revocations(revocations)
+            self.leases = {resource: Lease(*lease) for resource, lease in leases.items()}
+            self.coordinators = {int(index): record for index, (record, _) in coordinators.items()}
+            self.placement, self.version = placement, version
+            self.changed.notify()
+
+    def invalidate(self) -> None:
+        """Make the next refresh read everything. The expiry of a lease does not change the version."""
+        self.version = None
+
+    async def _load_job(self, job: JobRecord, revision: int) -> JobProgress | None:
+        """Return None for a job that has been deleted meanwhile."""
+        catalog, job_id, cached = self._catalog, job.job_id, self.stored_jobs.get(job.job_id)
+        if cached and cached.revision == revision and job.state != "running":
+            return cached
+        if cached and cached.job.sealed_at is not None and cached.job.sealed_at == job.sealed_at:
+            manifests, commits = cached.manifests, cached.commits
+        else:
+            manifests, commits = await catalog.read_manifests(job_id), ()
+        if len(commits) != job.committed_iteration:
+            commits = tuple(await catalog.read_records(format_data_prefix(job_id, "commit/"), Commit))
+        results: dict[TaskKey, TaskResult] = {}
+        if job.state not in ("open", "succeeded"):
+            for pass_index in (job.committed_iteration, job.committed_iteration + 1):
+                records = await catalog.read_records(format_pass_prefix(job_id, pass_index), TaskResult)
+                results |= {result.key: result for result in records}
+        if cached and (cached.revision, cached.results) == (revision, results):
+            return cached
+        manifests = tuple(manifest for manifest in manifests if manifest.sequence < job.upload_count)
+        if len(commits) < job.committed_iteration or sum(each.row_count for each in manifests) != job.row_count:
+            current, current_revision = await catalog.read(JOB_PREFIX + job_id, JobRecord)  # After a withdrawal.
+            return await self._load_job(current, current_revision) if current and current_revision != revision else None
+        return JobProgress(self._cluster, job, revision, manifests, commits[: job.committed_iteration], results)

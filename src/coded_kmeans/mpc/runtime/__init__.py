@@ -1,0 +1,1 @@
+"""Execution of a program by the workers of one attempt."""

@@ -1,0 +1,143 @@
+"""Predicts a job's time, traffic, memory and disk from the costs and sizes that the coordinator itself uses."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from coded_kmeans.api.config import BACKLOG_BUDGET_FRACTION, ClusterConfig
+from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.lloyd.limits import check_job_limits
+from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.lloyd.shares import count_block_bytes, count_blocks
+from coded_kmeans.lloyd.update import CenterUpdate
+from coded_kmeans.mpc.preprocessing import Cost, Preprocessing
+from coded_kmeans.mpc.reshare import Transfer
+from coded_kmeans.planning import sizing
+from coded_kmeans.planning.sizing import STAGGER_FRACTION
+
+FRAME_OVERHEAD_BYTES = 44
+"""The length prefix, attempt id and tag of one message."""
+BASE_MEMORY_BYTES = 90 * 2**20
+"""This and the next two constants are fitted to measurements (journal/cost-model.md)."""
+WORKING_SET_FRACTION = 0.52
+"""A worker's memory for one batch, relative to the bytes that it sends for that batch."""
+PAUSED_PASS_FACTOR = 1.28
+"""The slowdown of a pass while 5% of the workers are paused, in rotation."""
+
+
+@dataclass(frozen=True)
+class NetworkModel:
+    worker_bytes_per_second: float
+    """What one worker or holder sends while all do."""
+    hop_seconds: float
+
+    def predict_seconds(self, cost: Cost, attempt_count: int = 1) -> float:
+        """Return the time for `attempt_count` attempts of one group, by mean value analysis.
+
+        Attempts in flight queue for the link, while their hop latencies overlap. Their starts are staggered.
+        """
+        link_seconds = cost.sent_bytes / self.worker_bytes_per_second
+        latency_seconds = cost.hop_count * self.hop_seconds
+        concurrency, queue_length = min(attempt_count, sizing.BATCHES_IN_FLIGHT), 0.0
+        for count in range(1, concurrency + 1):
+            queue_seconds = link_seconds * (1 + queue_length)
+            attempt_seconds = queue_seconds + latency_seconds
+            queue_length = count * queue_seconds / attempt_seconds
+        stagger_count = STAGGER_FRACTION * (concurrency - 1) if attempt_count > concurrency else 0
+        return attempt_seconds * (attempt_count + stagger_count) / concurrency
+
+
+@dataclass(frozen=True)
+class Prediction:
+    """docs/cost.md defines the fields."""
+
+    group_size: int
+    group_count: int
+    batches_per_group: int
+    batch_row_count: int
+    batch_hop_count: int
+    update_hop_count: int
+    upload_seconds: float
+    pass_seconds: float
+    last_pass_seconds: float
+    update_seconds: float
+    job_seconds: float
+    paused_pass_seconds: float
+    paused_job_seconds: float
+    upload_bytes: int
+    job_bytes: int
+    bytes_per_row_pass: float
+    full_pass_bytes_per_row: float
+    peak_worker_bytes: int
+    paused_peak_worker_bytes: int
+    worker_disk_bytes: int
+
+
+def _add_framing(cluster: ClusterConfig, cost: Cost) -> Cost:
+    """In a hop, a worker sends about one message to each member of its group."""
+    framing_bytes = cost.hop_count * (cluster.group_size - 1) * FRAME_OVERHEAD_BYTES
+    return Cost(cost.sent_bytes + framing_bytes, cost.largest_message_bytes, cost.hop_count)
+
+
+def _predict_update_cost(cluster: ClusterConfig, parameters: JobParameters, row_count: int) -> Cost:
+    """Include the gather of the totals and the scatter of the centers, which run for all other groups at once."""
+    preprocessing = Preprocessing(cluster.group)
+    CenterUpdate(preprocessing, parameters, row_count)
+    if cluster.group_count > 1:
+        for column_count in (parameters.feature_count + 1, parameters.feature_count):
+            Transfer(preprocessing, PRIME_FIELD, parameters.cluster_count * column_count)
+    return _add_framing(cluster, preprocessing.predict_cost())
+
+
+def predict_job(
+    cluster: ClusterConfig, parameters: JobParameters, holder_row_counts: Sequence[int], network: NetworkModel
+) -> Prediction:
+    """Raise InvalidInputError if the job would be refused. The rows are assumed to spread evenly over the groups."""
+    group, row_count, iteration_count = cluster.group, sum(holder_row_counts), parameters.iteration_count
+    check_job_limits(parameters, group, row_count)
+    holder_block_counts = [count_blocks(count, group) for count in holder_row_counts]
+    block_count, block_bytes = -(-sum(holder_block_counts) // cluster.group_count), count_block_bytes(parameters)
+    block_limit = sizing.choose_batch_block_limit(cluster, parameters)
+    segment_block_count = min(sizing.choose_segment_block_count(parameters, block_limit), max(holder_block_counts))
+    batch_count = sizing.count_batches(block_count, segment_block_count, block_limit)
+    batch_block_count, concurrency = -(-block_count // batch_count), min(batch_count, sizing.BATCHES_IN_FLIGHT)
+
+    batch, last_batch = (
+        _add_framing(cluster, sizing.predict_batch_cost(group, parameters, batch_block_count, needs_totals))
+        for needs_totals in (True, False)
+    )
+    update = _predict_update_cost(cluster, parameters, row_count)
+    pass_seconds, last_pass_seconds = (network.predict_seconds(cost, batch_count) for cost in (batch, last_batch))
+    update_seconds = network.predict_seconds(update)
+    assignment_seconds = iteration_count * pass_seconds + last_pass_seconds
+
+    pass_bytes, last_pass_bytes = (
+        cluster.group_count * group.size * batch_count * cost.sent_bytes for cost in (batch, last_batch)
+    )
+    job_bytes = iteration_count * (pass_bytes + group.size * update.sent_bytes) + last_pass_bytes
+    # Holders upload concurrently, so the link of the largest holder or of each worker is the limit.
+    upload_link_bytes = max(max(holder_block_counts) * group.size, block_count) * block_bytes
+
+    memory_bytes = BASE_MEMORY_BYTES + WORKING_SET_FRACTION * concurrency * batch.sent_bytes
+    backlog_bytes = min(cluster.worker_memory_budget_bytes * BACKLOG_BUDGET_FRACTION, concurrency * batch.sent_bytes)
+    return Prediction(
+        group_size=group.size,
+        group_count=cluster.group_count,
+        batches_per_group=batch_count,
+        batch_row_count=-(-row_count // (cluster.group_count * batch_count)),
+        batch_hop_count=batch.hop_count,
+        update_hop_count=update.hop_count,
+        upload_seconds=upload_link_bytes / network.worker_bytes_per_second,
+        pass_seconds=pass_seconds,
+        last_pass_seconds=last_pass_seconds,
+        update_seconds=update_seconds,
+        job_seconds=assignment_seconds + iteration_count * update_seconds,
+        paused_pass_seconds=PAUSED_PASS_FACTOR * pass_seconds,
+        paused_job_seconds=PAUSED_PASS_FACTOR * assignment_seconds + iteration_count * update_seconds,
+        upload_bytes=sum(holder_block_counts) * block_bytes * group.size,
+        job_bytes=job_bytes,
+        bytes_per_row_pass=job_bytes / (row_count * (iteration_count + 1)),
+        full_pass_bytes_per_row=pass_bytes / row_count,
+        peak_worker_bytes=round(memory_bytes),
+        paused_peak_worker_bytes=round(memory_bytes + backlog_bytes),
+        worker_disk_bytes=sizing.count_disk_bytes(parameters, block_count),
+    )

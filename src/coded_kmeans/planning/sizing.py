@@ -1,0 +1,71 @@
+"""Segment and batch sizes, from the workers' memory budget."""
+
+import itertools
+
+from coded_kmeans.api.config import BACKLOG_BUDGET_FRACTION, ClusterConfig
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.lloyd.assignment import AssignmentPass
+from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.lloyd.shares import count_block_bytes
+from coded_kmeans.mpc.preprocessing import Cost, Preprocessing
+from coded_kmeans.net.interface import MAXIMUM_PAYLOAD_BYTES
+
+BATCHES_IN_FLIGHT = 3
+"""While one batch computes or waits for a quorum, the others use the links."""
+SPARE_BATCH_COUNT = 1
+"""Further batches that may start while others are blocked."""
+STAGGER_FRACTION = 0.7
+"""Batches start this fraction of an even spacing apart."""
+MAXIMUM_SEGMENT_BLOCKS = 1024
+MAXIMUM_SEGMENT_BYTES = 2**20
+"""Of one worker's share."""
+_PROBE_BLOCK_COUNT = 2**16
+
+
+def count_disk_bytes(parameters: JobParameters, block_count: int) -> int:
+    """Return the size of one worker's shares of `block_count` blocks and of their results in all iterations."""
+    center_bytes = parameters.cluster_count * (parameters.feature_count + 1) * 8
+    result_bytes = parameters.iteration_count * (block_count * parameters.label_bits + 2 * center_bytes)
+    return block_count * count_block_bytes(parameters) + result_bytes
+
+
+def predict_batch_cost(group: GroupParameters, parameters: JobParameters, block_count: int, needs_totals: bool) -> Cost:
+    preprocessing = Preprocessing(group)
+    AssignmentPass(preprocessing, parameters, block_count, needs_totals)
+    return preprocessing.predict_cost()
+
+
+def choose_batch_block_limit(cluster: ClusterConfig, parameters: JobParameters) -> int:
+    """The worst case is a worker that has fallen behind and holds all of an attempt's messages beside its rows.
+
+    A worker that keeps up needs less than half as much per batch.
+    """
+    cost = predict_batch_cost(cluster.group, parameters, _PROBE_BLOCK_COUNT, needs_totals=True)
+    memory_bytes = cost.sent_bytes + 2 * _PROBE_BLOCK_COUNT * count_block_bytes(parameters)
+    scale = min(
+        cluster.worker_memory_budget_bytes * BACKLOG_BUDGET_FRACTION / memory_bytes,
+        MAXIMUM_PAYLOAD_BYTES / 8 / cost.largest_message_bytes,
+    )
+    return max(int(scale * _PROBE_BLOCK_COUNT), 1)
+
+
+def choose_segment_block_count(parameters: JobParameters, batch_block_limit: int) -> int:
+    block_count = min(MAXIMUM_SEGMENT_BYTES // count_block_bytes(parameters), MAXIMUM_SEGMENT_BLOCKS)
+    return max(min(block_count, batch_block_limit // 4), 1)
+
+
+def count_batches(block_count: int, largest_segment_block_count: int, block_limit: int) -> int:
+    if block_count <= block_limit:
+        return 1
+    # A batch takes the segments that start in its interval, so it exceeds the interval by less than one segment.
+    return -(-block_count // (block_limit - largest_segment_block_count + 1))
+
+
+def choose_batch_sizes(block_counts: list[int], block_limit: int) -> tuple[int, ...]:
+    """Return the segment counts of consecutive batches of similar size, none above `block_limit` blocks."""
+    total = sum(block_counts)
+    if not total:
+        return ()
+    batch_count = count_batches(total, max(block_counts), block_limit)
+    starts = itertools.accumulate(block_counts[:-1], initial=0)
+    return tuple(len(list(run)) for _, run in itertools.groupby(starts, lambda start: start * batch_count // total))

@@ -1,0 +1,1 @@
+"""Process start-up and monitoring, shared by workers and coordinators."""
