@@ -13,8 +13,8 @@ from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.lloyd.layout import encode_centers, encode_rows
 from coded_kmeans.lloyd.quantization import quantize_rows
-from coded_kmeans.lloyd.shares import count_blocks, encode_centers, encode_rows
 from experiments.measurement import Iteration, Meter, compute_next_centers, select_quorum
 
 
@@ -50,7 +50,7 @@ def run_secfc(
     row_shares = np.concatenate([segment.reshape(group.size, column_count, -1) for segment in segments], axis=2)
     meter.record_payload("upload", row_shares)
     is_real_row = np.concatenate(
-        [np.arange(count_blocks(len(rows), group) * group.block_row_count) < len(rows) for rows in holder_rows]
+        [np.arange(len(rows) + -len(rows) % group.block_row_count) < len(rows) for rows in holder_rows]
     )
     slot_weights = code.get_interpolation(code.slot_points, code.worker_points)
     centers = quantize_rows(job.initial_centers, parameters, "initial_centers").astype(np.int64)

@@ -26,6 +26,7 @@ from coded_kmeans import (
     UnavailableError,
 )
 from coded_kmeans.api import requests
+from coded_kmeans.api.cluster_requests import ClusterStatus, GetClusterStatus
 from coded_kmeans.api.config import CoordinatorConfig, Profile, WorkerConfig, load_config
 from coded_kmeans.api.messages import Done
 from coded_kmeans.api.objects import compute_token
@@ -43,9 +44,9 @@ from coded_kmeans.cluster.directory import initialize_cluster
 from coded_kmeans.cluster.launcher import LocalCluster
 from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.lloyd.layout import encode_centers
 from coded_kmeans.lloyd.quantization import quantize_rows
 from coded_kmeans.lloyd.reference import Reference
-from coded_kmeans.lloyd.shares import encode_centers
 from coded_kmeans.net.rpc import serve_requests
 from coded_kmeans.net.tls import TlsNetwork
 
@@ -162,8 +163,8 @@ class MockService:
         match request:
             case requests.GetJobStatus():
                 return self.status
-            case requests.GetClusterStatus():
-                return requests.ClusterStatus(self.groups, (), self.responsive_workers, self.responsive_workers)
+            case GetClusterStatus():
+                return ClusterStatus(self.groups, (), self.responsive_workers, self.responsive_workers)
             case BeginUpload():
                 segments = []
                 for start in range(0, request.row_count, SEGMENT_ROW_COUNT):

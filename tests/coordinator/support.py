@@ -18,7 +18,7 @@ from coded_kmeans.cluster.readiness import wait_until_ready
 from coded_kmeans.cluster.temporary import start_temporary_cluster
 from coded_kmeans.coordinator.main import open_configured_store
 from coded_kmeans.coordinator.state.catalog import Catalog
-from coded_kmeans.lloyd.shares import encode_rows
+from coded_kmeans.lloyd.layout import encode_rows
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.rpc import RpcClient
 from coded_kmeans.net.tls import TlsNetwork

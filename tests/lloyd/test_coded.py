@@ -10,8 +10,8 @@ from hypothesis import given, settings, strategies
 
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.lloyd.assignment import AssignmentPass
+from coded_kmeans.lloyd.layout import ShareLayout, encode_centers, encode_rows
 from coded_kmeans.lloyd.quantization import quantize_rows
-from coded_kmeans.lloyd.shares import count_blocks, decode_centers, decode_labels, encode_centers, encode_rows
 from coded_kmeans.lloyd.update import CenterUpdate
 from coded_kmeans.mpc.runtime.session import ProtocolError
 from tests.support.lloyd_cases import EDGE_CASES, create_integer_case, create_random_case
@@ -23,9 +23,10 @@ GROUP = GroupParameters(6, 1, 1)
 
 def check_case(group, case, seed=0, faults=ALL_FAULTS):
     parameters, seeds = case.job.parameters, random.Random(seed)
+    layout = ShareLayout(group, parameters)
     segments = [encode_rows(quantize_rows(rows, parameters, "rows"), group) for rows in case.holder_rows]
     rows = np.concatenate([shares.reshape(group.size, parameters.feature_count + 1, -1) for shares in segments], axis=2)
-    block_counts = [count_blocks(len(rows), group) for rows in case.holder_rows]
+    block_counts = [layout.count_blocks(len(rows)) for rows in case.holder_rows]
     centers = encode_centers(quantize_rows(case.job.initial_centers, parameters, "centers"), group)
     centers = centers.reshape(group.size, parameters.cluster_count, -1)
 
@@ -42,10 +43,10 @@ def check_case(group, case, seed=0, faults=ALL_FAULTS):
     for iteration, (expected_centers, _, expected_labels) in enumerate(case.compute_expected_iterations(), 1):
         centers = run_operation(build_update, totals, centers)
         center_shares = {position: shares.tobytes() for position, shares in centers.items()}
-        np.testing.assert_array_equal(decode_centers(center_shares, group, parameters), expected_centers)
+        np.testing.assert_array_equal(layout.decode_centers(center_shares), expected_centers)
         labels, totals = run_pass(needs_totals=iteration < parameters.iteration_count)
         if parameters.label_bits:
-            decoded = decode_labels({key: shares.tobytes() for key, shares in labels.items()}, group, parameters)
+            decoded = layout.decode_labels({key: shares.tobytes() for key, shares in labels.items()})
             starts = np.cumsum([0, *block_counts]) * group.block_row_count
             for start, expected in zip(starts, expected_labels, strict=False):
                 np.testing.assert_array_equal(decoded[start:][: len(expected)], expected)

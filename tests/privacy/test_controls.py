@@ -14,7 +14,7 @@ from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import SEED_BYTES, RandomStream
-from coded_kmeans.lloyd.shares import encode_rows
+from coded_kmeans.lloyd.layout import encode_rows
 from coded_kmeans.mpc import coordinates, dealing
 from coded_kmeans.mpc.preprocessing import Preprocessing
 from coded_kmeans.mpc.runtime import arbiter

@@ -8,7 +8,7 @@ import pytest
 
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.lagrange import get_code
-from coded_kmeans.lloyd.shares import encode_centers, encode_rows
+from coded_kmeans.lloyd.layout import encode_centers, encode_rows
 from tests.support.audit import Recorder, classify_messages
 from tests.support.protocol import ALL_FAULTS, NO_FAULTS
 from tests.support.randomness import IdealRandomness

@@ -9,7 +9,7 @@ import pytest
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
-from coded_kmeans.lloyd.shares import encode_centers, encode_rows
+from coded_kmeans.lloyd.layout import encode_centers, encode_rows
 from coded_kmeans.mpc.runtime.messages import NO_OWNER
 from tests.support import scenarios
 from tests.support.audit import RankTest

@@ -6,7 +6,7 @@ from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.records import Commit, JobRecord, Manifest, decode_record, format_commit_name, list_batches
 from coded_kmeans.coordinator.state.catalog import JOB_PREFIX, TOMBSTONE_PREFIX, TaskResult, format_data_prefix
 
-SHARE_KINDS = ("rows", "centers", "labels", "totals")
+SHARE_KINDS = ("rows", "centers", "release", "labels", "totals")
 
 
 class StorageMonitor:
@@ -75,7 +75,7 @@ class StorageMonitor:
                 self._check_quorum(key, [name for name in self._shares if name.endswith(attempt_id)])
             elif "/commit/" in key:
                 commit = decode_record(value, Commit)
-                self._check_quorum(key, commit.centers + commit.labels)
+                self._check_quorum(key, commit.centers + commit.releases + commit.labels)
 
     def _is_withdrawal(self, job_id, key, writes):
         if "/manifest/" not in key or JOB_PREFIX + job_id not in writes:
@@ -102,16 +102,16 @@ def list_last_commit_objects(cluster, job_id, group_index):
     """Return the names of the group's centers and labels in the job's last commit."""
     job = cluster.read_record(JOB_PREFIX + job_id, JobRecord)
     commit = cluster.read_records(format_data_prefix(job_id, "commit/"), Commit)[-1]
-    batches = list_batches(job, read_manifests(cluster, job_id), cluster.config.group)
+    batches = list_batches(job, read_manifests(cluster, job_id), cluster.config)
     labels = [commit.labels[batch.index] for batch in batches if batch.group_index == group_index]
-    return [commit.centers[group_index], *labels]
+    return [commit.centers[group_index], commit.releases[group_index], *labels]
 
 
 def list_storage_differences(cluster, job_id):
     """Compare each group member's disk with what a succeeded or deleted job should leave on it."""
     expected_names = defaultdict(set)
     if job := cluster.read_record(JOB_PREFIX + job_id, JobRecord):
-        batches = list_batches(job, read_manifests(cluster, job_id), cluster.config.group)
+        batches = list_batches(job, read_manifests(cluster, job_id), cluster.config)
         for commit in cluster.read_records(format_data_prefix(job_id, "commit/"), Commit):
             for group_index, name in enumerate(commit.centers):
                 record_names = format_commit_name(job_id, 0), format_commit_name(job_id, commit.iteration)

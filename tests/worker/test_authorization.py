@@ -11,17 +11,15 @@ import pytest
 from msgspec.structs import replace
 
 from coded_kmeans.api import control, requests
+from coded_kmeans.api.cluster_requests import AddRevocations, GetClusterStatus, ReplaceWorker
 from coded_kmeans.api.messages import Encoding
 from coded_kmeans.api.requests import (
-    AddRevocations,
     ChangeJob,
     CreateJob,
-    GetClusterStatus,
     GetJobStatus,
     ListJobs,
     ListTasks,
     LocateResult,
-    ReplaceWorker,
     ResultLocation,
 )
 from coded_kmeans.api.upload_requests import (

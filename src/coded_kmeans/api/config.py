@@ -35,7 +35,11 @@ class ClusterConfig(Config, frozen=True, kw_only=True):
 
     @property
     def group(self) -> GroupParameters:
-        return GroupParameters(self.group_size, self.privacy_threshold, self.fault_threshold)
+        """The parameters of a new job. Those of an existing job come from `JobRecord.get_layout`."""
+        return self.get_group(surplus_count=0).add_surplus()
+
+    def get_group(self, surplus_count: int) -> GroupParameters:
+        return GroupParameters(self.group_size, self.privacy_threshold, self.fault_threshold, surplus_count)
 
 
 class Profile(Config, frozen=True, kw_only=True):

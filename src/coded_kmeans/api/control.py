@@ -8,7 +8,7 @@ from typing import TypeAlias
 import msgspec
 
 from coded_kmeans.api.messages import Message
-from coded_kmeans.api.tasks import JobTask, RepairTask
+from coded_kmeans.api.tasks import Task
 from coded_kmeans.mpc.runtime.messages import Decision, Report
 
 HEARTBEAT_SECONDS = 0.5
@@ -31,7 +31,9 @@ class Plan(Message, frozen=True, kw_only=True):
     """The worker index at each position: the group, followed by the receiving group of a transfer."""
     incarnations: tuple[bytes, ...]
     """Empty for a position that takes no part."""
-    task: JobTask | RepairTask
+    task: Task
+    surplus_count: int
+    """E of the shares that `task` reads."""
     late_positions: tuple[int, ...] = ()
     """At most T members that are silent or behind. They get all their dealt shares as seeds."""
 
@@ -105,6 +107,9 @@ class Failed(Message, frozen=True):
     is_inconsistent: bool = False
     """The shares failed a check, so no worker's output may be used."""
     suspect_position: int | None = None
+    """The sender that the syndromes point at. Another worker's fault, or the reporter's own, can look the same."""
+    is_invalid_upload: bool = False
+    """The checked verdict of a ValidateTask: a value, a weight or a padding row is wrong."""
 
 
 class RecordContent(Message, frozen=True):

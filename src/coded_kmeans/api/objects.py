@@ -12,7 +12,18 @@ JobId: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{16}\Z")]
 Token: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 """128 bits in hexadecimal."""
 ObjectKind: TypeAlias = Literal[
-    "rows", "centers", "labels", "totals", "commit", "job", "manifest", "placement", "tombstone", "revocation"
+    "upload",
+    "rows",
+    "centers",
+    "release",
+    "labels",
+    "totals",
+    "commit",
+    "job",
+    "manifest",
+    "placement",
+    "tombstone",
+    "revocation",
 ]
 
 

@@ -8,12 +8,12 @@ from typing import Literal, TypeVar
 
 import msgspec
 
+from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.objects import compute_token, format_object_name, list_suffixes
 from coded_kmeans.api.requests import DEFAULT_WINDOW_SECONDS, Segment
-from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
+from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.parameters import JobParameters
-from coded_kmeans.lloyd.shares import count_blocks
 
 RECORD_FORMAT_VERSION = 1
 CLUSTER_SCOPE = "cluster"
@@ -61,6 +61,11 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     window_seconds: float = DEFAULT_WINDOW_SECONDS
     suspect_sequences: tuple[int, ...] = ()
     """The `sequence` of each upload whose shares may have failed the job. Upload names are not public."""
+    surplus_count: int = 0
+    """E, which fixes the degree and the slot count of all the job's shares."""
+
+    def get_layout(self, cluster: ClusterConfig) -> ShareLayout:
+        return ShareLayout(cluster.get_group(self.surplus_count), self.parameters)
 
     @property
     def withdrawn_ids(self) -> set[str]:
@@ -103,6 +108,8 @@ class Commit(msgspec.Struct, frozen=True):
     """The object name in each group."""
     labels: tuple[str, ...]
     """The object name for each batch."""
+    releases: tuple[str, ...] = ()
+    """In each group, the object that holders download in place of the centers. Release 0.1.0 made none."""
 
 
 @dataclass(frozen=True)
@@ -142,13 +149,14 @@ def list_group_segments(manifests: Iterable[Manifest], group_index: int) -> list
     return [segment for manifest in manifests for segment in manifest.segments if segment.group_index == group_index]
 
 
-def list_batches(job: JobRecord, manifests: tuple[Manifest, ...], group: GroupParameters) -> list[Batch]:
+def list_batches(job: JobRecord, manifests: tuple[Manifest, ...], cluster: ClusterConfig) -> list[Batch]:
     batches: list[Batch] = []
+    layout = job.get_layout(cluster)
     for group_index, sizes in enumerate(job.batch_sizes):
         remaining = iter(list_group_segments(manifests, group_index))
         for size in sizes:
             segments = tuple(islice(remaining, size))
-            block_counts = tuple(count_blocks(segment.row_count, group) for segment in segments)
+            block_counts = tuple(layout.count_blocks(segment.row_count) for segment in segments)
             batches.append(Batch(len(batches), group_index, segments, block_counts))
     return batches
 

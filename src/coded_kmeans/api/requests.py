@@ -7,8 +7,9 @@ from typing import Annotated, Literal, TypeAlias
 
 import msgspec
 
+from coded_kmeans.api.cluster_requests import AddRevocations, GetClusterStatus, ReplaceWorker
 from coded_kmeans.api.messages import Encoding, Groups, Message
-from coded_kmeans.api.objects import JobId, Token
+from coded_kmeans.api.objects import JobId
 from coded_kmeans.api.upload_requests import UploadReceipt, UploadRequest
 from coded_kmeans.lloyd.parameters import JobParameters
 
@@ -25,27 +26,6 @@ MAXIMUM_WINDOW_SECONDS = 365 * 86400.0
 
 
 # Requests to a coordinator, from any client.
-
-
-class GetClusterStatus(Message, frozen=True):
-    """Answered by ClusterStatus."""
-
-
-class ClusterStatus(Message, frozen=True):
-    groups: Groups
-    spare_workers: tuple[int, ...]
-    responsive_workers: tuple[int, ...]
-    ready_workers: tuple[int, ...]
-    """Responsive workers that are connected to every responsive member of their group. Empty during a recovery."""
-    quorum_margins: tuple[int, ...] = ()
-    """For each group, the responsive workers minus the quorum. Jobs pause while one is negative."""
-    certificate_expiry_times: dict[str, float] = msgspec.field(default_factory=dict)
-    """By `<role> <name>`, for the peers that have connected to the coordinator. Only administrators receive it."""
-
-    @property
-    def worker_indexes(self) -> set[int]:
-        """The group members and the spares. Replaced workers are neither."""
-        return set(self.spare_workers).union(*self.groups)
 
 
 class GetJobStatus(Message, frozen=True):
@@ -78,6 +58,8 @@ class JobStatus(Message, frozen=True, kw_only=True):
     """The time after the seal by which the job should succeed. It is reported, not enforced."""
     column_digest: str | None = None
     """The `BeginUpload.column_digest` of the job's uploads, if any has one."""
+    surplus_count: int = 0
+    """E of the job's shares."""
 
 
 class ListJobs(Message, frozen=True):
@@ -112,6 +94,9 @@ class ResultLocation(Message, frozen=True):
     unverified_workers: tuple[int, ...] = ()
     """Not to be read from: they missed a reconciliation, so their commit records may name other objects."""
     column_digest: str | None = None
+    surplus_count: int = 0
+    has_release: bool = False
+    """Whether the workers answer ReadCenters with a release. Otherwise they answer with the centers."""
 
 
 # Requests to a coordinator, from an administrator.
@@ -159,27 +144,7 @@ class TaskList(Message, frozen=True):
     tasks: tuple[TaskTiming, ...]
 
 
-class ReplaceWorker(Message, frozen=True):
-    """Answered by ClusterStatus. Gives the worker's position to a spare, permanently."""
-
-    worker_index: int
-
-
-class AddRevocations(Message, frozen=True):
-    """Answered by Done once the workers have stored the revocations."""
-
-    revocation_ids: Annotated[tuple[Token, ...], msgspec.Meta(max_length=1024)]
-
-
+JobQuery: TypeAlias = GetJobStatus | ListJobs | LocateResult | ListTasks
 CoordinatorRequest: TypeAlias = (
-    GetClusterStatus
-    | GetJobStatus
-    | ListJobs
-    | LocateResult
-    | UploadRequest
-    | CreateJob
-    | ChangeJob
-    | ListTasks
-    | ReplaceWorker
-    | AddRevocations
+    JobQuery | UploadRequest | CreateJob | ChangeJob | GetClusterStatus | ReplaceWorker | AddRevocations
 )

@@ -2,6 +2,8 @@
 
 from typing import Literal, TypeAlias
 
+import msgspec
+
 from coded_kmeans.api.messages import Message
 from coded_kmeans.lloyd.parameters import JobParameters
 
@@ -24,25 +26,49 @@ class UpdateTask(Message, frozen=True, tag="update"):
     row_count: int
     totals: tuple[str, ...]
     centers: str
+    release: str | None
+    """The release of `centers`, for its flags. None if no center is flagged."""
+    minimum_release_size: int
 
     @property
     def inputs(self) -> tuple[str, ...]:
-        return (self.centers, *self.totals)
+        return (self.centers, *self.totals, *filter(None, [self.release]))
+
+
+class TransferPart(msgspec.Struct, frozen=True):
+    """One output of a transfer: the sum of `inputs`."""
+
+    kind: Literal["totals", "centers", "release"]
+    inputs: tuple[str, ...]
 
 
 class TransferTask(Message, frozen=True, tag="transfer"):
-    """Reshares the sum of `inputs` to another group."""
+    """Reshares `parts` to another group."""
 
-    kind: Literal["totals", "centers"]
-    inputs: tuple[str, ...]
-    element_count: int
+    parameters: JobParameters
+    parts: tuple[TransferPart, ...]
     receiving_group_index: int
+
+    @property
+    def inputs(self) -> tuple[str, ...]:
+        return tuple(name for part in self.parts for name in part.inputs)
+
+
+class ValidateTask(Message, frozen=True, tag="validate"):
+    """Validates the segments `inputs`, as a holder stored them. A worker whose shares pass copies them to `outputs`."""
+
+    parameters: JobParameters
+    inputs: tuple[str, ...]
+    row_counts: tuple[int, ...]
+    outputs: tuple[str, ...]
 
 
 class RepairTask(Message, frozen=True, tag="repair"):
     is_binary: bool
     element_counts: dict[str, int]
     targets: tuple[int, ...]
+    surplus_count: int
 
 
-JobTask: TypeAlias = AssignTask | UpdateTask | TransferTask
+JobTask: TypeAlias = AssignTask | UpdateTask | TransferTask | ValidateTask
+Task: TypeAlias = JobTask | RepairTask

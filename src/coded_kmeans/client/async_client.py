@@ -11,10 +11,11 @@ import msgspec
 import numpy as np
 
 from coded_kmeans.api import requests
+from coded_kmeans.api.cluster_requests import AddRevocations, ClusterStatus, GetClusterStatus, ReplaceWorker
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.messages import Done
 from coded_kmeans.api.objects import JobId
-from coded_kmeans.api.requests import ClusterStatus, JobStatus, TaskTiming
+from coded_kmeans.api.requests import JobStatus, TaskTiming
 from coded_kmeans.api.upload_requests import ListUploads, StoredUpload, UploadList, UploadReceipt, WithdrawUpload
 from coded_kmeans.api.worker_requests import GetMetrics, WorkerMetrics
 from coded_kmeans.client.connections.peers import generate_backoff_delays
@@ -28,9 +29,9 @@ from coded_kmeans.client.transfer.download import download_result
 from coded_kmeans.client.transfer.share_writer import ShareWriter, StoredEncoding
 from coded_kmeans.client.transfer.upload import upload_rows
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError, NotFoundError, UnavailableError
+from coded_kmeans.lloyd.layout import encode_centers
 from coded_kmeans.lloyd.limits import check_job_limits
 from coded_kmeans.lloyd.quantization import quantize_rows
-from coded_kmeans.lloyd.shares import encode_centers
 from coded_kmeans.net.interface import Network
 
 DEFAULT_TIMEOUT_SECONDS = 60.0
@@ -185,14 +186,14 @@ class AsyncClient:
         return list((await self._coordinators.call(requests.ListTasks(job_id), requests.TaskList)).tasks)
 
     async def get_cluster_status(self) -> ClusterStatus:
-        return await self._coordinators.call(requests.GetClusterStatus(), ClusterStatus)
+        return await self._coordinators.call(GetClusterStatus(), ClusterStatus)
 
     async def replace_worker(self, worker_index: int) -> ClusterStatus:
-        request = requests.ReplaceWorker(_convert_index("worker_index", worker_index))
+        request = ReplaceWorker(_convert_index("worker_index", worker_index))
         return await self._coordinators.call(request, ClusterStatus)
 
     async def add_revocations(self, revocation_ids: Sequence[str]) -> None:
-        await self._coordinators.call(requests.AddRevocations(tuple(revocation_ids)), Done)
+        await self._coordinators.call(AddRevocations(tuple(revocation_ids)), Done)
 
     async def get_worker_metrics(self) -> dict[int, WorkerMetrics]:
         metrics: dict[int, WorkerMetrics] = {}

@@ -14,8 +14,9 @@ from typing import Any, ParamSpec, Self, TypeAlias, TypeVar
 
 import uvloop
 
+from coded_kmeans.api.cluster_requests import ClusterStatus
 from coded_kmeans.api.config import ClusterConfig, Profile, load_config
-from coded_kmeans.api.requests import ClusterStatus, JobStatus, TaskTiming
+from coded_kmeans.api.requests import JobStatus, TaskTiming
 from coded_kmeans.api.upload_requests import StoredUpload, UploadReceipt
 from coded_kmeans.api.worker_requests import WorkerMetrics
 from coded_kmeans.client.async_client import DEFAULT_TIMEOUT_SECONDS, AsyncClient, StatusCallback

@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from coded_kmeans.api.requests import ClusterStatus
+from coded_kmeans.api.cluster_requests import ClusterStatus
 from coded_kmeans.client.sync_client import Client
 from coded_kmeans.cluster.launcher import LocalCluster
 from coded_kmeans.errors import UnavailableError

@@ -1,6 +1,6 @@
 """Coding parameters of one group, and the division of workers into groups."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from coded_kmeans.errors import InvalidInputError
 
@@ -8,13 +8,24 @@ POINT_COUNT = 256
 """Workers and slots need distinct evaluation points in GF(2**8)."""
 LANE_COUNT = 4
 """Bits per GF(2**8) slot under the RMFE."""
+SURPLUS_COUNT = 2
+"""Two surplus answers detect any two wrong ones, and point at a single wrong one."""
 
 
 @dataclass(frozen=True)
 class GroupParameters:
+    """The sizes and degrees of one job's sharings. docs/protocol.md defines the symbols."""
+
     size: int
     privacy_threshold: int
     fault_threshold: int
+    surplus_count: int = 0
+    """E: the answers that every decoder awaits beyond the `degree + 1` that determine its polynomials."""
+
+    def add_surplus(self) -> "GroupParameters":
+        """Return the parameters of a new job: SURPLUS_COUNT surplus answers, or as many as the group has room for."""
+        room = self.quorum - 2 * max(self.privacy_threshold, self.fault_threshold) - 1
+        return replace(self, surplus_count=max(min(room, SURPLUS_COUNT), 0))
 
     @property
     def quorum(self) -> int:
@@ -22,9 +33,19 @@ class GroupParameters:
         return self.size - self.fault_threshold
 
     @property
+    def product_degree(self) -> int:
+        """The highest degree that a quorum can decode and check. Products, pads and stripe polynomials may have it."""
+        return self.quorum - self.surplus_count - 1
+
+    @property
     def degree(self) -> int:
         """D: the degree of a stored sharing. A product of two still decodes from a quorum."""
-        return (self.quorum - 1) // 2
+        return self.product_degree // 2
+
+    @property
+    def decoding_count(self) -> int:
+        """The shares needed to decode and check a stored sharing."""
+        return self.degree + 1 + self.surplus_count
 
     @property
     def slot_count(self) -> int:
@@ -34,7 +55,7 @@ class GroupParameters:
     @property
     def stripe_count(self) -> int:
         """K: values per worker that one column of a reshare carries."""
-        return self.quorum - self.privacy_threshold
+        return self.product_degree + 1 - self.privacy_threshold
 
     @property
     def block_row_count(self) -> int:
@@ -55,7 +76,7 @@ class GroupParameters:
 def choose_groups(
     worker_count: int, privacy_threshold: int, fault_threshold: int, group_size: int | None = None
 ) -> tuple[GroupParameters, int]:
-    """Return the group parameters and the group count with the highest throughput, or say what would work."""
+    """Return the fastest of the groups that have the most surplus answers, and their count, or say what would work."""
     if privacy_threshold < 1 or fault_threshold < 0:
         raise InvalidInputError(
             f"privacy threshold must be at least 1 and fault threshold at least 0, "
@@ -85,8 +106,10 @@ def choose_groups(
                 f"use {groups[0].size} to {groups[-1].size}"
             )
         groups = [group for group in groups if group.size == group_size]
-    # Each worker sends about 2 n elements per K L values, so a group's rate is proportional to K L / n.
-    best = max(
-        groups, key=lambda group: worker_count // group.size * group.stripe_count * group.slot_count / group.size
-    )
+
+    def rank_group(group: GroupParameters) -> tuple[int, float]:
+        """Each worker sends about 2 n elements per K L values, so a group's rate is proportional to K L / n."""
+        return group.surplus_count, worker_count // group.size * group.stripe_count * group.slot_count / group.size
+
+    best = max((group.add_surplus() for group in groups), key=rank_group)
     return best, worker_count // best.size

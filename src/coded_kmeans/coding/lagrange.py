@@ -48,14 +48,14 @@ class LagrangeCode:
         """The matrix from Q coefficients to the values at all workers' points."""
         points = np.arange(self.group.size).astype(self.field.dtype)
         columns = [np.ones_like(points)]
-        while len(columns) < self.group.quorum:
+        while len(columns) <= self.group.product_degree:
             columns.append(self.field.multiply(columns[-1], points))
         return np.stack(columns, axis=1)
 
     @functools.cached_property
     def _base_stripe_decoder(self) -> Array:
         """The matrix from the values at points `0 .. Q - 1` to the K high coefficients."""
-        field, size = self.field, self.group.quorum
+        field, size = self.field, self.group.product_degree + 1
         matrix = np.hstack([self.vandermonde[:size], np.eye(size, dtype=field.dtype)])
         for index in range(size):  # The leading minors are Vandermonde determinants, so no pivot is zero.
             pivot_row = field.multiply(matrix[index], field.invert(matrix[index, index : index + 1]))
@@ -66,8 +66,8 @@ class LagrangeCode:
     def _build_stripe_decoder(self, quorum: Points) -> Array:
         """Return the matrix from the values at the sorted `quorum` to the K high coefficients."""
         base = self._base_stripe_decoder
-        present = [point for point in quorum if point < self.group.quorum]
-        erased = tuple(sorted(set(range(self.group.quorum)).difference(present)))
+        present = [point for point in quorum if point <= self.group.product_degree]
+        erased = tuple(sorted(set(range(self.group.product_degree + 1)).difference(present)))
         if not erased:
             return base
         decoder = self.field.matmul(base[:, erased], self._build_interpolation(quorum, erased))

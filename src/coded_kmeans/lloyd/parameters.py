@@ -16,6 +16,8 @@ class JobParameters(msgspec.Struct, frozen=True, kw_only=True):
     """The columns to read from tables. If empty, columns are matched by position."""
     clip: bool = False
     """Whether a finite value outside its bounds is replaced by the nearest bound instead of being refused."""
+    minimum_release_size: int | None = None
+    """A center that was computed from fewer rows is withheld from the holders. None selects `get_release_size`."""
 
     @property
     def feature_count(self) -> int:
@@ -29,6 +31,10 @@ class JobParameters(msgspec.Struct, frozen=True, kw_only=True):
     def score_bits(self) -> int:
         """Every score is below 2**score_bits - 1."""
         return 2 * self.precision_bits + (self.feature_count - 1).bit_length()
+
+    def get_release_size(self, holder_count: int) -> int:
+        """Return the `minimum_release_size` that applies if `holder_count` holders have rows."""
+        return self.minimum_release_size or min(holder_count, 2)
 
     def get_division_bits(self, row_count: int) -> int:
         """Return a width w such that `2 * sum + count` is below 2**w - 1 for any `row_count` rows."""

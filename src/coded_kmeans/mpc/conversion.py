@@ -37,7 +37,7 @@ class BinaryConversion:
             nibbles = pack_lanes(values.reshape(*values.shape[:2], -1, LANE_COUNT), PRIME_BITS - total_bits, total_bits)
             return BINARY_FIELD.apply_linear_map(EMBED, nibbles)
 
-        direction = Direction(PRIME_FIELD, group.quorum - 1, LANE_COUNT, BINARY_FIELD, total_bits, None, translate)
+        direction = Direction(PRIME_FIELD, group.product_degree, LANE_COUNT, BINARY_FIELD, total_bits, None, translate)
         self._exchange = exchange = CoordinateExchange(preprocessing, direction, unit_count)
         width = exchange.code.rotation_count * exchange.coordinate_units
         self._adders = CircuitEvaluation(preprocessing, build_conversion_circuit(group, bit_count), width)

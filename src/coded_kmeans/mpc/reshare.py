@@ -27,7 +27,7 @@ class _DegreeReduction:
         transform: Callable[[Array], Array] = lambda slots: slots,
     ) -> None:
         """Reserve for `count` shares of degree below Q. The result has degree D, and `transform` of their slots."""
-        degree = preprocessing.group.quorum - 1
+        degree = preprocessing.group.product_degree
         self._exchange = StripeExchange(preprocessing, field, count, degree, self._pool_type, bit_transposed=True)
         self._take_output_pads = self._exchange.reserve_hop(preprocessing, self._pool_type)
         self._transform = transform

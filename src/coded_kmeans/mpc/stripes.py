@@ -57,7 +57,7 @@ class StripeExchange:
         return pads.own_inbox or await session.receive_codeword(step, TO_KINGS, self.code, self.degree)
 
     async def receive_from_kings(self, session: Session, step: Step, own_inbox: Shares | None = None) -> Array:
-        code, degree = self.code, self.group.quorum - 1
+        code, degree = self.code, self.group.product_degree
         answers = own_inbox or await session.receive_codeword(step, FROM_KINGS, code, degree, self._bit_transposed)
 
         def decode_stripes() -> Array:

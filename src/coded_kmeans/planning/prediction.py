@@ -5,9 +5,9 @@ from dataclasses import dataclass
 
 from coded_kmeans.api.config import BACKLOG_BUDGET_FRACTION, ClusterConfig
 from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.limits import check_job_limits
 from coded_kmeans.lloyd.parameters import JobParameters
-from coded_kmeans.lloyd.shares import count_block_bytes, count_blocks
 from coded_kmeans.lloyd.update import CenterUpdate
 from coded_kmeans.mpc.preprocessing import Cost, Preprocessing
 from coded_kmeans.mpc.reshare import Transfer
@@ -94,10 +94,11 @@ def predict_job(
     """Raise InvalidInputError if the job would be refused. The rows are assumed to spread evenly over the groups."""
     group, row_count, iteration_count = cluster.group, sum(holder_row_counts), parameters.iteration_count
     check_job_limits(parameters, group, row_count)
-    holder_block_counts = [count_blocks(count, group) for count in holder_row_counts]
-    block_count, block_bytes = -(-sum(holder_block_counts) // cluster.group_count), count_block_bytes(parameters)
+    layout = ShareLayout(group, parameters)
+    holder_block_counts = [layout.count_blocks(count) for count in holder_row_counts]
+    block_count, block_bytes = -(-sum(holder_block_counts) // cluster.group_count), layout.get_format("rows").byte_count
     block_limit = sizing.choose_batch_block_limit(cluster, parameters)
-    segment_block_count = min(sizing.choose_segment_block_count(parameters, block_limit), max(holder_block_counts))
+    segment_block_count = min(sizing.choose_segment_block_count(layout, block_limit), max(holder_block_counts))
     batch_count = sizing.count_batches(block_count, segment_block_count, block_limit)
     batch_block_count, concurrency = -(-block_count // batch_count), min(batch_count, sizing.BATCHES_IN_FLIGHT)
 
@@ -139,5 +140,5 @@ def predict_job(
         full_pass_bytes_per_row=pass_bytes / row_count,
         peak_worker_bytes=round(memory_bytes),
         paused_peak_worker_bytes=round(memory_bytes + backlog_bytes),
-        worker_disk_bytes=sizing.count_disk_bytes(parameters, block_count),
+        worker_disk_bytes=sizing.count_disk_bytes(layout, block_count),
     )

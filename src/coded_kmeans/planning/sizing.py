@@ -5,8 +5,8 @@ import itertools
 from coded_kmeans.api.config import BACKLOG_BUDGET_FRACTION, ClusterConfig
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.lloyd.assignment import AssignmentPass
+from coded_kmeans.lloyd.layout import ShareKind, ShareLayout
 from coded_kmeans.lloyd.parameters import JobParameters
-from coded_kmeans.lloyd.shares import count_block_bytes
 from coded_kmeans.mpc.preprocessing import Cost, Preprocessing
 from coded_kmeans.net.interface import MAXIMUM_PAYLOAD_BYTES
 
@@ -22,11 +22,11 @@ MAXIMUM_SEGMENT_BYTES = 2**20
 _PROBE_BLOCK_COUNT = 2**16
 
 
-def count_disk_bytes(parameters: JobParameters, block_count: int) -> int:
+def count_disk_bytes(layout: ShareLayout, block_count: int) -> int:
     """Return the size of one worker's shares of `block_count` blocks and of their results in all iterations."""
-    center_bytes = parameters.cluster_count * (parameters.feature_count + 1) * 8
-    result_bytes = parameters.iteration_count * (block_count * parameters.label_bits + 2 * center_bytes)
-    return block_count * count_block_bytes(parameters) + result_bytes
+    result_kinds: tuple[ShareKind, ...] = ("labels", "centers", "release", "totals")
+    result_bytes = sum(layout.get_format(kind, block_count).byte_count for kind in result_kinds)
+    return layout.get_format("rows", block_count).byte_count + layout.parameters.iteration_count * result_bytes
 
 
 def predict_batch_cost(group: GroupParameters, parameters: JobParameters, block_count: int, needs_totals: bool) -> Cost:
@@ -41,7 +41,9 @@ def choose_batch_block_limit(cluster: ClusterConfig, parameters: JobParameters) 
     A worker that keeps up needs less than half as much per batch.
     """
     cost = predict_batch_cost(cluster.group, parameters, _PROBE_BLOCK_COUNT, needs_totals=True)
-    memory_bytes = cost.sent_bytes + 2 * _PROBE_BLOCK_COUNT * count_block_bytes(parameters)
+    memory_bytes = (
+        cost.sent_bytes + 2 * ShareLayout(cluster.group, parameters).get_format("rows", _PROBE_BLOCK_COUNT).byte_count
+    )
     scale = min(
         cluster.worker_memory_budget_bytes * BACKLOG_BUDGET_FRACTION / memory_bytes,
         MAXIMUM_PAYLOAD_BYTES / 8 / cost.largest_message_bytes,
@@ -49,8 +51,8 @@ def choose_batch_block_limit(cluster: ClusterConfig, parameters: JobParameters) 
     return max(int(scale * _PROBE_BLOCK_COUNT), 1)
 
 
-def choose_segment_block_count(parameters: JobParameters, batch_block_limit: int) -> int:
-    block_count = min(MAXIMUM_SEGMENT_BYTES // count_block_bytes(parameters), MAXIMUM_SEGMENT_BLOCKS)
+def choose_segment_block_count(layout: ShareLayout, batch_block_limit: int) -> int:
+    block_count = min(MAXIMUM_SEGMENT_BYTES // layout.get_format("rows").byte_count, MAXIMUM_SEGMENT_BLOCKS)
     return max(min(block_count, batch_block_limit // 4), 1)
 
 

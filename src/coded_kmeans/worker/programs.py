@@ -13,6 +13,7 @@ from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.assignment import AssignmentPass
+from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.update import CenterUpdate
 from coded_kmeans.mpc.preprocessing import Preprocessing
 from coded_kmeans.mpc.repair import Repair
@@ -59,19 +60,24 @@ def _build_update(preprocessing: Preprocessing, plan: Plan, task: UpdateTask) ->
     async def run(session: Session, store: ShareStore) -> dict[str, Array]:
         totals = await _read_sum(store, task.totals, task.parameters.cluster_count)
         centers = await _read_matrix(store, task.centers, task.parameters.cluster_count)
-        return {_format_output_name(plan, "centers"): await update.run(session, totals, centers)}
+        centers = await update.run(session, totals, centers)
+        release = np.column_stack([centers, np.zeros(len(centers), np.uint64)])
+        return {_format_output_name(plan, "centers"): centers, _format_output_name(plan, "release"): release}
 
     return run
 
 
 def _build_transfer(preprocessing: Preprocessing, plan: Plan, task: TransferTask) -> Program:
-    transfer = Transfer(preprocessing, PRIME_FIELD, task.element_count)
+    layout = ShareLayout(preprocessing.group, task.parameters)
+    ends = np.cumsum([layout.get_format(part.kind).element_count for part in task.parts])
+    transfer = Transfer(preprocessing, PRIME_FIELD, int(ends[-1]))
 
     async def run(session: Session, store: ShareStore) -> dict[str, Array]:
         session.enter_stage("reshare")
         if session.position >= session.group.size:
-            return {_format_output_name(plan, task.kind): await transfer.receive(session)}
-        await transfer.send(session, await _read_sum(store, task.inputs, 1))
+            names = [_format_output_name(plan, part.kind) for part in task.parts]
+            return dict(zip(names, np.split(await transfer.receive(session), ends[:-1]), strict=True))
+        await transfer.send(session, np.hstack([await _read_sum(store, part.inputs, 1) for part in task.parts]))
         return {}
 
     return run
@@ -108,3 +114,4 @@ def build_program(preprocessing: Preprocessing, plan: Plan) -> Program:
             return _build_transfer(preprocessing, plan, plan.task)
         case RepairTask():
             return _build_repair(preprocessing, plan.task)
+    raise NotImplementedError

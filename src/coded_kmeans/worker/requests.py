@@ -91,9 +91,9 @@ class RequestHandler:
     async def _read_centers(self, holder: str, job_id: str, iteration: int) -> Buffer:
         commit = await self._read_commit(job_id, iteration)
         await self._read_seal(holder, job_id)
-        for name in commit.centers:
+        for name in commit.releases or commit.centers:
             if name in self._store.names:
-                return await self._read_result(name, job_id, "centers")
+                return await self._read_result(name, job_id, "release" if commit.releases else "centers")
         raise UnavailableError(f"the worker does not hold the centers of iteration {iteration} of job {job_id}")
 
     async def _read_labels(self, holder: str, job_id: str, iteration: int, segment_names: tuple[str, ...]) -> Buffer:
@@ -106,11 +106,13 @@ class RequestHandler:
         if len(requested) < len(segment_names):
             raise InvalidInputError("segment_names contains a duplicate")
         labels: dict[str, Array] = {}
-        for batch in list_batches(seal.job, seal.manifests, self._cluster.group):
+        for batch in list_batches(seal.job, seal.manifests, self._cluster):
             names = [segment.object_name for segment in batch.segments]
             if not requested.isdisjoint(names):
                 data = np.frombuffer(await self._read_result(commit.labels[batch.index], job_id, "labels"), np.uint8)
-                bits = data.reshape(seal.job.parameters.label_bits, sum(batch.block_counts))
+                bits = data.reshape(
+                    seal.job.get_layout(self._cluster).get_format("labels", sum(batch.block_counts)).shape
+                )
                 labels |= dict(zip(names, np.split(bits, np.cumsum(batch.block_counts[:-1]), axis=1), strict=True))
         return np.concatenate([labels[name] for name in segment_names], axis=1).tobytes()
 

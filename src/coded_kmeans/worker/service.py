@@ -205,7 +205,7 @@ class Worker:
                 self._broadcast_failure(stale)
                 if stale is plan:
                     return
-        group = self._cluster.group
+        group = self._cluster.get_group(plan.surplus_count)
         self._router.add_attempt(
             WorkerAttempt(plan, group, position, self._mesh, self._router.keys, self._store, link.send, self._stages)
         )

@@ -4,7 +4,8 @@ import asyncio
 from collections.abc import Sequence
 from typing import Generic, TypeVar
 
-from coded_kmeans.api.requests import AddRevocations, ChangeJob, CoordinatorRequest, CreateJob, ReplaceWorker
+from coded_kmeans.api.cluster_requests import AddRevocations, ReplaceWorker
+from coded_kmeans.api.requests import ChangeJob, CoordinatorRequest, CreateJob
 from coded_kmeans.api.upload_requests import CommitUpload, WithdrawUpload
 from coded_kmeans.client.connections.peers import Peer, generate_backoff_delays
 from coded_kmeans.client.connections.task_scope import TaskScope

@@ -17,7 +17,7 @@ class Session:
     def __init__(self, cluster: ClusterConfig, network: Network, timeout_seconds: float) -> None:
         if not timeout_seconds > 0:
             raise InvalidInputError(f"timeout_seconds must be positive, got {timeout_seconds}")
-        self.group = cluster.group
+        self.cluster, self.group = cluster, cluster.group
         self.timeout_seconds = timeout_seconds
         self._workers = _create_peers(network, "worker", cluster.worker_addresses)
         self._coordinators = _create_peers(network, "coordinator", cluster.coordinator_addresses)

@@ -14,13 +14,11 @@ from coded_kmeans.client.connections.peers import WorkerCall, check_quorum, coun
 from coded_kmeans.client.connections.session import ProgressCallback, Session
 from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.client.result import Result
-from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.lagrange import Shares
 from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.fields.field import Array
-from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.quantization import dequantize_centers
-from coded_kmeans.lloyd.shares import count_blocks, decode_centers, decode_labels
 
 SURPLUS_SHARE_COUNT = 2
 """One surplus share detects a wrong share, and two identify it."""
@@ -52,6 +50,7 @@ class _Download:
         self._segments = [segment for segments in location.uploads.values() for segment in segments]
         self._row_count = sum(segment.row_count for segment in self._segments)
         self._decoded_row_count = 0
+        self._layout = ShareLayout(session.cluster.get_group(location.surplus_count), location.parameters)
 
     async def run(self) -> Result:
         location = self._location
@@ -81,9 +80,10 @@ class _Download:
 
     async def _read_centers(self) -> Array:
         """Return the centers from the first group that delivers them, starting with one that has the caller's rows."""
-        parameters, group_count = self._location.parameters, len(self._location.groups)
+        layout, group_count, has_release = self._layout, len(self._location.groups), self._location.has_release
         request = ReadCenters(self._job_id, self._location.iteration)
-        share_bytes = 8 * parameters.cluster_count * parameters.feature_count
+        share_bytes = layout.get_format("release" if has_release else "centers").byte_count
+        decode_centers = layout.decode_release if has_release else layout.decode_centers
         first_group_index = self._segments[0].group_index if self._segments else 0
         results: list[Array] = []
         errors: list[CodedKMeansError] = []
@@ -105,9 +105,11 @@ class _Download:
 
     def _plan_label_reads(self, labels: NDArray[np.int32]) -> Iterator[list[_LabelTarget]]:
         """Yield the segments of each read. They belong to one group."""
-        group = self._session.group
+        layout = self._layout
         row_counts = [segment.row_count for segment in self._segments]
-        segment_bytes = group.size * self._location.parameters.label_bits * count_blocks(max([1, *row_counts]), group)
+        segment_bytes = (
+            layout.group.size * layout.get_format("labels", layout.count_blocks(max([1, *row_counts]))).byte_count
+        )
         segment_count = max(1, min(MAXIMUM_READ_BYTES // segment_bytes, MAXIMUM_READ_SEGMENT_COUNT))
         targets_by_group: dict[int, list[_LabelTarget]] = {}
         for target in map(_LabelTarget, self._segments, _split_labels(labels, row_counts)):
@@ -117,13 +119,15 @@ class _Download:
                 yield targets[start : start + segment_count]
 
     async def _read_labels(self, targets: list[_LabelTarget]) -> None:
-        group = self._session.group
+        layout, group = self._layout, self._layout.group
         request = ReadLabels(
             self._job_id, self._location.iteration, tuple(segment.object_name for segment, _ in targets)
         )
-        block_counts = [count_blocks(segment.row_count, group) for segment, _ in targets]
-        share_bytes = self._location.parameters.label_bits * sum(block_counts)
-        padded_labels = await self._read_object(targets[0].segment.group_index, request, share_bytes, decode_labels)
+        block_counts = [layout.count_blocks(segment.row_count) for segment, _ in targets]
+        share_bytes = layout.get_format("labels", sum(block_counts)).byte_count
+        padded_labels = await self._read_object(
+            targets[0].segment.group_index, request, share_bytes, layout.decode_labels
+        )
         padded_row_counts = [block_count * group.block_row_count for block_count in block_counts]
         for (segment, labels), values in zip(targets, _split_labels(padded_labels, padded_row_counts), strict=True):
             labels[:] = values[: segment.row_count]
@@ -135,12 +139,12 @@ class _Download:
         group_index: int,
         request: ReadCenters | ReadLabels,
         share_bytes: int,
-        decode: Callable[[Shares, GroupParameters, JobParameters], Array],
+        decode: Callable[[Shares], Array],
     ) -> Array:
         """Send `request` to all workers of a group and decode the first D + 1 shares, checked by surplus shares."""
-        group, timeout_seconds = self._session.group, self._session.timeout_seconds
-        required_count = group.degree + 1
-        checked_count = required_count + SURPLUS_SHARE_COUNT
+        group, timeout_seconds = self._layout.group, self._session.timeout_seconds
+        required_count = group.decoding_count
+        checked_count = group.degree + 1 + SURPLUS_SHARE_COUNT
         calls = [WorkerCall(self._session.get_worker(index)) for index in self._location.groups[group_index]]
         shares: dict[int, bytes | bytearray | memoryview] = {}
 
@@ -158,7 +162,7 @@ class _Download:
                 shares[position] = share
 
         async def decode_shares() -> Array:
-            return await asyncio.to_thread(decode, dict(shares), group, self._location.parameters)
+            return await asyncio.to_thread(decode, dict(shares))
 
         async with TaskScope() as scope:
             for position, call in enumerate(calls):

@@ -7,8 +7,8 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Literal
 
+from coded_kmeans.api.cluster_requests import ClusterStatus, GetClusterStatus
 from coded_kmeans.api.messages import Encoding
-from coded_kmeans.api.requests import ClusterStatus, GetClusterStatus
 from coded_kmeans.api.worker_requests import StoreShare
 from coded_kmeans.client.connections.peers import WorkerCall, check_quorum, is_quorum_decided
 from coded_kmeans.client.connections.session import Session

@@ -24,7 +24,7 @@ from coded_kmeans.client.sources.source_files import UploadData, check_column_na
 from coded_kmeans.client.transfer.share_writer import ShareWriter, StoredEncoding
 from coded_kmeans.errors import InvalidInputError, UnavailableError
 from coded_kmeans.fields.field import Array
-from coded_kmeans.lloyd.shares import count_block_bytes, count_blocks, encode_rows
+from coded_kmeans.lloyd.layout import ShareLayout, encode_rows
 
 PIPELINE_BYTES = 1280 * 2**20
 """The memory for segments that do not have their quorum yet."""
@@ -55,17 +55,23 @@ async def upload_rows(
     fingerprint = compute_fingerprint(fingerprint_key, job_id, name, rows.digests[-1])
     column_digest = check_column_names(sources, status.parameters.feature_names)
     request = BeginUpload(job_id, name, rows.row_count, fingerprint, status.withdrawal_count, column_digest)
-    receipt = await _Upload(session, request, rows, on_progress).run()
+    layout = ShareLayout(session.cluster.get_group(status.surplus_count), status.parameters)
+    receipt = await _Upload(session, layout, request, rows, on_progress).run()
     on_progress(rows.row_count, rows.row_count)
     return msgspec.structs.replace(receipt, clipped_value_count=rows.clipped_value_count)
 
 
 class _Upload:
     def __init__(
-        self, session: Session, request: BeginUpload, rows: ScannedRows, on_progress: ProgressCallback
+        self,
+        session: Session,
+        layout: ShareLayout,
+        request: BeginUpload,
+        rows: ScannedRows,
+        on_progress: ProgressCallback,
     ) -> None:
         self._session, self._request, self._rows, self._on_progress = session, request, rows, on_progress
-        self._stored_row_count = 0
+        self._layout, self._stored_row_count = layout, 0
 
     async def run(self) -> UploadReceipt:
         pool = self._session.coordinator_pool
@@ -96,7 +102,7 @@ class _Upload:
         stored_encodings: dict[str, StoredEncoding] = {}
 
         async def store_segment(segment: PlannedSegment, quantized_rows: Array) -> None:
-            encode = functools.partial(encode_rows, quantized_rows, self._session.group)
+            encode = functools.partial(encode_rows, quantized_rows, self._layout.group)
             worker_indexes = plan.groups[segment.group_index]
             stored_encodings[segment.key] = await writer.store_encoding(segment.key, worker_indexes, encode)
             self._stored_row_count += segment.row_count
@@ -115,8 +121,7 @@ class _Upload:
         return {key: encoding.create_message() for key, encoding in stored_encodings.items()}
 
     def _compute_pipeline_depth(self, segment_row_count: int) -> int:
-        group = self._session.group
-        share_bytes = count_blocks(segment_row_count, group) * count_block_bytes(self._rows.parameters)
+        group, share_bytes = self._layout.group, self._layout.count_segment_bytes(segment_row_count)
         # Shares exist twice, in the encoder's output and in the send queues. So do rows, inside the encoder.
         segment_bytes = 2 * (group.size + group.slot_count) * share_bytes
         return max(1, min(PIPELINE_BYTES // segment_bytes, MAXIMUM_PIPELINE_DEPTH))

@@ -23,7 +23,6 @@ from coded_kmeans.coordinator.state.segments import iterate_segment_names
 from coded_kmeans.coordinator.state.storage_checks import check_free_disk, find_missing_objects, has_receipt_quorum
 from coded_kmeans.errors import InvalidInputError, RefusedError
 from coded_kmeans.lloyd.limits import check_job_limits
-from coded_kmeans.lloyd.shares import count_blocks
 from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
 from coded_kmeans.net.interface import Identity
 
@@ -82,7 +81,7 @@ class UploadService:
     async def _allocate_segments(self, job: JobRecord, upload: BeginUpload) -> Allocation:
         """Give each segment to the group with the fewest rows."""
         context = self._context
-        loads = [0] * context.cluster.group_count
+        loads, layout = [0] * context.cluster.group_count, job.get_layout(context.cluster)
         for other in await context.catalog.read_records(format_data_prefix(job.job_id, "allocation/"), Allocation):
             for group_index, row_count in other.segments:
                 loads[group_index] += row_count
@@ -91,8 +90,8 @@ class UploadService:
             segments.append((loads.index(min(loads)), min(job.segment_row_count, upload.row_count - start)))
             loads[segments[-1][0]] += segments[-1][1]
         for group_index, (load, previous_load) in enumerate(zip(loads, previous_loads, strict=True)):
-            if block_count := count_blocks(load - previous_load, context.cluster.group):
-                check_free_disk(context, group_index, job.parameters, block_count)
+            if block_count := layout.count_blocks(load - previous_load):
+                check_free_disk(context, group_index, layout, block_count)
         return Allocation(upload.fingerprint, tuple(segments))
 
     def _find_stored_encodings(self, job_id: str) -> dict[tuple[str, int], Encoding]:
@@ -134,8 +133,8 @@ class UploadService:
 
     def _list_segment_names(self, job: JobRecord, holder: Identity, upload: BeginUpload) -> list[tuple[str, str]]:
         upload_id = compute_upload_id(holder.name, upload.name, _get_version(job, holder, upload))
-        group = self._context.cluster.group
-        return list(iterate_segment_names(job, group, holder.name, upload_id, upload.fingerprint, upload.row_count))
+        cluster = self._context.cluster
+        return list(iterate_segment_names(job, cluster, holder.name, upload_id, upload.fingerprint, upload.row_count))
 
     async def commit_upload(self, holder: Identity, request: CommitUpload) -> UploadReceipt | MissingSegments:
         context, upload, encodings = self._context, request.upload, request.encodings

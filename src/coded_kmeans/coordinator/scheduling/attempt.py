@@ -82,6 +82,7 @@ class Attempt:
             workers=workers,
             incarnations=tuple(incarnations),
             task=task,
+            surplus_count=group.surplus_count,
             late_positions=self._find_late_positions(),
         )
         group_mask = (1 << group.size) - 1

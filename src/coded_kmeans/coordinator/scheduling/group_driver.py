@@ -143,7 +143,7 @@ class GroupDriver:
         context, key = self._context, ready.key
         attempt = Attempt(
             context.registry,
-            context.cluster.group,
+            ready.group,
             task=ready.task,
             group_index=self._group_index,
             fence=self._fence_revision,

@@ -11,6 +11,7 @@ from coded_kmeans.api.tasks import RepairTask
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.scheduling.attempt import MAXIMUM_TIMEOUT_FACTOR, Attempt, AttemptLostError
 from coded_kmeans.coordinator.state.progress import LiveObject
+from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.mpc.runtime.messages import build_mask
 
 NEEDED_SCAN_SECONDS = 0.05
@@ -70,30 +71,38 @@ class GroupRepairer:
         senders, byte_count = responsive, 0
         byte_limit = min(MAXIMUM_REPAIR_BYTES, context.cluster.worker_memory_budget_bytes // 32)
         for name in due:
-            if not (live_object := self._get_live_object(name)) or locations[name].bit_count() <= group.degree:
+            if not (live_object := self._get_live_object(name)):
+                continue
+            needed_count = context.cluster.get_group(live_object.surplus_count).decoding_count
+            if locations[name].bit_count() < needed_count:
                 continue
             if chosen:  # Leave enough common senders for S of them to pause.
-                sender_count = min(senders.bit_count(), group.degree + 1 + group.fault_threshold)
-                is_same_field = live_object.is_binary == next(iter(chosen.values())).is_binary
-                if not is_same_field or (senders & locations[name]).bit_count() < sender_count:
+                sender_count = min(senders.bit_count(), needed_count + group.fault_threshold)
+                first = next(iter(chosen.values()))
+                is_same_code = (live_object.format.field, live_object.surplus_count) == (
+                    first.format.field,
+                    first.surplus_count,
+                )
+                if not is_same_code or (senders & locations[name]).bit_count() < sender_count:
                     continue
             chosen[name] = live_object
             senders &= locations[name]
-            byte_count += _count_bytes(live_object.element_count, live_object.is_binary)
+            byte_count += live_object.format.byte_count
             if byte_count >= byte_limit or len(chosen) == MAXIMUM_REPAIR_OBJECTS:
                 break
         if not chosen or responsive.bit_count() < group.quorum:
             return None
         targets = tuple(position for position, index in enumerate(members) if (eligible & ~senders) >> index & 1)
-        element_counts = {name: live_object.element_count for name, live_object in chosen.items()}
-        return RepairTask(next(iter(chosen.values())).is_binary, element_counts, targets)
+        element_counts = {name: live_object.format.element_count for name, live_object in chosen.items()}
+        first = next(iter(chosen.values()))
+        return RepairTask(first.format.field is BINARY_FIELD, element_counts, targets, first.surplus_count)
 
     async def _run_task(self, task: RepairTask, timeout_factor: float) -> float:
         """Return the timeout factor for the next repair."""
         context, members = self._context, self._context.get_members(self._group_index)
         attempt = Attempt(
             context.registry,
-            context.cluster.group,
+            context.cluster.get_group(task.surplus_count),
             task=task,
             group_index=self._group_index,
             fence=self._fence,

@@ -21,8 +21,8 @@ from coded_kmeans.coordinator.state.catalog import (
 from coded_kmeans.coordinator.state.progress import JobProgress, ReadyTask
 from coded_kmeans.coordinator.state.storage_checks import check_free_disk, find_missing_objects, has_receipt_quorum
 from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError
+from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.limits import check_job_limits
-from coded_kmeans.lloyd.shares import count_blocks
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.planning.sizing import choose_batch_block_limit, choose_batch_sizes, choose_segment_block_count
 
@@ -37,6 +37,7 @@ async def create_job(context: Context, creator: Identity, request: CreateJob) ->
     if (await context.catalog.read(JOB_PREFIX + job_id, JobRecord))[0]:
         return
     check_job_limits(parameters, cluster.group, row_count=1)
+    layout = ShareLayout(cluster.group, parameters)
     if request.cutoff is not None and not request.cutoff < LATEST_CUTOFF:
         raise InvalidInputError(f"cutoff must be a time before the year 9999, got {request.cutoff}")
     if request.cutoff is not None and not request.cutoff > context.get_time():
@@ -47,8 +48,8 @@ async def create_job(context: Context, creator: Identity, request: CreateJob) ->
             f"the initial centers need a quorum of receipts in each of {cluster.group_count} groups"
         )
     for group_index in range(cluster.group_count):
-        check_free_disk(context, group_index, parameters, block_count=0)
-    byte_count = 8 * parameters.cluster_count * parameters.feature_count
+        check_free_disk(context, group_index, layout, block_count=0)
+    byte_count = layout.get_format("centers").byte_count
     names = tuple(
         format_uploaded_name(job_id, "centers", creator, INITIAL_CENTERS_KEY, byte_count, each.encoding_id)
         for each in encodings
@@ -62,13 +63,14 @@ async def create_job(context: Context, creator: Identity, request: CreateJob) ->
         job_id=job_id,
         parameters=parameters,
         initial_centers=names,
-        segment_row_count=choose_segment_block_count(parameters, batch_block_limit) * cluster.group.block_row_count,
+        segment_row_count=choose_segment_block_count(layout, batch_block_limit) * cluster.group.block_row_count,
         batch_block_limit=batch_block_limit,
         cutoff=request.cutoff,
         created_at=context.get_time(),
         name=request.name,
         required_holders=request.required_holders,
         window_seconds=request.window_seconds,
+        surplus_count=layout.group.surplus_count,
     )
     await context.catalog.write_job(job, 0, fence={TOMBSTONE_PREFIX + job_id: 0})
 
@@ -82,7 +84,7 @@ def _change_state(
 
 async def _seal_record(context: Context, job: JobRecord) -> JobRecord:
     """The manifests are read after `job`, so they match it if its revision still holds."""
-    now, group = context.get_time(), context.cluster.group
+    now, layout = context.get_time(), job.get_layout(context.cluster)
     manifests = await context.catalog.read_manifests(job.job_id)
     if missing := list_missing_holders(job, manifests):
         reason = f"required holders had no upload at the cutoff: {', '.join(missing)}"
@@ -91,7 +93,7 @@ async def _seal_record(context: Context, job: JobRecord) -> JobRecord:
         return _change_state(job, "failed", reason="no rows were uploaded before the cutoff", ended_at=now)
     batch_sizes = []
     for group_index in range(context.cluster.group_count):
-        block_counts = [count_blocks(each.row_count, group) for each in list_group_segments(manifests, group_index)]
+        block_counts = [layout.count_blocks(each.row_count) for each in list_group_segments(manifests, group_index)]
         batch_sizes.append(choose_batch_sizes(block_counts, job.batch_block_limit))
     return replace(job, state="running", batch_sizes=tuple(batch_sizes), sealed_at=now)
 

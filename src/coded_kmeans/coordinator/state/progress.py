@@ -7,16 +7,17 @@ home group, which computes `C_(c+1)` and scatters it. Pass `c + 1` follows, and 
 import functools
 from collections.abc import Iterator
 from dataclasses import dataclass
+from typing import Literal
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.objects import ObjectKind, format_object_name
 from coded_kmeans.api.records import Batch, Commit, JobRecord, Manifest, format_manifest_name, list_batches
 from coded_kmeans.api.requests import TaskKind
-from coded_kmeans.api.tasks import AssignTask, JobTask, TransferTask, UpdateTask
-from coded_kmeans.coding.group import LANE_COUNT
+from coded_kmeans.api.tasks import AssignTask, JobTask, TransferPart, TransferTask, UpdateTask
+from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.state.catalog import TaskKey, TaskResult
 from coded_kmeans.coordinator.state.segments import iterate_segment_names
-from coded_kmeans.lloyd.shares import count_blocks
+from coded_kmeans.lloyd.layout import ObjectFormat, ShareKind, ShareLayout
 
 HOME_GROUP_INDEX = 0
 
@@ -25,6 +26,7 @@ HOME_GROUP_INDEX = 0
 class ReadyTask:
     key: TaskKey
     group_index: int
+    group: GroupParameters
     task: JobTask
     row_count: int = 0
 
@@ -34,8 +36,8 @@ class LiveObject:
     """An object that every worker of a group should hold."""
 
     group_index: int
-    element_count: int
-    is_binary: bool = False
+    format: ObjectFormat
+    surplus_count: int
 
 
 @dataclass(frozen=True)
@@ -50,7 +52,7 @@ class JobProgress:
 
     @functools.cached_property
     def batches(self) -> list[Batch]:
-        return list_batches(self.job, self.manifests, self.cluster.group)
+        return list_batches(self.job, self.manifests, self.cluster)
 
     @functools.cached_property
     def manifest_names(self) -> frozenset[str]:
@@ -65,17 +67,13 @@ class JobProgress:
             prefix
             for each in self.job.withdrawals
             for _, prefix in iterate_segment_names(
-                self.job, self.cluster.group, each.holder, each.upload_id, each.fingerprint, each.row_count
+                self.job, self.cluster, each.holder, each.upload_id, each.fingerprint, each.row_count
             )
         )
 
-    @property
-    def _center_size(self) -> int:
-        return self.job.parameters.cluster_count * self.job.parameters.feature_count
-
-    @property
-    def _total_size(self) -> int:
-        return self._center_size + self.job.parameters.cluster_count
+    @functools.cached_property
+    def layout(self) -> ShareLayout:
+        return self.job.get_layout(self.cluster)
 
     def _get_output(self, pass_index: int, kind: TaskKind, number: int, object_kind: ObjectKind) -> str | None:
         result = self.results.get(TaskKey(self.job.job_id, pass_index, kind, number))
@@ -84,8 +82,18 @@ class JobProgress:
     def _get_centers(self, pass_index: int, group_index: int) -> str | None:
         if pass_index == self.job.committed_iteration:
             return (self.commits[-1].centers if self.commits else self.job.initial_centers)[group_index]
+        return self._get_update_output(group_index, "centers")
+
+    def _get_update_output(self, group_index: int, object_kind: ObjectKind) -> str | None:
+        """Return the group's copy of an output of the update that follows the committed pass."""
         kind: TaskKind = "update" if group_index == HOME_GROUP_INDEX else "scatter"
-        return self._get_output(pass_index - 1, kind, group_index, "centers")
+        return self._get_output(self.job.committed_iteration, kind, group_index, object_kind)
+
+    def _list_update_parts(self) -> tuple[TransferPart, ...]:
+        """Return the stored outputs of the home group's update."""
+        kinds: tuple[Literal["centers", "release"], ...] = ("centers", "release")
+        names = [self._get_update_output(HOME_GROUP_INDEX, kind) for kind in kinds]
+        return tuple(TransferPart(kind, (name,)) for kind, name in zip(kinds, names, strict=True) if name)
 
     def _get_batch_totals(self, group_index: int) -> list[str | None]:
         batches = [batch for batch in self.batches if batch.group_index == group_index]
@@ -99,24 +107,34 @@ class JobProgress:
                 needs_labels, needs_totals = pass_index > 0, pass_index < parameters.iteration_count
                 task = AssignTask(parameters, segments, sum(batch.block_counts), centers, needs_labels, needs_totals)
                 key = TaskKey(self.job.job_id, pass_index, "assign", batch.index)
-                yield ReadyTask(key, batch.group_index, task, batch.row_count)
+                yield ReadyTask(key, batch.group_index, self.layout.group, task, batch.row_count)
 
     def _iterate_update_tasks(self) -> Iterator[ReadyTask]:
         job, pass_index = self.job, self.job.committed_iteration
         home_totals = self._get_batch_totals(HOME_GROUP_INDEX)
-        next_centers = self._get_centers(pass_index + 1, HOME_GROUP_INDEX)
         for group_index in range(HOME_GROUP_INDEX + 1, self.cluster.group_count):
             if totals := self._get_batch_totals(group_index):
                 home_totals.append(self._get_output(pass_index, "gather", group_index, "totals"))
                 if inputs := _require_all(totals):
-                    gather = TransferTask("totals", inputs, self._total_size, HOME_GROUP_INDEX)
-                    yield ReadyTask(TaskKey(job.job_id, pass_index, "gather", group_index), group_index, gather)
-            if next_centers:
-                scatter = TransferTask("centers", (next_centers,), self._center_size, group_index)
-                yield ReadyTask(TaskKey(job.job_id, pass_index, "scatter", group_index), HOME_GROUP_INDEX, scatter)
+                    gather = TransferTask(job.parameters, (TransferPart("totals", inputs),), HOME_GROUP_INDEX)
+                    yield ReadyTask(
+                        TaskKey(job.job_id, pass_index, "gather", group_index), group_index, self.layout.group, gather
+                    )
+            if parts := self._list_update_parts():
+                scatter = TransferTask(job.parameters, parts, group_index)
+                yield ReadyTask(
+                    TaskKey(job.job_id, pass_index, "scatter", group_index),
+                    HOME_GROUP_INDEX,
+                    self.layout.group,
+                    scatter,
+                )
         if (inputs := _require_all(home_totals)) and (centers := self._get_centers(pass_index, HOME_GROUP_INDEX)):
-            update = UpdateTask(job.parameters, job.row_count, inputs, centers)
-            yield ReadyTask(TaskKey(job.job_id, pass_index, "update", HOME_GROUP_INDEX), HOME_GROUP_INDEX, update)
+            release = next(iter(self.commits[-1].releases), None) if self.commits else None
+            release_size = job.parameters.get_release_size(len({manifest.holder for manifest in self.manifests}))
+            update = UpdateTask(job.parameters, job.row_count, inputs, centers, release, release_size)
+            yield ReadyTask(
+                TaskKey(job.job_id, pass_index, "update", HOME_GROUP_INDEX), HOME_GROUP_INDEX, self.layout.group, update
+            )
 
     @functools.cached_property
     def ready_tasks(self) -> list[ReadyTask]:
@@ -140,7 +158,8 @@ class JobProgress:
         iteration = self.job.committed_iteration + 1
         centers = _require_all([self._get_centers(iteration, index) for index in range(self.cluster.group_count)])
         labels = _require_all([self._get_output(iteration, "assign", batch.index, "labels") for batch in self.batches])
-        return Commit(iteration, centers, labels) if centers and labels else None
+        releases = _require_all([self._get_update_output(index, "release") for index in range(len(centers))])
+        return Commit(iteration, centers, labels, releases) if centers and labels else None
 
     @property
     def completed_row_passes(self) -> int:
@@ -154,29 +173,37 @@ class JobProgress:
         """The committed results and, unless the job has succeeded, the inputs of its remaining tasks."""
         job = self.job
         objects: dict[str, LiveObject] = {}
-        label_objects = [
-            LiveObject(batch.group_index, job.parameters.label_bits * sum(batch.block_counts), is_binary=True)
-            for batch in self.batches
-        ]
-        center_objects = [LiveObject(index, self._center_size) for index in range(self.cluster.group_count)]
+
+        def add_object(name: str, group_index: int, kind: ShareKind, block_count: int = 1) -> None:
+            objects[name] = LiveObject(group_index, self.layout.get_format(kind, block_count), job.surplus_count)
+
+        def add_labels(name: str, batch: Batch) -> None:
+            add_object(name, batch.group_index, "labels", sum(batch.block_counts))
+
         for commit in self.commits:
-            objects |= dict(zip(commit.centers + commit.labels, center_objects + label_objects, strict=True))
+            for group_index, name in enumerate(commit.centers):
+                add_object(name, group_index, "centers")
+            for group_index, name in enumerate(commit.releases):
+                add_object(name, group_index, "release")
+            for name, batch in zip(commit.labels, self.batches, strict=True):
+                add_labels(name, batch)
         if job.state == "succeeded":
             return objects
-        objects |= dict(zip(job.initial_centers, center_objects, strict=True))
-        block_size = (job.parameters.feature_count + 1) * LANE_COUNT
+        for group_index, name in enumerate(job.initial_centers):
+            add_object(name, group_index, "centers")
         for segment in (segment for manifest in self.manifests for segment in manifest.segments):
-            block_count = count_blocks(segment.row_count, self.cluster.group)
-            objects[segment.object_name] = LiveObject(segment.group_index, block_count * block_size)
+            add_object(segment.object_name, segment.group_index, "rows", self.layout.count_blocks(segment.row_count))
         for (_, pass_index, kind, number), result in self.results.items():
             format_name = functools.partial(format_object_name, job.job_id, suffix=result.attempt_id)
             if kind in ("update", "scatter"):
-                objects[format_name("centers")] = center_objects[number]
+                add_object(format_name("centers"), number, "centers")
+                add_object(format_name("release"), number, "release")
             elif pass_index < job.parameters.iteration_count:
-                group_index = HOME_GROUP_INDEX if kind == "gather" else result.group_index
-                objects[format_name("totals")] = LiveObject(group_index, self._total_size)
+                add_object(
+                    format_name("totals"), HOME_GROUP_INDEX if kind == "gather" else result.group_index, "totals"
+                )
             if kind == "assign" and pass_index:
-                objects[format_name("labels")] = label_objects[number]
+                add_labels(format_name("labels"), self.batches[number])
         return objects
 
 

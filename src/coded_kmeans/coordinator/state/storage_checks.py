@@ -7,7 +7,7 @@ from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.messages import Encoding
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.errors import RefusedError
-from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.mpc.runtime.messages import decode_mask
 from coded_kmeans.planning.sizing import count_disk_bytes
 
@@ -16,9 +16,9 @@ INVENTORY_WAIT_SECONDS = 5.0
 """A worker's receipt may reach the client before its inventory change reaches the coordinator."""
 
 
-def check_free_disk(context: Context, group_index: int, parameters: JobParameters, block_count: int) -> None:
+def check_free_disk(context: Context, group_index: int, layout: ShareLayout, block_count: int) -> None:
     """Refuse `block_count` blocks and their results if more than S workers are known to lack the space."""
-    byte_count = count_disk_bytes(parameters, block_count) + RESERVED_DISK_BYTES
+    byte_count = count_disk_bytes(layout, block_count) + RESERVED_DISK_BYTES
     links = [context.registry.links.get(index) for index in context.get_members(group_index)]
     full_workers = [link.index for link in links if link and link.heartbeat.free_bytes < byte_count]
     if len(full_workers) > context.cluster.fault_threshold:
@@ -35,13 +35,13 @@ def has_receipt_quorum(cluster: ClusterConfig, encoding: Encoding) -> bool:
 def _is_stored(context: Context, group_index: int, name: str, encoding: Encoding) -> bool:
     """Return whether Q workers hold `name`. A receipt counts only while its worker's inventory is not known.
 
-    Receipts are the client's claim, so inventories must confirm the D + 1 copies from which repair restores the rest.
+    Receipts are the client's claim, so inventories must confirm the copies from which repair restores the rest.
     """
     links, receipts, group = context.registry.links, decode_mask(encoding.receipts), context.cluster.group
     members = context.get_members(group_index)
     confirmed_count = sum(name in links[index].objects for index in members if index in links)
     claimed_count = sum(receipts >> position & 1 for position, index in enumerate(members) if index not in links)
-    return confirmed_count > group.degree and confirmed_count + claimed_count >= group.quorum
+    return confirmed_count >= group.decoding_count and confirmed_count + claimed_count >= group.quorum
 
 
 async def find_missing_objects(context: Context, objects: Sequence[tuple[int, str, Encoding]]) -> list[int]:

@@ -165,7 +165,7 @@ class Session:
     ) -> dict[int, Payload]:
         """Return `degree + 1` shares, ordered by sender, as soon as any have arrived. Check the surplus later."""
         inbox = self.inboxes[step.get_tag(hop)]
-        await inbox.wait_for_count(degree + 1)
+        await inbox.wait_for_count(degree + 1 + self.group.surplus_count)
         shares = dict(sorted(inbox.messages.items())[: degree + 1])
 
         def check_surplus() -> None:

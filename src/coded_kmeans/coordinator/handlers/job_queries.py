@@ -1,0 +1,150 @@
+"""Answers to the requests that read jobs."""
+
+from coded_kmeans.api.messages import Message
+from coded_kmeans.api.records import JobRecord, find_column_digest, list_missing_holders
+from coded_kmeans.api.requests import (
+    CoordinatorRequest,
+    GetJobStatus,
+    JobList,
+    JobStatus,
+    ListJobs,
+    ListTasks,
+    LocateResult,
+    ResultLocation,
+    TaskList,
+    TaskTiming,
+)
+from coded_kmeans.api.upload_requests import (
+    UploadReceipt,
+)
+from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.state import lifecycle
+from coded_kmeans.coordinator.state.catalog import (
+    TaskResult,
+    format_data_prefix,
+)
+from coded_kmeans.coordinator.state.progress import JobProgress
+from coded_kmeans.errors import NotFoundError, PermissionDeniedError, RefusedError, UnavailableError
+from coded_kmeans.net.interface import Identity
+
+
+class JobQueries:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+
+    async def answer_query(self, peer: Identity, request: CoordinatorRequest) -> Message | None:
+        """Return None unless `request` is a JobQuery that `peer` may send."""
+        context = self._context
+        match peer.role, request:
+            case "holder" | "admin", GetJobStatus(job_id):
+                return self.describe_job(peer, await self.get_progress(job_id))
+            case "holder" | "admin", ListJobs():
+                jobs = sorted(context.view.jobs.values(), key=lambda progress: progress.job.created_at)
+                return JobList(tuple(self.describe_job(peer, progress) for progress in jobs))
+            case "holder", LocateResult(job_id, iteration):
+                return self._locate_result(peer.name, await self.get_progress(job_id), iteration)
+            case "admin", ListTasks(job_id):
+                return await self._list_tasks(job_id)
+        return None
+
+    async def get_progress(self, job_id: str) -> JobProgress:
+        await lifecycle.read_current_job(self._context, job_id)
+        await self._context.view.refresh()
+        if progress := self._context.view.jobs.get(job_id):
+            return progress
+        raise UnavailableError(f"job {job_id} changed while it was being read")
+
+    def _find_pause_reason(self, job_id: str) -> str | None:
+        context = self._context
+        others = [record for index, record in context.view.coordinators.items() if index != context.index]
+        for group_index in range(context.cluster.group_count):
+            if not context.has_quorum(group_index) and not any(group_index in each.reachable_groups for each in others):
+                return (
+                    f"group {group_index} has {context.count_responsive(group_index)} responsive workers "
+                    f"and needs {context.cluster.group.quorum}"
+                )
+        stalls = [record.stalls[job_id] for record in context.view.coordinators.values() if job_id in record.stalls]
+        return stalls[0] if stalls else None
+
+    def describe_job(self, peer: Identity, progress: JobProgress) -> JobStatus:
+        job = progress.job
+        pause_reason = self._find_pause_reason(job.job_id) if job.state == "running" else None
+        receipts = {
+            each.sequence: UploadReceipt(
+                each.holder, each.name if peer.role == "admin" or each.holder == peer.name else "", each.row_count
+            )
+            for each in progress.manifests
+        }
+        return JobStatus(
+            job_id=job.job_id,
+            state="paused" if pause_reason else job.state,
+            committed_iteration=job.committed_iteration,
+            reason=pause_reason or _describe_failure(job, receipts),
+            parameters=job.parameters,
+            row_count=job.row_count,
+            uploads=tuple(receipts.values()),
+            completed_row_passes=progress.completed_row_passes,
+            cutoff=job.cutoff,
+            created_at=job.created_at,
+            sealed_at=job.sealed_at,
+            ended_at=job.ended_at,
+            name=job.name,
+            missing_holders=list_missing_holders(job, progress.manifests),
+            withdrawal_count=len(job.withdrawals),
+            window_seconds=job.window_seconds,
+            column_digest=find_column_digest(progress.manifests),
+            surplus_count=job.surplus_count,
+        )
+
+    def _locate_result(self, holder: str, progress: JobProgress, iteration: int | None) -> ResultLocation:
+        job = progress.job
+        if iteration is None:
+            iteration = max(job.committed_iteration, 1)
+        if not 1 <= iteration <= job.parameters.iteration_count:
+            raise NotFoundError(
+                f"job {job.job_id} has iterations 1 to {job.parameters.iteration_count}, not {iteration}"
+            )
+        if iteration > job.committed_iteration:
+            raise RefusedError(f"job {job.job_id} has not committed iteration {iteration}; its state is {job.state}")
+        uploads = {manifest.name: manifest.segments for manifest in progress.manifests if manifest.holder == holder}
+        if not uploads:
+            raise PermissionDeniedError(f"holder {holder!r} has no upload in job {job.job_id}")
+        view = self._context.view
+        unverified_workers = view.generation.unverified_workers
+        column_digest = find_column_digest(progress.manifests)
+        return ResultLocation(
+            iteration,
+            job.parameters,
+            view.placement.groups,
+            uploads,
+            unverified_workers,
+            column_digest,
+            job.surplus_count,
+            bool(progress.commits[iteration - 1].releases),
+        )
+
+    async def _list_tasks(self, job_id: str) -> TaskList:
+        await self._context.catalog.read_job(job_id)
+        results = await self._context.catalog.read_records(format_data_prefix(job_id, "result/"), TaskResult)
+        timings = [
+            TaskTiming(
+                each.key.pass_index, each.key.kind, each.group_index, each.row_count, each.started_at, each.finished_at
+            )
+            for each in results
+        ]
+        return TaskList(tuple(timings))
+
+
+def _describe_failure(job: JobRecord, receipts: dict[int, UploadReceipt]) -> str | None:
+    """`receipts` has the uploads by `sequence`, with only the names that the caller may see."""
+    if not (suspect_sequences := set(job.suspect_sequences)):
+        return job.reason
+    uploads = ", ".join(
+        f"{receipt.name!r} of holder {receipt.holder}" if receipt.name else f"an upload of holder {receipt.holder}"
+        for sequence, receipt in receipts.items()
+        if sequence in suspect_sequences
+    )
+    return (
+        f"{job.reason}; the task's inputs depend on these uploads: {uploads}. "
+        "If a retry fails too, one of them probably has invalid shares: upload the rows to a new job"
+    )

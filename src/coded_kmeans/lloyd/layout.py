@@ -1,0 +1,114 @@
+"""The layout of a job's objects in shares: their fields and shapes, and what a client encodes and decodes.
+
+Row `r` of a segment is slot `r % L` of lane `r // L % 4` of block `r // (4 L)`. Centers, totals and releases hold the
+same value in every slot. All stored shares have degree D.
+"""
+
+import math
+from dataclasses import dataclass
+from typing import Literal, NamedTuple, TypeAlias
+
+import numpy as np
+
+from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
+from coded_kmeans.coding.lagrange import Shares, get_code
+from coded_kmeans.coding.rmfe import extract_lanes
+from coded_kmeans.errors import UnavailableError
+from coded_kmeans.fields.binary import BINARY_FIELD
+from coded_kmeans.fields.field import Array, Field
+from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.fields.random import RandomStream
+from coded_kmeans.lloyd.parameters import JobParameters
+
+ShareKind: TypeAlias = Literal["rows", "centers", "totals", "release", "labels"]
+WITHHELD = -1
+"""Every quantized coordinate of a center that the release withholds."""
+
+
+class ObjectFormat(NamedTuple):
+    """The format of one worker's share of an object."""
+
+    field: Field
+    shape: tuple[int, int]
+
+    @property
+    def element_count(self) -> int:
+        return math.prod(self.shape)
+
+    @property
+    def byte_count(self) -> int:
+        return self.element_count * self.field.dtype.itemsize
+
+
+@dataclass(frozen=True)
+class ShareLayout:
+    group: GroupParameters
+    parameters: JobParameters
+
+    def count_blocks(self, row_count: int) -> int:
+        return -(-row_count // self.group.block_row_count)
+
+    def get_format(self, kind: ShareKind, block_count: int = 1) -> ObjectFormat:
+        """Return the format of an object. Only that of rows and labels depends on `block_count`.
+
+        rows[feature + weight, block * lane], centers[center, feature], totals[center, feature + count],
+        release[center, feature + flag] and labels[bit, block].
+        """
+        cluster_count, feature_count = self.parameters.cluster_count, self.parameters.feature_count
+        match kind:
+            case "rows":
+                return ObjectFormat(PRIME_FIELD, (feature_count + 1, block_count * LANE_COUNT))
+            case "centers":
+                return ObjectFormat(PRIME_FIELD, (cluster_count, feature_count))
+            case "totals" | "release":
+                return ObjectFormat(PRIME_FIELD, (cluster_count, feature_count + 1))
+            case "labels":
+                return ObjectFormat(BINARY_FIELD, (self.parameters.label_bits, block_count))
+
+    def count_segment_bytes(self, row_count: int) -> int:
+        """Return the size of one worker's share of a segment of `row_count` rows."""
+        return self.get_format("rows", self.count_blocks(row_count)).byte_count
+
+    def decode_centers(self, shares: Shares) -> Array:
+        """Return the quantized centers[center, feature] from shares keyed by worker position."""
+        return self._decode_checked(PRIME_FIELD, shares)[:1].astype(np.int64).reshape(self.parameters.cluster_count, -1)
+
+    def decode_release(self, shares: Shares) -> Array:
+        """Return the quantized centers[center, feature], with WITHHELD for those whose flag is set."""
+        release = self.decode_centers(shares)
+        return np.where(release[:, -1:], WITHHELD, release[:, :-1])
+
+    def decode_labels(self, shares: Shares) -> Array:
+        """Return the labels, padding rows included, from flat (bit, block) shares. Requires `label_bits >= 1`."""
+        bits = extract_lanes(self._decode_checked(BINARY_FIELD, shares))
+        bits = bits.reshape(self.group.slot_count, self.parameters.label_bits, -1, LANE_COUNT)
+        labels = np.zeros(bits[:, 0].shape, np.uint16)
+        for index in range(self.parameters.label_bits):
+            labels |= bits[:, index].astype(np.uint16) << index
+        return labels.transpose(1, 2, 0).ravel().astype(np.int32)
+
+    def _decode_checked(self, field: Field, shares: Shares) -> Array:
+        """Return secrets[slot, :] from at least `D + 1 + E` shares. Raise UnavailableError unless all of them agree."""
+        group, code = self.group, get_code(field, self.group)
+        if len(shares) < group.decoding_count or not code.is_consistent(shares, group.degree):
+            raise UnavailableError(f"the shares from {len(shares)} workers are inconsistent, or too few to be checked")
+        return code.decode(shares, group.degree)
+
+
+def encode_rows(quantized_rows: Array, group: GroupParameters) -> Array:
+    """Return shares[worker, :] of one segment, each a flat (feature + weight, block, lane) array.
+
+    The weight is 1 for a real row. Padding rows are all zero.
+    """
+    row_count, feature_count = quantized_rows.shape
+    padded = np.zeros((row_count + -row_count % group.block_row_count, feature_count + 1), np.uint64)
+    padded[:row_count, :feature_count] = quantized_rows
+    padded[:row_count, feature_count] = 1
+    secrets = padded.reshape(-1, group.slot_count, feature_count + 1).transpose(1, 2, 0)
+    return get_code(PRIME_FIELD, group).encode(secrets.reshape(group.slot_count, -1), RandomStream())
+
+
+def encode_centers(quantized_centers: Array, group: GroupParameters) -> Array:
+    """Return shares[worker, :], each a flat (center, feature) array with the same value in every slot."""
+    secrets = np.tile(quantized_centers.astype(np.uint64).ravel(), (group.slot_count, 1))
+    return get_code(PRIME_FIELD, group).encode(secrets, RandomStream())
