@@ -79,6 +79,8 @@ class WorkerAttempt:
         self._notify(Failed(self.plan.attempt_id, reason))
         self.end()
 
+    abandon = leave
+
     def end(self) -> None:
         self._is_active = False
         self._task.cancel()

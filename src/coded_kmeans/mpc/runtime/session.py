@@ -18,7 +18,9 @@ Payload: TypeAlias = bytes | bytearray | memoryview
 Result = TypeVar("Result")
 
 DIGEST_BYTES = 14
+STEP_BYTES = 4
 HOP_BYTES = 2
+TAG_BYTES = DIGEST_BYTES + STEP_BYTES + HOP_BYTES
 SAMPLED_COLUMN_COUNT = 64
 DEFERRED_CHECK_COUNT = 2
 """An inbox stays open for surplus answers until this many later ones have been decoded."""
@@ -141,6 +143,8 @@ class Session:
     def start_duty(self, duty: Coroutine[Any, Any, None]) -> None:
         """Run work for other workers in the background, until the attempt ends."""
         self._tasks.create_task(duty)
+
+    start_background_task = start_duty
 
     def add_decision(self, decision: Decision) -> None:
         self._decisions[decision.step].put_nowait(decision)
