@@ -133,7 +133,7 @@ def test_clipping_is_counted_and_matches_the_reference():
     rows, clipped_rows = np.array([[-5, 3], [300, 11], [255, 10], [7, 3]]), [[0, 3], [255, 10], [255, 10], [7, 3]]
     with pytest.raises(InvalidInputError, match=r"row 0 \(0-based index\), column 'x' is below"):
         check_sources(open_sources(rows), create_parameters(feature_names=NAMES))
-    parameters = create_parameters(feature_names=NAMES, clip=True)
+    parameters = create_parameters(feature_names=NAMES, clip=True, maximum_clipped_fraction=0.5)
     features = check_sources(open_sources(rows), parameters).features
     assert features == [FeatureUsage("x", 256, 3, 2), FeatureUsage("y", 11, 2, 1)]
     assert quantize_rows(rows, parameters, "rows").tolist() == clipped_rows

@@ -23,7 +23,7 @@ from coded_kmeans.api.requests import (
 from coded_kmeans.client.sources.row_source import open_source
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import MAX_CLUSTER_COUNT, check_parameters
-from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.lloyd.parameters import DEFAULT_MAXIMUM_CLIPPED_FRACTION, JobParameters
 from coded_kmeans.lloyd.quantization import NUMERIC_KINDS, check_rows, dequantize_centers, quantize_rows
 
 DEFAULT_PRECISION_BITS = 16
@@ -53,6 +53,8 @@ class JobSpec:
         minimum_cluster_size: int = 1,
         feature_names: Sequence[str] = (),
         clip: bool = False,
+        maximum_clipped_fraction: float = DEFAULT_MAXIMUM_CLIPPED_FRACTION,
+        minimum_release_size: int | None = None,
         cutoff: datetime | None = None,
         name: str | None = None,
         required_holders: Sequence[str] = (),
@@ -69,6 +71,8 @@ class JobSpec:
             raise InvalidInputError(
                 f"initial_centers must have shape (cluster_count, feature_count), got {centers.shape}"
             )
+        if minimum_release_size is not None:
+            minimum_release_size = _convert_integer("minimum_release_size", minimum_release_size)
         parameters = JobParameters(
             cluster_count=len(centers) if cluster_count is None else _convert_integer("cluster_count", cluster_count),
             iteration_count=_convert_integer("iteration_count", iteration_count),
@@ -78,6 +82,8 @@ class JobSpec:
             minimum_cluster_size=_convert_integer("minimum_cluster_size", minimum_cluster_size),
             feature_names=_convert_value("feature_names", feature_names, tuple[str, ...], "a list of strings"),
             clip=_convert_value("clip", clip, bool, "a boolean"),
+            maximum_clipped_fraction=_convert_number("maximum_clipped_fraction", maximum_clipped_fraction),
+            minimum_release_size=minimum_release_size,
         )
         check_parameters(parameters)
         if len(centers) != parameters.cluster_count:
@@ -98,7 +104,7 @@ class JobSpec:
             raise InvalidInputError(
                 f"cutoff must be a date and time with a UTC offset, such as 2027-03-01T01:00:00Z, got {cutoff}"
             )
-        window_hours = _convert_value("window_hours", window_hours, float, "a number")
+        window_hours = _convert_number("window_hours", window_hours)
         maximum_hours = MAXIMUM_WINDOW_SECONDS / 3600
         if not 0 < window_hours <= maximum_hours:
             raise InvalidInputError(f"window_hours must be positive and at most {maximum_hours:g}, got {window_hours}")
@@ -117,6 +123,8 @@ class JobFile(msgspec.Struct, forbid_unknown_fields=True):
     minimum_cluster_size: int = 1
     feature_names: tuple[str, ...] = ()
     clip: bool = False
+    maximum_clipped_fraction: float = DEFAULT_MAXIMUM_CLIPPED_FRACTION
+    minimum_release_size: int | None = None
     cutoff: datetime | None = None
     name: str | None = None
     required_holders: tuple[str, ...] = ()
@@ -182,6 +190,10 @@ def _convert_integer(name: str, value: object) -> int:
     if isinstance(value, bool) or not isinstance(value, int | np.integer):
         raise InvalidInputError(f"{name} must be an integer, got {value!r}")
     return int(value)
+
+
+def _convert_number(name: str, value: object) -> float:
+    return float(_convert_value(name, value.item() if isinstance(value, np.generic) else value, float, "a number"))
 
 
 def _convert_array(name: str, values: ArrayLike) -> NDArray[np.generic]:

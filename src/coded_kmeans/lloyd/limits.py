@@ -26,14 +26,19 @@ def check_parameters(parameters: JobParameters) -> None:
         ("feature_count", parameters.feature_count, MAX_FEATURE_COUNT),
         ("iteration_count", parameters.iteration_count, MAX_ITERATION_COUNT),
         ("minimum_cluster_size", parameters.minimum_cluster_size, MAX_MINIMUM_CLUSTER_SIZE),
+        ("minimum_release_size", parameters.minimum_release_size, MAX_MINIMUM_CLUSTER_SIZE),
     ):
-        if not 1 <= value <= maximum:
+        if value is not None and not 1 <= value <= maximum:
             raise InvalidInputError(f"{name} must be between 1 and {maximum}, got {value}")
     if parameters.cluster_count * parameters.feature_count > MAX_CENTER_VALUE_COUNT:
         raise InvalidInputError(
             f"cluster_count * feature_count must be at most {MAX_CENTER_VALUE_COUNT}, got "
             f"{parameters.cluster_count} * {parameters.feature_count}: "
             f"use cluster_count <= {MAX_CENTER_VALUE_COUNT // parameters.feature_count}"
+        )
+    if not 0 <= parameters.maximum_clipped_fraction <= 1:
+        raise InvalidInputError(
+            f"maximum_clipped_fraction must be between 0 and 1, got {parameters.maximum_clipped_fraction}"
         )
     if parameters.precision_bits < 1:
         raise InvalidInputError(f"precision_bits must be at least 1, got {parameters.precision_bits}")

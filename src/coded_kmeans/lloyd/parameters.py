@@ -2,6 +2,8 @@
 
 import msgspec
 
+DEFAULT_MAXIMUM_CLIPPED_FRACTION = 0.01
+
 
 class JobParameters(msgspec.Struct, frozen=True, kw_only=True):
     cluster_count: int
@@ -18,6 +20,8 @@ class JobParameters(msgspec.Struct, frozen=True, kw_only=True):
     """Whether a finite value outside its bounds is replaced by the nearest bound instead of being refused."""
     minimum_release_size: int | None = None
     """A center that was computed from fewer rows is withheld from the holders. None selects `get_release_size`."""
+    maximum_clipped_fraction: float = DEFAULT_MAXIMUM_CLIPPED_FRACTION
+    """With `clip`, an upload is refused if a larger fraction of the values of any one feature is clipped."""
 
     @property
     def feature_count(self) -> int:

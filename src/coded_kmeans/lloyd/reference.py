@@ -34,9 +34,14 @@ class Reference:
 
     `assign` and `compute_totals` do not modify the instance, so threads may call them concurrently. They refuse rows
     that would break exactness; use `check_rows` for an error that names the row and the column.
+
+    `is_withheld`, of shape (k,), marks the centers that were last recomputed from fewer rows than
+    `parameters.get_release_size(holder_count)`. It does not affect Lloyd; holders see only the `released_` centers.
     """
 
-    def __init__(self, parameters: JobParameters, initial_centers: NDArray[Any]) -> None:
+    def __init__(self, parameters: JobParameters, initial_centers: NDArray[Any], *, holder_count: int = 2) -> None:
+        self._release_size = parameters.get_release_size(holder_count)
+        self.is_withheld: NDArray[np.bool_] = np.zeros(parameters.cluster_count, bool)
         self._max_coordinate = (1 << parameters.precision_bits) - 1
         self._lower_bounds = np.array(parameters.lower_bounds, np.float64)
         self._clip_bounds = (parameters.lower_bounds, parameters.upper_bounds) if parameters.clip else None
@@ -54,6 +59,16 @@ class Reference:
     @property
     def centers(self) -> NDArray[np.float64]:
         return self._lower_bounds + self.quantized_centers * self._step
+
+    @property
+    def released_centers(self) -> NDArray[np.float64]:
+        """`centers` with NaN in the withheld rows."""
+        return np.where(self.is_withheld[:, np.newaxis], np.nan, self.centers)
+
+    @property
+    def released_quantized_centers(self) -> NDArray[np.int64]:
+        """`quantized_centers` with -1 in the withheld rows."""
+        return np.where(self.is_withheld[:, np.newaxis], -1, self.quantized_centers)
 
     def assign(self, rows: NDArray[Any]) -> NDArray[np.int32]:
         """Return the index of each row's nearest center. Ties go to the lowest index."""
@@ -77,7 +92,9 @@ class Reference:
             raise InvalidInputError(f"the sums of {counts.max()} rows overflow int64: lower precision_bits")
         quotients, remainders = np.divmod(sums, np.maximum(counts, 1))
         means = quotients + (2 * remainders >= counts)
-        self.quantized_centers = np.where(counts >= self._minimum_cluster_size, means, self.quantized_centers)
+        is_recomputed = counts >= self._minimum_cluster_size
+        self.quantized_centers = np.where(is_recomputed, means, self.quantized_centers)
+        self.is_withheld = np.where(is_recomputed[:, 0], counts[:, 0] < self._release_size, self.is_withheld)
 
     def run_iteration(self, chunks: Iterable[NDArray[Any]]) -> None:
         """Make one pass over `chunks` and update the centers. At most one chunk per thread, plus one, is in memory."""

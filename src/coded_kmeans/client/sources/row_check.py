@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from coded_kmeans.client.sources.row_source import RowSource
-from coded_kmeans.client.sources.scanned_rows import count_clipped_values, read_quantized_chunks
+from coded_kmeans.client.sources.scanned_rows import UploadScan
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.quantization import quantize_rows
 
@@ -31,18 +31,16 @@ class RowCheck:
     features: list[FeatureUsage]
 
 
-def check_sources(sources: Sequence[RowSource], parameters: JobParameters) -> RowCheck:
+def check_sources(
+    sources: Sequence[RowSource], parameters: JobParameters, *, allow_duplicate: bool = False
+) -> RowCheck:
     feature_count = parameters.feature_count
     level_bits = min(parameters.precision_bits, MAXIMUM_TABLE_BITS - (feature_count - 1).bit_length())
     is_used = np.zeros((feature_count, 1 << level_bits), bool)
-    clipped_counts = np.zeros(feature_count, np.int64)
-    row_counts = dict.fromkeys((source.name for source in sources), 0)
-    for source in sources:
-        for rows, quantized_rows in read_quantized_chunks([source], parameters):
-            is_used[np.arange(feature_count), quantized_rows >> (parameters.precision_bits - level_bits)] = True
-            clipped_counts += count_clipped_values(rows, parameters)
-            row_counts[source.name] += len(rows)
+    scan = UploadScan(sources, parameters, allow_duplicate=allow_duplicate)
+    for quantized_rows in scan.read_chunks():
+        is_used[np.arange(feature_count), quantized_rows >> (parameters.precision_bits - level_bits)] = True
     names = parameters.feature_names or map(str, range(feature_count))
     available_counts = quantize_rows(np.array([parameters.upper_bounds]), parameters, "upper_bounds")[0] + 1
-    counts = available_counts.tolist(), is_used.sum(axis=1).tolist(), clipped_counts.tolist()
-    return RowCheck(row_counts, list(map(FeatureUsage, names, *counts)))
+    counts = available_counts.tolist(), is_used.sum(axis=1).tolist(), scan.clipped_counts.tolist()
+    return RowCheck(scan.row_counts, list(map(FeatureUsage, names, *counts)))

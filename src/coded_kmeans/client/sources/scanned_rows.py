@@ -34,6 +34,62 @@ class RowHasher:
         return self._hasher.digest()
 
 
+class UploadScan:
+    """One pass that applies the rules of an upload. The counts are complete once `read_chunks` is exhausted.
+
+    It refuses an invalid value, an upload without rows, a feature with more than `maximum_clipped_fraction` of its
+    values clipped and, unless `allow_duplicate` is set, two sources with the same quantized rows.
+    """
+
+    def __init__(
+        self, sources: Sequence[RowSource], parameters: JobParameters, *, allow_duplicate: bool = False
+    ) -> None:
+        self._sources, self._parameters = sources, parameters
+        self._is_comparing_sources = len(sources) > 1 and not allow_duplicate
+        self.row_counts = dict.fromkeys((source.name for source in sources), 0)
+        self.clipped_counts = np.zeros(parameters.feature_count, np.int64)
+
+    @property
+    def row_count(self) -> int:
+        return sum(self.row_counts.values())
+
+    def read_chunks(self) -> Iterator[NDArray[np.uint32]]:
+        """Yield the quantized rows."""
+        names_by_digest: dict[bytes, str] = {}
+        for source in self._sources:
+            hasher, digest = RowHasher(), None
+            for rows, quantized_rows in read_quantized_chunks([source], self._parameters):
+                self.row_counts[source.name] += len(rows)
+                if self._parameters.clip:
+                    self.clipped_counts += _count_clipped_values(rows, self._parameters)
+                if self._is_comparing_sources:
+                    digest = hasher.add_rows(quantized_rows)
+                yield quantized_rows
+            if digest in names_by_digest:
+                raise InvalidInputError(
+                    f"{names_by_digest[digest]} and {source.name} have the same rows, which would count twice; "
+                    "remove one, or pass --allow-duplicate (allow_duplicate=True) if they are different records"
+                )
+            if digest:
+                names_by_digest[digest] = source.name
+        if self.row_count == 0:
+            raise InvalidInputError(f"{format_source_names(self._sources)}: there are no rows")
+        self._check_clipped_fraction()
+
+    def _check_clipped_fraction(self) -> None:
+        parameters, fractions = self._parameters, self.clipped_counts / self.row_count
+        if excess_count := np.count_nonzero(fractions > parameters.maximum_clipped_fraction):
+            index = int(fractions.argmax())
+            feature = repr(parameters.feature_names[index]) if parameters.feature_names else f"{index} (0-based index)"
+            raise InvalidInputError(
+                f"{format_source_names(self._sources)}: feature {feature} has {self.clipped_counts[index]} of "
+                f"{self.row_count} values outside its bounds [{parameters.lower_bounds[index]}, "
+                f"{parameters.upper_bounds[index]}], a fraction of {fractions[index]:.4g}, and the job's "
+                f"maximum_clipped_fraction is {parameters.maximum_clipped_fraction} ({excess_count} of "
+                f"{parameters.feature_count} features exceed it); check that the values are scaled as the job expects"
+            )
+
+
 @dataclass(frozen=True)
 class ScannedRows:
     sources: Sequence[RowSource]
@@ -41,24 +97,22 @@ class ScannedRows:
     row_count: int
     clipped_value_count: int
     digests: list[bytes] = field(repr=False)
-    """The digest at the end of each chunk."""
+    """The digest at the end of each chunk. The last one depends on no name and on no chunk or file boundary."""
 
     @classmethod
-    async def scan_sources(cls, sources: Sequence[RowSource], parameters: JobParameters) -> Self:
-        """Validate, count and hash every row."""
-        hasher = RowHasher()
-        summaries = (
-            (len(rows), int(count_clipped_values(rows, parameters).sum()), hasher.add_rows(quantized_rows))
-            for rows, quantized_rows in read_quantized_chunks(sources, parameters)
-        )
-        row_count, clipped_value_count, digests = 0, 0, []
-        while (summary := await asyncio.to_thread(lambda: next(summaries, None))) is not None:
-            row_count += summary[0]
-            clipped_value_count += summary[1]
-            digests.append(summary[2])
-        if row_count == 0:
-            raise InvalidInputError(f"{format_source_names(sources)}: there are no rows")
-        return cls(sources, parameters, row_count, clipped_value_count, digests)
+    async def scan_sources(
+        cls, sources: Sequence[RowSource], parameters: JobParameters, *, allow_duplicate: bool = False
+    ) -> Self:
+        """Validate, count and hash every row. See `UploadScan` for the refusals."""
+        hasher, scan, digests = RowHasher(), UploadScan(sources, parameters, allow_duplicate=allow_duplicate), []
+        chunk_digests = map(hasher.add_rows, scan.read_chunks())
+        while (digest := await asyncio.to_thread(lambda: next(chunk_digests, None))) is not None:
+            digests.append(digest)
+        return cls(sources, parameters, scan.row_count, int(scan.clipped_counts.sum()), digests)
+
+    def compute_content_fingerprint(self, key: bytes, job_id: str) -> str:
+        """Return a MAC of the quantized rows that, unlike `compute_fingerprint`, is independent of the upload name."""
+        return compute_mac(key, "content", job_id, self.digests[-1])
 
     def read_segments(self, segment_row_count: int) -> Iterator[NDArray[np.uint32]]:
         """Yield the quantized rows again, raising before the first segment that differs from the scan.
@@ -76,6 +130,11 @@ class ScannedRows:
             yield chunk[1]
 
 
+def count_upload_rows(sources: Sequence[RowSource], parameters: JobParameters) -> int:
+    """Return the row count of `sources`, or raise what their upload would raise."""
+    return sum(map(len, UploadScan(sources, parameters).read_chunks()))
+
+
 def get_chunk_row_count(parameters: JobParameters) -> int:
     return min(CHUNK_VALUE_COUNT // parameters.feature_count, MAXIMUM_CHUNK_ROW_COUNT)
 
@@ -91,10 +150,8 @@ def read_quantized_chunks(
             row_index += len(rows)
 
 
-def count_clipped_values(rows: NDArray[Any], parameters: JobParameters) -> NDArray[np.int64]:
+def _count_clipped_values(rows: NDArray[Any], parameters: JobParameters) -> NDArray[np.int64]:
     """Return the count for each feature of the valid `rows`."""
-    if not parameters.clip:
-        return np.zeros(parameters.feature_count, np.int64)
     is_clipped = (rows < np.array(parameters.lower_bounds)) | (rows > np.array(parameters.upper_bounds))
     return np.asarray(is_clipped.sum(axis=0), np.int64)
 
