@@ -2,6 +2,7 @@ import asyncio
 
 import pytest
 
+from coded_kmeans.net import connection as tls_connection
 from coded_kmeans.net import mesh
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.mesh import Mesh
@@ -10,13 +11,13 @@ from coded_kmeans.net.mesh import Mesh
 class Worker:
     def __init__(self, harness, index, addresses):
         self.frames = []
-        self.accepted_count = 0
+        self.accepted = []
         self.address = addresses[index]
         self.network = harness.create_network("worker", str(index))
         self.mesh = Mesh(self.network, index, addresses, lambda *frame: self.frames.append(frame))
 
     def accept_connection(self, connection):
-        self.accepted_count += 1
+        self.accepted.append(connection)
         self.mesh.accept(connection)
 
     def close(self):
@@ -53,17 +54,19 @@ def test_all_to_all_uses_one_connection_per_pair(harness, monkeypatch):
             assert sorted(worker.frames) == [(sender, b"header", bytes([sender, index])) for sender in range(5)]
             assert worker.mesh.get_connected_peers() == [peer for peer in range(5) if peer != index]
             assert worker.mesh.sent_bytes == 4 * (8 + 6 + 2)
-        assert sum(worker.accepted_count for worker in workers) == 10
+        assert sum(len(worker.accepted) for worker in workers) == 10
 
 
-def test_frames_wait_for_a_late_peer_unless_discarded(harness):
+def test_frames_wait_for_a_late_peer_unless_discarded(harness, caplog):
+    caplog.set_level("DEBUG", mesh.__name__)
+
     @harness.run_test
     async def _():
         addresses = [harness.reserve_address() for _ in range(2)]
         sender = await start_worker(harness, 0, addresses)
         for key in (b"a", b"b", b"c"):
             sender.mesh.send(1, key, b"", key)
-        await asyncio.sleep(0.1)
+        await harness.wait_until(lambda: "cannot connect to worker 1" in caplog.text)
         sender.mesh.discard(b"b")
         receiver = await start_worker(harness, 1, addresses)
         await harness.wait_until(lambda: len(receiver.frames) == 2)
@@ -86,6 +89,50 @@ def test_sent_bytes_excludes_frames_discarded_from_a_connection(harness):
         await harness.wait_until(lambda: (1, b"last", b"") in receiver.frames)
         assert len(receiver.frames) < 50
         assert sender.mesh.sent_bytes == sum(8 + len(header) + len(payload) for _, header, payload in receiver.frames)
+
+
+@pytest.mark.parametrize("sender_indexes", [(0,), (1,), (0, 1)])
+def test_connection_is_replaced_before_its_key_limit_without_losing_a_frame(harness, monkeypatch, sender_indexes):
+    monkeypatch.setattr(mesh, "REPLACEMENT_BYTES", 2**20)
+    monkeypatch.setattr(mesh, "MAXIMUM_REDIAL_DELAY_SECONDS", 0.05)
+
+    @harness.run_test
+    async def _():
+        _, workers = await start_workers(harness, 2)
+        workers[1].mesh.maintain([0])
+        await harness.wait_until(workers[0].mesh.get_connected_peers)
+        headers = []
+        while len(workers[0].accepted) < 5:
+            # Each burst exceeds the socket buffers, so frames are queued on a connection while it is replaced.
+            for _ in range(100):
+                headers.append(len(headers).to_bytes(4))
+                for index in sender_indexes:
+                    workers[index].mesh.send(1 - index, headers[-1], bytes(100_000))
+            await harness.wait_until(
+                lambda: all(len(workers[1 - i].frames) > len(headers) - 90 for i in sender_indexes)
+            )
+        await harness.wait_until(lambda: all(len(workers[1 - i].frames) >= len(headers) for i in sender_indexes))
+        for index in sender_indexes:
+            assert sorted(header for _, header, _ in workers[1 - index].frames) == headers
+        await harness.wait_until(lambda: sum(not each.is_closed for each in workers[0].accepted) == 1)
+        assert workers[1].accepted == []
+
+
+def test_connection_that_cannot_be_replaced_stays_in_use_until_its_key_limit(harness, monkeypatch):
+    monkeypatch.setattr(mesh, "REPLACEMENT_BYTES", 1000)
+    monkeypatch.setattr(tls_connection, "MAXIMUM_CONNECTION_BYTES", 10_500)
+
+    @harness.run_test
+    async def _():
+        _, (receiver, sender) = await start_workers(harness, 2)
+        sender.mesh.maintain([0])
+        await harness.wait_until(sender.mesh.get_connected_peers)
+        receiver.listener.close()
+        for frame_count in range(1, 11):
+            sender.mesh.send(0, b"", bytes(1000))
+            await harness.wait_until(lambda count=frame_count: len(receiver.frames) == count)
+        sender.mesh.send(0, b"", bytes(1000))
+        assert sender.mesh.get_connected_peers() == []
 
 
 @pytest.mark.parametrize("restarted_index", [0, 1])
@@ -142,5 +189,5 @@ def test_peer_that_closes_each_connection_is_redialed_with_backoff(harness):
         closing_worker.mesh.close()
         worker.mesh.maintain([0])
         start_time = asyncio.get_running_loop().time()
-        await harness.wait_until(lambda: closing_worker.accepted_count >= 5)
+        await harness.wait_until(lambda: len(closing_worker.accepted) >= 5)
         assert asyncio.get_running_loop().time() - start_time > 0.7

@@ -1,12 +1,16 @@
 import asyncio
 import os
 import signal
+import socket
 import ssl
 import sys
+import time
 import weakref
+from pathlib import Path
 
 import numpy as np
 import pytest
+from cryptography import x509
 
 from coded_kmeans.cluster.certificates import CertificateAuthority
 from coded_kmeans.errors import (
@@ -16,14 +20,16 @@ from coded_kmeans.errors import (
     RefusedError,
     UnavailableError,
 )
-from coded_kmeans.net import handshake, tls
+from coded_kmeans.net import connection, handshake, tls
 from coded_kmeans.net.connection import CHUNK_BYTES, MAXIMUM_CLIENT_PAYLOAD_BYTES
 from coded_kmeans.net.framing import FRAME_PREFIX, encode_frame
 from coded_kmeans.net.handshake import PREAMBLE, PREAMBLE_MAGIC, PROTOCOL_VERSION
 from coded_kmeans.net.interface import MAXIMUM_PAYLOAD_BYTES, Identity
+from coded_kmeans.net.peer_certificates import compute_identity_revocation_id, compute_key_revocation_id
 from coded_kmeans.net.tls import TlsNetwork, create_ssl_context, parse_address
 
 SERVER = Identity("worker", "0")
+TCP_REPAIR = 19
 VALID_PREAMBLE = PREAMBLE.pack(PREAMBLE_MAGIC, PROTOCOL_VERSION)
 ECHO_SERVER = """
 import asyncio, sys
@@ -95,7 +101,7 @@ def test_close_callback_runs_once_on_each_side_and_never_synchronously(harness):
             client.connection.send(b"header")
         client.connection.send(b"header")
         assert (client.close_count, server.close_count, client.connection.queued_bytes) == (0, 0, 0)
-        await asyncio.sleep(0.05)
+        await harness.wait_until(lambda: client.close_count and server.close_count)
         assert (client.close_count, server.close_count) == (1, 1)
 
 
@@ -113,8 +119,8 @@ def test_callback_exception_closes_the_connection_without_logging_its_message(ha
 
 def test_paused_peer_stays_connected_and_its_frames_can_be_discarded(harness, monkeypatch):
     # An unanswered keepalive probe would close the connection after 2 seconds.
-    for option in ("TCP_KEEPIDLE", "TCP_KEEPINTVL", "TCP_KEEPCNT"):
-        monkeypatch.setitem(tls._TCP_OPTIONS, option, 1)
+    for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL, socket.TCP_KEEPCNT):
+        monkeypatch.setitem(tls.TCP_OPTIONS, option, 1)
 
     @harness.run_test
     async def _():
@@ -167,6 +173,82 @@ def test_oversized_frame_closes_the_connection(harness, role, stream):
         server = harness.start_endpoint(await accepted.get())
         await read_until_closed(reader)
         assert (server.frames, server.connection.is_closed) == ([], True)
+
+
+def test_connection_closes_before_its_key_reaches_the_usage_limit(harness, monkeypatch, caplog):
+    assert connection.MAXIMUM_CONNECTION_BYTES < 2**24.5 * 2**14
+    monkeypatch.setattr(connection, "MAXIMUM_CONNECTION_BYTES", 10_500)
+
+    @harness.run_test
+    async def _():
+        client, server = map(harness.start_endpoint, await harness.connect_pair())
+        for _ in range(11):
+            client.connection.send(b"", bytes(1000))
+        await harness.wait_until(lambda: client.close_count and server.close_count)
+        assert len(server.frames) == 10
+        assert "usage limit" in caplog.text
+
+
+@pytest.mark.parametrize("revoked_side", ["client", "server"])
+@pytest.mark.parametrize("id_index", [0, 1], ids=["key", "identity"])
+def test_revocation_closes_and_refuses_connections(harness, revoked_side, id_index):
+    @harness.run_test
+    async def _():
+        identities = {"client": Identity("holder", "a"), "server": SERVER}
+        client, server = (harness.create_network(*identity) for identity in identities.values())
+        address, accepted = harness.reserve_address(), []
+        harness.resources.append(
+            await server.listen(address, lambda peer: accepted.append(harness.start_endpoint(peer)))
+        )
+        outbound = harness.start_endpoint(await client.connect(address, SERVER))
+        await harness.wait_until(lambda: accepted)
+        role, name = identity = identities[revoked_side]
+        certificate = x509.load_pem_x509_certificate((harness.directory / f"{role}-{name}.pem").read_bytes())
+        ids = compute_key_revocation_id(certificate.serial_number), compute_identity_revocation_id(identity)
+
+        (client if revoked_side == "server" else server).peer_certificates.add_revocations([ids[id_index]])
+        await harness.wait_until(lambda: outbound.close_count and accepted[0].close_count)
+        with pytest.raises(PermissionDeniedError, match="is revoked"):
+            await client.connect(address, SERVER)
+        assert len(accepted) == 1
+
+
+def test_socket_options_do_not_depend_on_the_constants_of_python(harness, monkeypatch):
+    monkeypatch.delattr(socket, "TCP_NOTSENT_LOWAT", raising=False)
+
+    @harness.run_test
+    async def _():
+        for each in await harness.connect_pair():
+            assert each._socket.getsockopt(socket.IPPROTO_TCP, tls.TCP_NOTSENT_LOWAT) == 256 * 2**10
+
+
+def test_retransmission_timeout_is_limited_per_socket_and_not_per_host(harness):
+    assert "rto_max" not in (Path(__file__).parents[2] / "deploy/90-coded-kmeans.conf").read_text()
+    if not Path("/proc/sys/net/ipv4/tcp_rto_max_ms").exists():
+        pytest.skip("TCP_RTO_MAX_MS needs Linux 6.15")
+
+    @harness.run_test
+    async def _():
+        for each in await harness.connect_pair():
+            assert each._socket.getsockopt(socket.IPPROTO_TCP, tls.TCP_RTO_MAX_MS) == 5000
+
+
+def test_idle_connection_to_a_rebooted_host_closes_at_the_first_keepalive_probe(harness):
+    @harness.run_test
+    async def _():
+        client, server = await harness.connect_pair("holder")
+        client = harness.start_endpoint(client)
+        # A delayed acknowledgement of the preamble would reveal the loss before the first probe.
+        client.connection._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)
+        try:
+            # In repair mode, `close` sends no packet, as after a power loss.
+            server._socket.setsockopt(socket.IPPROTO_TCP, TCP_REPAIR, 1)
+        except PermissionError:
+            pytest.skip("TCP_REPAIR needs CAP_NET_ADMIN")
+        server.close()
+        start_time = time.monotonic()
+        await harness.wait_until(lambda: client.close_count)
+        assert 1 < time.monotonic() - start_time < 15
 
 
 def test_truncated_frame_is_not_delivered(harness):

@@ -142,7 +142,7 @@ def _open_database(path: Path) -> sqlite3.Connection:
     # The switch to WAL ignores the busy timeout, so processes take turns to open the file.
     with path.with_name(path.name + ".lock").open("a") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
-        connection = sqlite3.connect(path, _BUSY_TIMEOUT_SECONDS, isolation_level=None, check_same_thread=False)
+        connection = sqlite3.connect(path, timeout=_BUSY_TIMEOUT_SECONDS, isolation_level=None, check_same_thread=False)
         try:
             [(version,)] = connection.execute("PRAGMA user_version")
             if version > SCHEMA_VERSION:

@@ -15,7 +15,7 @@ from typing import NamedTuple
 from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.net.diagnostics import describe_exception
 from coded_kmeans.net.framing import FrameParser, encode_frame
-from coded_kmeans.net.interface import MAXIMUM_PAYLOAD_BYTES, Buffer, Identity
+from coded_kmeans.net.interface import MAXIMUM_CONNECTION_BYTES, MAXIMUM_PAYLOAD_BYTES, Buffer, Identity
 
 MAXIMUM_CLIENT_PAYLOAD_BYTES = 32 * 2**20
 """The payload limit for frames from holders and administrators."""
@@ -51,6 +51,7 @@ class TlsConnection:
         self._queue: deque[tuple[Hashable, bytes]] = deque()
         self._queue_bytes = 0
         self._is_write_pending = False
+        self._encrypted_bytes = 0
 
     @property
     def queued_bytes(self) -> int:
@@ -125,6 +126,10 @@ class TlsConnection:
                 written_bytes = self._ssl_object.write(self._plaintext[:CHUNK_BYTES])
                 self._plaintext = _remove_prefix(self._plaintext, written_bytes)
                 self._ciphertext = self._outgoing.read()
+                self._encrypted_bytes += len(self._ciphertext)
+                if self._encrypted_bytes > MAXIMUM_CONNECTION_BYTES:
+                    logger.warning("closing the connection to %s %r: its TLS key reached its usage limit", *self.peer)
+                    raise ConnectionAbortedError
             flags = socket.MSG_MORE if self._plaintext else 0  # Fills segments that are larger than a chunk.
             self._ciphertext = _remove_prefix(self._ciphertext, self._socket.send(self._ciphertext, flags))
         return True

@@ -17,7 +17,7 @@ from coded_kmeans.net.connection import TlsConnection, TlsSession
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import PeerCertificate, PeerCertificates
 
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 PREAMBLE = struct.Struct("<4sI")
 PREAMBLE_MAGIC = b"CKMS"
 REVOKED_MAGIC = b"CKMR"
@@ -85,9 +85,10 @@ async def _exchange_preambles(session: TlsSession, address: str, is_peer_revoked
     own_preamble = PREAMBLE.pack(REVOKED_MAGIC if is_peer_revoked else PREAMBLE_MAGIC, PROTOCOL_VERSION)
     if not session.ssl_object.server_side:
         session.ssl_object.write(own_preamble)
+        if is_peer_revoked:  # The server closes the connection without an answer.
+            await _flush_output(session)
+            return
     peer_preamble = await _run_operation(session, lambda: session.ssl_object.read(PREAMBLE.size))
-    if is_peer_revoked and not session.ssl_object.server_side:
-        return
     if peer_preamble.startswith(REVOKED_MAGIC):
         raise PermissionDeniedError(f"{address} refused the connection: this process's certificate is revoked")
     if len(peer_preamble) != PREAMBLE.size or not peer_preamble.startswith(PREAMBLE_MAGIC):

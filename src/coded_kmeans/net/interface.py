@@ -1,24 +1,19 @@
 """The network interface that the roles use. `tls.py` implements it on sockets."""
 
 from collections.abc import Callable, Hashable
-from typing import TYPE_CHECKING, Literal, NamedTuple, Protocol, TypeAlias
+from typing import Protocol, TypeAlias
 
-if TYPE_CHECKING:
-    from coded_kmeans.net.peer_certificates import PeerCertificates
+from coded_kmeans.net.identity import Identity as Identity
+from coded_kmeans.net.identity import Role as Role
+from coded_kmeans.net.peer_certificates import PeerCertificates
 
-Role: TypeAlias = Literal["worker", "coordinator", "holder", "admin", "metadata", "monitor"]
 Buffer: TypeAlias = bytes | bytearray | memoryview
 """Contiguous bytes. A memoryview is one-dimensional with format "B"."""
 
 MAXIMUM_HEADER_BYTES = 16 * 2**20
 MAXIMUM_PAYLOAD_BYTES = 256 * 2**20
-
-
-class Identity(NamedTuple):
-    """The subject of a certificate. Workers and coordinators are named by their decimal index."""
-
-    role: Role
-    name: str
+MAXIMUM_CONNECTION_BYTES = 2**38
+"""A connection closes before it sends more than this under one key: RFC 8446 (5.5) allows 2**38.5 for AES-GCM."""
 
 
 class Connection(Protocol):
@@ -58,10 +53,13 @@ class Network(Protocol):
     """One process's access to the network, under its own certificate. Addresses are `host:port`."""
 
     @property
-    def peer_certificates(self) -> "PeerCertificates": ...
+    def peer_certificates(self) -> PeerCertificates: ...
 
     async def listen(self, address: str, on_connection: Callable[[Connection], None]) -> Listener:
         """Accept peers of this cluster. `on_connection` must call `start` or `close`."""
 
     async def connect(self, address: str, expected_peer: Identity) -> Connection:
-        """Raise UnavailableError if nobody answers, PermissionDeniedError if the certificate is not `expected_peer`."""
+        """Raise UnavailableError if nobody answers.
+
+        Raise PermissionDeniedError if the certificate is revoked or is not that of `expected_peer`.
+        """

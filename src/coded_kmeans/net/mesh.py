@@ -4,6 +4,11 @@ A pair of workers normally shares one connection. If it has several, frames are 
 on the newest, because an older one may lead to a process that no longer exists. Frames are ordered only within a
 connection, and those given to a connection that breaks may be lost.
 
+Python's `ssl` cannot update a TLS key, so the worker that dialed a connection replaces it long before
+MAXIMUM_CONNECTION_BYTES, without losing a frame. It dials a new one and then sends DRAIN_REQUEST on the old one.
+The peer answers DRAIN_RESPONSE. Neither side sends data after its marker, so when the response arrives, all frames
+of both directions have been delivered and the old connection is closed.
+
 This module also runs on a simulated `Network`, so it is deterministic and uses only the event loop's clock.
 """
 
@@ -15,7 +20,7 @@ from dataclasses import dataclass, field
 
 from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.net.framing import get_frame_size
-from coded_kmeans.net.interface import Buffer, Connection, Identity, Network
+from coded_kmeans.net.interface import MAXIMUM_CONNECTION_BYTES, Buffer, Connection, Identity, Network
 
 FALLBACK_DIAL_DELAY_SECONDS = 3.0
 """The worker with the higher index dials at once. The other one dials if it has no connection after this delay."""
@@ -23,14 +28,34 @@ MAXIMUM_FALLBACK_DIAL_DELAY_SECONDS = 30.0
 """The delay restarts, up to this limit, whenever another peer connects: an overloaded machine is still handshaking."""
 MINIMUM_REDIAL_DELAY_SECONDS = 0.05
 MAXIMUM_REDIAL_DELAY_SECONDS = 2.0
+REPLACEMENT_BYTES = MAXIMUM_CONNECTION_BYTES // 2
+"""A connection is replaced after frames of this total size, in both directions together."""
+DRAIN_REQUEST, DRAIN_RESPONSE = b"drain?", b"drained"
+"""Reserved headers."""
 
 logger = logging.getLogger(__name__)
+
+
+@dataclass(slots=True, eq=False)
+class _Link:
+    connection: Connection
+    is_outbound: bool
+    frame_bytes: int = 0
+    is_draining: bool = False
+
+    @property
+    def needs_replacement(self) -> bool:
+        return self.frame_bytes >= REPLACEMENT_BYTES and self.is_outbound and not self.is_draining
+
+    def send_drain_marker(self, marker: bytes) -> None:
+        self.is_draining = True
+        self.connection.send(marker)
 
 
 @dataclass(slots=True)
 class _Peer:
     index: int
-    connections: list[Connection] = field(default_factory=list)
+    links: list[_Link] = field(default_factory=list)
     """Oldest first."""
     pending_frames: list[tuple[bytes, bytes, Hashable]] = field(default_factory=list)
     """Header, payload and key of the frames that wait for a connection."""
@@ -39,15 +64,20 @@ class _Peer:
     next_dial_time: float = float("-inf")
     redial_delay: float = MINIMUM_REDIAL_DELAY_SECONDS
 
-    def get_connection(self) -> Connection | None:
-        for connection in reversed(self.connections):
-            if not connection.is_closed:
-                return connection
+    def get_link(self) -> _Link | None:
+        """Return the link to send on."""
+        for link in reversed(self.links):
+            if not (link.connection.is_closed or link.is_draining):
+                return link
         return None
 
     @property
     def needs_connection(self) -> bool:
-        return (self.is_maintained or bool(self.pending_frames)) and self.get_connection() is None
+        return (self.is_maintained or bool(self.pending_frames)) and self.get_link() is None
+
+    @property
+    def needs_dial(self) -> bool:
+        return self.needs_connection or any(link.needs_replacement for link in self.links)
 
 
 class Mesh:
@@ -82,7 +112,7 @@ class Mesh:
         if self._is_closed or peer_index == self._own_index or not 0 <= peer_index < len(self._addresses):
             connection.close()
         else:
-            self._add_connection(self._get_peer(peer_index), connection)
+            self._add_link(self._get_peer(peer_index), _Link(connection, is_outbound=False))
 
     def maintain(self, peer_indexes: Iterable[int]) -> None:
         """Keep connections open to these peers from now on, in addition to those of earlier calls."""
@@ -100,35 +130,35 @@ class Mesh:
             self._on_frame(peer_index, header, bytes(payload))
             return
         peer = self._get_peer(peer_index)
-        connection = peer.get_connection()
-        if connection is None:
+        link = peer.get_link()
+        if link is None:
             peer.pending_frames.append((header, bytes(payload), key))
             self._start_dialing(peer)
         else:
-            self.sent_bytes += get_frame_size(header, payload)
-            connection.send(header, payload, key)
+            self.sent_bytes += self._count_frame(peer, link, header, payload)
+            link.connection.send(header, payload, key)
 
     def discard(self, key: Hashable) -> None:
         """Drop the frames that were sent with `key` and are still queued, for all peers."""
         for peer in self._peers.values():
             if peer.pending_frames:
                 peer.pending_frames = [frame for frame in peer.pending_frames if frame[2] != key]
-            for connection in peer.connections:
-                if queued_bytes := connection.queued_bytes:
-                    connection.discard(key)
-                    self.sent_bytes -= queued_bytes - connection.queued_bytes
+            for link in peer.links:
+                if queued_bytes := link.connection.queued_bytes:
+                    link.connection.discard(key)
+                    self.sent_bytes -= queued_bytes - link.connection.queued_bytes
 
     def list_queued_bytes(self) -> list[int]:
         """Return the size of the unsent frames of each peer."""
         return [
-            sum(connection.queued_bytes for connection in peer.connections)
+            sum(link.connection.queued_bytes for link in peer.links)
             + sum(len(payload) for _, payload, _ in peer.pending_frames)
             for peer in self._peers.values()
         ]
 
     def get_connected_peers(self) -> list[int]:
         """Return the sorted indexes of the other workers with an open connection. A paused worker stays connected."""
-        return sorted(index for index, peer in self._peers.items() if peer.get_connection() is not None)
+        return sorted(index for index, peer in self._peers.items() if peer.get_link() is not None)
 
     def close(self) -> None:
         self._is_closed = True
@@ -136,8 +166,8 @@ class Mesh:
         for peer in peers.values():
             if peer.dial_task is not None:
                 peer.dial_task.cancel()
-            for connection in list(peer.connections):
-                connection.close()
+            for link in list(peer.links):
+                link.connection.close()
 
     def _get_peer(self, peer_index: int) -> _Peer:
         peer = self._peers.get(peer_index)
@@ -147,24 +177,44 @@ class Mesh:
             peer = self._peers[peer_index] = _Peer(peer_index)
         return peer
 
-    def _add_connection(self, peer: _Peer, connection: Connection) -> None:
+    def _add_link(self, peer: _Peer, link: _Link) -> None:
         self._last_connect_time = asyncio.get_running_loop().time()
-        peer.connections.append(connection)
-        connection.start(
-            functools.partial(self._on_frame, peer.index), functools.partial(self._remove_connection, peer, connection)
+        peer.links.append(link)
+        link.connection.start(
+            functools.partial(self._receive_frame, peer, link), functools.partial(self._remove_link, peer, link)
         )
+        for old_link in peer.links:
+            if old_link.needs_replacement:
+                old_link.send_drain_marker(DRAIN_REQUEST)
         frames, peer.pending_frames = peer.pending_frames, []
         for frame in frames:
             self.send(peer.index, *frame)
         if not any(other.needs_connection for other in self._peers.values()):
             self._on_connected()
 
-    def _remove_connection(self, peer: _Peer, connection: Connection) -> None:
-        peer.connections.remove(connection)
+    def _remove_link(self, peer: _Peer, link: _Link) -> None:
+        peer.links.remove(link)
         self._start_dialing(peer)
 
+    def _receive_frame(self, peer: _Peer, link: _Link, header: bytes, payload: Buffer) -> None:
+        if header == DRAIN_REQUEST:
+            link.send_drain_marker(DRAIN_RESPONSE)
+        elif header == DRAIN_RESPONSE:
+            link.connection.close()
+        else:
+            self._count_frame(peer, link, header, payload)
+            self._on_frame(peer.index, header, payload)
+
+    def _count_frame(self, peer: _Peer, link: _Link, header: bytes, payload: Buffer) -> int:
+        """Return the frame's size, and start to replace `link` if that is due."""
+        frame_bytes = get_frame_size(header, payload)
+        link.frame_bytes += frame_bytes
+        if link.needs_replacement:
+            self._start_dialing(peer)
+        return frame_bytes
+
     def _start_dialing(self, peer: _Peer) -> None:
-        if not self._is_closed and (peer.dial_task is None or peer.dial_task.done()) and peer.needs_connection:
+        if not self._is_closed and (peer.dial_task is None or peer.dial_task.done()) and peer.needs_dial:
             peer.dial_task = asyncio.create_task(self._dial_until_connected(peer))
 
     async def _dial_until_connected(self, peer: _Peer) -> None:
@@ -177,7 +227,7 @@ class Mesh:
         log_level = logging.WARNING
         while True:
             await asyncio.sleep(max(0.0, peer.next_dial_time - loop.time()))
-            if not peer.needs_connection:
+            if not peer.needs_dial:
                 return
             try:
                 connection = await self._network.connect(
@@ -189,10 +239,10 @@ class Mesh:
                 logger.log(log_level, "cannot connect to worker %d: %s", peer.index, error)
                 log_level = logging.DEBUG
             else:
-                self._add_connection(peer, connection)
+                self._add_link(peer, _Link(connection, is_outbound=True))
             peer.next_dial_time = loop.time() + peer.redial_delay
             peer.redial_delay = min(2 * peer.redial_delay, MAXIMUM_REDIAL_DELAY_SECONDS)
-            if not peer.needs_connection:
+            if not peer.needs_dial:
                 return
 
     async def _wait_for_inbound_connection(self, peer: _Peer) -> None:

@@ -7,10 +7,10 @@ import hashlib
 import ssl
 import weakref
 from collections.abc import Iterable
-from typing import Any, NamedTuple, Self, get_args
+from typing import Any, NamedTuple, Protocol, Self, get_args
 
 from coded_kmeans.errors import PermissionDeniedError
-from coded_kmeans.net.interface import Connection, Identity, Role
+from coded_kmeans.net.identity import Identity, Role
 
 SERIAL_RANDOM_BITS = 64
 """A serial number is a digest of the public key, followed by this many random bits."""
@@ -41,17 +41,24 @@ class PeerCertificate(NamedTuple):
         return cls(identity, revocation_ids, ssl.cert_time_to_seconds(certificate["notAfter"]))
 
 
+class Closable(Protocol):
+    def close(self) -> None: ...
+
+
 class PeerCertificates:
     def __init__(self) -> None:
         self._revocation_ids: set[str] = set()
-        self._certificates: weakref.WeakKeyDictionary[Connection, PeerCertificate] = weakref.WeakKeyDictionary()
+        self._certificates: weakref.WeakKeyDictionary[Closable, PeerCertificate] = weakref.WeakKeyDictionary()
         self._latest: dict[Identity, PeerCertificate] = {}
 
-    def add_connection(self, connection: Connection, certificate: PeerCertificate) -> None:
+    def add_connection(self, connection: Closable, certificate: PeerCertificate) -> None:
         self._certificates[connection] = self._latest[certificate.identity] = certificate
 
     def add_revocations(self, revocation_ids: Iterable[str]) -> None:
-        """Close the connections that `revocation_ids` apply to. A revocation is never removed."""
+        """Close and from now on refuse the inbound and outbound connections that `revocation_ids` apply to.
+
+        Their queued frames are dropped. A revocation is never removed. Call this on the event loop's thread.
+        """
         if new_ids := set(revocation_ids) - self._revocation_ids:
             self._revocation_ids |= new_ids
             for connection, certificate in list(self._certificates.items()):
@@ -61,11 +68,10 @@ class PeerCertificates:
     def is_revoked(self, certificate: PeerCertificate) -> bool:
         return not self._revocation_ids.isdisjoint(certificate.revocation_ids)
 
-    def check_connection(self, connection: Connection) -> None:
+    def check_connection(self, connection: Closable) -> None:
         if (certificate := self._certificates.get(connection)) and self.is_revoked(certificate):
-            raise PermissionDeniedError(
-                f"the certificate of {connection.peer.role} {connection.peer.name!r} is revoked"
-            )
+            role, name = certificate.identity
+            raise PermissionDeniedError(f"the certificate of {role} {name!r} is revoked")
 
     def get_expiry_times(self) -> dict[str, float]:
         """Return the expiry of the certificate that each peer presented last, by `<role> <name>`."""

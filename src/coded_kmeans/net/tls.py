@@ -1,6 +1,7 @@
 """`Network` on TCP sockets with mutual TLS 1.3."""
 
 import asyncio
+import contextlib
 import logging
 import socket
 import ssl
@@ -17,15 +18,21 @@ LISTEN_BACKLOG = 4096
 CONNECT_TIMEOUT_SECONDS = 10.0
 """The limit for the TCP handshake, which the kernel completes even for a paused process."""
 ACCEPT_RETRY_SECONDS = 1.0
-_TCP_OPTIONS = {
-    "TCP_NODELAY": 1,
-    # Keepalive detects a lost host after 60 seconds. The kernel of a paused process answers the probes.
-    "TCP_KEEPIDLE": 20,
-    "TCP_KEEPINTVL": 5,
-    "TCP_KEEPCNT": 8,
+# From <linux/tcp.h>. The `socket` module has only the constants of the headers that Python was built with.
+TCP_NOTSENT_LOWAT = 25
+TCP_RTO_MAX_MS = 44
+TCP_OPTIONS = {
+    socket.TCP_NODELAY: 1,
+    # Keepalive detects a rebooted host with the next probe, and an unreachable one after 60 seconds.
+    # The kernel of a paused process answers the probes.
+    socket.TCP_KEEPIDLE: 5,
+    socket.TCP_KEEPINTVL: 5,
+    socket.TCP_KEEPCNT: 11,
     # Unsent data beyond this size stays in the connection's queue, where it can be discarded.
-    "TCP_NOTSENT_LOWAT": 256 * 2**10,
+    TCP_NOTSENT_LOWAT: 256 * 2**10,
 }
+MAXIMUM_RETRANSMISSION_TIMEOUT_MILLISECONDS = 5000
+"""Bounds the delay after a partition heals. Unacknowledged data then aborts the connection after about 63 seconds."""
 
 logger = logging.getLogger(__name__)
 
@@ -191,6 +198,7 @@ async def _connect_socket(family: int, socket_address: Any) -> socket.socket:
 def _configure_socket(tcp_socket: socket.socket) -> None:
     tcp_socket.setblocking(False)
     tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    for name, value in _TCP_OPTIONS.items():
-        if hasattr(socket, name):
-            tcp_socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+    for option, value in TCP_OPTIONS.items():
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, option, value)
+    with contextlib.suppress(OSError):  # Linux has this option from version 6.15.
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MAX_MS, MAXIMUM_RETRANSMISSION_TIMEOUT_MILLISECONDS)
