@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import psutil
 
-from coded_kmeans.cli.job_status import list_progress_rows
+from coded_kmeans.cli.output.job_status import list_progress_rows
 from coded_kmeans.cluster.enrollment import create_requests, install_certificates, sign_requests
 from coded_kmeans.cluster.launcher import LocalCluster
 from coded_kmeans.net.handshake import PROTOCOL_VERSION

@@ -14,13 +14,16 @@ from coded_kmeans.api.upload_requests import UploadReceipt, UploadRequest
 from coded_kmeans.lloyd.parameters import JobParameters
 
 JobState: TypeAlias = Literal["open", "running", "paused", "succeeded", "failed", "cancelled"]
-TaskKind: TypeAlias = Literal["assign", "gather", "update", "scatter"]
+TaskKind: TypeAlias = Literal["assign", "gather", "update", "scatter", "validate"]
 IDENTIFIER_PATTERN = r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}"
 IDENTIFIER_RULE = "1 to 64 ASCII letters, digits, '_', '.' or '-', starting with a letter or digit"
 HolderName: TypeAlias = Annotated[str, msgspec.Meta(pattern=rf"\A{IDENTIFIER_PATTERN}\Z")]
 HolderNames: TypeAlias = Annotated[tuple[HolderName, ...], msgspec.Meta(max_length=1024)]
 JobName: TypeAlias = Annotated[str, msgspec.Meta(pattern=rf"\A(?![0-9A-Fa-f]{{16}}\Z){IDENTIFIER_PATTERN}\Z")]
 """Never a job id, so one argument can be either."""
+LATEST_JOB_NAME = "latest"
+JobCursor: TypeAlias = tuple[float, str]
+"""The `created_at` and `job_id` of a job. It remains valid if that job is deleted."""
 DEFAULT_WINDOW_SECONDS = 4 * 3600.0
 MAXIMUM_WINDOW_SECONDS = 365 * 86400.0
 
@@ -62,13 +65,28 @@ class JobStatus(Message, frozen=True, kw_only=True):
     """E of the job's shares."""
 
 
+class FindJob(Message, frozen=True):
+    """Answered by FoundJob: the newest job that has `name`. LATEST_JOB_NAME means the newest job if none has it."""
+
+    name: JobName
+
+
+class FoundJob(Message, frozen=True):
+    job_id: JobId
+
+
 class ListJobs(Message, frozen=True):
     """Answered by JobList."""
+
+    after: JobCursor | None = None
+    """The `next_cursor` of the previous page."""
 
 
 class JobList(Message, frozen=True):
     jobs: tuple[JobStatus, ...]
-    """Oldest first."""
+    """One page, oldest first."""
+    next_cursor: JobCursor | None = None
+    """None on the last page."""
 
 
 class LocateResult(Message, frozen=True):
@@ -144,7 +162,7 @@ class TaskList(Message, frozen=True):
     tasks: tuple[TaskTiming, ...]
 
 
-JobQuery: TypeAlias = GetJobStatus | ListJobs | LocateResult | ListTasks
+JobQuery: TypeAlias = GetJobStatus | FindJob | ListJobs | LocateResult | ListTasks
 CoordinatorRequest: TypeAlias = (
     JobQuery | UploadRequest | CreateJob | ChangeJob | GetClusterStatus | ReplaceWorker | AddRevocations
 )

@@ -1,23 +1,30 @@
-"""Measurement of one verified job on a running cluster. It needs only profiles, so the cluster may be remote."""
+"""The phases of `benchmark`, with their progress on stderr. `measure_job` needs only the profiles of a cluster."""
 
 import time
-from collections.abc import Callable, Set
+from collections.abc import Callable
 from contextlib import AbstractContextManager, nullcontext
 from pathlib import Path
 from typing import Any
 
-from coded_kmeans.api.worker_requests import WorkerMetrics
-from coded_kmeans.cli.benchmark_report import EMPTY_METRICS, summarize_tasks, summarize_workers
-from coded_kmeans.cli.comparison import compare_with_reference
-from coded_kmeans.cli.holders import ADMINISTRATOR_PROFILE_NAME, create_holders, download_all, seal_and_wait, upload_all
-from coded_kmeans.cli.output import read_json
+import psutil
+
+from coded_kmeans.cli.output.progress import show_progress
 from coded_kmeans.client.job_file import JobSpec
 from coded_kmeans.client.sync_client import Client
 from coded_kmeans.client.synthetic import SyntheticData
-from coded_kmeans.errors import RefusedError
-
-METRICS_TIMEOUT_SECONDS = 30.0
-METRICS_POLL_SECONDS = 0.2
+from coded_kmeans.errors import InvalidInputError
+from coded_kmeans.evaluation.comparison import compare_with_reference
+from coded_kmeans.evaluation.holders import (
+    ADMINISTRATOR_PROFILE_NAME,
+    create_holders,
+    download_all,
+    seal_and_wait,
+    upload_all,
+)
+from coded_kmeans.evaluation.local_cluster import LocalClusterOptions
+from coded_kmeans.evaluation.metrics import collect_metrics
+from coded_kmeans.evaluation.pauses import PauseSchedule
+from coded_kmeans.evaluation.reports import summarize_tasks, summarize_workers
 
 
 def measure_job(
@@ -38,7 +45,7 @@ def measure_job(
         cluster = client.get_cluster_status()
         job_id = client.create_job(job)
         upload_started_at = time.monotonic()
-        upload_all(holders, job_id)
+        upload_all(holders, job_id, show_progress)
         upload_seconds = time.monotonic() - upload_started_at
 
         initial_metrics = collect_metrics(client, cluster.worker_indexes)
@@ -46,15 +53,15 @@ def measure_job(
         with inject_faults():
             initial_cpu_seconds = read_cpu_seconds()
             sealed_at = time.monotonic()
-            seal_and_wait(client, job_id)
+            seal_and_wait(client, job_id, show_progress)
             succeeded_at = time.monotonic()
-            results = download_all(holders, job_id)
+            results = download_all(holders, job_id, show_progress)
             downloaded_at = time.monotonic()
             coordinator_cpu_seconds = read_cpu_seconds() - initial_cpu_seconds
         final_metrics = collect_metrics(client, initial_metrics.keys())
         tasks = client.list_tasks(job_id)
 
-    comparisons = compare_with_reference(job_id, job, holders, results)
+    comparisons = compare_with_reference(job_id, job, holders, results, show_progress)
     mismatched_iterations = [comparison.iteration for comparison in comparisons if not comparison.is_identical]
     row_pass_count = data.row_count * (job.parameters.iteration_count + 1)
     return {
@@ -81,44 +88,37 @@ def measure_job(
     }
 
 
-def measure_sealed_job(
-    client: Client, job_id: str, baseline_file: Path | None, timeout_seconds: float
+def run_local_benchmark(
+    options: LocalClusterOptions, data: SyntheticData, job: JobSpec, pauses: PauseSchedule
 ) -> dict[str, Any]:
-    """Return the report of a job that other commands ran. The timed window is from the seal to its end or to now."""
-    cluster = client.get_cluster_status()
-    initial_metrics = dict.fromkeys(cluster.worker_indexes, EMPTY_METRICS)
-    if baseline_file is not None:
-        initial_metrics = read_json(baseline_file, dict[int, WorkerMetrics])
-    final_metrics = collect_metrics(client, cluster.worker_indexes & initial_metrics.keys(), timeout_seconds)
-    job = client.get_status(job_id)  # After the counters, which may wait for paused workers.
-    if job.sealed_at is None or not (row_pass_count := job.completed_row_passes):
-        raise RefusedError(f"job {job_id} has not finished a batch; its state is {job.state}")
-    elapsed_seconds = (job.ended_at or time.time()) - job.sealed_at
-    return {
-        "job_id": job_id,
-        "state": job.state,
-        "row_passes_per_second": row_pass_count / elapsed_seconds,
-        **summarize_workers(initial_metrics, final_metrics, 0.0, row_pass_count),
-        "unmeasured_workers": sorted(cluster.worker_indexes - (initial_metrics.keys() & final_metrics.keys())),
-        "sealed_at": job.sealed_at,
-        "ended_at": job.ended_at,
-        "seal_to_end_seconds": elapsed_seconds,
-        **summarize_tasks(client.list_tasks(job_id)),
-        "row_pass_count": row_pass_count,
-        "row_count": job.row_count,
-        "iteration_count": job.parameters.iteration_count,
-        "group_count": len(cluster.groups),
-        "group_size": len(cluster.groups[0]),
+    options.check_job(job, data.row_count)
+    if pauses.worker_count > options.fault_threshold:
+        raise InvalidInputError(
+            f"--paused-workers must be at most --fault-threshold ({options.fault_threshold}), "
+            f"got {pauses.worker_count}: a group could lose its quorum"
+        )
+    if pauses.interval_seconds is not None and pauses.worker_count == 0:
+        raise InvalidInputError("--pause-seconds requires --paused-workers")
+    started_at = time.monotonic()
+    with options.start_cluster(data.holder_count, show_progress) as cluster:
+        startup_seconds = time.monotonic() - started_at
+        statuses = cluster.get_processes()
+        workers, coordinators = (
+            [psutil.Process(status.pid) for status in statuses[role] if status.pid is not None]
+            for role in ("workers", "coordinators")
+        )
+        report = measure_job(
+            cluster.directory / "profiles",
+            data,
+            job,
+            inject_faults=lambda: pauses.pause_workers(workers),
+            get_coordinator_cpu_seconds=lambda: sum(sum(process.cpu_times()[:2]) for process in coordinators),
+        )
+    return report | {
+        "worker_count": options.worker_count,
+        "privacy_threshold": options.privacy_threshold,
+        "fault_threshold": options.fault_threshold,
+        "paused_worker_count": pauses.worker_count,
+        "pause_seconds": pauses.interval_seconds,
+        "startup_seconds": startup_seconds,
     }
-
-
-def collect_metrics(
-    client: Client, worker_indexes: Set[int], timeout_seconds: float = METRICS_TIMEOUT_SECONDS
-) -> dict[int, WorkerMetrics]:
-    """Return the earliest metrics of each worker. A resumed worker is queried only after its next heartbeat."""
-    deadline = time.monotonic() + timeout_seconds
-    metrics = client.get_worker_metrics()
-    while worker_indexes - metrics.keys() and time.monotonic() < deadline:
-        time.sleep(METRICS_POLL_SECONDS)
-        metrics = client.get_worker_metrics() | metrics
-    return metrics

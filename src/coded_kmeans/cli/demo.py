@@ -2,10 +2,11 @@
 
 import time
 
-from coded_kmeans.cli.comparison import check_comparisons
-from coded_kmeans.cli.local_cluster import LocalClusterOptions, simulate_holders
-from coded_kmeans.cli.output import print_table
+from coded_kmeans.cli.output.formatting import print_table
+from coded_kmeans.cli.output.progress import show_progress
 from coded_kmeans.client.synthetic import SyntheticData
+from coded_kmeans.evaluation.comparison import check_comparisons
+from coded_kmeans.evaluation.local_cluster import LocalClusterOptions, simulate_holders
 
 CLUSTER = LocalClusterOptions(worker_count=12, privacy_threshold=2, fault_threshold=2)
 DATA = SyntheticData(seed=1, row_count=2000, holder_count=4, feature_count=4, cluster_count=4)
@@ -24,7 +25,7 @@ def run_demo() -> None:
     )
     print(flush=True)
     sources = [DATA.get_source(index) for index in range(DATA.holder_count)]
-    results, comparisons = simulate_holders(CLUSTER, DATA.create_job(ITERATION_COUNT), sources)
+    results, comparisons = simulate_holders(CLUSTER, DATA.create_job(ITERATION_COUNT), sources, show_progress)
 
     center_rows = [
         (index, " ".join(f"{value:7.3f}" for value in center), [int((r.labels_ == index).sum()) for r in results])

@@ -11,16 +11,7 @@ from typing import NoReturn
 
 import typer
 
-from coded_kmeans.cli import (
-    certificate_commands,
-    cluster_commands,
-    holder_commands,
-    job_commands,
-    local_commands,
-    metadata_commands,
-    plan_command,
-    synthetic_commands,
-)
+from coded_kmeans.cli.commands import certificates, cluster, holder, job, local, metadata, plan, synthetic
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 
 PROGRAM_NAME = "coded-kmeans"
@@ -34,16 +25,16 @@ app = typer.Typer(
     rich_markup_mode=None,
     context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 120},
 )
-app.add_typer(local_commands.app)
-app.add_typer(plan_command.app)
-app.add_typer(holder_commands.app)
-app.add_typer(cluster_commands.process_app)
-app.add_typer(cluster_commands.app, name="cluster")
-app.add_typer(certificate_commands.app, name="certificate")
-app.add_typer(certificate_commands.holder_app, name="holder")
-app.add_typer(job_commands.app, name="job")
-app.add_typer(metadata_commands.app, name="metadata")
-app.add_typer(synthetic_commands.app, name="synthetic")
+app.add_typer(local.app)
+app.add_typer(plan.app)
+app.add_typer(holder.app)
+app.add_typer(cluster.process_app)
+app.add_typer(cluster.app, name="cluster")
+app.add_typer(certificates.app, name="certificate")
+app.add_typer(certificates.holder_app, name="holder")
+app.add_typer(job.app, name="job")
+app.add_typer(metadata.app, name="metadata")
+app.add_typer(synthetic.app, name="synthetic")
 
 
 def main() -> NoReturn:

@@ -1,10 +1,12 @@
-"""The asynchronous client. It uses only a `Network`, the event loop's clock and `asyncio.to_thread`."""
+"""The asynchronous client. Its operations use only a `Network`, the event loop's clock and `asyncio.to_thread`."""
 
 import asyncio
 import contextlib
 import functools
 import os
+import resource
 from collections.abc import Callable, Sequence
+from pathlib import Path
 from typing import Any, Literal, Self, TypeAlias
 
 import msgspec
@@ -12,7 +14,7 @@ import numpy as np
 
 from coded_kmeans.api import requests
 from coded_kmeans.api.cluster_requests import AddRevocations, ClusterStatus, GetClusterStatus, ReplaceWorker
-from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.config import ClusterConfig, Profile, load_config
 from coded_kmeans.api.messages import Done
 from coded_kmeans.api.objects import JobId
 from coded_kmeans.api.requests import JobStatus, TaskTiming
@@ -21,6 +23,7 @@ from coded_kmeans.api.worker_requests import GetMetrics, WorkerMetrics
 from coded_kmeans.client.connections.peers import generate_backoff_delays
 from coded_kmeans.client.connections.session import ProgressCallback, Session
 from coded_kmeans.client.connections.task_scope import TaskScope
+from coded_kmeans.client.fingerprint_key import load_fingerprint_key
 from coded_kmeans.client.job_file import JobSpec, load_job
 from coded_kmeans.client.result import Result
 from coded_kmeans.client.sources.row_check import RowCheck, check_sources
@@ -33,6 +36,7 @@ from coded_kmeans.lloyd.layout import encode_centers
 from coded_kmeans.lloyd.limits import check_job_limits
 from coded_kmeans.lloyd.quantization import quantize_rows
 from coded_kmeans.net.interface import Network
+from coded_kmeans.net.tls import TlsNetwork
 
 DEFAULT_TIMEOUT_SECONDS = 60.0
 MAXIMUM_POLL_INTERVAL_SECONDS = 0.2
@@ -47,6 +51,7 @@ class AsyncClient:
     """`timeout_seconds` limits each coordinator request, and the time for which a transfer may make no progress.
 
     `fingerprint_key` is a secret of the holder. It must be the same for an upload and its retry.
+    A `job_id` argument may be a job name, which means the newest job with that name, or `latest`.
     """
 
     def __init__(
@@ -57,8 +62,17 @@ class AsyncClient:
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> None:
         self._session = Session(cluster, network, timeout_seconds)
-        self._coordinators = self._session.coordinator_pool
+        self._coordinators, self._peer_certificates = self._session.coordinator_pool, network.peer_certificates
         self._fingerprint_key = fingerprint_key
+
+    @classmethod
+    def load_profile(cls, profile: str | os.PathLike[str], timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> Self:
+        """Return a client that connects over TLS with the credentials of the `profile` file."""
+        credentials = load_config(Path(profile), Profile)
+        cluster = load_config(credentials.cluster, ClusterConfig)
+        network = TlsNetwork(credentials.ca_certificate, credentials.certificate, credentials.private_key)
+        _raise_open_file_limit(len(cluster.worker_addresses) + len(cluster.coordinator_addresses))
+        return cls(cluster, network, load_fingerprint_key(credentials.private_key), timeout_seconds)
 
     async def __aenter__(self) -> Self:
         return self
@@ -70,6 +84,7 @@ class AsyncClient:
         self._session.close()
 
     async def create_job(self, job: JobSpec | str | os.PathLike[str]) -> str:
+        """Create a job from a JobSpec or a job.toml and return its id. For administrators."""
         if not isinstance(job, JobSpec):
             job = await asyncio.to_thread(load_job, job)
         check_job_limits(job.parameters, self._session.group, row_count=1)
@@ -96,20 +111,28 @@ class AsyncClient:
     async def upload(
         self, job_id: str, data: UploadData, *, name: str | None = None, on_progress: ProgressCallback | None = None
     ) -> UploadReceipt:
+        """Add the rows of files, directories, an array or a data frame to a job. They are saved once this returns.
+
+        Repeating an upload with the same `name` and rows resumes it or returns its receipt. `name` defaults to the
+        file names, or for data in memory to a keyed hash. `on_progress` receives completed and total rows.
+        """
         job_id = await self._resolve_job(job_id)
         on_progress = on_progress or _ignore_progress
         return await upload_rows(self._session, self._fingerprint_key, job_id, data, name, on_progress)
 
     async def check_upload(self, job_id: str, data: UploadData) -> RowCheck:
+        """Validate `data` as `upload` does and count the used quantization levels. Nothing about `data` is sent."""
         status = await self.get_status(job_id)
         sources = await asyncio.to_thread(open_sources, data, status.parameters.feature_names, status.column_digest)
         return await asyncio.to_thread(check_sources, sources, status.parameters)
 
     async def list_uploads(self, job_id: str) -> list[StoredUpload]:
+        """Return this holder's uploads, in the order of their acknowledgement."""
         request = ListUploads(await self._resolve_job(job_id))
         return list((await self._coordinators.call(request, UploadList)).uploads)
 
     async def withdraw_upload(self, job_id: str, name: str) -> None:
+        """Remove this holder's upload from an open job and delete its shares. `name` can then be used again."""
         job_id = await self._resolve_job(job_id)
         upload_ids = {upload.name: upload.upload_id for upload in await self.list_uploads(job_id)}
         if name not in upload_ids:
@@ -124,6 +147,10 @@ class AsyncClient:
         output_directory: str | os.PathLike[str] | None = None,
         id_column: str | None = None,
     ) -> str:
+        """Check that `data` is one of this holder's uploads, recompute its labels, and return the upload's name.
+
+        With `output_directory`, then save `result` with labels.parquet, which includes `id_column` of `data`.
+        """
         from coded_kmeans.client.verification import Verification  # Importing pyarrow is slow.
 
         uploads = await self.list_uploads(result.job_id)
@@ -134,6 +161,7 @@ class AsyncClient:
     async def download(
         self, job_id: str, *, iteration: int | None = None, on_progress: ProgressCallback | None = None
     ) -> Result:
+        """Return the centers and this holder's labels of `iteration`, by default the latest committed one."""
         job_id = await self._resolve_job(job_id)
         iteration = None if iteration is None else _convert_index("iteration", iteration)
         return await download_result(self._session, job_id, iteration, on_progress or _ignore_progress)
@@ -143,23 +171,35 @@ class AsyncClient:
         return await self._coordinators.call(requests.GetJobStatus(job_id), JobStatus)
 
     async def list_jobs(self) -> list[JobStatus]:
-        return list((await self._coordinators.call(requests.ListJobs(), requests.JobList)).jobs)
+        """Return all jobs, oldest first."""
+        pages = [await self._coordinators.call(requests.ListJobs(), requests.JobList)]
+        while (cursor := pages[-1].next_cursor) is not None:
+            pages.append(await self._coordinators.call(requests.ListJobs(cursor), requests.JobList, fail_fast=False))
+        return [job for page in pages for job in page.jobs]
 
     async def seal_job(self, job_id: str) -> None:
+        """Close the job to uploads and start it. For administrators."""
         await self._change_job(job_id, "seal")
 
     async def cancel_job(self, job_id: str) -> None:
+        """Stop the job. For administrators."""
         await self._change_job(job_id, "cancel")
 
     async def retry_job(self, job_id: str) -> None:
+        """Resume a failed or cancelled job from its last committed iteration. For administrators."""
         await self._change_job(job_id, "retry")
 
     async def delete_job(self, job_id: str) -> None:
+        """Delete the job with its rows and results. For administrators."""
         await self._change_job(job_id, "delete")
 
     async def wait_for_job(
         self, job_id: str, *, timeout_seconds: float | None = None, on_status: StatusCallback | None = None
     ) -> JobStatus:
+        """Return the status once the job has succeeded. `on_status` receives every status that differs from the last.
+
+        Raises CodedKMeansError if the job fails or is cancelled, and UnavailableError after `timeout_seconds`.
+        """
         job_id = await self._resolve_job(job_id)
         status: JobStatus | None = None
         delays = generate_backoff_delays(MAXIMUM_POLL_INTERVAL_SECONDS, POLL_BACKOFF_FACTOR)
@@ -182,20 +222,26 @@ class AsyncClient:
             raise UnavailableError(f"job {job_id} did not end within {timeout_seconds:g} seconds; {detail}") from None
 
     async def list_tasks(self, job_id: str) -> list[TaskTiming]:
+        """Return the timings of the job's finished tasks. For administrators."""
         job_id = await self._resolve_job(job_id)
         return list((await self._coordinators.call(requests.ListTasks(job_id), requests.TaskList)).tasks)
 
     async def get_cluster_status(self) -> ClusterStatus:
-        return await self._coordinators.call(GetClusterStatus(), ClusterStatus)
+        status = await self._coordinators.call(GetClusterStatus(), ClusterStatus)
+        status.certificate_expiry_times.update(self._peer_certificates.get_expiry_times())  # The coordinator's own.
+        return status
 
     async def replace_worker(self, worker_index: int) -> ClusterStatus:
+        """Permanently give the worker's position to a spare. For administrators."""
         request = ReplaceWorker(_convert_index("worker_index", worker_index))
         return await self._coordinators.call(request, ClusterStatus)
 
     async def add_revocations(self, revocation_ids: Sequence[str]) -> None:
+        """Permanently revoke keys or identities, by the ids of `net.peer_certificates`. For administrators."""
         await self._coordinators.call(AddRevocations(tuple(revocation_ids)), Done)
 
     async def get_worker_metrics(self) -> dict[int, WorkerMetrics]:
+        """Return the metrics of the responsive workers by worker index. For administrators."""
         metrics: dict[int, WorkerMetrics] = {}
 
         async def read_metrics(worker_index: int) -> None:
@@ -211,16 +257,14 @@ class AsyncClient:
         return dict(sorted(metrics.items()))
 
     async def _resolve_job(self, id_or_name: str) -> str:
-        """Return the job id. A name means the newest job that has it."""
+        """Return the job id. A name means the newest job that has it, and `latest` otherwise the newest job."""
         if _has_type(id_or_name, JobId):
             return id_or_name
         if not _has_type(id_or_name, requests.JobName):
             raise InvalidInputError(
                 f"invalid job id {id_or_name!r}: expected 16 lowercase hexadecimal digits or a job name"
             )
-        if not (jobs := [job for job in await self.list_jobs() if job.name == id_or_name]):
-            raise NotFoundError(f"no job has the id or name {id_or_name!r}")
-        return jobs[-1].job_id
+        return (await self._coordinators.call(requests.FindJob(id_or_name), requests.FoundJob)).job_id
 
     async def _change_job(self, job_id: str, action: Literal["seal", "cancel", "retry", "delete"]) -> None:
         job_id = await self._resolve_job(job_id)
@@ -256,3 +300,12 @@ def _describe_state(status: JobStatus) -> str:
 
 def _ignore_progress(completed_row_count: int, row_count: int) -> None:
     pass
+
+
+def _raise_open_file_limit(connection_count: int) -> None:
+    """Add `connection_count` to the soft limit, so that any number of clients leaves the application its own files."""
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if soft_limit != hard_limit:
+        maximum_limit = soft_limit + connection_count if hard_limit == resource.RLIM_INFINITY else hard_limit
+        with contextlib.suppress(OSError, ValueError):  # macOS has a lower maximum than its hard limit.
+            resource.setrlimit(resource.RLIMIT_NOFILE, (min(soft_limit + connection_count, maximum_limit), hard_limit))

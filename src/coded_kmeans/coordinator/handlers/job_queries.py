@@ -1,10 +1,16 @@
 """Answers to the requests that read jobs."""
 
+import msgspec
+
 from coded_kmeans.api.messages import Message
 from coded_kmeans.api.records import JobRecord, find_column_digest, list_missing_holders
 from coded_kmeans.api.requests import (
+    LATEST_JOB_NAME,
     CoordinatorRequest,
+    FindJob,
+    FoundJob,
     GetJobStatus,
+    JobCursor,
     JobList,
     JobStatus,
     ListJobs,
@@ -14,18 +20,18 @@ from coded_kmeans.api.requests import (
     TaskList,
     TaskTiming,
 )
-from coded_kmeans.api.upload_requests import (
-    UploadReceipt,
-)
+from coded_kmeans.api.upload_requests import UploadReceipt
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state import lifecycle
-from coded_kmeans.coordinator.state.catalog import (
-    TaskResult,
-    format_data_prefix,
-)
+from coded_kmeans.coordinator.state.catalog import TaskResult, format_data_prefix
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.errors import NotFoundError, PermissionDeniedError, RefusedError, UnavailableError
 from coded_kmeans.net.interface import Identity
+
+PAGE_BYTES = 2**20
+"""A page of the job list ends with the status that reaches this size."""
+MAXIMUM_NAMED_UPLOAD_COUNT = 50
+"""The limit for the uploads that the reason of a failure names."""
 
 
 class JobQueries:
@@ -34,13 +40,13 @@ class JobQueries:
 
     async def answer_query(self, peer: Identity, request: CoordinatorRequest) -> Message | None:
         """Return None unless `request` is a JobQuery that `peer` may send."""
-        context = self._context
         match peer.role, request:
             case "holder" | "admin", GetJobStatus(job_id):
                 return self.describe_job(peer, await self.get_progress(job_id))
-            case "holder" | "admin", ListJobs():
-                jobs = sorted(context.view.jobs.values(), key=lambda progress: progress.job.created_at)
-                return JobList(tuple(self.describe_job(peer, progress) for progress in jobs))
+            case "holder" | "admin", FindJob(name):
+                return self._find_job(name)
+            case "holder" | "admin", ListJobs(after):
+                return self._list_jobs(peer, after)
             case "holder", LocateResult(job_id, iteration):
                 return self._locate_result(peer.name, await self.get_progress(job_id), iteration)
             case "admin", ListTasks(job_id):
@@ -53,6 +59,24 @@ class JobQueries:
         if progress := self._context.view.jobs.get(job_id):
             return progress
         raise UnavailableError(f"job {job_id} changed while it was being read")
+
+    def _find_job(self, name: str) -> FoundJob:
+        jobs = self._context.view.jobs.values()
+        matches = [each for each in jobs if each.job.name == name] or (jobs if name == LATEST_JOB_NAME else [])
+        if not matches:
+            raise NotFoundError(f"no job has the id or name {name!r}")
+        return FoundJob(max(matches, key=_get_cursor).job.job_id)
+
+    def _list_jobs(self, peer: Identity, after: JobCursor | None) -> JobList:
+        jobs = [each for each in self._context.view.jobs.values() if after is None or _get_cursor(each) > after]
+        page: list[JobStatus] = []
+        byte_count = 0
+        for progress in sorted(jobs, key=_get_cursor):
+            page.append(self.describe_job(peer, progress))
+            byte_count += len(msgspec.msgpack.encode(page[-1]))
+            if byte_count >= PAGE_BYTES:
+                return JobList(tuple(page), _get_cursor(progress))
+        return JobList(tuple(page))
 
     def _find_pause_reason(self, job_id: str) -> str | None:
         context = self._context
@@ -135,15 +159,21 @@ class JobQueries:
         return TaskList(tuple(timings))
 
 
+def _get_cursor(progress: JobProgress) -> JobCursor:
+    return progress.job.created_at, progress.job.job_id
+
+
 def _describe_failure(job: JobRecord, receipts: dict[int, UploadReceipt]) -> str | None:
     """`receipts` has the uploads by `sequence`, with only the names that the caller may see."""
     if not (suspect_sequences := set(job.suspect_sequences)):
         return job.reason
+    suspects = [receipt for sequence, receipt in receipts.items() if sequence in suspect_sequences]
     uploads = ", ".join(
         f"{receipt.name!r} of holder {receipt.holder}" if receipt.name else f"an upload of holder {receipt.holder}"
-        for sequence, receipt in receipts.items()
-        if sequence in suspect_sequences
+        for receipt in suspects[:MAXIMUM_NAMED_UPLOAD_COUNT]
     )
+    if len(suspects) > MAXIMUM_NAMED_UPLOAD_COUNT:
+        uploads += f" and {len(suspects) - MAXIMUM_NAMED_UPLOAD_COUNT} more"
     return (
         f"{job.reason}; the task's inputs depend on these uploads: {uploads}. "
         "If a retry fails too, one of them probably has invalid shares: upload the rows to a new job"

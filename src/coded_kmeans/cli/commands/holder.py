@@ -7,7 +7,7 @@ from typing import Annotated
 import typer
 
 from coded_kmeans.cli.options import AsJson, DataPaths, JobId, OutputDirectory, Profile, open_client
-from coded_kmeans.cli.output import format_value, print_json, print_table
+from coded_kmeans.cli.output.formatting import format_value, print_json, print_table
 from coded_kmeans.errors import InvalidInputError
 
 app = typer.Typer()
@@ -26,7 +26,7 @@ def upload_rows(
     ] = False,
 ) -> None:
     """Upload a holder's rows as shares. All paths form one upload, and repeating it never counts rows twice."""
-    from coded_kmeans.cli.progress import show_progress
+    from coded_kmeans.cli.output.progress import show_progress
 
     if is_dry_run:
         with open_client(profile) as client, show_progress("Validating the rows"):
@@ -84,7 +84,7 @@ def download_result(
     ] = None,
 ) -> None:
     """Download the centers and this holder's labels."""
-    from coded_kmeans.cli.progress import show_progress
+    from coded_kmeans.cli.output.progress import show_progress
 
     if id_column is not None and not data_paths:
         raise InvalidInputError("--id-column needs --verify with the uploaded files, which contain the ids")

@@ -7,11 +7,11 @@ from multiprocessing.pool import ThreadPool
 from pathlib import Path
 from typing import TypeVar
 
-from coded_kmeans.cli.progress import Progress, show_progress
 from coded_kmeans.client.result import Result
 from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sync_client import Client
 from coded_kmeans.errors import InvalidInputError
+from coded_kmeans.evaluation.progress import Progress, ProgressDisplay
 
 ADMINISTRATOR_PROFILE_NAME = "admin.toml"
 MAX_CONCURRENT_HOLDERS = 8
@@ -48,7 +48,7 @@ def create_holders(profile_directory: Path, sources: Sequence[RowSource]) -> lis
     return list(map(Holder, profiles, sources))
 
 
-def upload_all(holders: Sequence[Holder], job_id: str) -> None:
+def upload_all(holders: Sequence[Holder], job_id: str, show_progress: ProgressDisplay) -> None:
     with show_progress("Uploading") as progress:
         percentages = [0] * len(holders)
 
@@ -62,13 +62,13 @@ def upload_all(holders: Sequence[Holder], job_id: str) -> None:
         map_holders(upload_rows, len(holders))
 
 
-def seal_and_wait(client: Client, job_id: str) -> None:
+def seal_and_wait(client: Client, job_id: str, show_progress: ProgressDisplay) -> None:
     with show_progress("Sealing the job") as progress:
         client.seal_job(job_id)
         client.wait_for_job(job_id, on_status=progress.update_job)
 
 
-def download_all(holders: Sequence[Holder], job_id: str) -> list[Result]:
+def download_all(holders: Sequence[Holder], job_id: str, show_progress: ProgressDisplay) -> list[Result]:
     """Return each holder's result of the latest committed iteration."""
     with show_progress("Downloading") as progress:
         return map_holders(lambda index: holders[index].download_result(job_id), len(holders), progress)

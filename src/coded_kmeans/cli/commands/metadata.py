@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import typer
 
-from coded_kmeans.cli.output import format_value
+from coded_kmeans.cli.output.formatting import format_value
 from coded_kmeans.errors import InvalidInputError, RefusedError
 
 if TYPE_CHECKING:

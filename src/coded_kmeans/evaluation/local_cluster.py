@@ -4,10 +4,6 @@ from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, replace
 
-from coded_kmeans.cli.comparison import Comparison, compare_with_reference
-from coded_kmeans.cli.holders import ADMINISTRATOR_PROFILE_NAME, create_holders, download_all, seal_and_wait, upload_all
-from coded_kmeans.cli.options import convert_mebibytes
-from coded_kmeans.cli.progress import show_progress
 from coded_kmeans.client.job_file import JobSpec
 from coded_kmeans.client.result import Result
 from coded_kmeans.client.sources.row_source import RowSource
@@ -15,6 +11,15 @@ from coded_kmeans.client.sync_client import Client
 from coded_kmeans.cluster.launcher import LocalCluster
 from coded_kmeans.cluster.temporary import start_temporary_cluster
 from coded_kmeans.coding.group import choose_groups
+from coded_kmeans.evaluation.comparison import Comparison, compare_with_reference
+from coded_kmeans.evaluation.holders import (
+    ADMINISTRATOR_PROFILE_NAME,
+    create_holders,
+    download_all,
+    seal_and_wait,
+    upload_all,
+)
+from coded_kmeans.evaluation.progress import ProgressDisplay
 from coded_kmeans.lloyd.limits import check_job_limits
 
 
@@ -24,7 +29,7 @@ class LocalClusterOptions:
     privacy_threshold: int
     fault_threshold: int
     group_size: int | None = None
-    worker_memory_mebibytes: int | None = None
+    worker_memory_budget_bytes: int | None = None
 
     def check_job(self, job: JobSpec, row_count: int) -> None:
         """Raise InvalidInputError if this cluster is impossible or cannot run `job` on `row_count` rows."""
@@ -32,7 +37,7 @@ class LocalClusterOptions:
         check_job_limits(job.parameters, group, row_count)
 
     @contextmanager
-    def start_cluster(self, holder_count: int) -> Iterator[LocalCluster]:
+    def start_cluster(self, holder_count: int, show_progress: ProgressDisplay) -> Iterator[LocalCluster]:
         with ExitStack() as stack:
             with show_progress(f"Starting {self.worker_count} workers"):
                 context = start_temporary_cluster(
@@ -41,22 +46,22 @@ class LocalClusterOptions:
                     fault_threshold=self.fault_threshold,
                     holders=[f"holder-{index:04}" for index in range(holder_count)],
                     group_size=self.group_size,
-                    worker_memory_budget_bytes=convert_mebibytes(self.worker_memory_mebibytes),
+                    worker_memory_budget_bytes=self.worker_memory_budget_bytes,
                 )
                 cluster = stack.enter_context(context)
             yield cluster
 
 
 def simulate_holders(
-    options: LocalClusterOptions, job: JobSpec, sources: Sequence[RowSource]
+    options: LocalClusterOptions, job: JobSpec, sources: Sequence[RowSource], show_progress: ProgressDisplay
 ) -> tuple[list[Result], list[Comparison]]:
     """Run `job` with one holder per source, without cutoff or required holders. Return the final results."""
-    with options.start_cluster(len(sources)) as cluster:
+    with options.start_cluster(len(sources), show_progress) as cluster:
         profile_directory = cluster.directory / "profiles"
         holders = create_holders(profile_directory, sources)
         with Client(profile_directory / ADMINISTRATOR_PROFILE_NAME) as client:
             job_id = client.create_job(replace(job, cutoff=None, required_holders=()))
-            upload_all(holders, job_id)
-            seal_and_wait(client, job_id)
-        results = download_all(holders, job_id)
-        return results, compare_with_reference(job_id, job, holders, results)
+            upload_all(holders, job_id, show_progress)
+            seal_and_wait(client, job_id, show_progress)
+        results = download_all(holders, job_id, show_progress)
+        return results, compare_with_reference(job_id, job, holders, results, show_progress)

@@ -7,7 +7,7 @@ from typing import Annotated
 import typer
 
 from coded_kmeans.cli import options
-from coded_kmeans.cli.output import format_time, format_value, print_table
+from coded_kmeans.cli.output.formatting import format_time, format_value, print_table
 from coded_kmeans.errors import InvalidInputError, NotFoundError
 
 Target = Annotated[Path, typer.Argument(metavar="TARGET", help="A profile or a bundle.")]

@@ -9,13 +9,13 @@ import pytest
 
 from coded_kmeans.api.requests import TaskTiming
 from coded_kmeans.api.worker_requests import StageMetrics, WorkerMetrics
-from coded_kmeans.cli.benchmark_report import summarize_tasks, summarize_workers
-from coded_kmeans.cli.comparison import Comparison, check_comparisons, compare_with_reference, read_chunks
-from coded_kmeans.cli.local_benchmark import PauseSchedule
-from coded_kmeans.cli.progress import show_progress
+from coded_kmeans.cli.output.progress import show_progress
 from coded_kmeans.client.result import Result
 from coded_kmeans.client.synthetic import SyntheticData
 from coded_kmeans.errors import CodedKMeansError
+from coded_kmeans.evaluation.comparison import Comparison, check_comparisons, compare_with_reference, read_chunks
+from coded_kmeans.evaluation.pauses import PauseSchedule
+from coded_kmeans.evaluation.reports import summarize_tasks, summarize_workers
 from coded_kmeans.lloyd.reference import Reference
 from tests.cli.support import StubHolder, count_paused, wait_until
 

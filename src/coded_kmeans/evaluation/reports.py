@@ -8,7 +8,6 @@ import numpy as np
 
 from coded_kmeans.api.requests import TaskTiming
 from coded_kmeans.api.worker_requests import StageMetrics, WorkerMetrics
-from coded_kmeans.cli.output import print_table
 from coded_kmeans.errors import UnavailableError
 
 EMPTY_METRICS = WorkerMetrics(cpu_seconds=0.0, peak_memory_bytes=0, open_file_count=0, sent_bytes=0, stages={})
@@ -72,13 +71,6 @@ def summarize_tasks(tasks: Sequence[TaskTiming]) -> dict[str, Any]:
         "p99_batch_seconds": float(np.percentile(batch_seconds, 99)),
         "max_batch_seconds": max(batch_seconds),
     }
-
-
-def print_report(report: Mapping[str, Any]) -> None:
-    print_table((key, value) for key, value in report.items() if key != "stages")
-    print()
-    rows = [(name, *stage.values()) for name, stage in report["stages"].items()]
-    print_table([("STAGE", "MEAN WORKER SECONDS", "BYTES", "BYTES PER ROW-PASS"), *rows])
 
 
 def _compute_spans(tasks: Iterable[TaskTiming]) -> list[float]:

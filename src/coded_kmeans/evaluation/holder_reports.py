@@ -15,12 +15,12 @@ from typing import IO, Any, Literal
 import msgspec
 import numpy as np
 
-from coded_kmeans.cli.comparison import count_center_mismatches, read_chunks
-from coded_kmeans.cli.holders import Holder
 from coded_kmeans.client.job_file import JobSpec
 from coded_kmeans.client.result import Result
 from coded_kmeans.client.synthetic import SyntheticData
 from coded_kmeans.errors import InvalidInputError
+from coded_kmeans.evaluation.comparison import count_center_mismatches, read_chunks
+from coded_kmeans.evaluation.holders import Holder
 from coded_kmeans.lloyd.reference import Reference, Totals
 
 LABEL_DTYPE = np.dtype(np.int32)

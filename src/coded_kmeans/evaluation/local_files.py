@@ -9,13 +9,13 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from coded_kmeans.cli.comparison import read_chunks
-from coded_kmeans.cli.progress import show_progress
 from coded_kmeans.client.job_file import JobSpec, load_job
 from coded_kmeans.client.result import RESULT_FORMAT_VERSION
 from coded_kmeans.client.sources.row_source import RowSource, open_source
 from coded_kmeans.client.sources.source_files import check_column_names
 from coded_kmeans.errors import InvalidInputError
+from coded_kmeans.evaluation.comparison import read_chunks
+from coded_kmeans.evaluation.progress import ProgressDisplay
 from coded_kmeans.lloyd.quantization import check_rows
 from coded_kmeans.storage.files import open_atomic_file
 
@@ -29,7 +29,9 @@ class InputFile:
     labels_path: Path
 
 
-def load_inputs(job_file: Path, data_files: Sequence[Path], output_directory: Path) -> tuple[JobSpec, list[InputFile]]:
+def load_inputs(
+    job_file: Path, data_files: Sequence[Path], output_directory: Path, show_progress: ProgressDisplay
+) -> tuple[JobSpec, list[InputFile]]:
     """Validate the job and every value of every file."""
     job = load_job(job_file)
     data_files_by_labels_path: dict[Path, Path] = {}

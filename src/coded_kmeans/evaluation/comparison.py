@@ -9,12 +9,12 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from coded_kmeans.cli.holders import Holder, map_holders
-from coded_kmeans.cli.progress import show_progress
 from coded_kmeans.client.job_file import JobSpec
 from coded_kmeans.client.result import Result
 from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.errors import CodedKMeansError
+from coded_kmeans.evaluation.holders import Holder, map_holders
+from coded_kmeans.evaluation.progress import ProgressDisplay, hide_progress
 from coded_kmeans.lloyd.reference import Reference
 
 CHUNK_VALUE_COUNT = 1 << 20
@@ -41,7 +41,11 @@ def read_chunks(job: JobSpec, *sources: RowSource) -> Iterator[NDArray[Any]]:
 
 
 def compare_with_reference(
-    job_id: str, job: JobSpec, holders: Sequence[Holder], final_results: Sequence[Result]
+    job_id: str,
+    job: JobSpec,
+    holders: Sequence[Holder],
+    final_results: Sequence[Result],
+    show_progress: ProgressDisplay = hide_progress,
 ) -> list[Comparison]:
     """Compare `final_results`, and a download of each earlier iteration, with the reference."""
     reference, iteration_count = Reference(job.parameters, job.initial_centers), job.parameters.iteration_count

@@ -8,13 +8,18 @@ import msgspec
 import typer
 
 from coded_kmeans.cli import options
-from coded_kmeans.cli.output import print_json, read_json
+from coded_kmeans.cli.option_groups import (
+    DataOptions,
+    JobOptions,
+    expand_option_groups,
+)
+from coded_kmeans.cli.output.formatting import print_json, read_json
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 
 if TYPE_CHECKING:
     from coded_kmeans.api.requests import JobStatus
-    from coded_kmeans.cli.holders import Holder
     from coded_kmeans.client.synthetic import SyntheticData
+    from coded_kmeans.evaluation.holders import Holder
 
 HolderIndex = Annotated[int, typer.Option(min=0, help="Selects the rows, and the profile in file name order.")]
 
@@ -22,39 +27,33 @@ app = typer.Typer(help="Run and verify a job on synthetic data. Pass the same da
 
 
 @app.command("create")
+@expand_option_groups
 def create_job(
     profile_directory: options.ProfileDirectory,
-    iteration_count: options.IterationCount = 1,
-    precision_bits: options.PrecisionBits = 16,
-    seed: options.Seed = 0,
-    row_count: options.RowCount = options.DEFAULT_ROW_COUNT,
-    holder_count: options.HolderCount = options.DEFAULT_HOLDER_COUNT,
-    feature_count: options.FeatureCount = options.DEFAULT_FEATURE_COUNT,
-    cluster_count: options.ClusterCount = options.DEFAULT_CLUSTER_COUNT,
+    data_options: DataOptions,
+    job_options: JobOptions,
 ) -> None:
     """Create the job and print its id."""
-    from coded_kmeans.cli.holders import ADMINISTRATOR_PROFILE_NAME
+    from coded_kmeans.evaluation.holders import ADMINISTRATOR_PROFILE_NAME
 
-    data = options.create_data(seed, row_count, holder_count, feature_count, cluster_count)
+    data = data_options.create_data()
     with options.open_client(profile_directory / ADMINISTRATOR_PROFILE_NAME) as client:
-        print(client.create_job(data.create_job(iteration_count, precision_bits)))
+        print(client.create_job(data.create_job(job_options.iteration_count, job_options.precision_bits)))
 
 
 @app.command("upload")
+@expand_option_groups
 def upload_rows(
     job_id: options.JobId,
     holder_index_list: Annotated[str, typer.Option("--holder-index", metavar="INDEX,...", help="One or more holders.")],
     profile_directory: options.ProfileDirectory,
-    seed: options.Seed = 0,
-    row_count: options.RowCount = options.DEFAULT_ROW_COUNT,
-    holder_count: options.HolderCount = options.DEFAULT_HOLDER_COUNT,
-    feature_count: options.FeatureCount = options.DEFAULT_FEATURE_COUNT,
-    cluster_count: options.ClusterCount = options.DEFAULT_CLUSTER_COUNT,
+    data_options: DataOptions,
 ) -> None:
     """Generate and upload the rows of some holders. Print the timing as JSON."""
-    from coded_kmeans.cli.holders import upload_all
+    from coded_kmeans.cli.output.progress import show_progress
+    from coded_kmeans.evaluation.holders import upload_all
 
-    data = options.create_data(seed, row_count, holder_count, feature_count, cluster_count)
+    data = data_options.create_data()
     try:
         holder_indexes = sorted({int(index) for index in holder_index_list.split(",")})
     except ValueError:
@@ -62,52 +61,45 @@ def upload_rows(
     holders = [_create_holder(profile_directory, data, index) for index in holder_indexes]
     job_id = _get_job_status(holders[0], job_id).job_id
     started_at = time.time()
-    upload_all(holders, job_id)
+    upload_all(holders, job_id, show_progress)
     uploaded_row_count = sum(data.holder_row_counts[index] for index in holder_indexes)
     _print_timing(started_at, job_id=job_id, holder_indexes=holder_indexes, row_count=uploaded_row_count)
 
 
 @app.command("download")
+@expand_option_groups
 def download_result(
     job_id: options.JobId,
     holder_index: HolderIndex,
     profile_directory: options.ProfileDirectory,
+    data_options: DataOptions,
     output_directory: options.OutputDirectory,
     wait: Annotated[bool, typer.Option("--wait", help="First wait until the job succeeds.")] = False,
-    seed: options.Seed = 0,
-    row_count: options.RowCount = options.DEFAULT_ROW_COUNT,
-    holder_count: options.HolderCount = options.DEFAULT_HOLDER_COUNT,
-    feature_count: options.FeatureCount = options.DEFAULT_FEATURE_COUNT,
-    cluster_count: options.ClusterCount = options.DEFAULT_CLUSTER_COUNT,
 ) -> None:
     """Download and save a holder's final iteration. Print the timing as JSON."""
-    data = options.create_data(seed, row_count, holder_count, feature_count, cluster_count)
+    data = data_options.create_data()
     with options.open_client(_create_holder(profile_directory, data, holder_index).profile) as client:
-        job_id = options.resolve_job_id(client, job_id)
         status = client.wait_for_job(job_id) if wait else client.get_status(job_id)
         started_at = time.time()
-        result = client.download(job_id, iteration=status.parameters.iteration_count)
+        result = client.download(status.job_id, iteration=status.parameters.iteration_count)
         result.save(output_directory)
-        _print_timing(started_at, job_id=job_id, holder_index=holder_index, row_count=len(result.labels_))
+        _print_timing(started_at, job_id=status.job_id, holder_index=holder_index, row_count=len(result.labels_))
 
 
 @app.command("verify")
+@expand_option_groups
 def verify_labels(
     job_id: options.JobId,
     holder_index: HolderIndex,
     profile_directory: options.ProfileDirectory,
+    data_options: DataOptions,
     report_file: Annotated[Path, typer.Option("--report", help="The JSON file to write, for `synthetic combine`.")],
-    seed: options.Seed = 0,
-    row_count: options.RowCount = options.DEFAULT_ROW_COUNT,
-    holder_count: options.HolderCount = options.DEFAULT_HOLDER_COUNT,
-    feature_count: options.FeatureCount = options.DEFAULT_FEATURE_COUNT,
-    cluster_count: options.ClusterCount = options.DEFAULT_CLUSTER_COUNT,
 ) -> None:
     """Check a holder's labels of every iteration, and record its totals. Exit with status 1 on a mismatch."""
-    from coded_kmeans.cli.holder_reports import verify_holder
+    from coded_kmeans.evaluation.holder_reports import verify_holder
     from coded_kmeans.storage.files import open_atomic_file
 
-    data = options.create_data(seed, row_count, holder_count, feature_count, cluster_count)
+    data = data_options.create_data()
     if report_file.is_dir() or not report_file.parent.is_dir():
         raise InvalidInputError(f"--report {report_file} must be a file in an existing directory")
     holder = _create_holder(profile_directory, data, holder_index)
@@ -129,18 +121,15 @@ def verify_labels(
 
 
 @app.command("combine")
+@expand_option_groups
 def verify_centers(
     report_files: Annotated[list[Path], typer.Argument(metavar="REPORT...", help="One report per holder.")],
-    seed: options.Seed = 0,
-    row_count: options.RowCount = options.DEFAULT_ROW_COUNT,
-    holder_count: options.HolderCount = options.DEFAULT_HOLDER_COUNT,
-    feature_count: options.FeatureCount = options.DEFAULT_FEATURE_COUNT,
-    cluster_count: options.ClusterCount = options.DEFAULT_CLUSTER_COUNT,
+    data_options: DataOptions,
 ) -> None:
     """Check every center against the holders' totals. Print JSON, and exit with status 1 on a mismatch."""
-    from coded_kmeans.cli.holder_reports import HolderReport, combine_reports
+    from coded_kmeans.evaluation.holder_reports import HolderReport, combine_reports
 
-    data = options.create_data(seed, row_count, holder_count, feature_count, cluster_count)
+    data = data_options.create_data()
     verdict = combine_reports(data, [read_json(path, HolderReport) for path in report_files])
     print_json(verdict)
     if verdict["missing_holders"]:
@@ -150,7 +139,7 @@ def verify_centers(
 
 
 def _create_holder(profile_directory: Path, data: "SyntheticData", holder_index: int) -> "Holder":
-    from coded_kmeans.cli.holders import create_holders
+    from coded_kmeans.evaluation.holders import create_holders
 
     if not 0 <= holder_index < data.holder_count:
         raise InvalidInputError(f"--holder-index must be between 0 and {data.holder_count - 1}, got {holder_index}")
@@ -160,7 +149,7 @@ def _create_holder(profile_directory: Path, data: "SyntheticData", holder_index:
 
 def _get_job_status(holder: "Holder", job_id: str) -> "JobStatus":
     with options.open_client(holder.profile) as client:
-        return client.get_status(options.resolve_job_id(client, job_id))
+        return client.get_status(job_id)
 
 
 def _print_timing(started_at: float, **fields: object) -> None:

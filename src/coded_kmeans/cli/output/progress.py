@@ -5,33 +5,13 @@ import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
 
-from coded_kmeans.api.requests import JobStatus
-from coded_kmeans.cli.output import format_value
+from coded_kmeans.cli.output.formatting import format_value
+from coded_kmeans.evaluation.progress import Progress
 
 BAR_INTERVAL_SECONDS = 0.1
 FIRST_LINE_DELAY_SECONDS = 2.0
 LINE_INTERVAL_SECONDS = 10.0
-
-
-@dataclass
-class Progress:
-    """Any thread may update it. A separate thread displays it, also while no update arrives."""
-
-    description: str
-    done: int = 0
-    total: int | None = None
-
-    def update(self, done: int, total: int) -> None:
-        self.done, self.total = done, total
-
-    def update_job(self, status: JobStatus) -> None:
-        iteration_count = status.parameters.iteration_count
-        self.description = f"Job {status.state}, {status.committed_iteration} of {iteration_count} iterations committed"
-        if status.reason:
-            self.description += f" ({format_value(status.reason)})"
-        self.update(status.completed_row_passes, status.row_count * (iteration_count + 1))
 
 
 @contextmanager
@@ -64,12 +44,15 @@ def _draw_bar(progress: Progress, finished: threading.Event) -> None:
         task = bar.add_task(progress.description, total=None)
         while not finished.wait(BAR_INTERVAL_SECONDS):
             total = progress.total or None
-            bar.update(task, description=progress.description, completed=progress.done, total=total, refresh=True)
+            bar.update(
+                task, description=format_value(progress.description), completed=progress.done, total=total, refresh=True
+            )
 
 
 def _print_lines(progress: Progress, finished: threading.Event) -> None:
     started_at, delay_seconds = time.monotonic(), FIRST_LINE_DELAY_SECONDS
     while not finished.wait(delay_seconds):
         percentage = f"{100 * progress.done // progress.total}%, " if progress.total else ""
-        print(f"{progress.description}: {percentage}{time.monotonic() - started_at:.0f} s", file=sys.stderr, flush=True)
+        line = f"{format_value(progress.description)}: {percentage}{time.monotonic() - started_at:.0f} s"
+        print(line, file=sys.stderr, flush=True)
         delay_seconds = LINE_INTERVAL_SECONDS

@@ -7,8 +7,8 @@ from typing import Annotated
 
 import typer
 
-from coded_kmeans.cli.options import AsJson, JobFile, JobId, MetricsTimeout, Profile, open_client, resolve_job_id
-from coded_kmeans.cli.output import format_time, print_json, print_table
+from coded_kmeans.cli.options import AsJson, JobFile, JobId, MetricsTimeout, Profile, open_client
+from coded_kmeans.cli.output.formatting import format_time, print_json, print_table, read_json
 from coded_kmeans.errors import InvalidInputError
 
 MAXIMUM_CUTOFF_HOURS = 365 * 24
@@ -26,7 +26,7 @@ def create_job(
     ] = None,
 ) -> None:
     """Create a job and print its id."""
-    from coded_kmeans.cli.progress import show_progress
+    from coded_kmeans.cli.output.progress import show_progress
     from coded_kmeans.client.job_file import load_job
 
     job = load_job(job_file)
@@ -45,7 +45,7 @@ def create_job(
 def seal_job(job_id: JobId, profile: Profile) -> None:
     """Close a job to uploads and start its iterations."""
     with open_client(profile) as client:
-        client.seal_job(resolve_job_id(client, job_id))
+        client.seal_job(job_id)
 
 
 @app.command("status")
@@ -56,12 +56,11 @@ def show_status(
     watch: Annotated[bool, typer.Option("--watch", help="Print every change until the job ends.")] = False,
 ) -> None:
     """Print a job's state, progress, quorum margins, estimated finish and uploads."""
-    from coded_kmeans.cli.job_status import print_status, watch_status
+    from coded_kmeans.cli.output.job_status import print_status, watch_status
 
     if watch and as_json:
         raise InvalidInputError("--watch and --json exclude each other")
     with open_client(profile) as client:
-        job_id = resolve_job_id(client, job_id)
         if watch:
             watch_status(client, job_id)
         else:
@@ -78,11 +77,10 @@ def wait_for_job(
     as_json: AsJson = False,
 ) -> None:
     """Wait until a job succeeds. Exit with status 1 on failure, cancellation or timeout."""
-    from coded_kmeans.cli.job_status import print_status
-    from coded_kmeans.cli.progress import show_progress
+    from coded_kmeans.cli.output.job_status import print_status
+    from coded_kmeans.cli.output.progress import show_progress
 
     with open_client(profile) as client, show_progress("Waiting for the job") as progress:
-        job_id = resolve_job_id(client, job_id)
         status = client.wait_for_job(job_id, timeout_seconds=timeout_seconds, on_status=progress.update_job)
     print_status(client, status, as_json)
 
@@ -99,18 +97,20 @@ def show_metrics(
     as_json: AsJson = False,
 ) -> None:
     """Print the times, traffic and resource use of a job, over its passes so far."""
-    from coded_kmeans.cli.benchmark import measure_sealed_job
-    from coded_kmeans.cli.benchmark_report import print_report
+    from coded_kmeans.api.worker_requests import WorkerMetrics
+    from coded_kmeans.cli.output.benchmark_report import print_report
+    from coded_kmeans.evaluation.metrics import measure_sealed_job
 
+    baseline = None if baseline_file is None else read_json(baseline_file, dict[int, WorkerMetrics])
     with open_client(profile) as client:
-        report = measure_sealed_job(client, resolve_job_id(client, job_id), baseline_file, timeout_seconds)
-    (print_json if as_json else print_report)(report)
+        report = measure_sealed_job(client, job_id, baseline, timeout_seconds)
+    print_report(report, as_json)
 
 
 @app.command("list")
 def list_jobs(profile: Profile, as_json: AsJson = False) -> None:
     """Print all jobs, oldest first."""
-    from coded_kmeans.cli.job_status import format_iteration
+    from coded_kmeans.cli.output.job_status import format_iteration
 
     with open_client(profile) as client:
         jobs = client.list_jobs()

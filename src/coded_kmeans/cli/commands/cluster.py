@@ -10,7 +10,11 @@ from typing import TYPE_CHECKING, Annotated, Literal
 import typer
 
 from coded_kmeans.cli import options
-from coded_kmeans.cli.output import format_value, print_json, print_table
+from coded_kmeans.cli.option_groups import (
+    GroupOptions,
+    expand_option_groups,
+)
+from coded_kmeans.cli.output.formatting import format_value, print_json, print_table
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 
 if TYPE_CHECKING:
@@ -27,10 +31,10 @@ process_app = typer.Typer()
 
 
 @app.command("init")
+@expand_option_groups
 def create_cluster(
     directory: options.ClusterDirectory,
-    privacy_threshold: options.PrivacyThreshold,
-    fault_threshold: options.FaultThreshold,
+    group_options: GroupOptions,
     holders: Annotated[str, typer.Option(metavar="NAME,...", help="Comma-separated holder names.")],
     worker_count: Annotated[
         int | None, typer.Option("--workers", min=1, help="The number of worker processes on this machine.")
@@ -38,14 +42,12 @@ def create_cluster(
     inventory_file: Annotated[
         Path | None, typer.Option("--inventory", help="A TOML file of hosts. Each gets a bundle in DIR/hosts.")
     ] = None,
-    group_size: options.GroupSize = None,
     coordinator_count: Annotated[
         int | None, typer.Option("--coordinators", min=1, help="The number of coordinator processes.")
     ] = None,
     metadata: Annotated[
         Literal["sqlite", "etcd"] | None, typer.Option(help="The metadata store. Default: sqlite.")
     ] = None,
-    worker_memory: options.WorkerMemory = None,
     retention_days: Annotated[
         int | None, typer.Option(min=1, help="Delete jobs this many days after they ended. Default: keep them.")
     ] = None,
@@ -77,11 +79,11 @@ def create_cluster(
             "pass either --workers, or --inventory without --workers, --coordinators and --metadata"
         )
     config = initialize(
-        privacy_threshold=privacy_threshold,
-        fault_threshold=fault_threshold,
+        privacy_threshold=group_options.privacy_threshold,
+        fault_threshold=group_options.fault_threshold,
         holders=[holder.strip() for holder in holders.split(",")],
-        group_size=group_size,
-        worker_memory_budget_bytes=options.convert_mebibytes(worker_memory),
+        group_size=group_options.group_size,
+        worker_memory_budget_bytes=group_options.worker_memory_budget_bytes,
         retention_seconds=None if retention_days is None else retention_days * SECONDS_PER_DAY,
     )
     print_table(
@@ -104,7 +106,7 @@ def start_cluster(
     ] = False,
 ) -> None:
     """Start every local process that is not running. Without --detach, run until interrupted."""
-    from coded_kmeans.cli.progress import show_progress
+    from coded_kmeans.cli.output.progress import show_progress
     from coded_kmeans.cluster.launcher import LocalCluster
     from coded_kmeans.cluster.readiness import wait_until_ready
 
@@ -140,7 +142,7 @@ def start_cluster(
 @app.command("down")
 def stop_cluster(directory: options.ClusterDirectory) -> None:
     """Stop every local process. Shares and metadata stay on disk."""
-    from coded_kmeans.cli.progress import show_progress
+    from coded_kmeans.cli.output.progress import show_progress
     from coded_kmeans.cluster.launcher import LocalCluster
 
     with show_progress("Stopping the cluster"):
@@ -161,7 +163,7 @@ def show_status(
 ) -> None:
     """Print the state of every local process, or of the whole cluster."""
     if profile is not None and directory is None:
-        from coded_kmeans.cli.cluster_status import print_cluster_status
+        from coded_kmeans.cli.output.cluster_status import print_cluster_status
 
         print_cluster_status(profile, timeout_seconds, as_json)
         return
@@ -184,7 +186,7 @@ def show_status(
 @app.command("metrics")
 def show_metrics(profile: options.Profile, timeout_seconds: options.MetricsTimeout = 30.0) -> None:
     """Print every worker's counters as JSON, for `job metrics --baseline`."""
-    from coded_kmeans.cli.benchmark import collect_metrics
+    from coded_kmeans.evaluation.metrics import collect_metrics
 
     with options.open_client(profile) as client:
         print_json(collect_metrics(client, client.get_cluster_status().worker_indexes, timeout_seconds))

@@ -1,23 +1,23 @@
 """Commands that need no existing cluster: `demo`, `simulate`, `reference`, `fit-centers` and `benchmark`."""
 
+from dataclasses import fields
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from coded_kmeans.cli import options
-from coded_kmeans.cli.output import format_value, print_json
+from coded_kmeans.cli.option_groups import (
+    ClusterOptions,
+    DataOptions,
+    DefaultClusterOptions,
+    JobOptions,
+    expand_option_groups,
+)
+from coded_kmeans.cli.output.formatting import format_value
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 
-LOCAL_BENCHMARK_PARAMETERS = (
-    "worker_count",
-    "privacy_threshold",
-    "fault_threshold",
-    "group_size",
-    "worker_memory",
-    "paused_worker_count",
-    "pause_seconds",
-)
+LOCAL_BENCHMARK_PARAMETERS = (*(field.name for field in fields(ClusterOptions)), "paused_worker_count", "pause_seconds")
 
 DataFiles = Annotated[list[Path], typer.Argument(metavar="FILE...", help="One .npy, .parquet or .csv file per holder.")]
 
@@ -33,26 +33,24 @@ def start_demo() -> None:
 
 
 @app.command("simulate")
+@expand_option_groups
 def simulate_job(
     job_file: options.JobFile,
     data_files: DataFiles,
-    worker_count: options.WorkerCount,
-    privacy_threshold: options.PrivacyThreshold,
-    fault_threshold: options.FaultThreshold,
+    cluster_options: ClusterOptions,
     output_directory: options.OutputDirectory,
-    group_size: options.GroupSize = None,
-    worker_memory: options.WorkerMemory = None,
 ) -> None:
     """Run a job on a temporary local cluster. Each file is one holder."""
-    from coded_kmeans.cli.comparison import check_comparisons
-    from coded_kmeans.cli.local_cluster import LocalClusterOptions, simulate_holders
-    from coded_kmeans.cli.local_files import create_output_directory, load_inputs, save_results
+    from coded_kmeans.cli.output.progress import show_progress
+    from coded_kmeans.evaluation.comparison import check_comparisons
+    from coded_kmeans.evaluation.local_cluster import simulate_holders
+    from coded_kmeans.evaluation.local_files import create_output_directory, load_inputs, save_results
 
-    cluster_options = LocalClusterOptions(worker_count, privacy_threshold, fault_threshold, group_size, worker_memory)
-    job, inputs = load_inputs(job_file, data_files, output_directory)
-    cluster_options.check_job(job, sum(input_file.row_count for input_file in inputs))
+    cluster = cluster_options.create_local_options()
+    job, inputs = load_inputs(job_file, data_files, output_directory, show_progress)
+    cluster.check_job(job, sum(input_file.row_count for input_file in inputs))
     create_output_directory(output_directory)
-    results, comparisons = simulate_holders(cluster_options, job, [input_file.source for input_file in inputs])
+    results, comparisons = simulate_holders(cluster, job, [input_file.source for input_file in inputs], show_progress)
     check_comparisons(comparisons)
     labels = [[result.labels_] for result in results]
     save_results(output_directory, job, results[0].cluster_centers_, results[0].quantized_centers, inputs, labels)
@@ -64,12 +62,12 @@ def compute_reference(
     job_file: options.JobFile, data_files: DataFiles, output_directory: options.OutputDirectory
 ) -> None:
     """Run a job with centralized Lloyd on the plaintext rows."""
-    from coded_kmeans.cli.comparison import read_chunks
-    from coded_kmeans.cli.local_files import create_output_directory, load_inputs, save_results
-    from coded_kmeans.cli.progress import show_progress
+    from coded_kmeans.cli.output.progress import show_progress
+    from coded_kmeans.evaluation.comparison import read_chunks
+    from coded_kmeans.evaluation.local_files import create_output_directory, load_inputs, save_results
     from coded_kmeans.lloyd.reference import Reference
 
-    job, inputs = load_inputs(job_file, data_files, output_directory)
+    job, inputs = load_inputs(job_file, data_files, output_directory, show_progress)
     create_output_directory(output_directory)
     reference, iteration_count = Reference(job.parameters, job.initial_centers), job.parameters.iteration_count
     with show_progress("Running centralized Lloyd") as progress:
@@ -114,20 +112,12 @@ def fit_centers(
 
 
 @app.command("benchmark")
+@expand_option_groups
 def start_benchmark(
     context: typer.Context,
-    row_count: options.RowCount = options.DEFAULT_ROW_COUNT,
-    iteration_count: options.IterationCount = 1,
-    worker_count: options.WorkerCount = 24,
-    privacy_threshold: options.PrivacyThreshold = 3,
-    fault_threshold: options.FaultThreshold = 3,
-    holder_count: options.HolderCount = options.DEFAULT_HOLDER_COUNT,
-    feature_count: options.FeatureCount = options.DEFAULT_FEATURE_COUNT,
-    cluster_count: options.ClusterCount = options.DEFAULT_CLUSTER_COUNT,
-    precision_bits: options.PrecisionBits = 16,
-    seed: options.Seed = 0,
-    group_size: options.GroupSize = None,
-    worker_memory: options.WorkerMemory = None,
+    data_options: DataOptions,
+    job_options: JobOptions,
+    cluster_options: DefaultClusterOptions,
     paused_worker_count: Annotated[
         int, typer.Option("--paused-workers", min=0, help="Workers under SIGSTOP from the seal to the last download.")
     ] = 0,
@@ -140,21 +130,20 @@ def start_benchmark(
     as_json: options.AsJson = False,
 ) -> None:
     """Measure and verify a job on synthetic data. Without --profiles, it runs on a temporary local cluster."""
-    from coded_kmeans.cli.benchmark import measure_job
-    from coded_kmeans.cli.benchmark_report import print_report
-    from coded_kmeans.cli.local_benchmark import PauseSchedule, run_local_benchmark
-    from coded_kmeans.cli.local_cluster import LocalClusterOptions
+    from coded_kmeans.cli.benchmark import measure_job, run_local_benchmark
+    from coded_kmeans.cli.output.benchmark_report import print_report
+    from coded_kmeans.evaluation.pauses import PauseSchedule
 
-    data = options.create_data(seed, row_count, holder_count, feature_count, cluster_count)
-    job = data.create_job(iteration_count, precision_bits)
+    data = data_options.create_data()
+    job = data.create_job(job_options.iteration_count, job_options.precision_bits)
     if profile_directory is None:
-        cluster = LocalClusterOptions(worker_count, privacy_threshold, fault_threshold, group_size, worker_memory)
-        report = run_local_benchmark(cluster, data, job, PauseSchedule(paused_worker_count, pause_seconds, seed))
+        pauses = PauseSchedule(paused_worker_count, pause_seconds, data.seed)
+        report = run_local_benchmark(cluster_options.create_local_options(), data, job, pauses)
     else:
         for parameter in context.command.params:
             if parameter.name in LOCAL_BENCHMARK_PARAMETERS and context.params[parameter.name] != parameter.default:
                 raise InvalidInputError(f"{parameter.opts[0]} applies only to a temporary cluster, not to --profiles")
         report = measure_job(profile_directory, data, job)
-    (print_json if as_json else print_report)(report)
+    print_report(report, as_json)
     if not report["verified"]:
         raise CodedKMeansError(f"iterations {report['mismatched_iterations']} differ from the reference")

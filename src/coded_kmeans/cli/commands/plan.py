@@ -7,7 +7,13 @@ from typing import Annotated
 import typer
 
 from coded_kmeans.cli import options
-from coded_kmeans.cli.output import format_value, print_json, print_table
+from coded_kmeans.cli.option_groups import (
+    DefaultClusterOptions,
+    JobOptions,
+    ShapeOptions,
+    expand_option_groups,
+)
+from coded_kmeans.cli.output.formatting import format_value, print_json, print_table
 from coded_kmeans.errors import InvalidInputError
 
 DEFAULT_MEGABYTES_PER_SECOND = 193.0
@@ -23,18 +29,11 @@ app = typer.Typer()
 
 
 @app.command("plan")
+@expand_option_groups
 def plan_job(
-    row_count: options.RowCount = options.DEFAULT_ROW_COUNT,
-    iteration_count: options.IterationCount = 1,
-    worker_count: options.WorkerCount = 24,
-    privacy_threshold: options.PrivacyThreshold = 3,
-    fault_threshold: options.FaultThreshold = 3,
-    holder_count: options.HolderCount = options.DEFAULT_HOLDER_COUNT,
-    feature_count: options.FeatureCount = options.DEFAULT_FEATURE_COUNT,
-    cluster_count: options.ClusterCount = options.DEFAULT_CLUSTER_COUNT,
-    precision_bits: options.PrecisionBits = 16,
-    group_size: options.GroupSize = None,
-    worker_memory: options.WorkerMemory = None,
+    shape: ShapeOptions,
+    job_options: JobOptions,
+    cluster_options: DefaultClusterOptions,
     worker_megabytes_per_second: Annotated[
         float, typer.Option(min=0.001, help="What each worker sends while all send to each other.")
     ] = DEFAULT_MEGABYTES_PER_SECOND,
@@ -52,31 +51,36 @@ def plan_job(
     from coded_kmeans.planning.prediction import NetworkModel, predict_job
 
     for option, value, maximum in (
-        ("--features", feature_count, MAX_FEATURE_COUNT),
-        ("--holders", holder_count, MAXIMUM_UPLOAD_COUNT),
+        ("--features", shape.feature_count, MAX_FEATURE_COUNT),
+        ("--holders", shape.holder_count, MAXIMUM_UPLOAD_COUNT),
     ):
         if value > maximum:
             raise InvalidInputError(f"{option} must be at most {maximum}, got {value}")
     if not math.isfinite(worker_megabytes_per_second + hop_milliseconds):
         raise InvalidInputError("--worker-megabytes-per-second and --hop-milliseconds must be finite")
-    group, group_count = choose_groups(worker_count, privacy_threshold, fault_threshold, group_size)
+    group, group_count = choose_groups(
+        cluster_options.worker_count,
+        cluster_options.privacy_threshold,
+        cluster_options.fault_threshold,
+        cluster_options.group_size,
+    )
     cluster = ClusterConfig(
         cluster_id="",
-        privacy_threshold=privacy_threshold,
-        fault_threshold=fault_threshold,
+        privacy_threshold=group.privacy_threshold,
+        fault_threshold=group.fault_threshold,
         group_size=group.size,
         group_count=group_count,
         worker_addresses=(),
         coordinator_addresses=(),
-        worker_memory_budget_bytes=options.convert_mebibytes(worker_memory) or DEFAULT_MEMORY_BUDGET_BYTES,
+        worker_memory_budget_bytes=cluster_options.worker_memory_budget_bytes or DEFAULT_MEMORY_BUDGET_BYTES,
     )
-    data = options.create_data(0, row_count, holder_count, feature_count, cluster_count)
+    data = shape.create_seeded_data(0)
     parameters = JobParameters(
-        cluster_count=cluster_count,
-        iteration_count=iteration_count,
-        precision_bits=precision_bits,
-        lower_bounds=(0.0,) * feature_count,
-        upper_bounds=(1.0,) * feature_count,
+        cluster_count=shape.cluster_count,
+        iteration_count=job_options.iteration_count,
+        precision_bits=job_options.precision_bits,
+        lower_bounds=(0.0,) * shape.feature_count,
+        upper_bounds=(1.0,) * shape.feature_count,
     )
     network = NetworkModel(worker_megabytes_per_second * 1e6, hop_milliseconds / 1000)
     prediction = dataclasses.asdict(predict_job(cluster, parameters, data.holder_row_counts, network))

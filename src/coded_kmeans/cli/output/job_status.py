@@ -4,7 +4,7 @@ import sys
 import time
 
 from coded_kmeans.api.requests import JobStatus
-from coded_kmeans.cli.output import format_time, print_json, print_table
+from coded_kmeans.cli.output.formatting import format_time, print_json, print_table
 from coded_kmeans.client.sync_client import Client
 from coded_kmeans.errors import CodedKMeansError, UnavailableError
 

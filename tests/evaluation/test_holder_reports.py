@@ -5,11 +5,11 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from coded_kmeans.cli import comparison
-from coded_kmeans.cli.holder_reports import combine_reports, verify_holder
 from coded_kmeans.client.result import Result
 from coded_kmeans.client.synthetic import SyntheticData
 from coded_kmeans.errors import InvalidInputError
+from coded_kmeans.evaluation import comparison
+from coded_kmeans.evaluation.holder_reports import combine_reports, verify_holder
 from coded_kmeans.lloyd.reference import Reference
 from tests.cli.support import StubHolder
 

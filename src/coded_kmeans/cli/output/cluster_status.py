@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from coded_kmeans.cli.output import format_time, print_json, print_table
+from coded_kmeans.cli.output.formatting import format_time, print_json, print_table
 from coded_kmeans.client.sync_client import Client
 from coded_kmeans.cluster.readiness import wait_for_workers
 

@@ -1,0 +1,1 @@
+"""Benchmark reports, comparison with the reference, and verification of synthetic jobs."""
