@@ -117,7 +117,7 @@ class SimulatedCluster:
 
     async def _run_worker(self, machine, network):
         index = int(machine.identity.name)
-        machine.service = Worker(self.config, index, network, self.disks[index])
+        machine.service = Worker(self.config, index, network, self.disks[index], machine.get_wall_time)
         await machine.service.serve(self.config.worker_addresses[index])
 
     async def _run_coordinator(self, machine, network):

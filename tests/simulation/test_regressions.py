@@ -28,7 +28,7 @@ from tests.simulation.scenario import draw_scenario
 from tests.simulation.scheduler import run_in_virtual_time
 
 GROUP = GroupParameters(4, 1, 1)
-REPAIR_TASK = RepairTask(False, {"job/rows-0": 8}, (0,))
+REPAIR_TASK = RepairTask(False, {"job/rows-0": 8}, (0,), 0)
 
 
 @pytest.mark.parametrize("operation", ["read", "delete"])
@@ -43,7 +43,7 @@ def test_inventory_matches_disk_after_write_races_with_operation(operation):
         run_in_virtual_time(run_race(), seed)
 
 
-def test_ended_attempt_reports_no_failure_from_duty_that_was_already_runnable():
+def test_ended_attempt_reports_no_failure_from_task_that_was_already_runnable():
     async def end_attempt():
         plan = Plan(
             attempt_id=bytes(16),
@@ -54,6 +54,7 @@ def test_ended_attempt_reports_no_failure_from_duty_that_was_already_runnable():
             workers=(0, 1, 2, 3),
             incarnations=(b"1",) * 4,
             task=REPAIR_TASK,
+            surplus_count=0,
         )
         notify, payloads = mock.Mock(), []
         attempt = WorkerAttempt(plan, GROUP, 0, mock.Mock(), PairKeys(), None, notify, defaultdict(StageMetrics))
@@ -64,7 +65,7 @@ def test_ended_attempt_reports_no_failure_from_duty_that_was_already_runnable():
             payloads.append(inbox.messages[1])
 
         await asyncio.sleep(1)
-        attempt.session.start_duty(read_message())
+        attempt.session.start_background_task(read_message())
         await asyncio.sleep(1)
         notify.reset_mock()
         attempt.receive(1, b"tag", b"share")

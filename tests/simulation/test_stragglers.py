@@ -133,12 +133,12 @@ def test_resumed_workers_wait_for_paused_dealers_without_keys(monkeypatch, batch
     ("backlogs", "expected_left"),
     [([40, 60], []), ([150], []), ([150, 1, 0], [1]), ([0, 150, 1], [2]), ([50, 60, 50, 1], [1, 3])],
 )
-def test_router_leaves_the_attempts_that_exceed_the_backlog_limit(backlogs, expected_left):
+def test_router_abandons_the_attempts_that_exceed_the_backlog_limit(backlogs, expected_left):
     router = FrameRouter(0)
     for index, byte_count in enumerate(backlogs):
         router.attempts[index] = mock.Mock(**{"count_backlog_bytes.return_value": byte_count})
     router.limit_backlog(100)
-    assert [index for index, attempt in router.attempts.items() if attempt.leave.called] == expected_left
+    assert [index for index, attempt in router.attempts.items() if attempt.abandon.called] == expected_left
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -223,7 +223,7 @@ def test_task_that_waits_for_its_inputs_does_not_delay_the_next_batch(monkeypatc
 
     async def schedule_tasks():
         keys = [TaskKey(str(index), 0, "assign", 0) for index in range(BATCHES_IN_FLIGHT + 1)]
-        ready_tasks = [ReadyTask(key, 0, None, 10**6) for key in keys]
+        ready_tasks = [ReadyTask(key, 0, None, None, 10**6) for key in keys]
         context = mock.Mock(**{"view.jobs": {"0": mock.Mock(ready_tasks=ready_tasks)}})
         driver = group_driver.GroupDriver(context, 0, {"lease": 1})
         driver._seconds_per_row, driver._tasks = 1.0, asyncio.get_running_loop()

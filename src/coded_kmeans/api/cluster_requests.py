@@ -19,9 +19,22 @@ class ClusterStatus(Message, frozen=True):
     ready_workers: tuple[int, ...]
     """Responsive workers that are connected to every responsive member of their group. Empty during a recovery."""
     quorum_margins: tuple[int, ...] = ()
-    """For each group, the responsive workers minus the quorum. Jobs pause while one is negative."""
+    """For each group, the responsive, not excluded workers minus the quorum. Jobs pause while one is negative."""
     certificate_expiry_times: dict[str, float] = msgspec.field(default_factory=dict)
     """By `<role> <name>`, for the peers that have connected to the coordinator. Only administrators receive it."""
+    cluster_id: str = ""
+    privacy_threshold: int = 0
+    fault_threshold: int = 0
+    group_size: int = 0
+    group_count: int = 0
+    """These five are from the coordinator's `cluster.toml`. A client confirms them before it sends a share."""
+    revocation_ids: tuple[str, ...] = ()
+    suspect_workers: tuple[int, ...] = ()
+    """Workers whose shares failed the checks in several attempts. Their inputs are repaired, and they are retested."""
+    excluded_workers: tuple[int, ...] = ()
+    """Workers that stayed wrong. They count towards the fault threshold until they are replaced or readmitted."""
+    clock_skew_seconds: dict[str, float] = msgspec.field(default_factory=dict)
+    """By `<role> <name>`, the lead of each clock that differs from the cluster's time by more than 10 s."""
 
     @property
     def worker_indexes(self) -> set[int]:
@@ -31,6 +44,12 @@ class ClusterStatus(Message, frozen=True):
 
 class ReplaceWorker(Message, frozen=True):
     """Answered by ClusterStatus. Gives the worker's position to a spare, permanently."""
+
+    worker_index: int
+
+
+class ReadmitWorker(Message, frozen=True):
+    """Answered by ClusterStatus. Ends the exclusion of a worker whose hardware has been fixed."""
 
     worker_index: int
 

@@ -9,7 +9,7 @@ import msgspec
 
 from coded_kmeans.api.messages import Message
 from coded_kmeans.api.tasks import Task
-from coded_kmeans.mpc.runtime.messages import Decision, Report
+from coded_kmeans.mpc.agreements import AnyDecision, AnyReport
 
 HEARTBEAT_SECONDS = 0.5
 
@@ -40,7 +40,7 @@ class Plan(Message, frozen=True, kw_only=True):
 
 class Decided(Message, frozen=True):
     attempt_id: bytes
-    decision: Decision
+    decision: AnyDecision
 
 
 class EndAttempt(Message, frozen=True):
@@ -88,11 +88,13 @@ class Heartbeat(Message, frozen=True):
     connected_peers: bytes
     progress: dict[bytes, int]
     """For each attempt, a counter that grows while the worker receives or computes."""
+    wall_time: float | None = None
+    """The worker's clock, in seconds since the Unix epoch."""
 
 
 class Reported(Message, frozen=True):
     attempt_id: bytes
-    report: Report
+    report: AnyReport
 
 
 class Finished(Message, frozen=True):

@@ -1,12 +1,22 @@
 """What the parts of one coordinator process share."""
 
-from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.coordinator.state.catalog import Catalog, TaskKey
+from coded_kmeans.coordinator.state.clock import ClusterClock
 from coded_kmeans.coordinator.state.registry import WorkerRegistry
+from coded_kmeans.coordinator.state.suspects import SuspectTable
 from coded_kmeans.coordinator.state.view import MetadataView
+
+
+class Stall(NamedTuple):
+    """Why a task does not advance. Of a job's stalls, clients see the greatest."""
+
+    names_cause: bool
+    """Whether `reason` names the links or the workers at fault."""
+    reason: str
 
 
 @dataclass(frozen=True)
@@ -16,19 +26,37 @@ class Context:
     catalog: Catalog
     view: MetadataView
     registry: WorkerRegistry
-    get_time: Callable[[], float]
-    """Seconds since the Unix epoch. Only cutoffs, retention and reports depend on it."""
-    stalls: dict[TaskKey, str] = field(default_factory=dict)
-    """The reason for each task of this coordinator that is stalled."""
+    clock: ClusterClock
+    suspects: SuspectTable
+    stalls: dict[TaskKey, Stall] = field(default_factory=dict)
+    """The stalled tasks of this coordinator."""
+    lost_objects: set[str] = field(default_factory=set)
+    """The live objects of which too few shares remain for a repair."""
+
+    def get_time(self) -> float:
+        """Return seconds since the Unix epoch, for a stamp or a refusal. Decisions need `clock.has_time_passed`."""
+        return self.clock.get_time()
 
     def get_members(self, group_index: int) -> tuple[int, ...]:
         return self.view.placement.groups[group_index]
 
+    def list_usable_workers(self, group_index: int) -> list[int]:
+        """Return the members that are responsive and not excluded."""
+        responsive = self.registry.get_responsive_workers(self.get_members(group_index))
+        return [index for index in responsive if index not in self.suspects.excluded_workers]
+
     def count_responsive(self, group_index: int) -> int:
-        return len(self.registry.get_responsive_workers(self.get_members(group_index)))
+        return len(self.list_usable_workers(group_index))
 
     def get_quorum_margin(self, group_index: int) -> int:
         return self.count_responsive(group_index) - self.cluster.group.quorum
 
     def has_quorum(self, group_index: int) -> bool:
         return self.get_quorum_margin(group_index) >= 0
+
+    def describe_missing_quorum(self, group_index: int) -> str:
+        count, quorum = self.count_responsive(group_index), self.cluster.group.quorum
+        reason = f"group {group_index} has {count} responsive workers and needs {quorum}"
+        if excluded := sorted(self.suspects.excluded_workers.intersection(self.get_members(group_index))):
+            reason += f"; workers {excluded} computed wrong shares, and are excluded until replaced or readmitted"
+        return reason

@@ -10,6 +10,14 @@ from coded_kmeans.service.monitoring import Sample
 def collect_samples(context: Context) -> Iterator[Sample]:
     for group_index in range(context.cluster.group_count):
         yield Sample("quorum_margin", context.get_quorum_margin(group_index), {"group": str(group_index)})
+        inconsistency_count = context.suspects.inconsistency_counts[group_index]
+        yield Sample("inconsistent_attempts_total", inconsistency_count, {"group": str(group_index)})
+    for worker_index in sorted(context.suspects.suspect_workers):
+        yield Sample("suspect_worker", 1, {"worker": str(worker_index)})
+    for worker_index in sorted(context.suspects.excluded_workers):
+        yield Sample("excluded_worker", 1, {"worker": str(worker_index)})
+    for name, skew_seconds in context.clock.measure_skews().items():
+        yield Sample("clock_skew_seconds", skew_seconds, {"clock": name})
     yield Sample("stalled_tasks", len(context.stalls))
     yield Sample("revocations", len(context.view.revocation_ids))
     job_counts = Counter(progress.job.state for progress in context.view.jobs.values())

@@ -17,8 +17,10 @@ from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
 from coded_kmeans.coordinator.scheduling.worker_synchronizer import PERIOD_SECONDS, WorkerSynchronizer
 from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.catalog import Catalog
+from coded_kmeans.coordinator.state.clock import ClusterClock
 from coded_kmeans.coordinator.state.leases import RENEWAL_SECONDS, LeaseKeeper
 from coded_kmeans.coordinator.state.registry import WorkerRegistry
+from coded_kmeans.coordinator.state.suspects import SuspectTable
 from coded_kmeans.coordinator.state.view import POLL_SECONDS, MetadataView
 from coded_kmeans.coordinator.waiting import ChangeSignal, repeat_forever
 from coded_kmeans.errors import NotFoundError, UnavailableError
@@ -43,7 +45,8 @@ class Coordinator:
     ) -> None:
         catalog, registry = Catalog(store), WorkerRegistry(len(cluster.worker_addresses))
         view = MetadataView(cluster, catalog, network.peer_certificates)
-        self._context = Context(cluster, index, catalog, view, registry, get_time)
+        clock = ClusterClock(registry, lambda: sum(view.placement.groups, ()), f"coordinator {index}", get_time)
+        self._context = Context(cluster, index, catalog, view, registry, clock, SuspectTable(catalog))
         self._network, self._retention_seconds = network, retention_seconds
         self._recovery, self._publisher = Recovery(self._context), RecordPublisher(self._context)
         self._handler = RequestHandler(self._context, self._recovery, self._publisher)
@@ -65,6 +68,7 @@ class Coordinator:
                 tasks.create_task(repeat_forever(synchronizer.send_peers, context.registry.link_added, PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(self._apply_deadlines, view.changed, PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(self._finish_deletions, ChangeSignal(), RENEWAL_SECONDS))
+                tasks.create_task(repeat_forever(self._monitor_workers, ChangeSignal(), RENEWAL_SECONDS))
         finally:
             listener.close()
             context.registry.close()
@@ -102,6 +106,10 @@ class Coordinator:
         else:
             await repeat_forever(commit_iteration, context.view.changed, PERIOD_SECONDS)
 
+    async def _monitor_workers(self) -> None:
+        self._context.clock.log_skews()
+        await self._context.suspects.refresh()
+
     async def _finish_deletions(self) -> None:
         """The coordinator that wrote a tombstone may have failed before it deleted the job's records."""
         for job_id in sorted(self._context.view.tombstones.keys() - self._deleted_jobs):
@@ -110,11 +118,11 @@ class Coordinator:
 
     async def _apply_deadlines(self) -> None:
         """Seal the jobs whose cutoff has passed, and delete those whose retention period has ended."""
-        context, retention_seconds = self._context, self._retention_seconds
+        context, clock, retention_seconds = self._context, self._context.clock, self._retention_seconds
         for job_id, progress in list(context.view.jobs.items()):
             with contextlib.suppress(NotFoundError):
                 ended_at = progress.job.ended_at
                 if lifecycle.is_past_cutoff(context, progress.job):
                     await lifecycle.read_current_job(context, job_id)
-                elif ended_at and retention_seconds is not None and context.get_time() > ended_at + retention_seconds:
+                elif ended_at and retention_seconds is not None and clock.has_time_passed(ended_at + retention_seconds):
                     await lifecycle.delete_job(context, job_id, progress.revision)

@@ -3,11 +3,11 @@
 import asyncio
 from dataclasses import dataclass, field
 
+from coded_kmeans.api.frames import parse_header
 from coded_kmeans.net.interface import Buffer
 from coded_kmeans.worker.attempt import WorkerAttempt
 from coded_kmeans.worker.pair_keys import PairKeys
 
-ATTEMPT_ID_BYTES = 16
 ENDED_ATTEMPT_LIMIT = 4096
 EARLY_FRAME_SECONDS = 60.0
 FRAME_OVERHEAD_BYTES = 256
@@ -29,7 +29,7 @@ class FrameRouter:
         self._ended: dict[bytes, None] = {}
 
     def route_frame(self, worker_index: int, header: bytes, payload: Buffer) -> None:
-        attempt_id, tag = header[:ATTEMPT_ID_BYTES], header[ATTEMPT_ID_BYTES:]
+        attempt_id, tag = parse_header(header)
         if not tag:
             self.keys.record_key(worker_index, header, payload)
             return
@@ -54,12 +54,12 @@ class FrameRouter:
         return early.frames
 
     def limit_backlog(self, byte_limit: int) -> None:
-        """Leave the newest attempts while unused messages exceed `byte_limit`. The oldest one always continues."""
+        """Abandon the newest attempts while unused messages exceed `byte_limit`. The oldest one always continues."""
         byte_count = 0
         for attempt in list(self.attempts.values()):
             backlog_bytes = attempt.count_backlog_bytes()
             if byte_count and backlog_bytes and byte_count + backlog_bytes > byte_limit:
-                attempt.leave("it has fallen too far behind for its memory budget")
+                attempt.abandon("it has fallen too far behind for its memory budget")
             else:
                 byte_count += backlog_bytes
 

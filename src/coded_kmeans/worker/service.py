@@ -4,8 +4,9 @@ import asyncio
 import functools
 import logging
 import secrets
+import time
 from collections import defaultdict
-from collections.abc import Awaitable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass, field
 
 import msgspec
@@ -66,8 +67,15 @@ class _CoordinatorLink:
 
 
 class Worker:
-    def __init__(self, cluster: ClusterConfig, index: int, network: Network, objects: ObjectStore) -> None:
-        self._cluster, self._index, self._network = cluster, index, network
+    def __init__(
+        self,
+        cluster: ClusterConfig,
+        index: int,
+        network: Network,
+        objects: ObjectStore,
+        get_time: Callable[[], float] = time.time,
+    ) -> None:
+        self._cluster, self._index, self._network, self._get_time = cluster, index, network, get_time
         self._links: list[_CoordinatorLink] = []
         self._stages: defaultdict[str, StageMetrics] = defaultdict(StageMetrics)
         self._store = ShareStore(objects, self._broadcast_change)
@@ -131,7 +139,7 @@ class Worker:
     def _send_heartbeat(self, link: _CoordinatorLink) -> None:
         peers = encode_mask(build_mask(self._mesh.get_connected_peers()))
         progress = {attempt.plan.attempt_id: attempt.measure_progress() for attempt in self._get_attempts(link)}
-        link.send(Heartbeat(link.incarnation, self._store.free_bytes, peers, progress))
+        link.send(Heartbeat(link.incarnation, self._store.free_bytes, peers, progress, self._get_time()))
 
     def _broadcast_heartbeat(self) -> None:
         for link in self._links:

@@ -2,13 +2,15 @@
 
 from coded_kmeans.api.cluster_requests import ClusterStatus
 from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.state.leases import SKEW_PREFIX
 from coded_kmeans.mpc.runtime.messages import decode_mask
 from coded_kmeans.net.interface import Identity
 
 
 async def get_cluster_status(context: Context, peer: Identity, is_recovering: bool) -> ClusterStatus:
     await context.view.refresh()
-    placement, registry = context.view.placement, context.registry
+    await context.suspects.refresh()
+    cluster, placement, registry = context.cluster, context.view.placement, context.registry
     all_responsive = registry.get_responsive_workers(range(len(context.cluster.worker_addresses)))
     ready = list(set(all_responsive).difference(*placement.groups))  # Spares and replaced workers have no peers.
     for members in placement.groups:
@@ -18,8 +20,21 @@ async def get_cluster_status(context: Context, peer: Identity, is_recovering: bo
                 ready.append(index)
     if is_recovering:  # A client that waits for readiness sends its first request next.
         ready.clear()
-    margins = tuple(map(context.get_quorum_margin, range(context.cluster.group_count)))
-    expiry_times = context.view.peer_certificates.get_expiry_times() if peer.role == "admin" else {}
+    published_skews = {name: skew for name, (skew, _) in (await context.catalog.read_range(SKEW_PREFIX, float)).items()}
     return ClusterStatus(
-        placement.groups, placement.spare_workers, tuple(all_responsive), tuple(sorted(ready)), margins, expiry_times
+        groups=placement.groups,
+        spare_workers=placement.spare_workers,
+        responsive_workers=tuple(all_responsive),
+        ready_workers=tuple(sorted(ready)),
+        quorum_margins=tuple(map(context.get_quorum_margin, range(cluster.group_count))),
+        certificate_expiry_times=context.view.peer_certificates.get_expiry_times() if peer.role == "admin" else {},
+        cluster_id=cluster.cluster_id,
+        privacy_threshold=cluster.privacy_threshold,
+        fault_threshold=cluster.fault_threshold,
+        group_size=cluster.group_size,
+        group_count=cluster.group_count,
+        revocation_ids=tuple(context.view.revocation_ids),
+        suspect_workers=tuple(sorted(context.suspects.suspect_workers)),
+        excluded_workers=tuple(sorted(context.suspects.excluded_workers)),
+        clock_skew_seconds=published_skews | context.clock.measure_skews(),
     )

@@ -1,4 +1,4 @@
-"""Replacement of a group member by a spare."""
+"""Replacement of a group member by a spare, and readmission of an excluded one."""
 
 from collections import Counter
 from collections.abc import Sequence
@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.catalog import PLACEMENT_KEY, Placement
+from coded_kmeans.coordinator.state.suspects import format_suspect_key
 from coded_kmeans.errors import InvalidInputError, RefusedError
 
 
@@ -43,10 +44,20 @@ def _list_usable_spares(context: Context, placement: Placement) -> list[int]:
     ]
 
 
-async def replace_worker(context: Context, worker_index: int) -> None:
-    """A replaced worker never becomes a spare: it may still hold the shares of its position."""
+def _check_worker_index(context: Context, worker_index: int) -> None:
     if not 0 <= worker_index < len(context.cluster.worker_addresses):
         raise InvalidInputError(f"workers are 0 to {len(context.cluster.worker_addresses) - 1}, not {worker_index}")
+
+
+async def readmit_worker(context: Context, worker_index: int) -> None:
+    """Repair restores what the worker has missed. If it is still faulty, it is excluded again."""
+    _check_worker_index(context, worker_index)
+    await context.catalog.write({}, {format_suspect_key(worker_index): None})
+
+
+async def replace_worker(context: Context, worker_index: int) -> None:
+    """A replaced worker never becomes a spare: it may still hold the shares of its position."""
+    _check_worker_index(context, worker_index)
     while True:
         placement, revision = await context.catalog.read_placement(context.cluster)
         if worker_index in placement.spare_workers:
@@ -56,5 +67,6 @@ async def replace_worker(context: Context, worker_index: int) -> None:
         if not (spares := _list_usable_spares(context, placement)):
             raise RefusedError("no spare worker is responsive and free of the shares of current jobs")
         changed = assign_spare(placement, context.cluster, worker_index, spares)
-        if await context.catalog.write({PLACEMENT_KEY: revision}, {PLACEMENT_KEY: changed}):
+        records = {PLACEMENT_KEY: changed, format_suspect_key(worker_index): None}
+        if await context.catalog.write({PLACEMENT_KEY: revision}, records):
             return

@@ -17,6 +17,7 @@ from coded_kmeans.api.control import (
     Plan,
     Reported,
 )
+from coded_kmeans.api.frames import ATTEMPT_ID_BYTES
 from coded_kmeans.api.tasks import JobTask, RepairTask
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.state.registry import RESPONSIVE_SECONDS, WorkerLink, WorkerRegistry
@@ -74,7 +75,7 @@ class Attempt:
         for position, link in self._links.items():
             incarnations[position] = link.heartbeat.incarnation
         self.plan = Plan(
-            attempt_id=secrets.token_bytes(16),
+            attempt_id=secrets.token_bytes(ATTEMPT_ID_BYTES),
             job_id=job_id,
             pass_index=pass_index,
             group_index=group_index,

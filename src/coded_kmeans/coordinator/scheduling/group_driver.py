@@ -6,7 +6,7 @@ from collections.abc import Collection
 
 from coded_kmeans.api.requests import TaskKind
 from coded_kmeans.api.tasks import TransferTask
-from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.context import Context, Stall
 from coded_kmeans.coordinator.scheduling.attempt import (
     BLOCKED_SECONDS,
     MAXIMUM_TIMEOUT_FACTOR,
@@ -98,9 +98,10 @@ class GroupDriver:
         with self._repairer.prioritize(ready.task.inputs, is_blocking=True):
             while (count := self._count_usable_workers(ready, excluded_workers)) < quorum:
                 if self._loop.time() > stall_time:
-                    context.stalls[ready.key] = (
+                    context.stalls[ready.key] = Stall(
+                        False,
                         f"group {self._group_index} is waiting for workers or repairs: "
-                        f"{count} responsive workers hold a task's inputs, and {quorum} are needed"
+                        f"{count} responsive workers hold a task's inputs, and {quorum} are needed",
                     )
                 await asyncio.sleep(0.05)
         if self._loop.time() > stall_time:
@@ -110,7 +111,7 @@ class GroupDriver:
         """Start attempts until one succeeds. The scheduler cancels this once the task has a result."""
         context, key = self._context, ready.key
         excluded_workers: set[int] = set()
-        started_at, timeout_factor, failure_count, inconsistent_count = context.get_time(), 1, 0, 0
+        started_at, timeout_factor, failure_count, inconsistent_count = context.clock.get_local_time(), 1, 0, 0
         try:
             while inconsistent_count < INCONSISTENT_ATTEMPT_LIMIT:
                 await self._wait_for_quorum(ready, excluded_workers)
@@ -126,10 +127,10 @@ class GroupDriver:
                     else:
                         inconsistent_count += error.is_inconsistent
                     if error.is_stalled or failure_count > 1:
-                        context.stalls[key] = reason
+                        context.stalls[key] = Stall(False, reason)
                     await asyncio.sleep(min((failure_count - 1) * RETRY_SECONDS, MAXIMUM_RETRY_SECONDS))
                 else:
-                    timing = ready.row_count, started_at, context.get_time()
+                    timing = ready.row_count, started_at, context.clock.get_local_time()
                     await self._record_result(TaskResult(key, attempt_id, self._group_index, *timing))
                     return
             await fail_job(context, ready, reason, self._fence)

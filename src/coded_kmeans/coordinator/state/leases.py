@@ -15,6 +15,8 @@ from coded_kmeans.coordinator.state.view import Lease
 
 LEASE_SECONDS = 5
 RENEWAL_SECONDS = 1.0
+SKEW_PREFIX = "skew/"
+"""A coordinator whose own clock is wrong publishes its lead there. The key expires with the coordinator's lease."""
 PARTITION_SECONDS = 5.0
 """Longer than coordinators may disagree on a group that loses or regains its quorum."""
 
@@ -38,7 +40,7 @@ class LeaseKeeper:
     def __init__(self, context: Context, tasks: asyncio.TaskGroup, drive: Driver) -> None:
         self._context, self._tasks, self._drive = context, tasks, drive
         self._lease: int | None = None
-        self._published: CoordinatorRecord | None = None
+        self._published: dict[str, object | None] | None = None
         self._held: dict[str, _HeldLease] = {}
         self._partition_times: dict[int, float] = {}
 
@@ -60,12 +62,19 @@ class LeaseKeeper:
     async def _publish_record(self) -> None:
         context = self._context
         reachable_groups = tuple(filter(context.has_quorum, range(context.cluster.group_count)))
-        stalls = {key.job_id: reason for key, reason in context.stalls.items()}
-        record = CoordinatorRecord(reachable_groups, stalls, context.view.is_reconciled)
-        if record != self._published:
+        stalls = {
+            key.job_id: context.stalls[key].reason for key in sorted(context.stalls, key=context.stalls.__getitem__)
+        }
+        records: dict[str, object | None] = {
+            f"{COORDINATOR_PREFIX}{context.index}": CoordinatorRecord(
+                reachable_groups, stalls, context.view.is_reconciled
+            ),
+            SKEW_PREFIX + context.clock.name: context.clock.measure_skews().get(context.clock.name),
+        }
+        if records != self._published:
             self._published = None
-            if await context.catalog.write({}, {f"{COORDINATOR_PREFIX}{context.index}": record}, self._lease):
-                self._published = record
+            if await context.catalog.write({}, records, self._lease):
+                self._published = records
 
     def _exclude_partitioned(self, live: list[int]) -> list[int]:
         """Drop the coordinators that reach only some of another one's groups: a transfer needs both of its groups."""
@@ -80,8 +89,8 @@ class LeaseKeeper:
         view = self._context.view
         live = sorted(index for index, record in view.coordinators.items() if record.is_reconciled)
         active_jobs = [job_id for job_id, progress in view.jobs.items() if progress.job.state == "running"]
-        candidates = {f"job/{job_id}": (int(job_id, 16), live) for job_id in active_jobs}
-        connected = self._exclude_partitioned(live)
+        connected = self._exclude_partitioned(live)  # A commit needs the workers' clocks.
+        candidates = {f"job/{job_id}": (int(job_id, 16), connected) for job_id in active_jobs}
         for group_index in range(self._context.cluster.group_count):
             capable = [index for index in connected if group_index in view.coordinators[index].reachable_groups]
             candidates[format_group_resource(group_index)] = group_index, capable

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import math
 from collections.abc import Callable, Hashable, Sequence
 from dataclasses import dataclass, field
 
@@ -61,6 +62,8 @@ class WorkerRegistry:
         """The workers whose inventory is complete."""
         self.location_masks: dict[str, int] = {}
         """For each object, the mask of the indexes of the connected workers that hold it."""
+        self.clock_offsets: dict[int, float] = {}
+        """Each worker's wall clock minus the event loop's monotonic clock, as of its last heartbeat."""
         self.attempt_handlers: dict[bytes, Callable[[WorkerLink, Reported | Finished | Failed], None]] = {}
         self.changed = ChangeSignal()
         self.link_added = ChangeSignal()
@@ -88,6 +91,8 @@ class WorkerRegistry:
         match message := _decoder.decode(header):
             case Heartbeat():
                 is_first, link.heartbeat = not link.heartbeat.incarnation, message
+                if message.wall_time is not None and math.isfinite(message.wall_time):
+                    self.clock_offsets[link.index] = message.wall_time - link.last_seen
                 if is_first:
                     self._add_link(link)
             case InventoryChange():
