@@ -1,10 +1,12 @@
+import re
 import ssl
+from types import SimpleNamespace
 
 import psutil
 import pytest
 
 from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, Profile, WorkerConfig, load_config
-from coded_kmeans.cluster.directory import initialize_cluster
+from coded_kmeans.cluster.directory import describe_missing_checks, initialize_cluster
 from coded_kmeans.errors import InvalidInputError
 
 ARGUMENTS = {"worker_count": 4, "privacy_threshold": 1, "fault_threshold": 1, "holders": ["a", "St.Mary_2"]}
@@ -70,3 +72,18 @@ def test_existing_files_are_never_overwritten(tmp_path):
         with pytest.raises(InvalidInputError, match="cluster directory"):
             initialize_cluster(path, **ARGUMENTS)
     assert [path.read_text() for path in tmp_path.iterdir()] == ["content"]
+
+
+@pytest.mark.parametrize(
+    ("group_size", "thresholds", "expected_pattern"),
+    [
+        (4, (1, 1), "room for 0 of the 2 .* at least 6 workers"),
+        (47, (15, 15), "room for 1 of the 2 .* at least 48 workers"),
+        (253, (84, 84), "room for 0 of the 2 .* at least 255 workers"),
+        (255, (127, 0), "lower the thresholds"),
+        (6, (1, 1), "^None$"),
+    ],
+)
+def test_small_group_is_described_with_the_size_for_full_checks(group_size, thresholds, expected_pattern):
+    cluster = SimpleNamespace(group_size=group_size, privacy_threshold=thresholds[0], fault_threshold=thresholds[1])
+    assert re.search(expected_pattern, str(describe_missing_checks(cluster)))

@@ -1,6 +1,8 @@
 import asyncio
 import http.client
+import socketserver
 import ssl
+import threading
 import time
 from contextlib import closing
 
@@ -12,7 +14,7 @@ from coded_kmeans.cluster.etcd import MemberConfig
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError, UnavailableError
 from coded_kmeans.metadata.etcd import REQUEST_TIMEOUT_SECONDS, EtcdStore
 from coded_kmeans.metadata.factory import open_store
-from tests.support.etcd import start_etcd
+from tests.support.etcd import run_with_store, start_etcd
 
 
 @pytest.fixture
@@ -155,6 +157,38 @@ def test_only_etcd_certificates_are_accepted(cluster):
         for key_stem in ("profiles/a", "profiles/admin", "workers/0/identity", None):
             with pytest.raises((ssl.SSLError, ConnectionError)):
                 get_version(address, key_stem)
+
+
+def test_connections_are_replaced_before_their_key_limit_without_failing_a_request(cluster, monkeypatch):
+    monkeypatch.setattr("coded_kmeans.metadata.etcd.SESSION_BYTES", 20_000)
+    sessions = set()
+
+    async def write_values(store, key):
+        for _ in range(20):
+            assert await store.transact({}, {key: bytes(1000)})
+            sessions.add(store._session)
+
+    async def write_concurrently(store):
+        await asyncio.gather(*(write_values(store, key) for key in "abcd"))
+
+    cluster.run_with_store(write_concurrently)
+    assert len(sessions) > 4 and all(session.closed for session in sessions)
+
+
+def test_server_without_tls13_is_named_as_the_cause(cluster, monkeypatch):
+    monkeypatch.setattr("coded_kmeans.metadata.etcd.REQUEST_TIMEOUT_SECONDS", 2.0)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.maximum_version = ssl.TLSVersion.TLSv1_2
+    context.load_cert_chain(*cluster.credentials[1:])
+    with socketserver.TCPServer(("127.0.0.1", 0), socketserver.BaseRequestHandler) as server:
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever).start()
+        store = open_store(None, ["{}:{}".format(*server.server_address)], *cluster.credentials)
+        try:
+            with pytest.raises(UnavailableError, match=r"lacks TLS 1\.3; install etcd 3\.5\.8"):
+                run_with_store(store, lambda store: store.get("key"))
+        finally:
+            server.shutdown()
 
 
 def test_endpoints_require_credentials(tmp_path):

@@ -14,7 +14,7 @@ import re
 import secrets
 import shutil
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, Literal
 
@@ -42,7 +42,7 @@ from coded_kmeans.cluster.inventory import (
     Inventory,
     assign_worker_indexes,
 )
-from coded_kmeans.coding.group import GroupParameters, choose_groups
+from coded_kmeans.coding.group import POINT_COUNT, SURPLUS_COUNT, GroupParameters, choose_groups
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.net.interface import Identity, Role
 
@@ -162,6 +162,20 @@ def add_holder_profile(directory: Path, name: str) -> Path:
     _check_holders([*(path.stem for path in profile_directory.glob("*.toml") if path.stem != "admin"), name])
     _write_profile(profile_directory, public_directory.relative_to(profile_directory.absolute()), None, name)
     return profile_directory / f"{name}.toml"
+
+
+def describe_missing_checks(cluster: ClusterConfig) -> str | None:
+    """Return a warning if the groups have no room for SURPLUS_COUNT surplus answers, with the size that would."""
+    group = GroupParameters(cluster.group_size, cluster.privacy_threshold, cluster.fault_threshold).add_surplus()
+    if group.surplus_count == SURPLUS_COUNT:
+        return None
+    larger_groups = (replace(group, size=size).add_surplus() for size in range(group.size, POINT_COUNT))
+    size = next((each.size for each in larger_groups if each.surplus_count == SURPLUS_COUNT and each.is_valid), None)
+    advice = f"use groups of at least {size} workers" if size else "lower the thresholds"
+    return (
+        f"groups of {group.size} workers have room for {group.surplus_count} of the {SURPLUS_COUNT} surplus answers "
+        f"that check every result, so a worker's wrong answer can go undetected; for full checks, {advice}"
+    )
 
 
 def get_client_identity(name: str) -> Identity:

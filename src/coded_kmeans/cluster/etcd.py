@@ -3,22 +3,23 @@
 import http.client
 import json
 import os
+import re
 import shutil
+import subprocess
 import sys
-import time
+from collections.abc import Collection
 from contextlib import closing
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any
 
 from coded_kmeans.api.config import Profile
 from coded_kmeans.cluster.addresses import get_host, get_port
 from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.metadata.factory import create_etcd_ssl_context
-from coded_kmeans.metadata.interface import MAXIMUM_VALUE_BYTES
+from coded_kmeans.metadata.interface import MAXIMUM_VALUE_BYTES, SUPPORTED_ETCD_RELEASES
 from coded_kmeans.metadata.keys import MAXIMUM_OPERATION_COUNT
 
-_REPLACE_TIMEOUT_SECONDS = 60.0
-_REQUEST_TIMEOUT_SECONDS = 10.0
+REQUEST_TIMEOUT_SECONDS = 10.0
 
 
 class MemberConfig(Profile, frozen=True, kw_only=True):
@@ -38,15 +39,31 @@ class MemberConfig(Profile, frozen=True, kw_only=True):
 
 
 def find_etcd() -> str:
+    """Return the path of the etcd server. Raise CodedKMeansError if there is none, or if its release is unsupported."""
     search_path = os.pathsep.join([str(Path(sys.executable).parent), *os.get_exec_path()])
     executable = shutil.which("etcd", path=search_path)
     if executable is None:
-        raise CodedKMeansError(f"etcd is neither on PATH nor beside {sys.executable}; install etcd 3.4 or later")
+        raise CodedKMeansError(
+            f"etcd is neither on PATH nor beside {sys.executable}; install {SUPPORTED_ETCD_RELEASES}"
+        )
+    output = subprocess.run([executable, "--version"], capture_output=True, text=True, errors="replace").stdout
+    if not (match := re.search(r"etcd Version: (\d+\.\d+\.\d+).*Go Version: \D*(\d+\.\d+)", output, re.DOTALL)):
+        raise CodedKMeansError(f"{executable} --version printed no version; install {SUPPORTED_ETCD_RELEASES}")
+    version, go_version = (tuple(map(int, text.split("."))) for text in match.groups())
+    if version < (3, 4) or (3, 5) <= version < (3, 5, 8) or go_version < (1, 13):
+        raise CodedKMeansError(
+            f"{executable} is etcd {match[1]} built with Go {match[2]}, which is too old or lacks TLS 1.3; "
+            f"install {SUPPORTED_ETCD_RELEASES}"
+        )
     return executable
 
 
-def build_member_command(member: MemberConfig, cluster_state: Literal["new", "existing"]) -> list[str]:
-    """etcd ignores the `initial-*` options once the member has a write-ahead log."""
+def build_member_command(member: MemberConfig, joined_peer_urls: Collection[str] | None = None) -> list[str]:
+    """Bootstrap a cluster of all members, or join the one that has exactly the members `joined_peer_urls`.
+
+    etcd ignores the `initial-*` options once the member has a write-ahead log.
+    """
+    names = {f"https://{address}": index for index, address in enumerate(member.peer_addresses)}
     options = {
         "name": member.index,
         "data-dir": member.data_directory,
@@ -54,8 +71,8 @@ def build_member_command(member: MemberConfig, cluster_state: Literal["new", "ex
         "advertise-client-urls": f"https://{member.endpoints[member.index]}",
         "listen-peer-urls": f"https://{get_host(member.listen_address)}:{get_port(member.peer_url)}",
         "initial-advertise-peer-urls": member.peer_url,
-        "initial-cluster": ",".join(f"{index}=https://{peer}" for index, peer in enumerate(member.peer_addresses)),
-        "initial-cluster-state": cluster_state,
+        "initial-cluster": ",".join(f"{names.get(url, url)}={url}" for url in joined_peer_urls or names),
+        "initial-cluster-state": "new" if joined_peer_urls is None else "existing",
         "pre-vote": "true",
         "auto-compaction-mode": "periodic",
         "auto-compaction-retention": "5m",
@@ -74,36 +91,35 @@ def build_member_command(member: MemberConfig, cluster_state: Literal["new", "ex
     return [find_etcd(), *(f"--{name}={value}" for name, value in options.items())]
 
 
-def replace_member(member: MemberConfig) -> None:
-    """Remove the stopped `member` from the cluster and add it under a new member id. Requires a quorum.
+def remove_member(member: MemberConfig, endpoint: str) -> None:
+    for entry in _post_request(member, endpoint, "list", {})["members"]:
+        if member.peer_url in entry["peerURLs"]:
+            _post_request(member, endpoint, "remove", {"ID": entry["ID"]})
+
+
+def replace_member(member: MemberConfig, endpoint: str) -> list[str]:
+    """Give the stopped `member` a new member id, through `endpoint`. Return the peer URLs of the resulting members.
 
     A member without its log has forgotten its votes and acknowledgements, so its old id must never vote again.
+    The removal needs a quorum. Before etcd 3.5.30, the addition needs every other member connected for 5 seconds.
+    So if two members are lost, both are removed before either is added, and the first joins a smaller cluster.
     """
-    endpoints = [endpoint for index, endpoint in enumerate(member.endpoints) if index != member.index]
-    deadline = time.monotonic() + _REPLACE_TIMEOUT_SECONDS
-    while True:
-        try:
-            for entry in _post_request(member, endpoints[0], "list", {})["members"]:
-                if member.peer_url in entry["peerURLs"]:
-                    _post_request(member, endpoints[0], "remove", {"ID": entry["ID"]})
-            # etcd refuses this until the other members have been connected for 5 seconds.
-            _post_request(member, endpoints[0], "add", {"peerURLs": [member.peer_url]})
-            return
-        except (OSError, http.client.HTTPException) as error:
-            if time.monotonic() > deadline:
-                raise UnavailableError(f"cannot replace etcd member {member.index}: {error}") from error
-            endpoints.append(endpoints.pop(0))
-            time.sleep(0.25)
+    remove_member(member, endpoint)
+    members = _post_request(member, endpoint, "add", {"peerURLs": [member.peer_url]})["members"]
+    return [url for entry in members for url in entry["peerURLs"]]
 
 
 def _post_request(member: MemberConfig, endpoint: str, operation: str, request: dict[str, Any]) -> Any:
     context = create_etcd_ssl_context(member.ca_certificate, member.certificate, member.private_key)
-    with closing(
-        http.client.HTTPSConnection(endpoint, timeout=_REQUEST_TIMEOUT_SECONDS, context=context)
-    ) as connection:
-        connection.request("POST", f"/v3/cluster/member/{operation}", json.dumps(request))
-        response = connection.getresponse()
-        body = response.read().decode()
+    try:
+        with closing(
+            http.client.HTTPSConnection(endpoint, timeout=REQUEST_TIMEOUT_SECONDS, context=context)
+        ) as connection:
+            connection.request("POST", f"/v3/cluster/member/{operation}", json.dumps(request))
+            response = connection.getresponse()
+            body = response.read().decode()
+    except (OSError, http.client.HTTPException) as error:
+        raise UnavailableError(f"etcd {endpoint}: {error}") from error
     if response.status != http.HTTPStatus.OK:
-        raise http.client.HTTPException(body)
+        raise UnavailableError(f"etcd {endpoint}: {body.strip()}")
     return json.loads(body)

@@ -1,6 +1,7 @@
 """Starts, inspects and stops the processes of a cluster directory on this machine."""
 
 import fcntl
+import itertools
 import resource
 import signal
 import subprocess
@@ -24,6 +25,8 @@ _CONFIG_TYPES: dict[str, type[WorkerConfig | CoordinatorConfig | MemberConfig]] 
     "coordinators": CoordinatorConfig,
     "metadata": MemberConfig,
 }
+REJOIN_TIMEOUT_SECONDS = 60.0
+_REJOIN_RETRY_SECONDS = 0.25
 _POLL_INTERVAL_SECONDS = 0.02
 _START_TIMEOUT_SECONDS = 120.0
 _START_TIMEOUT_SECONDS_PER_PROCESS = 2.0
@@ -33,6 +36,10 @@ _REAP_TIMEOUT_SECONDS = 3.0
 _OPEN_FILE_LIMIT = 2**20
 _WATCHDOG_COMMAND = ("/bin/sh", "-c", "trap '' HUP INT TERM; read line; kill -s KILL 0")
 """Kills its own process group on a line of input or on end of file, which occurs however the launcher exits."""
+
+
+class MemberStartError(CodedKMeansError):
+    """An etcd member of a bootstrapped cluster did not start. The workers and coordinators are running."""
 
 
 @dataclass
@@ -59,18 +66,30 @@ class LocalCluster:
         """Start every process that is not running, and wait until all listen, except paused ones.
 
         With `detach=False`, the started processes are killed when the calling process ends. If one process fails
-        to start, the others keep running.
+        to start, the others keep running. After MemberStartError, the caller should not stop them.
         """
         _raise_open_file_limit()
         with self._lock_cluster():
             process_group = None if detach else self._start_watchdog()
-            self._start_members(process_group)
+            members = {
+                process: load_config(process.directory / "config.toml", MemberConfig)
+                for process in self._load_processes("metadata")
+            }
+            self._bootstrap_members(members, process_group)
             commands = {
                 process: [sys.executable, "-P", "-m", module, str(process.directory / "config.toml")]
                 for kind, module in (("workers", "coded_kmeans.worker"), ("coordinators", "coded_kmeans.coordinator"))
                 for process in self._load_processes(kind)
             }
-            self._start_processes(commands, process_group)
+            try:
+                self._start_processes(commands, process_group)
+            except CodedKMeansError:
+                self._restart_members(members, process_group)  # A failed worker must not keep a member stopped.
+                raise
+            try:
+                self._restart_members(members, process_group)
+            except CodedKMeansError as error:
+                raise MemberStartError(str(error)) from error
 
     def stop(self) -> None:
         """Terminate every process, kill those that remain after a timeout, and wait until all have exited."""
@@ -127,40 +146,56 @@ class LocalCluster:
             )
         return self._children.watchdog.pid
 
-    def _start_members(self, process_group: int | None) -> None:
-        """Bootstrap etcd once. After that, a member without a write-ahead log joins under a new member id."""
-        members = {
-            process: load_config(process.directory / "config.toml", MemberConfig)
-            for process in self._load_processes("metadata")
-        }
+    def _bootstrap_members(self, members: Mapping[LocalProcess, MemberConfig], process_group: int | None) -> None:
+        """Start etcd as a new cluster, unless that has been done before."""
         marker_path = self.directory / "metadata" / "bootstrapped"
         if members and not marker_path.exists():
-            commands = {process: build_member_command(member, "new") for process, member in members.items()}
-            self._start_processes(commands, process_group)
-            self._wait_for_logs(members)
+            for process, member in members.items():
+                self._start_member(process, member, build_member_command(member), process_group)
             marker_path.touch()
-            return
+
+    def _restart_members(self, members: Mapping[LocalProcess, MemberConfig], process_group: int | None) -> None:
+        """A member without a write-ahead log joins under a new member id."""
         wiped = {process: member for process, member in members.items() if not member.has_write_ahead_log()}
         if any(2 * len(wiped) >= len(member.endpoints) for member in wiped.values()):
             raise CodedKMeansError(
                 f"etcd members {[process.index for process in wiped]} have no data, so no quorum can form; "
                 f"restore their data directories from an etcd snapshot"
             )
-        commands = {process: build_member_command(member, "existing") for process, member in members.items()}
+        commands = {process: build_member_command(member, ()) for process, member in members.items()}
         self._start_processes(
             {process: commands[process] for process in members if process not in wiped}, process_group
         )
         for process, member in wiped.items():
-            _stop_processes([process], signal.SIGKILL)
-            replace_member(member)
-            self._start_processes({process: commands[process]}, process_group)
-            self._wait_for_logs({process: member})
+            self._rejoin_member(process, member, process_group)
 
-    @staticmethod
-    def _wait_for_logs(members: Mapping[LocalProcess, MemberConfig]) -> None:
-        for process, member in members.items():
-            if not _wait_until(member.has_write_ahead_log, _START_TIMEOUT_SECONDS):
-                raise _create_start_error(process, "created no write-ahead log")
+    def _rejoin_member(self, process: LocalProcess, member: MemberConfig, process_group: int | None) -> None:
+        """The start is retried too, because etcd exits if another host changed the membership after the addition."""
+        deadline = time.monotonic() + REJOIN_TIMEOUT_SECONDS
+        for endpoint in itertools.cycle(each for index, each in enumerate(member.endpoints) if index != member.index):
+            _stop_processes([process], signal.SIGKILL)
+            try:
+                command = build_member_command(member, replace_member(member, endpoint))
+                self._start_member(process, member, command, process_group)
+                return
+            except CodedKMeansError as error:
+                if member.has_write_ahead_log():  # The log belongs to the new id, which must not be removed again.
+                    raise
+                if time.monotonic() > deadline:
+                    raise CodedKMeansError(
+                        f"etcd member {member.index} cannot rejoin ({error}); "
+                        f"run `cluster up` on the hosts of the other members, and then here again"
+                    ) from error
+                time.sleep(_REJOIN_RETRY_SECONDS)
+
+    def _start_member(
+        self, process: LocalProcess, member: MemberConfig, command: Sequence[str], process_group: int | None
+    ) -> None:
+        """Start a member, and wait until it has created its write-ahead log."""
+        self._start_processes({process: command}, process_group)
+        _wait_until(lambda: member.has_write_ahead_log() or not process.is_alive(), _START_TIMEOUT_SECONDS)
+        if not member.has_write_ahead_log():
+            raise _create_start_error(process, "created no write-ahead log")
 
     def _start_processes(self, commands: Mapping[LocalProcess, Sequence[str]], process_group: int | None) -> None:
         children: dict[LocalProcess, subprocess.Popen[bytes]] = {}

@@ -16,14 +16,18 @@ import aiohttp
 import msgspec
 
 from coded_kmeans.errors import UnavailableError
-from coded_kmeans.metadata.interface import Entry
+from coded_kmeans.metadata.interface import SUPPORTED_ETCD_RELEASES, Entry
 from coded_kmeans.metadata.keys import check_transaction, get_key_range
 
 REQUEST_TIMEOUT_SECONDS = 10.0
+SESSION_BYTES = 2**35
+"""The connections are replaced after this much traffic, far below the usage limit of a TLS key."""
 
 _HEDGE_DELAY_SECONDS = 0.3
 _RETRY_DELAY_SECONDS = 0.05
 _PAGE_ENTRY_COUNT = 4096
+_HTTP_HEADER_BYTES = 1024
+"""An upper bound for the headers of a request and its response."""
 _RESERVED_KEY = b"\xff"
 """Not valid UTF-8, so it is outside every key range."""
 
@@ -42,6 +46,8 @@ class EtcdStore:
         """Rotated so that the member that answered last is first."""
         self._ssl_context = ssl_context
         self._session: aiohttp.ClientSession | None = None
+        self._session_bytes = 0
+        self._closing_tasks: set[asyncio.Task[None]] = set()
         self._is_closed = False
         self._requests: set[asyncio.Task[_Message]] = set()
 
@@ -102,6 +108,7 @@ class EtcdStore:
             await asyncio.wait(self._requests, timeout=_HEDGE_DELAY_SECONDS)
         if self._session:
             await self._session.close()
+        await asyncio.gather(*self._closing_tasks)
 
     async def _confirm_leader(self) -> tuple[str, int]:
         """Return an endpoint whose leader has a quorum, and the Raft term.
@@ -183,11 +190,17 @@ class EtcdStore:
 
     async def _send_request(self, endpoint: str, path: str, request: _Message) -> _Message:
         """Send `request` once. Return an empty response if it had no effect because its lease does not exist."""
+        request_body = msgspec.json.encode(request)
         try:
-            async with self._get_session().post(f"https://{endpoint}/v3/{path}", json=request) as http_response:
-                response: _Message = msgspec.json.decode(await http_response.read())
+            async with self._get_session().post(f"https://{endpoint}/v3/{path}", data=request_body) as http_response:
+                response_body = await http_response.read()
+            response: _Message = msgspec.json.decode(response_body)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
-            raise UnavailableError(f"etcd {endpoint}: {str(error) or type(error).__name__}") from error
+            message = str(error) or type(error).__name__
+            if "ALERT_PROTOCOL_VERSION" in message:
+                message = f"the server lacks TLS 1.3; install {SUPPORTED_ETCD_RELEASES}"
+            raise UnavailableError(f"etcd {endpoint}: {message}") from error
+        self._session_bytes += len(request_body) + len(response_body) + _HTTP_HEADER_BYTES
         if http_response.ok and "error" not in response:
             return response
         message = str(response.get("message") or response.get("error"))
@@ -200,15 +213,25 @@ class EtcdStore:
     def _get_session(self) -> aiohttp.ClientSession:
         if self._is_closed:
             raise UnavailableError("the etcd store is closed")
+        if self._session and self._session_bytes >= SESSION_BYTES:
+            task = asyncio.create_task(_close_session_after(self._session, set(self._requests)))
+            self._closing_tasks.add(task)
+            task.add_done_callback(self._closing_tasks.discard)
+            self._session, self._session_bytes = None, 0
         if self._session is None:
             self._session = aiohttp.ClientSession(
                 # The limit is per member, so that requests to a paused member cannot delay those to the others.
                 connector=aiohttp.TCPConnector(ssl=self._ssl_context, limit=0, limit_per_host=64),
                 timeout=aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_SECONDS),
                 # A member without a leader then fails at once.
-                headers={"Grpc-Metadata-hasleader": "true"},
+                headers={"Grpc-Metadata-hasleader": "true", "Content-Type": "application/json"},
             )
         return self._session
+
+
+async def _close_session_after(session: aiohttp.ClientSession, requests: set[asyncio.Task[_Message]]) -> None:
+    await asyncio.wait(requests)
+    await session.close()
 
 
 def _encode_bytes(data: bytes) -> str:

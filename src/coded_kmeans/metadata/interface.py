@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from typing import NamedTuple, Protocol
 
+SUPPORTED_ETCD_RELEASES = "etcd 3.5.8 or later, or etcd 3.4 built with Go 1.13 or later"
 MAXIMUM_VALUE_BYTES = 2**20
 
 

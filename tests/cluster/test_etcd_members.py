@@ -1,0 +1,138 @@
+"""Which etcd releases are accepted, and the recovery of real members on separate loopback hosts."""
+
+import os
+import secrets
+import shutil
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from coded_kmeans.api.config import CoordinatorConfig, load_config
+from coded_kmeans.cluster import etcd
+from coded_kmeans.cluster.directory import initialize_bundles, initialize_cluster
+from coded_kmeans.cluster.inventory import Host, Inventory
+from coded_kmeans.cluster.launcher import LocalCluster, MemberStartError
+from coded_kmeans.errors import CodedKMeansError
+from tests.support.etcd import EtcdCluster
+
+SUPPORTED_RELEASES = [("3.4.16", "1.13.15"), ("3.5.8", "1.19.8"), ("3.5.16", "1.24.0"), ("3.6.0", "1.23.9")]
+UNSUPPORTED_RELEASES = [("3.3.25", "1.15.9"), ("3.4.16", "1.12.17"), ("3.5.0", "1.16.3"), ("3.5.7", "1.17.13")]
+
+
+def write_etcd_stub(directory, version, go_version):
+    directory.mkdir(exist_ok=True)
+    output = f"etcd Version: {version}\nGit SHA: 0\nGo Version: go{go_version}\nGo OS/Arch: linux/amd64"
+    (directory / "etcd").write_text(f"#!/bin/sh\necho '{output}'\n")
+    (directory / "etcd").chmod(0o755)
+    return directory / "etcd"
+
+
+@pytest.mark.parametrize("release", SUPPORTED_RELEASES)
+def test_release_with_tls13_is_accepted(tmp_path, monkeypatch, release):
+    monkeypatch.setattr(sys, "executable", str(tmp_path / "python"))
+    assert write_etcd_stub(tmp_path, *release) == Path(etcd.find_etcd())
+
+
+@pytest.mark.parametrize("release", UNSUPPORTED_RELEASES)
+def test_unsupported_release_is_refused_before_any_process_starts(tmp_path, monkeypatch, release):
+    monkeypatch.setattr(sys, "executable", str(write_etcd_stub(tmp_path, *release).with_name("python")))
+    directory = tmp_path / "cluster"
+    initialize_cluster(
+        directory, worker_count=3, privacy_threshold=1, fault_threshold=0, holders=["a"], metadata="etcd"
+    )
+    with pytest.raises(CodedKMeansError, match=f"is etcd {release[0]} .*TLS 1.3.*3.5.8"):
+        LocalCluster(directory).start()
+    assert list(directory.rglob("process.pid")) == []
+
+
+@pytest.mark.parametrize("release", SUPPORTED_RELEASES + UNSUPPORTED_RELEASES)
+def test_install_script_links_only_a_supported_release_in_a_fresh_clone(tmp_path, release):
+    clone, bin_directory = tmp_path / "fresh clone", tmp_path / "bin"
+    shutil.copytree(Path(__file__).parents[2] / "scripts", clone / "scripts")
+    stub = write_etcd_stub(bin_directory, *release)
+    # Without a package manager on PATH, the script downloads nothing.
+    for name in ("dirname", "grep", "ln", "mkdir"):
+        (bin_directory / name).symlink_to(shutil.which(name))
+    process = subprocess.run([clone / "scripts/install-etcd"], env={"PATH": bin_directory}, capture_output=True)
+    if release in SUPPORTED_RELEASES:
+        assert (process.returncode, os.readlink(clone / ".venv/bin/etcd")) == (0, str(stub))
+    else:
+        assert process.returncode == 1 and b"3.5.8" in process.stderr
+
+
+class FiveHosts:
+    """Each host has a worker and an etcd member. A value is saved, and then hosts 3 and 4 lose their disks."""
+
+    def __init__(self, directory):
+        base_port = 10_000 + secrets.randbelow(20_000)
+        addresses = [f"127.0.0.{index + 2}" for index in range(5)]
+        hosts = tuple(
+            Host(address=address, listen_address=address, base_port=base_port, etcd=True, coordinator=index == 0)
+            for index, address in enumerate(addresses)
+        )
+        initialize_bundles(directory, Inventory(hosts=hosts), privacy_threshold=1, fault_threshold=1, holders=["a"])
+        self.launchers = [LocalCluster(directory / "hosts" / address) for address in addresses]
+        config = load_config(self.launchers[0].directory / "coordinators/0/config.toml", CoordinatorConfig)
+        self.etcd = EtcdCluster(self.launchers[0], config)
+
+    def start_hosts(self, *indexes):
+        with ThreadPoolExecutor(len(indexes)) as executor:
+            list(executor.map(lambda index: self.launchers[index].start(detach=False), indexes))
+
+    def save_value_and_wipe_members(self):
+        self.start_hosts(*range(5))
+        for index in range(5):
+            self.etcd.run_with_store(lambda store: store.get("key"), [index])
+        self.etcd.run_with_store(lambda store: store.transact({}, {"key": b"saved"}))
+        self.old_ids = {self.etcd.get_member_id(index) for index in range(5)}
+        for index in (3, 4):
+            self.launchers[index].stop()
+            shutil.rmtree(self.launchers[index].directory / f"metadata/{index}/data")
+
+    def assert_recovered(self):
+        for index in (3, 4):
+            assert self.etcd.run_with_store(lambda store: store.get("key"), [index]).value == b"saved"
+            assert self.etcd.get_member_id(index) not in self.old_ids
+        # A quorum now needs both new members.
+        for index in (0, 1):
+            self.launchers[index].stop()
+        assert self.etcd.run_with_store(lambda store: store.transact({}, {"key": b"new"}), [2, 3, 4])
+
+
+@pytest.fixture
+def hosts(tmp_path):
+    hosts = FiveHosts(tmp_path / "cluster")
+    try:
+        hosts.save_value_and_wipe_members()
+        yield hosts
+    finally:
+        for launcher in hosts.launchers:
+            launcher.stop()
+
+
+def test_two_of_five_members_rejoin_concurrently(hosts):
+    hosts.start_hosts(3, 4)
+    hosts.assert_recovered()
+
+
+def test_two_of_five_members_rejoin_in_turn_and_the_workers_run_meanwhile(hosts, monkeypatch):
+    # Without a quorum, no etcd release can add a member.
+    hosts.launchers[2].stop()
+    with monkeypatch.context() as patch:
+        patch.setattr(etcd, "REQUEST_TIMEOUT_SECONDS", 1.0)
+        patch.setattr("coded_kmeans.cluster.launcher.REJOIN_TIMEOUT_SECONDS", 1.0)
+        with pytest.raises(MemberStartError, match="etcd member 3 cannot rejoin"):
+            hosts.start_hosts(3)
+    assert [worker.state for worker in hosts.launchers[3].get_processes()["workers"]] == ["running"]
+
+    hosts.start_hosts(2)
+    # An earlier attempt of host 3 removed its member. Host 4 then joins a cluster of fewer than five members.
+    member = load_config(hosts.launchers[3].directory / "metadata/3/config.toml", etcd.MemberConfig)
+    hosts.etcd.run_with_store(lambda store: store.get("key"), [2])
+    etcd.remove_member(member, member.endpoints[0])
+    hosts.start_hosts(4)
+    hosts.start_hosts(3)
+    hosts.assert_recovered()
