@@ -7,6 +7,7 @@ import pytest
 from typer.testing import CliRunner
 
 from coded_kmeans.cli.main import app
+from coded_kmeans.coding import group
 from coded_kmeans.planning import sizing
 
 REPORT_PATH = Path(__file__).parents[2] / "benchmarks" / "results" / "150-machines.json"
@@ -25,12 +26,13 @@ def assert_predictions(prediction, measurements, tolerance=0.2):
 
 
 @pytest.fixture
-def recorded_concurrency(monkeypatch):
-    """The runs on separate machines had two batches in flight."""
+def recorded_settings(monkeypatch):
+    """The runs on separate machines had two batches in flight and no surplus answers."""
     monkeypatch.setattr(sizing, "BATCHES_IN_FLIGHT", 2)
+    monkeypatch.setattr(group, "SURPLUS_COUNT", 0)
 
 
-def test_plan_matches_150_machines(recorded_concurrency):
+def test_plan_matches_150_machines(recorded_settings):
     report = json.loads(REPORT_PATH.read_text())
     # This budget gives the recorded 6 batches. The run rounded the batch count of its 5632 MiB up to an even number.
     prediction = predict(f"--rows 42000000 --iterations 5 {LARGE_GROUP} --worker-memory 4608")
@@ -50,7 +52,7 @@ def test_plan_matches_150_machines(recorded_concurrency):
     assert_predictions(prediction, {"full_pass_bytes_per_row": [40_100]}, tolerance=0.01)
 
 
-def test_plan_matches_50_machines(recorded_concurrency):
+def test_plan_matches_50_machines(recorded_settings):
     prediction = predict("--rows 3260000 --workers 50 --privacy-threshold 5 --fault-threshold 5 --worker-memory 2600")
     assert (prediction["batches_per_group"], prediction["batch_row_count"]) == (2, 1_630_000)
     assert_predictions(prediction, {"pass_seconds": [12.7], "peak_worker_bytes": [2**30]})

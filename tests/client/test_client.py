@@ -8,187 +8,33 @@ import sys
 import threading
 import time
 from collections import Counter
-from contextlib import asynccontextmanager, contextmanager
+from contextlib import contextmanager
 
 import msgspec
 import numpy as np
 import pytest
 
 from coded_kmeans import (
-    AsyncClient,
     Client,
     CodedKMeansError,
     InvalidInputError,
-    JobSpec,
     NotFoundError,
     PermissionDeniedError,
     RefusedError,
     UnavailableError,
 )
-from coded_kmeans.api import requests
-from coded_kmeans.api.cluster_requests import ClusterStatus, GetClusterStatus
-from coded_kmeans.api.config import CoordinatorConfig, Profile, WorkerConfig, load_config
-from coded_kmeans.api.messages import Done
 from coded_kmeans.api.objects import compute_token
 from coded_kmeans.api.upload_requests import (
     BeginUpload,
     CommitUpload,
     MissingSegments,
-    PlannedSegment,
-    UploadPlan,
-    UploadReceipt,
 )
-from coded_kmeans.api.worker_requests import ReadCenters, StoreShare, WorkerRequest
+from coded_kmeans.api.worker_requests import StoreShare
 from coded_kmeans.client.transfer import share_writer
 from coded_kmeans.cluster.directory import initialize_cluster
 from coded_kmeans.cluster.launcher import LocalCluster
-from coded_kmeans.coding.lagrange import get_code
-from coded_kmeans.fields.prime import PRIME_FIELD
-from coded_kmeans.lloyd.layout import encode_centers
-from coded_kmeans.lloyd.quantization import quantize_rows
 from coded_kmeans.lloyd.reference import Reference
-from coded_kmeans.net.rpc import serve_requests
-from coded_kmeans.net.tls import TlsNetwork
-
-JOB_ID = "0123456789abcdef"
-SEGMENT_ROW_COUNT = 3000
-
-
-def create_rows(row_count, seed=0):
-    return np.random.default_rng(seed).uniform(-1, 1, (row_count, 3))
-
-
-def create_job_spec(cluster_count=5):
-    centers = create_rows(cluster_count, seed=99)
-    return JobSpec.create(initial_centers=centers, lower_bounds=-1, upper_bounds=1, iteration_count=2)
-
-
-def create_network(config):
-    return TlsNetwork(config.ca_certificate, config.certificate, config.private_key)
-
-
-class MockService:
-    """Two coordinators and one group of 8 workers (Q = 6, D = 2) behind real TLS listeners, with injectable faults."""
-
-    def __init__(self, directory):
-        self.directory = directory
-        self.cluster = initialize_cluster(
-            directory, worker_count=8, privacy_threshold=1, fault_threshold=2, holders=["a"], coordinator_count=2
-        )
-        self.groups = (tuple(range(8)),)
-        self.job = create_job_spec()
-        self.status = requests.JobStatus(
-            job_id=JOB_ID,
-            state="open",
-            committed_iteration=0,
-            reason=None,
-            parameters=self.job.parameters,
-            row_count=0,
-            uploads=(),
-            completed_row_passes=0,
-            cutoff=None,
-            created_at=0,
-            sealed_at=None,
-            ended_at=None,
-        )
-        self.quantized_centers = quantize_rows(self.job.initial_centers, self.job.parameters, "centers")
-        self.center_shares = encode_centers(self.quantized_centers, self.cluster.group)
-        self.responsive_workers = self.groups[0]
-        self.stored_encodings = {}
-        self.shares = {}
-        self.received = []
-        self.connections = {}
-        self.intercept_request = None
-        """An async function of (role, index, request). It may block, raise, or return a response."""
-
-    def get_requests(self, request_type):
-        return [request for request in self.received if isinstance(request, request_type)]
-
-    def count_receipts(self):
-        encodings = self.get_requests(CommitUpload)[-1].encodings
-        return [int.from_bytes(encoding.receipts, "little").bit_count() for encoding in encodings]
-
-    def assert_committed_rows(self, rows):
-        group, segments = self.cluster.group, []
-        for encoding in self.get_requests(CommitUpload)[-1].encodings:
-            receipts = int.from_bytes(encoding.receipts, "little")
-            shares = {index: self.shares[encoding.encoding_id][index] for index in range(8) if receipts >> index & 1}
-            assert len(shares) >= group.quorum
-            secrets = get_code(PRIME_FIELD, group).decode(shares, group.degree)
-            padded = secrets.reshape(group.slot_count, 4, -1).transpose(2, 0, 1).reshape(-1, 4)
-            segments.append(padded[padded[:, 3] == 1, :3])
-        np.testing.assert_array_equal(np.concatenate(segments), quantize_rows(rows, self.job.parameters, "rows"))
-
-    @asynccontextmanager
-    async def connect_client(self, timeout_seconds=30.0, fingerprint_key=b"key"):
-        listeners = [await self._listen("worker", index) for index in range(8)]
-        listeners += [await self._listen("coordinator", index) for index in range(2)]
-        network = create_network(load_config(self.directory / "profiles" / "a.toml", Profile))
-        try:
-            async with AsyncClient(self.cluster, network, fingerprint_key, timeout_seconds) as client:
-                yield client
-        finally:
-            for resource_to_close in [*listeners, *self.connections.values()]:
-                resource_to_close.close()
-
-    def run_client(self, operation, **options):
-        async def run_operation():
-            async with self.connect_client(**options) as client:
-                return await operation(client)
-
-        return asyncio.run(run_operation())
-
-    async def _listen(self, role, index):
-        config_type = WorkerConfig if role == "worker" else CoordinatorConfig
-        request_type = WorkerRequest if role == "worker" else requests.CoordinatorRequest
-        config = load_config(self.directory / f"{role}s" / str(index) / "config.toml", config_type)
-
-        async def handle_request(peer, request, payload):
-            self.received.append(request)
-            if self.intercept_request and (response := await self.intercept_request(role, index, request)):
-                return response, b""
-            if isinstance(request, ReadCenters):
-                return Done(), self.center_shares[index].tobytes()
-            if isinstance(request, StoreShare):
-                self.shares.setdefault(request.encoding_id, {})[index] = bytes(payload)
-            return self._create_response(request), b""
-
-        def accept_connection(connection):
-            self.connections[role, index] = connection
-            serve_requests(connection, request_type, handle_request)
-
-        return await create_network(config).listen(config.listen_address, accept_connection)
-
-    def _create_response(self, request):
-        match request:
-            case requests.GetJobStatus():
-                return self.status
-            case GetClusterStatus():
-                return ClusterStatus(self.groups, (), self.responsive_workers, self.responsive_workers)
-            case BeginUpload():
-                segments = []
-                for start in range(0, request.row_count, SEGMENT_ROW_COUNT):
-                    key, row_count = compute_token(start), min(SEGMENT_ROW_COUNT, request.row_count - start)
-                    segments.append(PlannedSegment(key, 0, row_count, self.stored_encodings.get(key)))
-                return UploadPlan(self.groups, tuple(segments))
-            case CommitUpload():
-                return UploadReceipt("a", request.upload.name, request.upload.row_count)
-            case requests.LocateResult():
-                return requests.ResultLocation(1, self.job.parameters, self.groups, {})
-        return Done()
-
-
-@pytest.fixture
-def service(tmp_path):
-    return MockService(tmp_path / "cluster")
-
-
-def pause_servers(service, paused_role, paused_indexes):
-    async def intercept_request(role, index, request):
-        if role == paused_role and index in paused_indexes:
-            await asyncio.Event().wait()
-
-    service.intercept_request = intercept_request
+from tests.client.support import JOB_ID, SEGMENT_ROW_COUNT, create_job_spec, create_rows, pause_servers
 
 
 def test_upload_waits_for_the_receipts_of_a_slow_responsive_worker(service):
@@ -281,7 +127,7 @@ def test_invalid_value_in_the_last_row_sends_nothing(service, tmp_path):
     np.save(tmp_path / "rows.npy", rows)
     with pytest.raises(InvalidInputError, match=r"rows\.npy: row 19999, column 2"):
         service.run_client(lambda client: client.upload(JOB_ID, tmp_path / "rows.npy"))
-    assert service.received == service.get_requests(requests.GetJobStatus)
+    assert not service.get_requests(BeginUpload | StoreShare | CommitUpload)
 
 
 @pytest.mark.parametrize("change", ["value", "append", "truncate"])
@@ -360,37 +206,6 @@ def test_wait_for_job_outlasts_an_outage_and_reports_the_failure_reason(service)
     with pytest.raises(CodedKMeansError, match="failed: the disk is full"):
         service.run_client(lambda client: client.wait_for_job(JOB_ID, on_status=statuses.append), timeout_seconds=1)
     assert [status.state for status in statuses] == ["open", "failed"]
-
-
-def test_download_needs_only_degree_plus_one_workers_and_retries_them(service):
-    attempt_counts = Counter()
-
-    async def answer_late(role, index, request):
-        if role == "worker":
-            attempt_counts[index] += 1
-            if index < 5:
-                await asyncio.Event().wait()
-            if attempt_counts[index] < 3:
-                raise UnavailableError("the commit record has not arrived")
-
-    service.intercept_request = answer_late
-    result = service.run_client(lambda client: client.download(JOB_ID))
-    np.testing.assert_array_equal(result.quantized_centers, service.quantized_centers)
-    assert (result.iteration, result.is_final, result.labels_.shape, result.labels_by_upload) == (1, False, (0,), {})
-
-
-def test_download_excludes_a_wrong_share_and_a_truncated_share(service):
-    async def order_responses(role, index, request):
-        if role == "worker" and index == 1:
-            return Done()
-        if role == "worker" and index > 4:
-            await asyncio.sleep(1)
-        return None
-
-    service.center_shares[0, 3] ^= 1
-    service.intercept_request = order_responses
-    result = service.run_client(lambda client: client.download(JOB_ID))
-    np.testing.assert_array_equal(result.quantized_centers, service.quantized_centers)
 
 
 def test_stopped_cluster_is_reported_before_the_timeout(service):
@@ -513,7 +328,8 @@ def test_job_lifecycle_on_real_processes(clients, tmp_path):
     dtypes = {path.name: np.load(path).dtype for path in output_directory.iterdir() if path.suffix != ".json"}
     assert dtypes == {"centers.npy": np.float64, "quantized_centers.npy": np.int64, "labels.npy": np.int32}
     assert json.loads((output_directory / "result.json").read_text()) == {
-        "format_version": 1,
+        "format_version": 2,
+        "withheld_clusters": [],
         "job_id": job_id,
         "feature_names": [],
         "iteration": 2,

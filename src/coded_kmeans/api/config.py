@@ -1,12 +1,16 @@
 """Configuration files. Relative paths in a file are relative to that file's directory."""
 
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, Literal, TypeVar
 
 import msgspec
 
-from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.coding.group import GroupParameters, choose_groups
 from coded_kmeans.errors import InvalidInputError
+from coded_kmeans.net.tls import parse_address
 
 DEFAULT_MEMORY_BUDGET_BYTES = 5 * 2**30
 BACKLOG_BUDGET_FRACTION = 0.45
@@ -15,6 +19,9 @@ BACKLOG_BUDGET_FRACTION = 0.45
 
 class Config(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     format_version: Literal[1] = 1
+
+    def validate(self) -> None:
+        """Raise InvalidInputError for a value that its type allows but the system does not."""
 
 
 class ClusterConfig(Config, frozen=True, kw_only=True):
@@ -36,10 +43,59 @@ class ClusterConfig(Config, frozen=True, kw_only=True):
     @property
     def group(self) -> GroupParameters:
         """The parameters of a new job. Those of an existing job come from `JobRecord.get_layout`."""
-        return self.get_group(surplus_count=0).add_surplus()
+        return GroupParameters(self.group_size, self.privacy_threshold, self.fault_threshold).add_surplus()
 
     def get_group(self, surplus_count: int) -> GroupParameters:
-        return GroupParameters(self.group_size, self.privacy_threshold, self.fault_threshold, surplus_count)
+        """Return the parameters of a job. Every accepted `surplus_count` leaves T random pads and at least one slot."""
+        group = self.group
+        if not 0 <= surplus_count <= group.surplus_count:
+            raise InvalidInputError(
+                f"the job has surplus_count {surplus_count}, but the cluster file allows 0 to {group.surplus_count}"
+            )
+        return replace(group, surplus_count=surplus_count)
+
+    def validate(self) -> None:
+        if self.group_count < 1 or self.worker_memory_budget_bytes < 1:
+            raise InvalidInputError(
+                "group_count and worker_memory_budget_bytes must be at least 1, "
+                f"got {self.group_count} and {self.worker_memory_budget_bytes}"
+            )
+        worker_count, addresses = len(self.worker_addresses), self.worker_addresses + self.coordinator_addresses
+        choose_groups(worker_count, self.privacy_threshold, self.fault_threshold, self.group_size)
+        if worker_count < self.group_count * self.group_size:
+            raise InvalidInputError(
+                f"group_count {self.group_count} and group_size {self.group_size} need "
+                f"{self.group_count * self.group_size} worker_addresses, got {worker_count}"
+            )
+        if not self.coordinator_addresses:
+            raise InvalidInputError("coordinator_addresses must not be empty")
+        for address, count in Counter(addresses).items():
+            parse_address(address)
+            if count > 1:
+                raise InvalidInputError(f"address {address!r} belongs to {count} processes")
+        if len(self.worker_operators) not in (0, worker_count):
+            raise InvalidInputError(
+                f"worker_operators must have 0 or {worker_count} entries, got {len(self.worker_operators)}"
+            )
+        for start in range(0, self.group_count * self.group_size, self.group_size):
+            self.check_members(range(start, start + self.group_size))
+
+    def check_members(self, worker_indexes: Sequence[int]) -> None:
+        """Raise InvalidInputError if `worker_indexes` gives a worker 2 shares or an operator more than T."""
+        if not len(set(worker_indexes)) == len(worker_indexes) == self.group_size:
+            raise InvalidInputError(f"a group must have {self.group_size} distinct workers, got {list(worker_indexes)}")
+        if unknown_indexes := [index for index in worker_indexes if not 0 <= index < len(self.worker_addresses)]:
+            raise InvalidInputError(
+                f"the cluster uses workers {unknown_indexes}, but the cluster file lists only "
+                f"{len(self.worker_addresses)} workers; update that file"
+            )
+        if self.worker_operators:
+            [(operator, count)] = Counter(self.worker_operators[index] for index in worker_indexes).most_common(1)
+            if count > self.privacy_threshold:
+                raise InvalidInputError(
+                    f"operator {operator!r} has {count} workers of one group, "
+                    f"more than privacy_threshold {self.privacy_threshold}"
+                )
 
 
 class Profile(Config, frozen=True, kw_only=True):
@@ -83,6 +139,8 @@ def load_config(path: Path, config_type: type[ConfigType]) -> ConfigType:
         return path.absolute().parent / str(value)
 
     try:
-        return msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=config_type, dec_hook=resolve_path)
-    except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
+        config = msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=config_type, dec_hook=resolve_path)
+        config.validate()
+    except (OSError, UnicodeDecodeError, msgspec.DecodeError, InvalidInputError) as error:
         raise InvalidInputError(f"{path}: {error}") from error
+    return config

@@ -7,7 +7,7 @@ from typing import Annotated, Literal, TypeAlias
 
 import msgspec
 
-from coded_kmeans.api.cluster_requests import AddRevocations, GetClusterStatus, ReplaceWorker
+from coded_kmeans.api.cluster_requests import AddRevocations, GetClusterStatus, ReadmitWorker, ReplaceWorker
 from coded_kmeans.api.messages import Encoding, Groups, Message
 from coded_kmeans.api.objects import JobId
 from coded_kmeans.api.upload_requests import UploadReceipt, UploadRequest
@@ -164,5 +164,5 @@ class TaskList(Message, frozen=True):
 
 JobQuery: TypeAlias = GetJobStatus | FindJob | ListJobs | LocateResult | ListTasks
 CoordinatorRequest: TypeAlias = (
-    JobQuery | UploadRequest | CreateJob | ChangeJob | GetClusterStatus | ReplaceWorker | AddRevocations
+    JobQuery | UploadRequest | CreateJob | ChangeJob | GetClusterStatus | ReplaceWorker | ReadmitWorker | AddRevocations
 )

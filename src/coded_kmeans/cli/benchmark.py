@@ -75,6 +75,7 @@ def measure_job(
         **summarize_tasks(tasks),
         "verification_seconds": time.monotonic() - downloaded_at,
         "mismatched_iterations": mismatched_iterations,
+        "withheld_clusters": results[0].withheld_clusters,
         "row_pass_count": row_pass_count,
         "row_count": data.row_count,
         "iteration_count": job.parameters.iteration_count,

@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 
 from coded_kmeans.api import requests
-from coded_kmeans.api.cluster_requests import AddRevocations, ClusterStatus, GetClusterStatus, ReplaceWorker
+from coded_kmeans.api.cluster_requests import AddRevocations, ClusterStatus, ReadmitWorker, ReplaceWorker
 from coded_kmeans.api.config import ClusterConfig, Profile, load_config
 from coded_kmeans.api.messages import Done
 from coded_kmeans.api.objects import JobId
@@ -21,6 +21,7 @@ from coded_kmeans.api.requests import JobStatus, TaskTiming
 from coded_kmeans.api.upload_requests import ListUploads, StoredUpload, UploadList, UploadReceipt, WithdrawUpload
 from coded_kmeans.api.worker_requests import GetMetrics, WorkerMetrics
 from coded_kmeans.client.connections.peers import generate_backoff_delays
+from coded_kmeans.client.connections.revocations import get_revocation_path
 from coded_kmeans.client.connections.session import ProgressCallback, Session
 from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.client.fingerprint_key import load_fingerprint_key
@@ -51,6 +52,7 @@ class AsyncClient:
     """`timeout_seconds` limits each coordinator request, and the time for which a transfer may make no progress.
 
     `fingerprint_key` is a secret of the holder. It must be the same for an upload and its retry.
+    `revocation_file` keeps the revocations that the client learns for later processes.
     A `job_id` argument may be a job name, which means the newest job with that name, or `latest`.
     """
 
@@ -60,8 +62,10 @@ class AsyncClient:
         network: Network,
         fingerprint_key: bytes,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+        *,
+        revocation_file: Path | None = None,
     ) -> None:
-        self._session = Session(cluster, network, timeout_seconds)
+        self._session = Session(cluster, network, timeout_seconds, revocation_file)
         self._coordinators, self._peer_certificates = self._session.coordinator_pool, network.peer_certificates
         self._fingerprint_key = fingerprint_key
 
@@ -72,7 +76,14 @@ class AsyncClient:
         cluster = load_config(credentials.cluster, ClusterConfig)
         network = TlsNetwork(credentials.ca_certificate, credentials.certificate, credentials.private_key)
         _raise_open_file_limit(len(cluster.worker_addresses) + len(cluster.coordinator_addresses))
-        return cls(cluster, network, load_fingerprint_key(credentials.private_key), timeout_seconds)
+        key_path = credentials.private_key
+        return cls(
+            cluster,
+            network,
+            load_fingerprint_key(key_path),
+            timeout_seconds,
+            revocation_file=get_revocation_path(key_path),
+        )
 
     async def __aenter__(self) -> Self:
         return self
@@ -90,10 +101,10 @@ class AsyncClient:
         check_job_limits(job.parameters, self._session.group, row_count=1)
         centers = quantize_rows(job.initial_centers, job.parameters, "initial_centers")
         job_id = os.urandom(8).hex()
-        groups = (await self.get_cluster_status()).groups
+        groups = (await self._session.confirm_cluster()).groups
         encode = functools.partial(encode_centers, centers, self._session.group)
         stored_encodings: list[StoredEncoding] = []
-        async with TaskScope() as scope:
+        async with self._session.watch_revocations(), TaskScope() as scope:
             writer = ShareWriter(self._session, scope, job_id, "centers")
             for worker_indexes in groups:
                 stored_encodings.append(
@@ -116,9 +127,10 @@ class AsyncClient:
         Repeating an upload with the same `name` and rows resumes it or returns its receipt. `name` defaults to the
         file names, or for data in memory to a keyed hash. `on_progress` receives completed and total rows.
         """
-        job_id = await self._resolve_job(job_id)
         on_progress = on_progress or _ignore_progress
-        return await upload_rows(self._session, self._fingerprint_key, job_id, data, name, on_progress)
+        async with self._session.watch_revocations():
+            job_id = await self._resolve_job(job_id)
+            return await upload_rows(self._session, self._fingerprint_key, job_id, data, name, on_progress)
 
     async def check_upload(self, job_id: str, data: UploadData) -> RowCheck:
         """Validate `data` as `upload` does and count the used quantization levels. Nothing about `data` is sent."""
@@ -227,13 +239,18 @@ class AsyncClient:
         return list((await self._coordinators.call(requests.ListTasks(job_id), requests.TaskList)).tasks)
 
     async def get_cluster_status(self) -> ClusterStatus:
-        status = await self._coordinators.call(GetClusterStatus(), ClusterStatus)
+        status = await self._session.get_cluster_status()
         status.certificate_expiry_times.update(self._peer_certificates.get_expiry_times())  # The coordinator's own.
         return status
 
     async def replace_worker(self, worker_index: int) -> ClusterStatus:
         """Permanently give the worker's position to a spare. For administrators."""
         request = ReplaceWorker(_convert_index("worker_index", worker_index))
+        return await self._coordinators.call(request, ClusterStatus)
+
+    async def readmit_worker(self, worker_index: int) -> ClusterStatus:
+        """Let a worker that was excluded for wrong shares take part again. For administrators."""
+        request = ReadmitWorker(_convert_index("worker_index", worker_index))
         return await self._coordinators.call(request, ClusterStatus)
 
     async def add_revocations(self, revocation_ids: Sequence[str]) -> None:

@@ -85,6 +85,7 @@ class Client:
     list_tasks = _create_blocking_method(AsyncClient.list_tasks)
     get_cluster_status = _create_blocking_method(AsyncClient.get_cluster_status)
     replace_worker = _create_blocking_method(AsyncClient.replace_worker)
+    readmit_worker = _create_blocking_method(AsyncClient.readmit_worker)
     add_revocations = _create_blocking_method(AsyncClient.add_revocations)
     get_worker_metrics = _create_blocking_method(AsyncClient.get_worker_metrics)
 

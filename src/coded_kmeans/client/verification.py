@@ -21,6 +21,7 @@ from coded_kmeans.client.sources.scanned_rows import (
     compute_fingerprint,
     format_source_names,
     get_chunk_row_count,
+    read_quantized_chunks,
 )
 from coded_kmeans.client.sources.tables import TableSource
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
@@ -56,15 +57,22 @@ class Verification:
         return upload_name
 
     def _verify_rows(self, table_file: Any) -> str:
-        """Hash, label and write in one pass, so that every id belongs to the row that was verified."""
-        parameters, reference = self.result.parameters, self.result.create_reference()
+        """Hash, label and write in one pass, so that every id belongs to the row that was verified.
+
+        A label that names a withheld center is accepted as downloaded. Any other must be the nearest released center.
+        """
+        parameters, assign_rows = self.result.parameters, self.result.create_labeler()
+        withheld_clusters = self.result.withheld_clusters
+        remaining_labels = self._find_downloaded_labels() if withheld_clusters else np.empty(0, np.int32)
         hasher, digest, blocks, writer = RowHasher(), b"", [np.empty(0, np.int32)], None
         with ExitStack() as stack:
             for source in self.sources:
                 row_index = 0
                 for rows, ids in self._read_blocks(source):
                     digest = hasher.add_rows(quantize_rows(rows, parameters, source.name, row_index))
-                    blocks.append(reference.assign(rows))
+                    blocks.append(assign_rows(rows))
+                    downloaded, remaining_labels = remaining_labels[: len(rows)], remaining_labels[len(rows) :]
+                    np.copyto(blocks[-1][: len(downloaded)], downloaded, where=np.isin(downloaded, withheld_clusters))
                     if table_file is not None:
                         table = self._build_table(blocks[-1], ids, source.name, row_index)
                         writer = writer or stack.enter_context(pq.ParquetWriter(table_file, table.schema))
@@ -80,6 +88,15 @@ class Verification:
                 f"are not the nearest center of iteration {self.result.iteration}"
             )
         return upload_name
+
+    def _find_downloaded_labels(self) -> NDArray[np.int32]:
+        """Among several uploads, that of the rows is found by an additional pass."""
+        if len(self.result.labels_by_upload) == 1:
+            return self.result.labels_
+        hasher, digest, row_count = RowHasher(), b"", 0
+        for _, quantized_rows in read_quantized_chunks(self.sources, self.result.parameters):
+            digest, row_count = hasher.add_rows(quantized_rows), row_count + len(quantized_rows)
+        return self.result.labels_by_upload[self._find_upload(digest, row_count)]
 
     def _read_blocks(self, source: RowSource) -> Iterator[tuple[NDArray[Any], pa.Array | None]]:
         if isinstance(source, TableSource):

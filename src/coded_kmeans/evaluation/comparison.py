@@ -48,7 +48,8 @@ def compare_with_reference(
     show_progress: ProgressDisplay = hide_progress,
 ) -> list[Comparison]:
     """Compare `final_results`, and a download of each earlier iteration, with the reference."""
-    reference, iteration_count = Reference(job.parameters, job.initial_centers), job.parameters.iteration_count
+    reference = Reference(job.parameters, job.initial_centers, holder_count=len(holders))
+    iteration_count = job.parameters.iteration_count
     references: dict[int, Reference] = {}
 
     def compare_holder(index: int) -> list[tuple[int, int]]:
@@ -83,8 +84,13 @@ def check_comparisons(comparisons: Sequence[Comparison]) -> None:
 
 
 def count_center_mismatches(reference: Reference, result: Result) -> int:
-    differs = (result.quantized_centers != reference.quantized_centers) | (result.cluster_centers_ != reference.centers)
-    return int(differs.any(axis=1).sum())
+    """A center differs unless both sides withhold it, or both release the same bits."""
+    is_equal = (result.quantized_centers == reference.released_quantized_centers) & np.where(
+        reference.is_withheld[:, np.newaxis],
+        np.isnan(result.cluster_centers_),
+        result.cluster_centers_ == reference.centers,
+    )
+    return int(np.count_nonzero(~is_equal.all(axis=1)))
 
 
 def _count_label_mismatches(reference: Reference, result: Result, chunks: Iterator[NDArray[Any]]) -> int:

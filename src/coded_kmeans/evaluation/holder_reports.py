@@ -2,6 +2,7 @@
 
 Each holder checks its labels under the downloaded centers C_i, and reports the totals of its rows under C_(i-1).
 If C_(i-1) is the reference's, so are the summed totals, and they determine C_i. C_0 follows from the seed.
+Only a withheld center makes a holder generate the other holders' rows: it recomputes that center from C_(i-1).
 """
 
 import os
@@ -21,6 +22,7 @@ from coded_kmeans.client.synthetic import SyntheticData
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.evaluation.comparison import count_center_mismatches, read_chunks
 from coded_kmeans.evaluation.holders import Holder
+from coded_kmeans.lloyd.layout import WITHHELD
 from coded_kmeans.lloyd.reference import Reference, Totals
 
 LABEL_DTYPE = np.dtype(np.int32)
@@ -28,6 +30,7 @@ LABEL_DTYPE = np.dtype(np.int32)
 
 class IterationReport(msgspec.Struct, frozen=True):
     quantized_centers: list[list[int]]
+    """As downloaded: -1 in the withheld rows."""
     previous_totals: list[list[int]]
     """The reference's totals of the holder's rows under the centers of the previous iteration."""
     dequantization_mismatch_count: int
@@ -36,7 +39,8 @@ class IterationReport(msgspec.Struct, frozen=True):
 
 
 class HolderReport(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
+    """Version 1 has no withheld centers."""
     job_id: str
     data: SyntheticData
     precision_bits: int
@@ -50,10 +54,16 @@ def verify_holder(job_id: str, job: JobSpec, data: SyntheticData, holder: Holder
     with ExitStack() as stack:
         label_files = [stack.enter_context(tempfile.TemporaryFile()) for _ in references[1:]]
 
-        def store_result(iteration: int, result: Result) -> tuple[int, int]:
-            references[iteration].quantized_centers = result.quantized_centers
+        def store_result(iteration: int, result: Result) -> tuple[list[list[int]], int, int]:
+            reference, centers = references[iteration], result.quantized_centers
+            is_withheld = centers[:, 0] == WITHHELD
+            if is_withheld.any():
+                reference.quantized_centers = references[iteration - 1].quantized_centers
+                reference.run_iteration(read_chunks(job, *map(data.get_source, range(data.holder_count))))
+            reference.quantized_centers = np.where(is_withheld[:, np.newaxis], reference.quantized_centers, centers)
+            reference.is_withheld = is_withheld
             result.labels_.astype(LABEL_DTYPE, copy=False).tofile(label_files[iteration - 1])
-            return count_center_mismatches(references[iteration], result), len(result.labels_)
+            return centers.tolist(), count_center_mismatches(reference, result), len(result.labels_)
 
         results = holder.download_iterations(job_id, range(1, len(references)))
         downloads = [store_result(iteration, result) for iteration, result in enumerate(results, start=1)]
@@ -61,12 +71,12 @@ def verify_holder(job_id: str, job: JobSpec, data: SyntheticData, holder: Holder
     row_count = data.holder_row_counts[holder_index]
     iterations = [
         IterationReport(
-            references[index + 1].quantized_centers.tolist(),
+            quantized_centers,
             totals[index].tolist(),
             dequantization_mismatch_count,
             max(row_count, label_count) - match_counts[index],
         )
-        for index, (dequantization_mismatch_count, label_count) in enumerate(downloads)
+        for index, (quantized_centers, dequantization_mismatch_count, label_count) in enumerate(downloads)
     ]
     return HolderReport(
         job_id=job_id,
@@ -89,13 +99,13 @@ def combine_reports(data: SyntheticData, reports: Sequence[HolderReport]) -> dic
     missing_holders = sorted(set(range(data.holder_count)) - set(holder_indexes))
 
     job = data.create_job(len(reports[0].iterations), reports[0].precision_bits)
-    reference = Reference(job.parameters, job.initial_centers)
+    reference = Reference(job.parameters, job.initial_centers, holder_count=data.holder_count)
     center_mismatch_counts, label_mismatch_counts = [], []
     for iterations in zip(*(report.iterations for report in reports), strict=True):
         label_mismatch_counts.append(sum(each.label_mismatch_count for each in iterations))
         if not missing_holders:
             reference.update(np.sum([each.previous_totals for each in iterations], axis=0))
-            differs = np.array([each.quantized_centers for each in iterations]) != reference.quantized_centers
+            differs = np.array([each.quantized_centers for each in iterations]) != reference.released_quantized_centers
             dequantization_mismatch_count = max(each.dequantization_mismatch_count for each in iterations)
             center_mismatch_counts.append(max(int(differs.any(axis=(0, 2)).sum()), dequantization_mismatch_count))
     return {

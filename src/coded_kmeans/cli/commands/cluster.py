@@ -24,6 +24,7 @@ SECONDS_PER_DAY = 86400
 FOREGROUND_POLL_SECONDS = 1.0
 RESTART_DELAY_SECONDS = 2.0
 
+WorkerIndex = Annotated[int, typer.Argument(metavar="INDEX", min=0, help="The index of the worker.")]
 ConfigFile = Annotated[Path, typer.Option("--config", help="The process's configuration file.")]
 
 app = typer.Typer(help="Create, start, inspect and stop a cluster.")
@@ -193,14 +194,19 @@ def show_metrics(profile: options.Profile, timeout_seconds: options.MetricsTimeo
 
 
 @app.command("replace-worker")
-def replace_worker(
-    worker_index: Annotated[int, typer.Argument(metavar="INDEX", min=0, help="The index of the worker to replace.")],
-    profile: options.Profile,
-) -> None:
+def replace_worker(worker_index: WorkerIndex, profile: options.Profile) -> None:
     """Give a worker's position in its group to a spare worker, permanently."""
     with options.open_client(profile) as client:
         status = client.replace_worker(worker_index)
     print(f"Replaced worker {worker_index}; remaining spare workers: {len(status.spare_workers)}")
+
+
+@app.command("readmit-worker")
+def readmit_worker(worker_index: WorkerIndex, profile: options.Profile) -> None:
+    """Let a worker that was excluded for wrong shares take part again."""
+    with options.open_client(profile) as client:
+        client.readmit_worker(worker_index)
+    print(f"Readmitted worker {worker_index}")
 
 
 @process_app.command("worker")

@@ -7,7 +7,7 @@ from typing import Annotated
 import typer
 
 from coded_kmeans.cli.options import AsJson, DataPaths, JobId, OutputDirectory, Profile, open_client
-from coded_kmeans.cli.output.formatting import format_value, print_json, print_table
+from coded_kmeans.cli.output.formatting import announce_withheld_clusters, format_value, print_json, print_table
 from coded_kmeans.errors import InvalidInputError
 
 app = typer.Typer()
@@ -94,8 +94,12 @@ def download_result(
         if data_paths:
             with show_progress("Verifying"):
                 name = client.verify_result(result, data_paths, output_directory=output_directory, id_column=id_column)
-            print(f"Verified {len(result.labels_by_upload[name])} labels of upload {format_value(name)}")
+            labels = result.labels_by_upload[name]
+            unchecked_count = sum(int((labels == index).sum()) for index in result.withheld_clusters)
+            remark = f"; {unchecked_count} more name a withheld center and cannot be checked" if unchecked_count else ""
+            print(f"Verified {len(labels) - unchecked_count} labels of upload {format_value(name)}{remark}")
         else:
             result.save(output_directory)
+    announce_withheld_clusters(result.withheld_clusters)
     finality = "final" if result.is_final else "not final"
     print(f"Saved iteration {result.iteration} ({finality}) of job {result.job_id} to {format_value(output_directory)}")

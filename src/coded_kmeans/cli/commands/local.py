@@ -14,12 +14,12 @@ from coded_kmeans.cli.option_groups import (
     JobOptions,
     expand_option_groups,
 )
-from coded_kmeans.cli.output.formatting import format_value
+from coded_kmeans.cli.output.formatting import announce_withheld_clusters, format_value
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 
 LOCAL_BENCHMARK_PARAMETERS = (*(field.name for field in fields(ClusterOptions)), "paused_worker_count", "pause_seconds")
 
-DataFiles = Annotated[list[Path], typer.Argument(metavar="FILE...", help="One .npy, .parquet or .csv file per holder.")]
+HolderPaths = Annotated[list[Path], typer.Argument(metavar="PATH...", help="One file or directory per holder.")]
 
 app = typer.Typer()
 
@@ -36,30 +36,31 @@ def start_demo() -> None:
 @expand_option_groups
 def simulate_job(
     job_file: options.JobFile,
-    data_files: DataFiles,
+    data_paths: HolderPaths,
     cluster_options: ClusterOptions,
     output_directory: options.OutputDirectory,
 ) -> None:
-    """Run a job on a temporary local cluster. Each file is one holder."""
+    """Run a job on a temporary local cluster. Each path is one holder."""
     from coded_kmeans.cli.output.progress import show_progress
     from coded_kmeans.evaluation.comparison import check_comparisons
     from coded_kmeans.evaluation.local_cluster import simulate_holders
     from coded_kmeans.evaluation.local_files import create_output_directory, load_inputs, save_results
 
     cluster = cluster_options.create_local_options()
-    job, inputs = load_inputs(job_file, data_files, output_directory, show_progress)
-    cluster.check_job(job, sum(input_file.row_count for input_file in inputs))
+    job, inputs = load_inputs(job_file, data_paths, output_directory, show_progress)
+    cluster.check_job(job, sum(holder_input.row_count for holder_input in inputs))
     create_output_directory(output_directory)
-    results, comparisons = simulate_holders(cluster, job, [input_file.source for input_file in inputs], show_progress)
+    results, comparisons = simulate_holders(cluster, job, inputs, show_progress)
     check_comparisons(comparisons)
     labels = [[result.labels_] for result in results]
     save_results(output_directory, job, results[0].cluster_centers_, results[0].quantized_centers, inputs, labels)
+    announce_withheld_clusters(results[0].withheld_clusters)
     print(f"Saved iteration {results[0].iteration} to {format_value(output_directory)}; identical to the reference")
 
 
 @app.command("reference")
 def compute_reference(
-    job_file: options.JobFile, data_files: DataFiles, output_directory: options.OutputDirectory
+    job_file: options.JobFile, data_paths: HolderPaths, output_directory: options.OutputDirectory
 ) -> None:
     """Run a job with centralized Lloyd on the plaintext rows."""
     from coded_kmeans.cli.output.progress import show_progress
@@ -67,15 +68,19 @@ def compute_reference(
     from coded_kmeans.evaluation.local_files import create_output_directory, load_inputs, save_results
     from coded_kmeans.lloyd.reference import Reference
 
-    job, inputs = load_inputs(job_file, data_files, output_directory, show_progress)
+    job, inputs = load_inputs(job_file, data_paths, output_directory, show_progress)
     create_output_directory(output_directory)
-    reference, iteration_count = Reference(job.parameters, job.initial_centers), job.parameters.iteration_count
+    reference = Reference(job.parameters, job.initial_centers, holder_count=len(inputs))
+    iteration_count = job.parameters.iteration_count
     with show_progress("Running centralized Lloyd") as progress:
         for completed_count in range(1, iteration_count + 1):
-            reference.run_iteration(read_chunks(job, *(input_file.source for input_file in inputs)))
+            reference.run_iteration(read_chunks(job, *inputs))
             progress.update(completed_count, iteration_count + 1)
-        labels = [map(reference.assign, read_chunks(job, input_file.source)) for input_file in inputs]
-        save_results(output_directory, job, reference.centers, reference.quantized_centers, inputs, labels)
+        labels = [map(reference.assign, read_chunks(job, holder_input)) for holder_input in inputs]
+        save_results(
+            output_directory, job, reference.released_centers, reference.released_quantized_centers, inputs, labels
+        )
+    announce_withheld_clusters(reference.is_withheld.nonzero()[0].tolist())
     print(f"Saved iteration {iteration_count} to {format_value(output_directory)}")
 
 
@@ -104,7 +109,7 @@ def fit_centers(
         feature_names=job.feature_names,
         lower_bounds=job.lower_bounds,
         upper_bounds=job.upper_bounds,
-        minimum_row_count=max(minimum_row_count, job.minimum_cluster_size),
+        minimum_row_count=max(minimum_row_count, job.minimum_cluster_size, job.minimum_release_size or 1),
     )
     with open_atomic_file(output_file) as file:
         np.save(file, centers, allow_pickle=False)

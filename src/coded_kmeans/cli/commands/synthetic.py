@@ -13,7 +13,7 @@ from coded_kmeans.cli.option_groups import (
     JobOptions,
     expand_option_groups,
 )
-from coded_kmeans.cli.output.formatting import print_json, read_json
+from coded_kmeans.cli.output.formatting import announce_withheld_clusters, print_json, read_json
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 
 if TYPE_CHECKING:
@@ -83,6 +83,7 @@ def download_result(
         started_at = time.time()
         result = client.download(status.job_id, iteration=status.parameters.iteration_count)
         result.save(output_directory)
+        announce_withheld_clusters(result.withheld_clusters)
         _print_timing(started_at, job_id=status.job_id, holder_index=holder_index, row_count=len(result.labels_))
 
 

@@ -24,10 +24,15 @@ def print_cluster_status(profile: Path, timeout_seconds: float | None, as_json: 
             len(responsive_workers.intersection(workers)),
             len(ready_workers.intersection(workers)),
             sorted(set(workers) - responsive_workers) or None,
+            sorted(set(workers).intersection(status.suspect_workers)) or None,
+            sorted(set(workers).intersection(status.excluded_workers)) or None,
         )
         for name, workers in (*enumerate(status.groups), ("spares", status.spare_workers))
     ]
-    print_table([("GROUP", "WORKERS", "RESPONSIVE", "READY", "UNRESPONSIVE INDEXES"), *rows])
+    print_table([("GROUP", "WORKERS", "RESPONSIVE", "READY", "UNRESPONSIVE INDEXES", "SUSPECTS", "EXCLUDED"), *rows])
+    if status.clock_skew_seconds:
+        print()
+        print_table([("WRONG CLOCK", "SECONDS AHEAD"), *status.clock_skew_seconds.items()])
     expiry_times = sorted(status.certificate_expiry_times.items(), key=lambda item: item[1])[:EXPIRY_ROW_COUNT]
     print()
     print_table(

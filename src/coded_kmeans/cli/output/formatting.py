@@ -1,6 +1,7 @@
 """Results as JSON and as plain aligned tables."""
 
 import json
+import sys
 from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime
 from pathlib import Path
@@ -31,6 +32,15 @@ def print_table(rows: Iterable[Sequence[object]]) -> None:
     widths = [max(map(len, column)) for column in zip(*cells, strict=True)]
     for row in cells:
         print("  ".join(cell.ljust(width) for cell, width in zip(row, widths, strict=True)).rstrip())
+
+
+def announce_withheld_clusters(withheld_clusters: list[int]) -> None:
+    if withheld_clusters:
+        print(
+            f"The centers of clusters {withheld_clusters} are withheld, because each was computed from fewer than "
+            "minimum_release_size rows. They are NaN in centers.npy and -1 in quantized_centers.npy.",
+            file=sys.stderr,
+        )
 
 
 def format_time(timestamp: float | None) -> str | None:

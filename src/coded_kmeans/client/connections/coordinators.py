@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Sequence
 from typing import Generic, TypeVar
 
-from coded_kmeans.api.cluster_requests import AddRevocations, ReplaceWorker
+from coded_kmeans.api.cluster_requests import AddRevocations, ReadmitWorker, ReplaceWorker
 from coded_kmeans.api.requests import ChangeJob, CoordinatorRequest, CreateJob
 from coded_kmeans.api.upload_requests import CommitUpload, WithdrawUpload
 from coded_kmeans.client.connections.peers import Peer, generate_backoff_delays
@@ -81,7 +81,8 @@ class _CoordinatorCall(Generic[R]):
             return UnavailableError(f"no coordinator is reachable; check that the cluster is running: {causes}")
         summary = f"{type(self._request).__name__} did not complete within {timeout_seconds:g} seconds"
         if self._sent_count and isinstance(
-            self._request, CommitUpload | CreateJob | ChangeJob | ReplaceWorker | WithdrawUpload | AddRevocations
+            self._request,
+            CommitUpload | CreateJob | ChangeJob | ReplaceWorker | ReadmitWorker | WithdrawUpload | AddRevocations,
         ):
             summary += ", and its outcome is unknown"
         return UnavailableError(f"{summary}: {causes}")

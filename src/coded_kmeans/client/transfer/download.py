@@ -1,28 +1,23 @@
 """The download of one committed iteration: the centers and the caller's labels."""
 
-import asyncio
-import functools
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from coded_kmeans.api.requests import LocateResult, ResultLocation, Segment
 from coded_kmeans.api.worker_requests import ReadCenters, ReadLabels
-from coded_kmeans.client.connections.peers import WorkerCall, check_quorum, count_successes, is_quorum_decided
 from coded_kmeans.client.connections.session import ProgressCallback, Session
 from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.client.result import Result
-from coded_kmeans.coding.lagrange import Shares
-from coded_kmeans.errors import CodedKMeansError, UnavailableError
+from coded_kmeans.client.transfer.share_reader import ShareReader
+from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.fields.field import Array
-from coded_kmeans.lloyd.layout import ShareLayout
+from coded_kmeans.lloyd.layout import WITHHELD, ShareLayout
 from coded_kmeans.lloyd.quantization import dequantize_centers
 
-SURPLUS_SHARE_COUNT = 2
-"""One surplus share detects a wrong share, and two identify it."""
-SURPLUS_TIMEOUT_SECONDS = 0.25
 GROUP_FAILOVER_SECONDS = 1.0
 """Centers that have not arrived after this time are also requested from the next group."""
 MAXIMUM_READ_SEGMENT_COUNT = 256
@@ -40,7 +35,10 @@ class _LabelTarget(NamedTuple):
 async def download_result(
     session: Session, job_id: str, iteration: int | None, on_progress: ProgressCallback
 ) -> Result:
+    cluster_status = await session.confirm_cluster()
     location = await session.coordinator_pool.call(LocateResult(job_id, iteration), ResultLocation)
+    unverified_workers = location.unverified_workers + cluster_status.excluded_workers
+    location = msgspec.structs.replace(location, unverified_workers=unverified_workers)
     return await _Download(session, job_id, location, on_progress).run()
 
 
@@ -66,13 +64,14 @@ class _Download:
                     scope.start_task(self._read_labels(targets))
                 await scope.wait_for_tasks()
         row_counts = [sum(segment.row_count for segment in segments) for segments in location.uploads.values()]
+        centers = dequantize_centers(quantized_centers, location.parameters)
         return Result(
             column_digest=location.column_digest,
             job_id=self._job_id,
             parameters=location.parameters,
             iteration=location.iteration,
             is_final=location.iteration == location.parameters.iteration_count,
-            cluster_centers_=dequantize_centers(quantized_centers, location.parameters),
+            cluster_centers_=np.where(quantized_centers == WITHHELD, np.nan, centers),
             quantized_centers=quantized_centers,
             labels_=labels,
             labels_by_upload=dict(zip(location.uploads, _split_labels(labels, row_counts), strict=True)),
@@ -82,7 +81,7 @@ class _Download:
         """Return the centers from the first group that delivers them, starting with one that has the caller's rows."""
         layout, group_count, has_release = self._layout, len(self._location.groups), self._location.has_release
         request = ReadCenters(self._job_id, self._location.iteration)
-        share_bytes = layout.get_format("release" if has_release else "centers").byte_count
+        share_format = layout.get_format("release" if has_release else "centers")
         decode_centers = layout.decode_release if has_release else layout.decode_centers
         first_group_index = self._segments[0].group_index if self._segments else 0
         results: list[Array] = []
@@ -90,7 +89,8 @@ class _Download:
 
         async def read_from_group(group_index: int) -> None:
             try:
-                results.append(await self._read_object(group_index, request, share_bytes, decode_centers))
+                reader = ShareReader(self._session, self._location, group_index, request, share_format, decode_centers)
+                results.append(await reader.read_object())
             except CodedKMeansError as error:
                 errors.append(error)
 
@@ -124,62 +124,14 @@ class _Download:
             self._job_id, self._location.iteration, tuple(segment.object_name for segment, _ in targets)
         )
         block_counts = [layout.count_blocks(segment.row_count) for segment, _ in targets]
-        share_bytes = layout.get_format("labels", sum(block_counts)).byte_count
-        padded_labels = await self._read_object(
-            targets[0].segment.group_index, request, share_bytes, layout.decode_labels
-        )
+        share_format, group_index = layout.get_format("labels", sum(block_counts)), targets[0].segment.group_index
+        reader = ShareReader(self._session, self._location, group_index, request, share_format, layout.decode_labels)
+        padded_labels = await reader.read_object()
         padded_row_counts = [block_count * group.block_row_count for block_count in block_counts]
         for (segment, labels), values in zip(targets, _split_labels(padded_labels, padded_row_counts), strict=True):
             labels[:] = values[: segment.row_count]
             self._decoded_row_count += segment.row_count
         self._on_progress(self._decoded_row_count, self._row_count)
-
-    async def _read_object(
-        self,
-        group_index: int,
-        request: ReadCenters | ReadLabels,
-        share_bytes: int,
-        decode: Callable[[Shares], Array],
-    ) -> Array:
-        """Send `request` to all workers of a group and decode the first D + 1 shares, checked by surplus shares."""
-        group, timeout_seconds = self._layout.group, self._session.timeout_seconds
-        required_count = group.decoding_count
-        checked_count = group.degree + 1 + SURPLUS_SHARE_COUNT
-        calls = [WorkerCall(self._session.get_worker(index)) for index in self._location.groups[group_index]]
-        shares: dict[int, bytes | bytearray | memoryview] = {}
-
-        async def read_share(position: int, call: WorkerCall) -> None:
-            if self._location.groups[group_index][position] in self._location.unverified_workers:
-                call.error = UnavailableError("its commit records have not been verified since a metadata recovery")
-                return
-            await call.run(request, scope.notify_waiters)
-            if (share := call.response_payload) is None:
-                return
-            if len(share) != share_bytes:
-                call.response_payload = None
-                call.error = CodedKMeansError(f"the share has {len(share)} bytes, expected {share_bytes}")
-            elif len(shares) < checked_count:
-                shares[position] = share
-
-        async def decode_shares() -> Array:
-            return await asyncio.to_thread(decode, dict(shares))
-
-        async with TaskScope() as scope:
-            for position, call in enumerate(calls):
-                scope.start_task(read_share(position, call))
-            await scope.wait_while_progressing(
-                lambda: is_quorum_decided(calls, required_count),
-                functools.partial(count_successes, calls),
-                timeout_seconds,
-            )
-            check_quorum(calls, required_count, f"read iteration {request.iteration} from group {group_index}")
-            await scope.wait_until(lambda: is_quorum_decided(calls, checked_count), SURPLUS_TIMEOUT_SECONDS)
-            if len(shares) < checked_count:
-                try:
-                    return await decode_shares()
-                except UnavailableError:  # One share is wrong, and one more share identifies it.
-                    await scope.wait_until(lambda: is_quorum_decided(calls, checked_count), timeout_seconds)
-        return await decode_shares()
 
 
 def _split_labels(labels: NDArray[np.int32], row_counts: list[int]) -> list[NDArray[np.int32]]:

@@ -83,10 +83,7 @@ class JobQueries:
         others = [record for index, record in context.view.coordinators.items() if index != context.index]
         for group_index in range(context.cluster.group_count):
             if not context.has_quorum(group_index) and not any(group_index in each.reachable_groups for each in others):
-                return (
-                    f"group {group_index} has {context.count_responsive(group_index)} responsive workers "
-                    f"and needs {context.cluster.group.quorum}"
-                )
+                return context.describe_missing_quorum(group_index)
         stalls = [record.stalls[job_id] for record in context.view.coordinators.values() if job_id in record.stalls]
         return stalls[0] if stalls else None
 
