@@ -120,23 +120,30 @@ class AsyncClient:
         return job_id
 
     async def upload(
-        self, job_id: str, data: UploadData, *, name: str | None = None, on_progress: ProgressCallback | None = None
+        self,
+        job_id: str,
+        data: UploadData,
+        *,
+        name: str | None = None,
+        allow_duplicate: bool = False,
+        on_progress: ProgressCallback | None = None,
     ) -> UploadReceipt:
         """Add the rows of files, directories, an array or a data frame to a job. They are saved once this returns.
 
         Repeating an upload with the same `name` and rows resumes it or returns its receipt. `name` defaults to the
         file names, or for data in memory to a keyed hash. `on_progress` receives completed and total rows.
+        Rows that equal an earlier upload's or another file's are refused without `allow_duplicate`.
         """
         on_progress = on_progress or _ignore_progress
         async with self._session.watch_revocations():
             job_id = await self._resolve_job(job_id)
             return await upload_rows(self._session, self._fingerprint_key, job_id, data, name, on_progress)
 
-    async def check_upload(self, job_id: str, data: UploadData) -> RowCheck:
+    async def check_upload(self, job_id: str, data: UploadData, *, allow_duplicate: bool = False) -> RowCheck:
         """Validate `data` as `upload` does and count the used quantization levels. Nothing about `data` is sent."""
         status = await self.get_status(job_id)
         sources = await asyncio.to_thread(open_sources, data, status.parameters.feature_names, status.column_digest)
-        return await asyncio.to_thread(check_sources, sources, status.parameters)
+        return await asyncio.to_thread(check_sources, sources, status.parameters, allow_duplicate=allow_duplicate)
 
     async def list_uploads(self, job_id: str) -> list[StoredUpload]:
         """Return this holder's uploads, in the order of their acknowledgement."""

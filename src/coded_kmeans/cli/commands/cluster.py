@@ -58,7 +58,7 @@ def create_cluster(
 ) -> None:
     """Write a cluster's certificates, configuration files and client profiles."""
     from coded_kmeans.api.config import load_config
-    from coded_kmeans.cluster.directory import initialize_bundles, initialize_cluster
+    from coded_kmeans.cluster.directory import describe_missing_checks, initialize_bundles, initialize_cluster
     from coded_kmeans.cluster.inventory import Inventory
 
     if inventory_file is not None and not (worker_count or coordinator_count or metadata):
@@ -96,6 +96,8 @@ def create_cluster(
             ("profiles", directory / "profiles"),
         ]
     )
+    if warning := describe_missing_checks(config):
+        print(f"warning: {warning}", file=sys.stderr)
 
 
 @app.command("up")
@@ -108,7 +110,7 @@ def start_cluster(
 ) -> None:
     """Start every local process that is not running. Without --detach, run until interrupted."""
     from coded_kmeans.cli.output.progress import show_progress
-    from coded_kmeans.cluster.launcher import LocalCluster
+    from coded_kmeans.cluster.launcher import LocalCluster, MemberStartError
     from coded_kmeans.cluster.readiness import wait_until_ready
 
     if restart and detach:
@@ -121,6 +123,10 @@ def start_cluster(
             cluster.start(detach=detach)
             if not is_bundle:
                 wait_until_ready(directory)
+    except MemberStartError as error:  # The workers and coordinators keep running.
+        if detach:
+            raise
+        print(f"error: {error}", file=sys.stderr, flush=True)
     except BaseException:
         if not was_running:
             cluster.stop()

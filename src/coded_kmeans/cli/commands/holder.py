@@ -24,20 +24,25 @@ def upload_rows(
     is_dry_run: Annotated[
         bool, typer.Option("--dry-run", help="Validate the rows and count their quantization levels. Send nothing.")
     ] = False,
+    allow_duplicate: Annotated[
+        bool, typer.Option("--allow-duplicate", help="Accept rows that equal another file's or an earlier upload's.")
+    ] = False,
 ) -> None:
     """Upload a holder's rows as shares. All paths form one upload, and repeating it never counts rows twice."""
     from coded_kmeans.cli.output.progress import show_progress
 
     if is_dry_run:
         with open_client(profile) as client, show_progress("Validating the rows"):
-            check = client.check_upload(job_id, data_paths)
+            check = client.check_upload(job_id, data_paths, allow_duplicate=allow_duplicate)
         print_table([("FILE", "ROWS"), *check.row_counts.items()])
         print()
         print_table([("FEATURE", "AVAILABLE LEVELS", "USED LEVELS", "CLIPPED VALUES"), *map(astuple, check.features)])
         print(f"\nAll {sum(check.row_counts.values())} rows are valid. Nothing was sent.")
         return
     with open_client(profile) as client, show_progress("Uploading") as progress:
-        receipt = client.upload(job_id, data_paths, name=name, on_progress=progress.update)
+        receipt = client.upload(
+            job_id, data_paths, name=name, allow_duplicate=allow_duplicate, on_progress=progress.update
+        )
     clipping = f"; clipped {receipt.clipped_value_count} values" if receipt.clipped_value_count else ""
     print(f"Saved {receipt.row_count} rows of holder {receipt.holder} as {format_value(receipt.name)}{clipping}")
 

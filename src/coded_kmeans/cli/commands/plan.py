@@ -16,6 +16,7 @@ from coded_kmeans.cli.option_groups import (
 from coded_kmeans.cli.output.formatting import format_value, print_json, print_table
 from coded_kmeans.errors import InvalidInputError
 
+MAXIMUM_HOLDER_COUNT = 4096
 DEFAULT_MEGABYTES_PER_SECOND = 193.0
 DEFAULT_HOP_MILLISECONDS = 17.5
 """Both were measured on 150 four-core virtual machines."""
@@ -45,14 +46,13 @@ def plan_job(
     """Predict a job's time, traffic, memory and disk. It assumes one machine per worker, and starts nothing."""
     from coded_kmeans.api.config import DEFAULT_MEMORY_BUDGET_BYTES, ClusterConfig
     from coded_kmeans.coding.group import choose_groups
-    from coded_kmeans.coordinator.handlers.uploads import MAXIMUM_UPLOAD_COUNT
     from coded_kmeans.lloyd.limits import MAX_FEATURE_COUNT
     from coded_kmeans.lloyd.parameters import JobParameters
     from coded_kmeans.planning.prediction import NetworkModel, predict_job
 
     for option, value, maximum in (
         ("--features", shape.feature_count, MAX_FEATURE_COUNT),
-        ("--holders", shape.holder_count, MAXIMUM_UPLOAD_COUNT),
+        ("--holders", shape.holder_count, MAXIMUM_HOLDER_COUNT),
     ):
         if value > maximum:
             raise InvalidInputError(f"{option} must be at most {maximum}, got {value}")
