@@ -3,6 +3,7 @@
 import json
 import secrets
 import shutil
+import socket
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +13,10 @@ from pathlib import Path
 import msgspec
 import psutil
 
+from coded_kmeans.api.config import load_config
+from coded_kmeans.cluster.etcd import MemberConfig
 from coded_kmeans.cluster.launcher import LocalCluster
+from coded_kmeans.net.tls import parse_address
 from tests.cli.support import wait_until
 
 DATA = ("--seed", 3, "--rows", 900, "--holders", 3, "--features", 2, "--clusters", 3)
@@ -107,6 +111,26 @@ def test_wiped_etcd_member_of_a_bundle_rejoins(runner):
         runner.run_command("cluster", "down", bundles[1])
         job_id = runner.run_command("synthetic", "create", *PROFILES).strip()
         assert runner.read_json("job", "status", "latest", *ADMIN)["job_id"] == job_id
+
+
+def test_workers_keep_running_while_the_etcd_member_of_their_host_cannot_start(runner):
+    with create_bundles(runner, [{"etcd": True}] * 3 + [{"coordinator": True}]) as bundles:
+        start_bundles(runner, bundles)
+        runner.run_command("cluster", "down", bundles[0])
+
+        def get_states():
+            return [process.state for process in list_processes(bundles[:1], "workers", "metadata")]
+
+        address = load_config(bundles[0] / "metadata/0/config.toml", MemberConfig).listen_address
+        with socket.create_server(parse_address(address)) as conflicting_socket:
+            assert "is in use" in runner.read_error("cluster", "up", bundles[0], "--detach", exit_status=1)
+            assert get_states() == ["running", "stopped"]
+            runner.run_command("cluster", "down", bundles[0])
+            with runner.start_command("cluster", "up", bundles[0], "--restart") as process:
+                assert any("is in use" in line for line in process.stderr)
+                assert get_states() == ["running", "stopped"]
+                conflicting_socket.close()
+                wait_until(lambda: get_states() == ["running", "running"])
 
 
 def test_replacement_and_pauses_on_bundles(runner):

@@ -62,3 +62,9 @@ def test_damaged_file_is_reported_and_kept(tmp_path):
     with pytest.raises(UnavailableError, match="not a database"):
         SqliteStore(path)
     assert path.read_bytes() == b"damaged" * 1000
+
+
+def test_store_opens_with_the_connect_signature_of_python_315(tmp_path, monkeypatch):
+    connect = sqlite3.connect
+    monkeypatch.setattr(sqlite3, "connect", lambda database, **options: connect(database, **options))
+    assert run_with_store(SqliteStore(tmp_path / "metadata.sqlite"), lambda store: store.transact({}, {"key": b""}))

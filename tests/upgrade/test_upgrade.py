@@ -1,0 +1,179 @@
+"""A cluster that release 0.1.0 stored, started by this release. create_archive.py describes the data.
+
+It has two groups of 6 workers with T = S = 1. Its jobs have no surplus answers, and new jobs have two.
+"""
+
+import json
+import re
+import shutil
+import tarfile
+from contextlib import ExitStack
+from pathlib import Path
+
+import numpy as np
+import psutil
+import pytest
+
+from coded_kmeans import Client
+from coded_kmeans.api.records import Seal, decode_record
+from coded_kmeans.client.fingerprint_key import load_fingerprint_key
+from coded_kmeans.cluster.addresses import allocate_addresses
+from coded_kmeans.cluster.certificates import CertificateAuthority
+from coded_kmeans.cluster.directory import get_client_identity
+from coded_kmeans.cluster.launcher import LocalCluster
+from coded_kmeans.cluster.readiness import wait_until_ready
+from coded_kmeans.net.interface import Identity
+from tests.cli.support import CommandRunner, wait_until
+
+ARCHIVE = Path(__file__).with_name("release-0.1.0.tar.xz")
+ITERATION_COUNT = 6
+OBJECT_HEADER_BYTES = 40
+TIMEOUT_SECONDS = 300
+
+
+class UpgradedCluster:
+    """The archive's cluster, with new certificates and unused addresses. Every other byte is the release's."""
+
+    def __init__(self, directory):
+        with tarfile.open(ARCHIVE) as archive:
+            archive.extractall(directory)
+        self.directory, self.launcher = directory, LocalCluster(directory / "cluster")
+        index = json.loads((directory / "index.json").read_text())
+        self.jobs, self.upload_names = index["jobs"], index["upload_names"]
+        self.data = {"a": directory / "a.csv", "b": np.load(directory / "b.npy")}
+        self.expected = dict(np.load(directory / "expected.npz"))
+        self._replace_addresses()
+        self._issue_certificates()
+
+    def _replace_addresses(self):
+        pattern = re.compile(r"127[.\d]+:\d+")
+        old_addresses = pattern.findall((self.launcher.directory / "cluster.toml").read_text())
+        addresses = dict(zip(old_addresses, allocate_addresses(len(old_addresses)), strict=True))
+        for path in self.launcher.directory.rglob("*.toml"):
+            path.write_text(pattern.sub(lambda match: addresses[match[0]], path.read_text()))
+
+    def _issue_certificates(self):
+        root, authority = self.launcher.directory, CertificateAuthority.create("upgrade")
+        authority.save(root / "ca.crt", root / "ca.key")
+        for path in root.glob("profiles/*.toml"):
+            authority.issue(get_client_identity(path.stem), path.with_suffix(".crt"), path.with_suffix(".key"))
+        for role in ("worker", "coordinator"):
+            for path in root.glob(f"{role}s/*"):
+                authority.issue(Identity(role, path.name), path / "identity.crt", path / "identity.key")
+
+    def start(self):
+        self.launcher.start(detach=False)
+        wait_until_ready(self.launcher.directory)
+
+    def get_data_directory(self, worker_index):
+        return self.launcher.directory / f"workers/{worker_index}/data"
+
+    def kill_worker(self, worker_index):
+        process = psutil.Process(self.launcher.get_processes()["workers"][worker_index].pid)
+        process.kill()
+        process.wait(TIMEOUT_SECONDS)
+
+    def read_objects(self, worker_index, job_id, *kinds):
+        paths = [path for kind in kinds for path in self.get_data_directory(worker_index).glob(f"{job_id}/{kind}*")]
+        return {path: path.read_bytes()[OBJECT_HEADER_BYTES:] for path in paths}
+
+    def read_surplus_count(self, job_id):
+        [record] = self.read_objects(0, job_id, "commit-0").values()
+        return decode_record(record, Seal).job.surplus_count
+
+    def assert_results(self, holders, job_id):
+        for name, holder in holders.items():
+            for iteration in range(1, ITERATION_COUNT + 1):
+                result = holder.download(job_id, iteration=iteration)
+                assert result.cluster_centers_.tobytes() == self.expected[f"centers-{iteration}"].tobytes()
+                np.testing.assert_array_equal(result.labels_, self.expected[f"{name}-{iteration}"], strict=True)
+            assert result.is_final
+            assert holder.verify_result(result, self.data[name]) in result.labels_by_upload
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    cluster = UpgradedCluster(tmp_path)
+    yield cluster
+    cluster.launcher.stop()
+
+
+def wait_for_repair(shares):
+    """A repaired share is the same point of the same polynomial, so it has the same bytes."""
+    wait_until(lambda: all(path.exists() for path in shares), TIMEOUT_SECONDS)
+    assert {path: path.read_bytes()[OBJECT_HEADER_BYTES:] for path in shares} == shares
+
+
+@pytest.mark.parametrize("metadata_source", ["sqlite", "snapshot", "workers"])
+def test_jobs_of_the_release_download_and_run_beside_a_new_job(cluster, metadata_source):
+    jobs = dict(cluster.jobs)
+    if metadata_source != "sqlite":
+        shutil.rmtree(cluster.launcher.directory / "metadata/sqlite")
+    if metadata_source == "snapshot":
+        options = ("--config", "cluster/coordinators/0/config.toml")
+        CommandRunner(cluster.directory).run_command("metadata", "restore", "metadata.snapshot", *options)
+    # A worker of the second group loses its disk during the upgrade.
+    shares = cluster.read_objects(6, jobs["finished"], "labels") | cluster.read_shares(6, jobs["open"], "centers")
+    assert len(shares) == ITERATION_COUNT + 1
+    shutil.rmtree(cluster.get_data_directory(6))
+    cluster.start()
+
+    with ExitStack() as stack:
+        admin, *clients = (
+            stack.enter_context(Client(cluster.launcher.directory / f"profiles/{name}.toml", TIMEOUT_SECONDS))
+            for name in ("admin", "a", "b")
+        )
+        holders = dict(zip("ab", clients, strict=True))
+        assert [status.job_id for status in admin.list_jobs()] == list(jobs.values())
+        assert admin.get_status(jobs["finished"]).state == "succeeded"
+        assert admin.get_status(jobs["interrupted"]).committed_iteration >= 2
+        cluster.assert_results(holders, jobs["finished"])
+        wait_for_repair(shares)
+
+        # A repeated upload returns its receipt, also from a sealed job, and adds no rows.
+        for state, names in cluster.upload_names.items():
+            for name, upload_name in names.items():
+                receipt = holders[name].upload(jobs[state], cluster.data[name])
+                assert (receipt.name, receipt.row_count) == (upload_name, len(cluster.expected[f"{name}-1"]))
+        status = admin.get_status(jobs["open"])
+        assert (status.state, status.row_count) == ("open", 150)
+        holders["b"].upload(jobs["open"], cluster.data["b"])  # The release did not commit this upload.
+        jobs["new"] = admin.create_job(cluster.directory / "job.toml")
+        for name, holder in holders.items():
+            holder.upload(jobs["new"], cluster.data[name])
+
+        # A worker of the first group loses shares of both layouts.
+        for state in ("open", "new"):
+            wait_until(lambda job_id=jobs[state]: len(cluster.read_objects(0, job_id, "rows", "centers")) >= 2)
+        cluster.kill_worker(0)
+        shares = cluster.read_objects(0, jobs["finished"], "labels")
+        for state in ("open", "new"):
+            shares |= cluster.read_objects(0, jobs[state], "rows", "centers")
+        shutil.rmtree(cluster.get_data_directory(0))
+        cluster.start()
+        wait_for_repair(shares)
+
+        # Every quorum now includes the repaired workers.
+        admin.wait_for_job(jobs["interrupted"], timeout_seconds=TIMEOUT_SECONDS)
+        wait_until(lambda: cluster.read_objects(6, jobs["open"], "rows"), TIMEOUT_SECONDS)
+        cluster.kill_worker(1)
+        cluster.kill_worker(7)
+        for state in ("open", "new"):
+            admin.seal_job(jobs[state])
+        for job_id in jobs.values():
+            admin.wait_for_job(job_id, timeout_seconds=TIMEOUT_SECONDS)
+            cluster.assert_results(holders, job_id)
+        assert [cluster.read_surplus_count(job_id) for job_id in jobs.values()] == [0, 0, 0, 2]
+
+
+def test_fingerprint_key_is_derived_as_in_the_release(tmp_path):
+    (tmp_path / "a.key").write_text("any key file\n")
+    assert (
+        load_fingerprint_key(tmp_path / "a.key").hex()
+        == "ad6fd4a97430a09cacbad03fc244885fcb67f762ced9250727f0931f905bded6"
+    )
+
+
+def test_archive_has_no_certificate_or_private_key():
+    with tarfile.open(ARCHIVE) as archive:
+        assert not any(b"-----BEGIN" in archive.extractfile(member).read() for member in archive)
