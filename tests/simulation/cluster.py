@@ -81,6 +81,8 @@ class SimulatedCluster:
         """The number of active faults that make metadata requests fail with an unknown outcome."""
         self.previous_manifests = []
         """The job's manifests before each change to them."""
+        self.corrupted_workers = set()
+        """The indexes of the workers whose stored shares a fault has changed."""
         self._is_verbose = is_verbose
         self.fabric = Fabric(scheduler, scenario.latency_seconds, scenario.socket_buffer_bytes, self._observe_frame)
         self.database = MemoryDatabase(lambda: scheduler.now, self._observe_transaction)

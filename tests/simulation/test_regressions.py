@@ -12,7 +12,8 @@ from coded_kmeans.api.records import JobRecord, encode_record
 from coded_kmeans.api.tasks import RepairTask
 from coded_kmeans.api.worker_requests import StageMetrics
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.coordinator.scheduling.attempt import STALL_SECONDS, Attempt, AttemptLostError
+from coded_kmeans.coordinator.scheduling.attempt import Attempt
+from coded_kmeans.coordinator.scheduling.attempt_state import STALL_SECONDS
 from coded_kmeans.coordinator.service import Coordinator
 from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.catalog import Catalog
@@ -131,13 +132,12 @@ def test_attempt_is_not_abandoned_when_awaited_worker_resumes():
         workers = HeartbeatSenders()
         attempt = workers.create_attempt()
         workers.silent_workers, workers.progress = {3}, {attempt.plan.attempt_id: 0}
-        task = asyncio.create_task(attempt.run(timeout_factor=1))
+        task = asyncio.create_task(attempt.run())
         await asyncio.sleep(30)
         workers.silent_workers = set()
         await asyncio.sleep(1)
         assert not task.done()
-        with pytest.raises(AttemptLostError):
-            await asyncio.wait_for(task, STALL_SECONDS)
+        assert (await asyncio.wait_for(task, STALL_SECONDS)).kind == "stalled"
         assert not any(connection.close.called for connection in workers.connections)
 
     run_in_virtual_time(resume_worker())
@@ -152,7 +152,7 @@ def test_attempt_that_needs_the_paused_worker_at_every_hop_is_abandoned(has_work
         workers = HeartbeatSenders()
         attempt = workers.create_attempt()
         attempt_id, registry = attempt.plan.attempt_id, workers.registry
-        task = asyncio.create_task(attempt.run(timeout_factor=1))
+        task = asyncio.create_task(attempt.run())
         await asyncio.sleep(0.1)
         if has_worker_left:
             registry.attempt_handlers[attempt_id](registry.links[3], Failed(attempt_id, "backlog"))
@@ -160,7 +160,7 @@ def test_attempt_that_needs_the_paused_worker_at_every_hop_is_abandoned(has_work
             workers.silent_workers, workers.progress = {1 + hop % 2}, {attempt_id: hop}
             await asyncio.sleep(period_seconds)
         assert task.done() == has_worker_left
-        assert not has_worker_left or task.exception().is_stalled
+        assert not has_worker_left or task.result().kind == "stalled"
 
     run_in_virtual_time(rotate_pauses())
 
@@ -168,8 +168,7 @@ def test_attempt_that_needs_the_paused_worker_at_every_hop_is_abandoned(has_work
 def test_stalled_attempt_disconnects_workers_that_never_received_its_plan():
     async def run_attempt():
         workers = HeartbeatSenders()
-        with pytest.raises(AttemptLostError):
-            await workers.create_attempt().run(timeout_factor=1)
+        assert (await workers.create_attempt().run()).kind == "stalled"
         assert all(connection.close.called for connection in workers.connections)
 
     run_in_virtual_time(run_attempt())

@@ -12,6 +12,7 @@ from coded_kmeans.api.control import Plan
 from coded_kmeans.api.tasks import AssignTask
 from coded_kmeans.coordinator.scheduling import group_driver
 from coded_kmeans.coordinator.scheduling.attempt import BLOCKED_SECONDS, Attempt
+from coded_kmeans.coordinator.scheduling.attempt_state import Success
 from coded_kmeans.coordinator.state.catalog import TaskKey
 from coded_kmeans.coordinator.state.progress import ReadyTask
 from coded_kmeans.planning.sizing import BATCHES_IN_FLIGHT, SPARE_BATCH_COUNT
@@ -47,8 +48,9 @@ def batches(monkeypatch):
         if isinstance(attempt.plan.task, AssignTask):
             batches.append(batch)
         try:
-            await run(attempt, *arguments, **options)
-            batch.finished_at = asyncio.get_running_loop().time()
+            if (outcome := await run(attempt, *arguments, **options)) == Success():
+                batch.finished_at = asyncio.get_running_loop().time()
+            return outcome
         finally:
             batch.is_running = False
 

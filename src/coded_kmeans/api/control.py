@@ -12,6 +12,8 @@ from coded_kmeans.api.tasks import Task
 from coded_kmeans.mpc.agreements import AnyDecision, AnyReport
 
 HEARTBEAT_SECONDS = 0.5
+BACKLOG_REASON = "it has fallen too far behind for its memory budget"
+"""A `Failed.reason` that makes the coordinator run fewer batches at a time."""
 
 
 # From a coordinator.

@@ -57,6 +57,13 @@ class Context:
     def describe_missing_quorum(self, group_index: int) -> str:
         count, quorum = self.count_responsive(group_index), self.cluster.group.quorum
         reason = f"group {group_index} has {count} responsive workers and needs {quorum}"
-        if excluded := sorted(self.suspects.excluded_workers.intersection(self.get_members(group_index))):
-            reason += f"; workers {excluded} computed wrong shares, and are excluded until replaced or readmitted"
-        return reason
+        return reason + self.describe_suspects(group_index)
+
+    def describe_suspects(self, group_index: int) -> str:
+        """Return clauses to append to a pause reason."""
+        clauses, members = "", self.get_members(group_index)
+        if suspects := sorted(self.suspects.suspect_workers.intersection(members)):
+            clauses += f"; workers {suspects} are suspected of computing wrong shares"
+        if excluded := sorted(self.suspects.excluded_workers.intersection(members)):
+            clauses += f"; workers {excluded} computed wrong shares, and are excluded until replaced or readmitted"
+        return clauses

@@ -9,6 +9,7 @@ from typing import NoReturn
 from coded_kmeans.errors import UnavailableError
 
 RETRY_SECONDS = 0.25
+POLL_SECONDS = 0.05
 
 logger = logging.getLogger(__name__)
 
@@ -48,3 +49,19 @@ async def repeat_forever(step: Callable[[], Awaitable[None]], signal: ChangeSign
             is_failing = True
             await asyncio.sleep(RETRY_SECONDS)
         await signal.wait(period_seconds, seen_count)
+
+
+async def retry_until_available(operation: Callable[[], Awaitable[None]]) -> None:
+    while True:
+        with contextlib.suppress(UnavailableError):
+            return await operation()
+        await asyncio.sleep(RETRY_SECONDS)
+
+
+async def wait_until(condition: Callable[[], bool], timeout_seconds: float) -> bool:
+    """Poll `condition`, and return whether it became true within `timeout_seconds`."""
+    loop = asyncio.get_running_loop()
+    deadline = loop.time() + timeout_seconds
+    while not (is_true := condition()) and loop.time() < deadline:
+        await asyncio.sleep(POLL_SECONDS)
+    return is_true

@@ -3,6 +3,7 @@
 import asyncio
 from dataclasses import dataclass, field
 
+from coded_kmeans.api.control import BACKLOG_REASON
 from coded_kmeans.api.frames import parse_header
 from coded_kmeans.net.interface import Buffer
 from coded_kmeans.worker.attempt import WorkerAttempt
@@ -59,7 +60,7 @@ class FrameRouter:
         for attempt in list(self.attempts.values()):
             backlog_bytes = attempt.count_backlog_bytes()
             if byte_count and backlog_bytes and byte_count + backlog_bytes > byte_limit:
-                attempt.abandon("it has fallen too far behind for its memory budget")
+                attempt.abandon(BACKLOG_REASON)
             else:
                 byte_count += backlog_bytes
 

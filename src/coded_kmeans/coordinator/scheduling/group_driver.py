@@ -7,25 +7,28 @@ from collections.abc import Collection
 from coded_kmeans.api.requests import TaskKind
 from coded_kmeans.api.tasks import TransferTask
 from coded_kmeans.coordinator.context import Context, Stall
-from coded_kmeans.coordinator.scheduling.attempt import (
-    BLOCKED_SECONDS,
-    MAXIMUM_TIMEOUT_FACTOR,
-    Attempt,
-    AttemptLostError,
-)
+from coded_kmeans.coordinator.scheduling.attempt import BLOCKED_SECONDS, Attempt
+from coded_kmeans.coordinator.scheduling.attempt_state import Failure, Success
+from coded_kmeans.coordinator.scheduling.fault_handler import FaultHandler
 from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
+from coded_kmeans.coordinator.scheduling.retry_policy import FULL_SWEEP_COUNT, GiveUp, Restore, RetryPolicy, Slack
+from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.catalog import TOMBSTONE_PREFIX, TaskKey, TaskResult
-from coded_kmeans.coordinator.state.lifecycle import fail_job
 from coded_kmeans.coordinator.state.progress import ReadyTask
-from coded_kmeans.coordinator.waiting import RETRY_SECONDS, repeat_forever
+from coded_kmeans.coordinator.waiting import (
+    POLL_SECONDS,
+    repeat_forever,
+    retry_until_available,
+    wait_until,
+)
 from coded_kmeans.errors import UnavailableError
-from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
 from coded_kmeans.planning.sizing import BATCHES_IN_FLIGHT, SPARE_BATCH_COUNT, STAGGER_FRACTION
 
-INCONSISTENT_ATTEMPT_LIMIT = 3
-"""A task whose shares fail their checks this often, with no sender identified, fails its job."""
-MAXIMUM_RETRY_SECONDS = 5.0
 INPUT_STALL_SECONDS = 10.0
+RESTORATION_TIMEOUT_SECONDS = 10.0
+"""How long a task waits for the repair of a suspect's inputs. Without them the suspect is not tested."""
+MAXIMUM_BATCH_COUNT = BATCHES_IN_FLIGHT + SPARE_BATCH_COUNT
 
 logger = logging.getLogger(__name__)
 
@@ -35,13 +38,17 @@ class GroupDriver:
         self._context, self._group_index, self._fence = context, group_index, fence
         (self._fence_revision,) = fence.values()
         self._loop = asyncio.get_running_loop()
-        self._repairer = GroupRepairer(context, group_index, self._fence_revision)
+        self._faults = FaultHandler(context, group_index, fence)
+        self._repairer = GroupRepairer(context, group_index, self._fence_revision, self._faults)
         self._tasks = asyncio.TaskGroup()
         self._running: dict[TaskKey, asyncio.Task[None]] = {}
         self._last_start_time = self._seconds_per_row = 0.0
         self._attempts: dict[TaskKey, Attempt] = {}
+        self._batch_limit = float(MAXIMUM_BATCH_COUNT)
+        """Of attempts at a time. It falls when the workers' backlog limit loses one, and recovers with successes."""
 
     async def run(self) -> None:
+        await retry_until_available(self._context.suspects.refresh)
         async with self._tasks:
             self._tasks.create_task(self._repairer.repair_needed_forever())
             self._tasks.create_task(self._repairer.repair_background_forever())
@@ -56,8 +63,14 @@ class GroupDriver:
         }
         for key in [key for key, task in self._running.items() if key not in ready or task.done()]:
             self._running.pop(key).cancel()
+        job_task_count = sum(key.kind != "validate" for key in ready)
         for key, task in ready.items():
-            if key not in self._running and self._has_capacity(key.kind) and self._is_due(task, len(ready)):
+            if key in self._running or not self._has_capacity(key.kind):
+                continue
+            if key.kind == "validate":  # Its inputs are never repaired, so it must not occupy a slot without them.
+                if self._has_quorums(task):
+                    self._running[key] = self._tasks.create_task(self._run_task(task))
+            elif self._is_due(task, job_task_count):
                 self._running[key] = self._tasks.create_task(self._run_task(task))
                 self._last_start_time = self._loop.time()
 
@@ -67,114 +80,177 @@ class GroupDriver:
         if all(attempt.is_blocked for attempt in self._attempts.values()):  # No attempt is using the links.
             interval = min(interval, BLOCKED_SECONDS)
         return (
-            not self._running
+            all(key.kind == "validate" for key in self._running)
             or ready_count <= BATCHES_IN_FLIGHT
             or self._loop.time() >= self._last_start_time + interval
         )
 
     def _has_capacity(self, kind: TaskKind) -> bool:
-        """An attempt that waits for a paused worker is kept, and the others continue with a further batch meanwhile."""
+        """Each kind has its own slots, so validations and a running job cannot starve each other.
+
+        An attempt that waits for a paused worker is kept, and the others continue with a further one meanwhile.
+        """
         peers = [key for key in self._running if key.kind == kind]
         blocked_count = sum(key in self._attempts and self._attempts[key].is_blocked for key in peers)
-        return kind == "scatter" or len(peers) < BATCHES_IN_FLIGHT + min(blocked_count, SPARE_BATCH_COUNT)
+        shares_memory = kind == "validate" and any(key.kind == "assign" for key in self._attempts)
+        slot_count = 1 if shares_memory else BATCHES_IN_FLIGHT
+        return kind == "scatter" or len(peers) < slot_count + min(blocked_count, SPARE_BATCH_COUNT)
 
-    def _get_workers(self, ready: ReadyTask) -> list[tuple[int, ...]]:
-        receivers = [ready.task.receiving_group_index] if isinstance(ready.task, TransferTask) else []
-        return [self._context.get_members(index) for index in [self._group_index, *receivers]]
+    def _list_groups(self, ready: ReadyTask) -> list[int]:
+        return [
+            self._group_index,
+            *([ready.task.receiving_group_index] if isinstance(ready.task, TransferTask) else []),
+        ]
 
-    def _count_usable_workers(self, ready: ReadyTask, excluded_workers: Collection[int]) -> int:
-        """Return the responsive workers that hold every input, or those of the receiving group if they are fewer."""
-        registry, excluded = self._context.registry, build_mask(excluded_workers)
-        masks = [registry.get_responsive_mask(members) & ~excluded for members in self._get_workers(ready)]
+    def _get_slacks(self, ready: ReadyTask) -> list[Slack]:
+        """Return the usable workers that hold every input, and then the usable ones of a receiving group."""
+        context = self._context
+        masks = [build_mask(context.list_usable_workers(index)) for index in self._list_groups(ready)]
         for name in ready.task.inputs:
-            masks[0] &= registry.location_masks.get(name, 0)
-        return min(mask.bit_count() for mask in masks)
+            masks[0] &= context.registry.location_masks.get(name, 0)
+        return [Slack(list(iterate_mask(mask)), mask.bit_count() - ready.group.quorum) for mask in masks]
 
-    async def _wait_for_quorum(self, ready: ReadyTask, excluded_workers: set[int]) -> None:
-        context, quorum = self._context, self._context.cluster.group.quorum
-        if self._count_usable_workers(ready, excluded_workers) < quorum:
-            excluded_workers.clear()
-        stall_time = self._loop.time() + INPUT_STALL_SECONDS
+    def _has_quorums(self, ready: ReadyTask) -> bool:
+        return all(slack.margin >= 0 for slack in self._get_slacks(ready))
+
+    def _describe_missing_inputs(self, ready: ReadyTask) -> Stall:
+        context, count = self._context, min(len(slack.workers) for slack in self._get_slacks(ready))
+        reason = (
+            f"group {self._group_index} is waiting for workers or repairs: "
+            f"{count} responsive workers hold a task's inputs, and {ready.group.quorum} are needed"
+        )
+        return Stall(False, reason + context.describe_suspects(self._group_index))
+
+    def _must_wait(self, ready: ReadyTask) -> bool:
+        return (
+            ready.key.kind == "assign" and sum(key.kind == "assign" for key in self._attempts) + 1 > self._batch_limit
+        )
+
+    async def _wait_for_quorum(self, ready: ReadyTask) -> None:
+        stall_time, stalls = self._loop.time() + INPUT_STALL_SECONDS, self._context.stalls
+        is_stalled = False
         with self._repairer.prioritize(ready.task.inputs, is_blocking=True):
-            while (count := self._count_usable_workers(ready, excluded_workers)) < quorum:
-                if self._loop.time() > stall_time:
-                    context.stalls[ready.key] = Stall(
-                        False,
-                        f"group {self._group_index} is waiting for workers or repairs: "
-                        f"{count} responsive workers hold a task's inputs, and {quorum} are needed",
-                    )
-                await asyncio.sleep(0.05)
-        if self._loop.time() > stall_time:
-            context.stalls.pop(ready.key, None)
+            while not (has_quorums := self._has_quorums(ready)) or self._must_wait(ready):
+                if has_quorums:
+                    stall_time = self._loop.time() + INPUT_STALL_SECONDS
+                elif self._loop.time() > stall_time:
+                    stalls[ready.key], is_stalled = self._describe_missing_inputs(ready), True
+                await asyncio.sleep(POLL_SECONDS)
+        if is_stalled:
+            stalls.pop(ready.key, None)
+
+    async def _wait_for_restoration(self, ready: ReadyTask, worker_index: int) -> None:
+        with self._repairer.prioritize(ready.task.inputs, is_blocking=True):
+            await wait_until(
+                lambda: any(worker_index in slack.workers for slack in self._get_slacks(ready)),
+                RESTORATION_TIMEOUT_SECONDS,
+            )
+
+    def _record_stall(self, key: TaskKey, failure: Failure, policy: RetryPolicy) -> None:
+        stalls = self._context.stalls
+        if failure.kind == "inconsistent":
+            if policy.inconsistent_count >= FULL_SWEEP_COUNT:
+                stalls[key] = Stall(True, failure.reason + self._context.describe_suspects(self._group_index))
+        elif failure.names_links:
+            stalls[key] = Stall(True, failure.reason)
+        elif (failure.kind == "stalled" or policy.failure_count > 1) and not (
+            key in stalls and stalls[key].names_cause
+        ):
+            stalls[key] = Stall(False, failure.reason)
 
     async def _run_task(self, ready: ReadyTask) -> None:
         """Start attempts until one succeeds. The scheduler cancels this once the task has a result."""
-        context, key = self._context, ready.key
-        excluded_workers: set[int] = set()
-        started_at, timeout_factor, failure_count, inconsistent_count = context.clock.get_local_time(), 1, 0, 0
+        context, key, is_validation = self._context, ready.key, ready.key.kind == "validate"
+        policy = self._faults.create_policy(is_validated=not is_validation and ready.group.surplus_count > 0)
+        started_at = context.clock.get_local_time()
         try:
-            while inconsistent_count < INCONSISTENT_ATTEMPT_LIMIT:
-                await self._wait_for_quorum(ready, excluded_workers)
-                try:
-                    attempt_id = await self._run_attempt(ready, excluded_workers, timeout_factor)
-                except AttemptLostError as error:
-                    logger.warning("%s: attempt abandoned: %s", key, error.reason)
-                    failure_count, reason = failure_count + 1, error.reason
-                    if error.is_stalled:
-                        timeout_factor = min(2 * timeout_factor, MAXIMUM_TIMEOUT_FACTOR)
-                    if error.suspect_worker is not None:
-                        excluded_workers.add(error.suspect_worker)
-                    else:
-                        inconsistent_count += error.is_inconsistent
-                    if error.is_stalled or failure_count > 1:
-                        context.stalls[key] = Stall(False, reason)
-                    await asyncio.sleep(min((failure_count - 1) * RETRY_SECONDS, MAXIMUM_RETRY_SECONDS))
-                else:
+            while not is_validation or self._has_quorums(ready):
+                await self._wait_for_quorum(ready)
+                slacks = self._get_slacks(ready)
+                omitted = policy.choose_omitted(slacks)
+                attempt = self._create_attempt(ready, policy, slacks, omitted)
+                if isinstance(outcome := await self._run_attempt(ready, attempt, policy), Success):
+                    self._faults.record_success(policy, omitted)
                     timing = ready.row_count, started_at, context.clock.get_local_time()
-                    await self._record_result(TaskResult(key, attempt_id, self._group_index, *timing))
+                    await self._record_result(
+                        TaskResult(key, attempt.plan.attempt_id.hex(), self._group_index, *timing)
+                    )
                     return
-            await fail_job(context, ready, reason, self._fence)
-            await context.view.refresh()
+                logger.warning("%s: attempt abandoned: %s", key, outcome.reason)
+                match await self._faults.handle_failure(
+                    policy, outcome, slacks, omitted, ready.group, ready.task.inputs
+                ):
+                    case GiveUp():
+                        give_up = lifecycle.reject_upload if is_validation else lifecycle.fail_job
+                        await give_up(context, ready, outcome.reason, self._fence)
+                        await context.view.refresh()
+                        return
+                    case Restore(worker_index) if worker_index in policy.restored_workers:
+                        await self._wait_for_restoration(ready, worker_index)
+                self._record_stall(key, outcome, policy)
+                await asyncio.sleep(policy.delay_seconds)
         except UnavailableError as error:
             logger.warning("%s: %s", key, error)
         finally:
             context.stalls.pop(key, None)
 
-    async def _run_attempt(self, ready: ReadyTask, excluded_workers: set[int], timeout_factor: int) -> str:
+    def _create_attempt(
+        self, ready: ReadyTask, policy: RetryPolicy, slacks: list[Slack], omitted: Collection[int]
+    ) -> Attempt:
         context, key = self._context, ready.key
-        attempt = Attempt(
+        omitted = {*omitted, *context.suspects.excluded_workers}
+        # A worker that lacks an input normally joins after its repair. It could be the faulty one, as a dealer.
+        if key.kind == "validate" or policy.inconsistent_count:
+            omitted |= set(context.get_members(self._group_index)) - {*slacks[0].workers, policy.tested_worker}
+        return Attempt(
             context.registry,
             ready.group,
             task=ready.task,
             group_index=self._group_index,
             fence=self._fence_revision,
-            workers=sum(self._get_workers(ready), ()),
+            workers=sum(map(context.get_members, self._list_groups(ready)), ()),
             job_id=key.job_id,
             pass_index=key.pass_index,
-            excluded_workers=excluded_workers,
+            omitted_workers=omitted,
+            timeout_factor=policy.timeout_factor,
         )
-        self._attempts[key], started_at = attempt, self._loop.time()
+
+    async def _run_attempt(self, ready: ReadyTask, attempt: Attempt, policy: RetryPolicy) -> Success | Failure:
+        key, started_at, outcome = ready.key, self._loop.time(), None
+
+        def clear_stall() -> None:
+            if policy.inconsistent_count < FULL_SWEEP_COUNT:  # An agreement does not show that the checks will pass.
+                self._context.stalls.pop(key, None)
+
+        self._attempts[key] = attempt
         try:
             with self._repairer.prioritize(ready.task.inputs, is_blocking=False):
-                await attempt.run(timeout_factor, on_agreement=lambda: context.stalls.pop(key, None))
-        except BaseException:
-            attempt.end()
-            raise
+                outcome = await attempt.run(on_agreement=clear_stall)
         finally:
             self._attempts.pop(key, None)
-        if ready.row_count:
-            self._seconds_per_row = (self._loop.time() - started_at) / ready.row_count
-        self._tasks.create_task(attempt.wait_for_stragglers()).add_done_callback(lambda _: attempt.end())
-        return attempt.plan.attempt_id.hex()
+            if not isinstance(outcome, Success):
+                attempt.end()
+        if isinstance(outcome, Success):
+            if ready.row_count:
+                self._seconds_per_row = (self._loop.time() - started_at) / ready.row_count
+                self._batch_limit = min(self._batch_limit + 1 / MAXIMUM_BATCH_COUNT, MAXIMUM_BATCH_COUNT)
+            self._tasks.create_task(self._finish_attempt(attempt, policy)).add_done_callback(lambda _: attempt.end())
+        elif attempt.state.has_exceeded_backlog:
+            self._batch_limit = max(self._batch_limit / 2, 1)
+        return outcome
+
+    async def _finish_attempt(self, attempt: Attempt, policy: RetryPolicy) -> None:
+        await attempt.wait_for_stragglers()
+        if policy.is_validated:
+            await self._faults.clear_suspects(attempt.list_workers(attempt.state.finished & ~attempt.state.failed))
 
     async def _record_result(self, result: TaskResult) -> None:
         """Select `result` unless the task has one. Finished work outlasts a metadata outage."""
         context, key = self._context, result.key.format_key()
         conditions = {key: 0, TOMBSTONE_PREFIX + result.key.job_id: 0, **self._fence}
-        while True:
-            try:
-                await context.catalog.write(conditions, {key: result})
-                await context.view.refresh()
-                return
-            except UnavailableError:
-                await asyncio.sleep(RETRY_SECONDS)
+
+        async def write_result() -> None:
+            await context.catalog.write(conditions, {key: result})
+            await context.view.refresh()
+
+        await retry_until_available(write_result)

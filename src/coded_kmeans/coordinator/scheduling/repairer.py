@@ -6,13 +6,18 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 
+from msgspec.structs import replace
+
 from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.tasks import RepairTask
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.coordinator.scheduling.attempt import MAXIMUM_TIMEOUT_FACTOR, Attempt, AttemptLostError
+from coded_kmeans.coordinator.scheduling.attempt import Attempt
+from coded_kmeans.coordinator.scheduling.attempt_state import Success
+from coded_kmeans.coordinator.scheduling.fault_handler import FaultHandler
+from coded_kmeans.coordinator.scheduling.retry_policy import GiveUp, RetryPolicy, Slack
 from coded_kmeans.coordinator.state.progress import LiveObject
 from coded_kmeans.fields.binary import BINARY_FIELD
-from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
 
 NEEDED_SCAN_SECONDS = 0.05
 NEEDED_DELAY_SECONDS = 0.5
@@ -24,6 +29,8 @@ BACKGROUND_BYTES_PER_SECOND = 16 * 2**20
 MAXIMUM_REPAIR_BYTES = 32 * 2**20
 MAXIMUM_REPAIR_OBJECTS = 256
 FAILED_TARGET_DELAY_SECONDS = 5.0
+INCONSISTENT_OBJECT_DELAY_SECONDS = 60.0
+"""Unvalidated shares that no quorum can repair must not hold up the other repairs."""
 
 logger = logging.getLogger(__name__)
 
@@ -33,12 +40,13 @@ def _count_bytes(element_count: int, is_binary: bool) -> int:
 
 
 class GroupRepairer:
-    def __init__(self, context: Context, group_index: int, fence: int) -> None:
-        self._context, self._group_index, self._fence = context, group_index, fence
+    def __init__(self, context: Context, group_index: int, fence: int, faults: FaultHandler) -> None:
+        self._context, self._group_index, self._fence, self._faults = context, group_index, fence, faults
         self._loop = asyncio.get_running_loop()
         self._needed: Counter[str] = Counter()
         self._blocking: Counter[str] = Counter()
         self._retry_times: dict[int, float] = {}
+        self._object_retry_times: dict[str, float] = {}
 
     @contextmanager
     def prioritize(self, names: Iterable[str], is_blocking: bool) -> Iterator[None]:
@@ -58,7 +66,7 @@ class GroupRepairer:
         """Return a repair of objects that the same senders hold. Update `missing_since`."""
         context, group, now = self._context, self._context.cluster.group, self._loop.time()
         members = context.get_members(self._group_index)
-        responsive = context.registry.get_responsive_mask(members)
+        responsive = build_mask(context.list_usable_workers(self._group_index))
         eligible = responsive & ~build_mask(index for index, time in self._retry_times.items() if time > now)
         locations = {name: context.registry.location_masks.get(name, 0) & responsive for name in names}
         missing = {name: missing_since.get(name, now) for name, mask in locations.items() if eligible & ~mask}
@@ -71,7 +79,7 @@ class GroupRepairer:
         senders, byte_count = responsive, 0
         byte_limit = min(MAXIMUM_REPAIR_BYTES, context.cluster.worker_memory_budget_bytes // 32)
         for name in due:
-            if not (live_object := self._get_live_object(name)):
+            if not (live_object := self._get_live_object(name)) or self._object_retry_times.get(name, 0) > now:
                 continue
             needed_count = context.cluster.get_group(live_object.surplus_count).decoding_count
             if locations[name].bit_count() < needed_count:
@@ -97,41 +105,67 @@ class GroupRepairer:
         first = next(iter(chosen.values()))
         return RepairTask(first.format.field is BINARY_FIELD, element_counts, targets, first.surplus_count)
 
-    async def _run_task(self, task: RepairTask, timeout_factor: float) -> float:
-        """Return the timeout factor for the next repair."""
+    def _get_slack(self, task: RepairTask, policy: RetryPolicy) -> Slack:
+        """An attempt needs a quorum of dealers, enough senders, and one target. That target changes with each retry."""
+        context, group = self._context, self._context.cluster.get_group(task.surplus_count)
+        usable = senders = build_mask(context.list_usable_workers(self._group_index))
+        for name in task.element_counts:
+            senders &= context.registry.location_masks.get(name, 0)
+        target = context.get_members(self._group_index)[task.targets[policy.failure_count % len(task.targets)]]
+        margin = min(usable.bit_count() - group.quorum, senders.bit_count() - group.decoding_count)
+        return Slack(list(iterate_mask(usable & ~(1 << target))), margin)
+
+    async def _run_task(self, task: RepairTask, policy: RetryPolicy | None) -> RetryPolicy | None:
+        """Run one attempt. `policy` and the result are those of a series of failed repairs, or None outside one."""
         context, members = self._context, self._context.get_members(self._group_index)
+        group, is_validated = context.cluster.get_group(task.surplus_count), task.surplus_count > 0
+        if policy is None or policy.is_validated != is_validated:
+            policy = self._faults.create_policy(is_validated)
+        slacks = [self._get_slack(task, policy)]
+        omitted = policy.choose_omitted(slacks)
         attempt = Attempt(
             context.registry,
-            context.cluster.get_group(task.surplus_count),
-            task=task,
+            group,
+            task=replace(task, targets=tuple(target for target in task.targets if members[target] not in omitted)),
             group_index=self._group_index,
             fence=self._fence,
             workers=members,
+            omitted_workers=omitted | context.suspects.excluded_workers,
+            timeout_factor=policy.timeout_factor,
         )
         try:
-            await attempt.run(timeout_factor)
-        except AttemptLostError as error:
-            logger.warning("repair abandoned: %s", error.reason)
-            await asyncio.sleep(NEEDED_DELAY_SECONDS)
-            return min(timeout_factor * (1 + error.is_stalled), MAXIMUM_TIMEOUT_FACTOR)
+            outcome = await attempt.run()
         finally:
             attempt.end()
+        if isinstance(outcome, Success) or outcome.kind != "inconsistent":
             retry_time = self._loop.time() + FAILED_TARGET_DELAY_SECONDS
-            self._retry_times |= dict.fromkeys(attempt.get_failed_workers(), retry_time)
-        return 1.0
+            self._retry_times |= dict.fromkeys(attempt.list_workers(attempt.state.failed), retry_time)
+        if isinstance(outcome, Success):
+            self._faults.record_success(policy, omitted)
+            await self._faults.clear_suspects(policy.restored_workers.keys() - omitted)
+            return None
+        logger.warning("repair abandoned: %s", outcome.reason)
+        if await self._faults.handle_failure(policy, outcome, slacks, omitted, group, task.element_counts) == GiveUp():
+            now = self._loop.time()
+            self._object_retry_times = {name: time for name, time in self._object_retry_times.items() if time > now}
+            self._object_retry_times |= dict.fromkeys(task.element_counts, now + INCONSISTENT_OBJECT_DELAY_SECONDS)
+            return None
+        await asyncio.sleep(policy.delay_seconds)
+        return policy
 
     async def repair_needed_forever(self) -> None:
         missing_since: dict[str, float] = {}
-        timeout_factor = 1.0
+        policy = None
         while True:
             if task := self._choose_task([*self._blocking, *self._needed], missing_since, NEEDED_DELAY_SECONDS):
-                timeout_factor = await self._run_task(task, timeout_factor)
+                policy = await self._run_task(task, policy)
             else:
+                policy = policy if missing_since else None
                 await asyncio.sleep(NEEDED_SCAN_SECONDS)
 
     async def repair_background_forever(self) -> None:
         missing_since: dict[str, float] = {}
-        timeout_factor = 1.0
+        policy = None
         while True:
             names = (
                 name
@@ -144,7 +178,8 @@ class GroupRepairer:
             if task := self._choose_task(names, missing_since, BACKGROUND_DELAY_SECONDS):
                 byte_count = _count_bytes(sum(task.element_counts.values()), task.is_binary)
                 next_time = self._loop.time() + byte_count / BACKGROUND_BYTES_PER_SECOND
-                timeout_factor = await self._run_task(task, timeout_factor)
+                policy = await self._run_task(task, policy)
                 await asyncio.sleep(max(next_time - self._loop.time(), NEEDED_SCAN_SECONDS))
             else:
+                policy = policy if missing_since else None
                 await asyncio.sleep(BACKGROUND_SCAN_SECONDS)

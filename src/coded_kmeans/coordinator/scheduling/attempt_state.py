@@ -1,0 +1,187 @@
+"""One attempt from the coordinator's side, as a state machine without a clock or I/O.
+
+Theory of operation
+-------------------
+There are two events. A `Received` message of a worker only updates the state. A `Tick` carries the time and the
+liveness of the workers, and returns instructions: a `Decided` message to broadcast, a `Disconnect`, or the final
+`Success` or `Failure`. Messages that arrive between two ticks are therefore judged together, and a failed check
+among them outweighs a quorum of finished workers. The first rule that applies on a tick is taken:
+
+    Phase       Condition                                               Instructions
+    running     a worker reported a failed check                        none; the phase becomes collecting
+    running     a worker reported an invalid upload                     Failure(invalid)
+    running     a quorum, or every responsive repair target, finished   Success
+    running     fewer than a quorum can still take part                 Failure(lost)
+    running     no progress for the stall timeout                       Disconnect..., Failure(stalled)
+    running     otherwise                                               the arbiter's new decisions
+    collecting  a worker is named, all reported, or the window is over  Failure(inconsistent)
+
+Nothing is decided while collecting, and no output of a failed attempt is used. Sets of positions are bit masks.
+"""
+
+from collections import Counter
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import Literal, NamedTuple, TypeAlias
+
+from coded_kmeans.api.control import BACKLOG_REASON, Decided, Failed, Finished, Plan, Reported
+from coded_kmeans.api.tasks import RepairTask, ValidateTask
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.mpc.runtime.arbiter import Arbiter
+from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
+
+STALL_SECONDS = 8.0
+"""How long an attempt may go without progress when waiting cannot help, for example after a lost message."""
+PAUSED_STALL_SECONDS = 60.0
+"""The same when a silent member may still resume and deliver what the others are waiting for."""
+MAXIMUM_TICK_GAP_SECONDS = 0.5
+"""A longer gap means that the coordinator was paused, which says nothing about the workers."""
+COLLECTION_SECONDS = 1.0
+"""How long after the first failed check the reports of other workers are awaited."""
+REPORTED_LINK_COUNT = 8
+
+
+class Received(NamedTuple):
+    position: int
+    message: Reported | Finished | Failed
+
+
+class Tick(NamedTuple):
+    now: float
+    connected: int
+    """The positions whose connection at the start of the attempt is still open."""
+    responsive: int
+    """The positions that were not omitted and have a recent heartbeat, on any connection."""
+    punctual: int
+    """Those of `responsive` that have not missed a heartbeat."""
+    progress: Mapping[int, int]
+    """The progress counter of each position whose last heartbeat lists the attempt."""
+
+
+class Disconnect(NamedTuple):
+    """The worker's heartbeats arrive, but it never received the plan. It must not count towards a quorum."""
+
+    position: int
+
+
+@dataclass(frozen=True)
+class Success:
+    pass
+
+
+@dataclass(frozen=True)
+class Failure:
+    """The attempt cannot finish. Unless its upload is invalid, a new one with fresh randomness can."""
+
+    kind: Literal["lost", "stalled", "inconsistent", "invalid"]
+    reason: str
+    names_links: bool = False
+    reports: Mapping[int, int | None] = field(default_factory=dict)
+    """For each worker index that reported a failed check, the worker index that it pointed at."""
+
+    @property
+    def named_workers(self) -> list[int]:
+        """The workers that several receivers pointed at, or that failed a check of their own."""
+        counts = Counter(suspect for suspect in self.reports.values() if suspect is not None)
+        return sorted(index for index, count in counts.items() if count > 1 or self.reports.get(index) == index)
+
+
+Instruction: TypeAlias = Decided | Disconnect | Success | Failure
+
+
+class AttemptState:
+    def __init__(self, plan: Plan, group: GroupParameters, timeout_factor: float, now: float) -> None:
+        self._plan, self._group, self._timeout_factor = plan, group, timeout_factor
+        self._group_masks = [((1 << group.size) - 1) << start for start in range(0, len(plan.workers), group.size)]
+        self._arbiter = Arbiter(group)
+        self.finished = self.failed = 0
+        self.has_exceeded_backlog = False
+        self.progressed_at = self._ticked_at = now
+        self._progress = -1
+        self._timeout_fraction = self._degraded_seconds = self._collection_seconds = 0.0
+        self._last_failure = "their connections closed"
+        self._reports: dict[int, int | None] = {}
+        self._first_report = ""
+        self._invalid_reason: str | None = None
+
+    def handle_event(self, event: Received | Tick) -> list[Instruction]:
+        """No event may follow a Success or a Failure, except messages that update `finished` and `failed`."""
+        if isinstance(event, Tick):
+            return self._handle_tick(event)
+        match event.message:
+            case Reported(report=report):
+                self._arbiter.record_report(event.position, report)
+            case Finished():
+                self.finished |= 1 << event.position
+            case Failed() as message:
+                self._record_failure(event.position, message)
+        return []
+
+    def _record_failure(self, position: int, message: Failed) -> None:
+        workers, suspect = self._plan.workers, message.suspect_position
+        self.failed |= 1 << position
+        self.has_exceeded_backlog |= message.reason == BACKLOG_REASON
+        self._last_failure = f"worker {workers[position]}: {message.reason}"
+        if message.is_invalid_upload and isinstance(self._plan.task, ValidateTask):
+            self._invalid_reason = message.reason
+        elif message.is_inconsistent:
+            is_located = suspect is not None and 0 <= suspect < len(workers)
+            self._reports.setdefault(workers[position], workers[suspect or 0] if is_located else None)
+            self._first_report = self._first_report or self._last_failure
+
+    def _handle_tick(self, tick: Tick) -> list[Instruction]:
+        elapsed_seconds, self._ticked_at = min(tick.now - self._ticked_at, MAXIMUM_TICK_GAP_SECONDS), tick.now
+        live = tick.connected & ~self.failed
+        responsive = live & tick.responsive
+        if self._reports:
+            return self._collect_reports(elapsed_seconds, responsive)
+        if self._invalid_reason is not None:
+            return [Failure("invalid", self._invalid_reason)]
+        if self._is_complete(responsive):
+            return [Success()]
+        if not self._has_quorums(live | self.finished):
+            return [Failure("lost", f"too few workers remain in group {self._plan.group_index}: {self._last_failure}")]
+        self._advance_timeouts(tick, elapsed_seconds, live)
+        if self._timeout_fraction > 1 or self._degraded_seconds > self._timeout_factor * STALL_SECONDS:
+            disconnects = map(Disconnect, iterate_mask(responsive & ~build_mask(tick.progress)))
+            return [*disconnects, self._describe_stall(responsive)]
+        decisions = self._arbiter.decide(tick.now, responsive & self._group_masks[0])
+        return [Decided(self._plan.attempt_id, decision) for decision in decisions]
+
+    def _collect_reports(self, elapsed_seconds: float, responsive: int) -> list[Instruction]:
+        self._collection_seconds += elapsed_seconds
+        reason = f"shares failed a check at {len(self._reports)} workers, first at {self._first_report}"
+        failure = Failure("inconsistent", reason, reports=dict(self._reports))
+        is_pending = responsive & ~self.finished and self._collection_seconds < COLLECTION_SECONDS
+        return [] if is_pending and not failure.named_workers else [failure]
+
+    def _has_quorums(self, positions: int) -> bool:
+        return all((positions & mask).bit_count() >= self._group.quorum for mask in self._group_masks)
+
+    def _is_complete(self, responsive: int) -> bool:
+        if isinstance(self._plan.task, RepairTask):
+            return not build_mask(self._plan.task.targets) & responsive & ~self.finished
+        return (self.finished & self._group_masks[-1]).bit_count() >= self._group.quorum
+
+    def _advance_timeouts(self, tick: Tick, elapsed_seconds: float, live: int) -> None:
+        previous, self._progress = self._progress, sum(tick.progress.values())
+        if self._progress != previous or not self._has_quorums(tick.responsive):
+            self._timeout_fraction, self.progressed_at = 0.0, tick.now
+        else:
+            # The time spent waiting for a silent member must not exhaust the shorter timeout when that member resumes.
+            can_waiting_help = live & ~tick.responsive and self._has_quorums(live & tick.responsive)
+            timeout_seconds = self._timeout_factor * (PAUSED_STALL_SECONDS if can_waiting_help else STALL_SECONDS)
+            self._timeout_fraction += elapsed_seconds / timeout_seconds
+        # The running workers form a quorum only together with some that have left this attempt. Under rotating pauses
+        # such an attempt advances by one hop per rotation, and a new one would not wait at all.
+        if self._has_quorums(tick.punctual) and not self._has_quorums(tick.punctual & live):
+            self._degraded_seconds += elapsed_seconds
+
+    def _describe_stall(self, responsive: int) -> Failure:
+        workers, group_index = self._plan.workers, self._plan.group_index
+        links = self._arbiter.find_failing_links(responsive & self._group_masks[0])
+        if not links:
+            return Failure("stalled", f"group {group_index} made no progress")
+        names = ", ".join(f"{workers[sender]} -> {workers[to]}" for sender, to in links[:REPORTED_LINK_COUNT])
+        reason = f"group {group_index} cannot agree: {len(links)} links between workers fail, such as {names}"
+        return Failure("stalled", reason, names_links=True)

@@ -1,0 +1,82 @@
+"""Carries out the retry policy's verdicts in one group: suspects, the discarding of their inputs, and exclusions."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Collection, Iterable, Sequence
+
+from coded_kmeans.api.control import DeleteObjects
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.scheduling.attempt_state import Failure
+from coded_kmeans.coordinator.scheduling.retry_policy import Exclude, Restore, RetryPolicy, Slack, Verdict
+from coded_kmeans.coordinator.state.suspects import SuspectRecord
+from coded_kmeans.coordinator.waiting import wait_until
+from coded_kmeans.errors import UnavailableError
+from coded_kmeans.mpc.runtime.messages import build_mask
+
+DISCARD_TIMEOUT_SECONDS = 5.0
+
+logger = logging.getLogger(__name__)
+
+
+class FaultHandler:
+    def __init__(self, context: Context, group_index: int, fence: dict[str, int]) -> None:
+        self._context, self._group_index, self._fence = context, group_index, fence
+        self._discard_lock = asyncio.Lock()
+        self._earlier_omissions: list[int] = []
+
+    def create_policy(self, is_validated: bool) -> RetryPolicy:
+        return RetryPolicy(is_validated, self._earlier_omissions)
+
+    def record_success(self, policy: RetryPolicy, omitted: Collection[int]) -> None:
+        if omitted and policy.is_validated:
+            self._earlier_omissions = sorted(omitted)
+            logger.warning("group %d passed its checks without workers %s", self._group_index, sorted(omitted))
+
+    async def clear_suspects(self, worker_indexes: Iterable[int]) -> None:
+        """`worker_indexes` have finished an attempt in which no check failed."""
+        suspects = self._context.suspects
+        for index in sorted(suspects.suspect_workers.intersection(worker_indexes)):
+            with contextlib.suppress(UnavailableError):  # The next attempt clears it.
+                if await suspects.write_record(index, None, self._fence):
+                    logger.info("worker %d has passed the checks, and is no longer a suspect", index)
+
+    async def handle_failure(
+        self,
+        policy: RetryPolicy,
+        failure: Failure,
+        slacks: Sequence[Slack],
+        omitted: Collection[int],
+        group: GroupParameters,
+        inputs: Collection[str],
+    ) -> Verdict:
+        """Pass `failure` to `policy`. Carry out a Restore or an Exclude, or else leave it to the next failure."""
+        suspects, verdict = self._context.suspects, policy.record_failure(failure, slacks, omitted)
+        suspects.inconsistency_counts[self._group_index] += failure.kind == "inconsistent"
+        with contextlib.suppress(UnavailableError):
+            match verdict:
+                case Restore(index) if await suspects.write_record(index, SuspectRecord("suspect"), self._fence):
+                    logger.warning("worker %d is a suspect: its shares failed the checks in several attempts", index)
+                    if await self._discard_inputs(index, group, inputs):
+                        policy.record_restoration(index)
+                case Exclude(index) if await suspects.write_record(index, SuspectRecord("excluded"), self._fence):
+                    logger.warning("worker %d is excluded: its shares stayed wrong after their repair", index)
+        return verdict
+
+    async def _discard_inputs(self, worker_index: int, group: GroupParameters, inputs: Collection[str]) -> bool:
+        """Return whether the worker now lacks `inputs`. Repair must be able to restore them from the other copies."""
+        context, registry = self._context, self._context.registry
+        async with self._discard_lock:
+            if not registry.get_responsive_workers([worker_index]):
+                return False
+            link = registry.links[worker_index]
+            others = build_mask(context.list_usable_workers(self._group_index)) & ~(1 << worker_index)
+            other_suspects = others & build_mask(context.suspects.suspect_workers)
+            names = sorted(link.objects.intersection(inputs))
+            for name in names:
+                copies = registry.location_masks[name] & others
+                if other_suspects & ~copies or copies.bit_count() < max(group.quorum - 1, group.decoding_count):
+                    return False
+            link.send(DeleteObjects(names))
+            return not names or await wait_until(lambda: not link.objects.issuperset(names), DISCARD_TIMEOUT_SECONDS)

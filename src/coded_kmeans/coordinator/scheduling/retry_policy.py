@@ -1,0 +1,170 @@
+"""What follows a failed attempt, for tasks and repairs alike. It has no clock and no I/O.
+
+Theory of operation
+-------------------
+A lost or stalled attempt is repeated after a growing delay, and a stall doubles the timeouts. A failed check is most
+likely transient, so it is simply repeated too. Evidence lasts only as long as one task keeps failing, so transient
+faults never add up over a night. If the checks keep failing, two things run together:
+
+*The sweep* finds a quorum that works. Each attempt omits as many workers as the quorum allows: first those that the
+reports point at, or whose omission helped an earlier task, and then all others in turn. It blames nobody.
+
+*The test of a suspect* finds out who is at fault. A worker that is named in SUSPECT_COUNT attempts discards the task's
+inputs, and repair restores them. The sweep then keeps it in and omits the others, because a faulty dealer, king or
+receiver can make it look wrong. It is excluded only if it is still named after each other worker has been omitted.
+
+Unvalidated inputs may be wrong through a holder's fault. They are evidence against nobody and are never discarded, and
+their task is given up after one sweep. journal/fault-location.md has the alternatives.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass
+from random import Random
+from typing import NamedTuple, TypeAlias
+
+from coded_kmeans.coordinator.scheduling.attempt_state import Failure
+
+RETRY_DELAY_SECONDS = 0.25
+MAXIMUM_DELAY_SECONDS = 5.0
+MAXIMUM_TIMEOUT_FACTOR = 8
+SUSPECT_COUNT = 2
+RETEST_COUNT = 3
+"""The attempts that must name a suspect after its inputs were restored."""
+NAMED_FRACTION = 0.8
+"""Of the attempts that name any worker, those that must name the suspect. A faulty dealer's victims vary."""
+FULL_SWEEP_COUNT = 3
+"""From this many inconsistent attempts on, the next one omits as many workers as possible."""
+GIVE_UP_COUNTS = (5, 16)
+"""The least and the most inconsistent attempts after which unvalidated inputs are given up."""
+
+
+class Slack(NamedTuple):
+    """An attempt may omit any `margin` of these workers of one group."""
+
+    workers: Sequence[int]
+    margin: int
+
+
+class Restore(NamedTuple):
+    """Record the worker as a suspect, and have it discard the task's inputs. Then call `record_restoration`."""
+
+    worker_index: int
+
+
+class Exclude(NamedTuple):
+    worker_index: int
+
+
+@dataclass(frozen=True)
+class GiveUp:
+    pass
+
+
+Verdict: TypeAlias = Restore | Exclude | GiveUp | None
+
+
+class RetryPolicy:
+    def __init__(self, is_validated: bool, earlier_omissions: Sequence[int] = ()) -> None:
+        """`earlier_omissions` are the workers without which the group's last inconsistent task succeeded."""
+        self.is_validated, self._earlier_omissions = is_validated, earlier_omissions
+        self.timeout_factor, self.delay_seconds = 1, 0.0
+        self.failure_count = self.inconsistent_count = 0
+        self._delay_count = self._sweep_count = self._naming_attempt_count = 0
+        self._swept_workers: set[int] = set()
+        self._scores: Counter[int] = Counter()
+        """How often any report pointed at each worker, or it was the only one to report."""
+        self._located_workers: dict[int, None] = {}
+        self._naming_counts: Counter[int] = Counter()
+        self._last_named_workers: list[int] = []
+        self.restored_workers: dict[int, int] = {}
+        """The naming count of each suspect when it discarded its inputs."""
+
+    @property
+    def _leading_worker(self) -> int | None:
+        """The worker that nearly all attempts name that name any."""
+        for index, count in self._naming_counts.most_common(1):
+            if self.is_validated and count >= NAMED_FRACTION * self._naming_attempt_count:
+                return index
+        return None
+
+    @property
+    def tested_worker(self) -> int | None:
+        """The worker that must take part in the next attempt, so that it is either cleared or named again."""
+        if (index := self._leading_worker) is None or (self._sweep_count and index not in self._last_named_workers):
+            return None
+        return index if index in self.restored_workers or self._naming_counts[index] < SUSPECT_COUNT else None
+
+    def _list_unswept(self, slack: Slack) -> list[int]:
+        skipped = {self.tested_worker, *self._swept_workers}
+        return [index for index in slack.workers if index not in skipped] if slack.margin > 0 else []
+
+    def choose_omitted(self, slacks: Sequence[Slack]) -> set[int]:
+        """Return the workers that the next attempt leaves out. `slacks` has one entry for each of its groups."""
+        return (
+            {index for slack in slacks for index in self._choose_in_group(slack)} if self.inconsistent_count else set()
+        )
+
+    def _choose_in_group(self, slack: Slack) -> list[int]:
+        if not (unswept := self._list_unswept(slack)):
+            return []
+        if self._sweep_count:  # Several workers may be faulty, so each sweep tries other combinations.
+            Random(self._sweep_count).shuffle(unswept)
+        scored = [index for index, _ in self._scores.most_common() if index in unswept]
+        # Half of them at a time, so that successive tasks narrow them down to the faulty worker.
+        earlier = [index for index in self._earlier_omissions if index in unswept]
+        earlier = earlier[: (len(self._earlier_omissions) + 1) // 2]
+        if self.is_validated:
+            order = earlier or (scored if self.inconsistent_count > 1 else [])
+        else:
+            located = [index for index in reversed(self._located_workers) if index in slack.workers]
+            order = (scored or earlier)[:1] + located[: slack.margin - 1] + (scored or earlier)
+        if self.inconsistent_count >= FULL_SWEEP_COUNT:
+            order = order + unswept
+        return list(dict.fromkeys(order))[: slack.margin]
+
+    def record_restoration(self, worker_index: int) -> None:
+        self.restored_workers[worker_index] = self._naming_counts[worker_index]
+
+    def record_failure(self, failure: Failure, slacks: Sequence[Slack], omitted: Collection[int]) -> Verdict:
+        """Set `delay_seconds` and `timeout_factor` for the next attempt, and return what to do before it."""
+        self.failure_count += 1
+        if failure.kind == "stalled":
+            self.timeout_factor = min(2 * self.timeout_factor, MAXIMUM_TIMEOUT_FACTOR)
+        has_margin = any(slack.margin > 0 for slack in slacks)
+        if failure.kind == "inconsistent" and has_margin and not self._sweep_count:
+            self.delay_seconds = 0.0
+        else:
+            self.delay_seconds = min(self._delay_count * RETRY_DELAY_SECONDS, MAXIMUM_DELAY_SECONDS)
+            self._delay_count += 1
+        if failure.kind != "inconsistent":
+            return GiveUp() if failure.kind == "invalid" else None
+        self._record_reports(failure, omitted)
+        if has_margin and not any(map(self._list_unswept, slacks)):
+            self._sweep_count += 1
+            self._swept_workers.clear()
+        return self._choose_verdict(is_swept=self._sweep_count > 0 or not has_margin)
+
+    def _record_reports(self, failure: Failure, omitted: Collection[int]) -> None:
+        self.inconsistent_count += 1
+        self._swept_workers.update(omitted)
+        located = sorted({index for index in failure.reports.values() if index is not None})
+        self._located_workers |= dict.fromkeys(located)
+        self._last_named_workers = failure.named_workers
+        self._scores.update([*located, *failure.named_workers, *(failure.reports if len(failure.reports) == 1 else ())])
+        self._naming_counts.update(failure.named_workers)
+        self._naming_attempt_count += bool(failure.named_workers)
+
+    def _choose_verdict(self, is_swept: bool) -> Verdict:
+        if not self.is_validated:
+            return GiveUp() if self.inconsistent_count >= GIVE_UP_COUNTS[0 if is_swept else 1] else None
+        for index in self._last_named_workers:
+            count = self._naming_counts[index]
+            if index not in self.restored_workers:
+                if count >= SUSPECT_COUNT and 2 * count > self._naming_attempt_count:
+                    return Restore(index)
+            elif is_swept and index == self._leading_worker and count >= self.restored_workers[index] + RETEST_COUNT:
+                self._naming_counts.clear()
+                self._naming_attempt_count = 0
+                return Exclude(index)
+        return None
