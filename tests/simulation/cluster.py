@@ -77,12 +77,13 @@ class SimulatedCluster:
         self.trace_hash = hashlib.sha256()
         """Covers the time and the content of every frame, transaction, disk write and log record."""
         self.on_phase = lambda phase: None
+        self.on_transaction = lambda writes: None
         self.metadata_failure_count = 0
         """The number of active faults that make metadata requests fail with an unknown outcome."""
         self.previous_manifests = []
         """The job's manifests before each change to them."""
         self.corrupted_workers = set()
-        """The indexes of the workers whose stored shares a fault has changed."""
+        """The indexes of the workers in whose messages, arrays or stored shares a fault has flipped a bit."""
         self._is_verbose = is_verbose
         self.fabric = Fabric(scheduler, scenario.latency_seconds, scenario.socket_buffer_bytes, self._observe_frame)
         self.database = MemoryDatabase(lambda: scheduler.now, self._observe_transaction)
@@ -142,6 +143,7 @@ class SimulatedCluster:
         self.trace_hash.update(repr(writes).encode())
         self.log_event(f"transaction {[key for key in writes if key != 'version']}")
         self.monitor.check_transaction(writes)
+        self.on_transaction(writes)
         for key in writes:
             if "/manifest/" in key:
                 self.previous_manifests.append(read_manifests(self, key.split("/")[1]))

@@ -14,7 +14,7 @@ from unittest import mock
 from coded_kmeans.api.tasks import RepairTask
 from coded_kmeans.worker.attempt import WorkerAttempt
 from tests.simulation.cluster import SimulatedCluster
-from tests.simulation.faults import FaultInjector
+from tests.simulation.corruption import CorruptionInjector
 from tests.simulation.scenario import draw_scenario
 from tests.simulation.scheduler import Scheduler
 from tests.simulation.workload import Workload
@@ -40,7 +40,7 @@ class Outcome:
 
 
 class _LogMonitor(logging.Handler):
-    """An error record is an unexpected exception or an inconsistent share."""
+    """An error record is an unexpected exception or a failed check that no fault or defect explains."""
 
     def __init__(self, cluster, scenario):
         super().__init__()
@@ -52,7 +52,11 @@ class _LogMonitor(logging.Handler):
             message = f"{loop.name}: {record.getMessage()}"
             self._cluster.log_event(message)
             is_abandoned_by_pauses = self._scenario.mode == "rotation" and "attempt abandoned" in message
-            if record.levelno >= logging.ERROR or is_abandoned_by_pauses:
+            expects_failed_checks = self._cluster.corrupted_workers or any(
+                each.defect for each in self._scenario.uploads
+            )
+            is_expected = expects_failed_checks and "ProtocolError" in message
+            if (record.levelno >= logging.ERROR and not is_expected) or is_abandoned_by_pauses:
                 self._cluster.scheduler.report_violation(message)
 
 
@@ -114,11 +118,11 @@ def run_scenario(scenario, seed, is_verbose=False, prepare_cluster=lambda cluste
     cluster = SimulatedCluster(scheduler, scenario, is_verbose)
     cluster.log_event(scenario)
     workload = Workload(cluster, scenario)
-    workload.injector = injector = FaultInjector(cluster, workload, scenario.faults)
+    workload.injector = injector = CorruptionInjector(cluster, workload, scenario.faults)
     cluster.on_phase = injector.observe_phase
     prepare_cluster(cluster, injector)
     timeout_seconds = ROTATION_TIMEOUT_SECONDS if scenario.mode == "rotation" else LIVENESS_TIMEOUT_SECONDS
-    with _patch_environment(cluster, scenario, seed), _limit_cpu_time():
+    with _patch_environment(cluster, scenario, seed), injector.patch_workers(), _limit_cpu_time():
         if scenario.mode == "rotation":
             injector.coverage["rotate_pauses", f"{scenario.rotation_seconds} s"] += 1
             # A worker that has never connected is not paused but down: it cannot join an attempt when it resumes.

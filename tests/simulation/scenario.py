@@ -8,6 +8,7 @@ import numpy as np
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.coding.group import GroupParameters
+from tests.simulation.corruption import PERMANENT_CORRUPTION_KINDS, TRANSIENT_CORRUPTION_KINDS
 from tests.simulation.faults import DATA_LOSS_KINDS, FAULT_KINDS, PERMANENT_FAULT_KINDS, ROTATION_PERIODS
 
 PHASE_EVENT_COUNTS = {
@@ -24,6 +25,10 @@ PHASE_EVENT_COUNTS = {
 """A fault starts at one of the first so many events of its phase."""
 FIRST_WITHDRAWAL_SEED = 10_000
 """Lower seeds have no withdrawals, so that the regression seeds keep their scenarios."""
+FIRST_INVALID_UPLOAD_SEED = 30_000
+UPLOAD_DEFECTS = ("range", "weight", "inconsistent")
+FIRST_CORRUPTION_SEED = 100_000
+"""From this seed on, the mode is `corruption`."""
 _PHASE_WEIGHTS = (1, 4, 3, 3, 10, 2, 4, 3, 1)
 _GROUP_WEIGHTS = {
     GroupParameters(4, 1, 1): 24,
@@ -31,6 +36,11 @@ _GROUP_WEIGHTS = {
     GroupParameters(6, 1, 1): 1,
     GroupParameters(7, 1, 2): 1,
     GroupParameters(7, 2, 2): 1,
+}
+_CHECKED_GROUP_WEIGHTS = {
+    GroupParameters(6, 1, 1, 2): 8,
+    GroupParameters(7, 1, 1, 2): 2,
+    GroupParameters(9, 2, 2, 2): 1,
 }
 
 
@@ -44,6 +54,8 @@ class Upload:
     withdrawal_seconds: float | None = None
     """Since the creation of the job."""
     is_repeated_after_withdrawal: bool = False
+    defect: str | None = None
+    """Of a first version of the upload, which must be refused."""
 
 
 @dataclass(frozen=True)
@@ -70,7 +82,8 @@ class Scenario:
     is_deleted_by_retention: bool
     mode: str
     """`faults`: any `faults`. `rotation`: S workers always paused. `outage`: S + 1 workers down once.
-    `permanent`: one fault that lasts until every holder has its results, and short ones that lose no data."""
+    `permanent`: one fault that lasts until every holder has its results, and short ones that lose no data.
+    `corruption`: flipped bits and wrong clocks, in groups with two surplus answers."""
     rotation_seconds: float
     faults: tuple[Fault, ...]
 
@@ -95,9 +108,33 @@ def _add_withdrawals(scenario, random, generator):
     return replace(scenario, uploads=tuple(uploads), faults=tuple(faults))
 
 
+def _add_defects(scenario, random):
+    """Under rotating pauses no attempt may be abandoned, so those schedules get no defects."""
+    defects = (None,) if scenario.mode == "rotation" else (None, *UPLOAD_DEFECTS)
+    return replace(scenario, uploads=tuple(replace(each, defect=random.choice(defects)) for each in scenario.uploads))
+
+
+def _draw_corruptions(seed, random):
+    """By `seed % 4`: transient faults, those with S workers down, a permanent fault, and both kinds of fault."""
+    has_down_workers, has_permanent_fault = seed % 4 == 1, seed % 4 > 1
+    faults = [replace(_draw_fault(random, "skew_minority_of_clocks", "create"), duration_seconds=math.inf)]
+    if has_down_workers:
+        faults.append(replace(_draw_fault(random, "stop_tolerated_workers", "seal"), duration_seconds=math.inf))
+    if has_permanent_fault:
+        kind = PERMANENT_CORRUPTION_KINDS[seed // 4 % len(PERMANENT_CORRUPTION_KINDS)]
+        faults.append(replace(_draw_fault(random, kind, "protocol"), duration_seconds=math.inf))
+    if seed % 4 != 2:
+        kinds = random.choices(TRANSIENT_CORRUPTION_KINDS, k=random.randint(3, 10))
+        faults += [_draw_fault(random, kind, random.choice(["protocol"] * 5 + ["repair"])) for kind in kinds]
+    if not has_permanent_fault and random.random() < 0.5:
+        faults.append(_draw_fault(random, "corrupt_stored_shares", random.choice(["seal", "protocol"])))
+    return faults
+
+
 def draw_scenario(seed):
     random, generator = Random(f"scenario {seed}"), np.random.default_rng(seed)
-    (group,) = random.choices(list(_GROUP_WEIGHTS), list(_GROUP_WEIGHTS.values()))
+    group_weights = _CHECKED_GROUP_WEIGHTS if seed >= FIRST_CORRUPTION_SEED else _GROUP_WEIGHTS
+    (group,) = random.choices(list(group_weights), list(group_weights.values()))
     group_count = random.choice([1, 1, 1, 2, 2, 3] if group.size == 4 else [1, 1, 1, 1, 2])
     worker_count = group_count * group.size + random.randint(0, 2)
     cluster = ClusterConfig(
@@ -120,7 +157,9 @@ def draw_scenario(seed):
     rotation_seconds = ROTATION_PERIODS[(seed // 10 * 2 + seed % 10) % len(ROTATION_PERIODS)]
     latency_seconds = random.choice([0.001, 0.004, 0.01])
     faults = []
-    if mode == "rotation":  # The job must last for several periods.
+    if seed >= FIRST_CORRUPTION_SEED:
+        mode, faults = "corruption", _draw_corruptions(seed, random)
+    elif mode == "rotation":  # The job must last for several periods.
         latency_seconds = min(max(latency_seconds, rotation_seconds * random.uniform(0.002, 0.006)), 0.12)
     elif mode == "outage":
         faults = [_draw_fault(random, "exceed_fault_threshold", "protocol")]
@@ -144,10 +183,13 @@ def draw_scenario(seed):
         initial_centers=generator.random((random.choice([1, 2, 2, 2, 2, 3, 3]), feature_count)),
         uploads=tuple(uploads),
         seal_seconds=seal_seconds,
-        has_cutoff=mode == "faults" and random.random() < 0.3,
+        has_cutoff=mode in ("faults", "corruption") and random.random() < 0.3,
         is_deleted_by_retention=random.random() < 0.3,
         mode=mode,
         rotation_seconds=rotation_seconds,
         faults=tuple(faults),
     )
-    return _add_withdrawals(scenario, random, generator) if seed >= FIRST_WITHDRAWAL_SEED else scenario
+    if not FIRST_WITHDRAWAL_SEED <= seed < FIRST_CORRUPTION_SEED:
+        return scenario
+    scenario = _add_withdrawals(scenario, random, generator)
+    return _add_defects(scenario, random) if seed >= FIRST_INVALID_UPLOAD_SEED else scenario

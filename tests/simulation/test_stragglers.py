@@ -10,6 +10,7 @@ import pytest
 
 from coded_kmeans.api.control import Plan
 from coded_kmeans.api.tasks import AssignTask
+from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.scheduling import group_driver
 from coded_kmeans.coordinator.scheduling.attempt import BLOCKED_SECONDS, Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Success
@@ -211,6 +212,7 @@ def test_spare_batch_starts_only_while_a_batch_is_blocked(monkeypatch, batches, 
             receive(attempt, *frame)
 
     monkeypatch.setattr(WorkerAttempt, "receive", delay_frame)
+    monkeypatch.setattr(group_driver, "STAGGER_FRACTION", 0)  # Every free slot is then filled, whatever the schedule.
     batch_count = 3 * BATCHES_IN_FLIGHT
     run_job(0, batch_count)
     assert len(batches) == 3 * batch_count
@@ -225,7 +227,7 @@ def test_task_that_waits_for_its_inputs_does_not_delay_the_next_batch(monkeypatc
 
     async def schedule_tasks():
         keys = [TaskKey(str(index), 0, "assign", 0) for index in range(BATCHES_IN_FLIGHT + 1)]
-        ready_tasks = [ReadyTask(key, 0, None, None, 10**6) for key in keys]
+        ready_tasks = [ReadyTask(key, 0, GroupParameters(4, 1, 1), None, 10**6) for key in keys]
         context = mock.Mock(**{"view.jobs": {"0": mock.Mock(ready_tasks=ready_tasks)}})
         driver = group_driver.GroupDriver(context, 0, {"lease": 1})
         driver._seconds_per_row, driver._tasks = 1.0, asyncio.get_running_loop()

@@ -1,0 +1,168 @@
+"""Faults that flip bits in the workers' messages, local arrays and stored shares, and that set clocks wrong."""
+
+import contextlib
+from collections import Counter
+from unittest import mock
+
+import numpy as np
+
+from coded_kmeans.api.objects import parse_object_name
+from coded_kmeans.api.records import decode_record
+from coded_kmeans.coordinator.state.catalog import VERSION_KEY
+from coded_kmeans.coordinator.state.suspects import SUSPECT_PREFIX, SuspectRecord, format_suspect_key
+from coded_kmeans.worker.attempt import WorkerAttempt
+from tests.simulation.faults import FaultInjector
+
+TRANSIENT_CORRUPTION_KINDS = ("flip_sent_bit", "flip_received_bit", "flip_computed_bit")
+PERMANENT_CORRUPTION_KINDS = ("corrupt_sender", "corrupt_dealer", "corrupt_receiver", "corrupt_arithmetic")
+"""One worker stays faulty. The job must finish, and no other worker may be excluded."""
+CLOCK_SKEWS_SECONDS = (-400 * 86400, -86400, -60, 60, 86400, 400 * 86400)
+
+
+def list_arrays(value):
+    """Return the arrays of field elements in a kernel's result."""
+    if isinstance(value, np.ndarray):
+        return [value] if value.size and value.flags.writeable and value.dtype in (np.uint8, np.uint64) else []
+    if isinstance(value, list | tuple):
+        return [array for item in value for array in list_arrays(item)]
+    return list_arrays(value.values) if isinstance(getattr(value, "values", None), np.ndarray) else []
+
+
+class CorruptionInjector(FaultInjector):
+    def __init__(self, cluster, workload, faults):
+        super().__init__(cluster, workload, faults)
+        self._pending_flips = Counter()
+        """The number of single flips that are due, by seam and worker index."""
+        self._conditions = {}
+        """By seam and worker index, whether a permanent fault applies to a given stage and peer."""
+        self.faulty_workers = set()
+        self.suspect_workers, self.excluded_workers = set(), set()
+        """The workers that have ever had such a record."""
+        cluster.on_transaction = self._check_blame
+
+    def _check_blame(self, writes):
+        for key, value in writes.items():
+            if key.startswith(SUSPECT_PREFIX) and value is not None:
+                index, state = int(key.removeprefix(SUSPECT_PREFIX)), decode_record(value, SuspectRecord).state
+                (self.excluded_workers if state == "excluded" else self.suspect_workers).add(index)
+                if state == "excluded" and index not in self.faulty_workers:
+                    self._scheduler.report_violation(f"healthy worker {index} was excluded")
+
+    def _is_flip_due(self, seam, attempt, peer_index=None):
+        index, stage = attempt.plan.workers[attempt.session.position], (attempt._stage or ("prepare",))[0]
+        if self._pending_flips[seam, index] and self._random.random() < 0.2:
+            self._pending_flips[seam, index] -= 1
+            self.coverage[f"{seam} bit", f"flip:{attempt.plan.task.__struct_config__.tag}/{stage}"] += 1
+            self._cluster.log_event(f"worker {index} flips a {seam} bit in stage {stage}")
+        elif not ((condition := self._conditions.get((seam, index))) and condition(stage, peer_index)):
+            return False
+        self._cluster.corrupted_workers.add(index)
+        return True
+
+    def _flip_bit(self, data):
+        flipped = bytearray(data)
+        flipped[self._random.randrange(len(flipped))] ^= 1 << self._random.randrange(8)
+        return flipped
+
+    @contextlib.contextmanager
+    def patch_workers(self):
+        send, receive, compute = WorkerAttempt.send, WorkerAttempt.receive, WorkerAttempt.compute
+
+        def send_with_flips(attempt, tag, messages, stage):
+            workers, sent = attempt.plan.workers, []
+            for position, payload in messages:
+                is_due = len(payload) and self._is_flip_due("sent", attempt, workers[position])
+                sent.append((position, self._flip_bit(payload) if is_due else payload))
+            send(attempt, tag, sent, stage)
+
+        def receive_with_flips(attempt, worker_index, tag, payload):
+            is_due = len(payload) and self._is_flip_due("received", attempt, worker_index)
+            receive(attempt, worker_index, tag, self._flip_bit(payload) if is_due else payload)
+
+        async def compute_with_flips(attempt, kernel, byte_count):
+            result = await compute(attempt, kernel, byte_count)
+            if (arrays := list_arrays(result)) and self._is_flip_due("computed", attempt):
+                array = self._random.choice(arrays)
+                bit = array.dtype.type(1 << self._random.randrange(8 * array.itemsize))
+                array.flat[self._random.randrange(array.size)] ^= bit
+            return result
+
+        with mock.patch.multiple(
+            WorkerAttempt, send=send_with_flips, receive=receive_with_flips, compute=compute_with_flips
+        ):
+            yield
+
+    def _choose_worker_index(self):
+        return self._random.choice(self._random.choice(self._cluster.read_groups()))
+
+    def _flip_once(self, seam):
+        self._pending_flips[seam, index := self._choose_worker_index()] += 1
+        yield index
+
+    def flip_sent_bit(self):
+        return self._flip_once("sent")
+
+    def flip_received_bit(self):
+        return self._flip_once("received")
+
+    def flip_computed_bit(self):
+        return self._flip_once("computed")
+
+    def corrupt_stored_shares(self, index=None):
+        """Change a worker's row shares under valid checksums. Only the positions that may lose data are chosen."""
+        index = self._random.choice(self._choose_lossy_indexes()) if index is None else index
+        objects = self._cluster.disks[index].objects
+        self._cluster.corrupted_workers.add(index)
+        for name, data in list(objects.items()):
+            if data and parse_object_name(name)[1] == "rows":
+                objects[name] = bytes(self._flip_bit(data))
+        yield index
+
+    def _corrupt_permanently(self, seam, index, condition):
+        """At the fault's end the hardware is fixed, and the operator readmits the worker."""
+        self.faulty_workers.add(index)
+        self._conditions[seam, index] = condition
+        yield seam, index
+        del self._conditions[seam, index]
+        self._readmit_worker(index)
+
+    def _readmit_worker(self, index):
+        """It is repeated, because an attempt that failed before the fix may still exclude the worker."""
+        if format_suspect_key(index) in self._cluster.database.entries:
+            self._cluster.database.transact({}, {format_suspect_key(index): None, VERSION_KEY: b""}, None)
+        self._scheduler.call_later(1.0, self._readmit_worker, index)
+
+    def corrupt_sender(self, index=None):
+        """Every message after the deal is wrong, so that all receivers point at the sender."""
+        index = self._choose_worker_index() if index is None else index
+        return self._corrupt_permanently("sent", index, lambda stage, _: stage not in ("prepare", "deal"))
+
+    def corrupt_dealer(self, index=None, victim=None):
+        """The shares that it deals to one worker are wrong, which makes that worker look faulty to all others."""
+        if index is None:
+            index, victim = self._random.sample(self._random.choice(self._cluster.read_groups()), 2)
+        return self._corrupt_permanently("sent", index, lambda stage, peer: stage == "deal" and peer == victim)
+
+    def corrupt_receiver(self, index=None):
+        """Some of the messages that it receives change in its memory, so that it points at healthy senders."""
+        index = self._choose_worker_index() if index is None else index
+        return self._corrupt_permanently("received", index, lambda *_: self._random.random() < 0.1)
+
+    def corrupt_arithmetic(self, index=None):
+        index = self._choose_worker_index() if index is None else index
+        return self._corrupt_permanently("computed", index, lambda *_: True)
+
+    def skew_minority_of_clocks(self):
+        """A coordinator's clock and those of other machines: as many as S silent workers per group leave room for."""
+        cluster, members = self._cluster, sum(self._cluster.read_groups(), ())
+        count = len(members) // 2 - cluster.config.group_count * self._group.fault_threshold - 1
+        machines = [
+            self._choose_coordinator(),
+            *(cluster.workers[index] for index in self._random.sample(members, count)),
+        ]
+        skew_seconds = self._random.choice(CLOCK_SKEWS_SECONDS)
+        for machine in machines:
+            machine.clock_skew_seconds += skew_seconds
+        yield [machine.host for machine in machines], skew_seconds
+        for machine in machines:
+            machine.clock_skew_seconds -= skew_seconds
