@@ -1,0 +1,158 @@
+"""The state machine of an attempt, driven directly by events."""
+
+import pytest
+
+from coded_kmeans.api.control import BACKLOG_REASON, Decided, Failed, Finished, Plan, Reported
+from coded_kmeans.api.tasks import RepairTask, TransferTask, ValidateTask
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.coordinator.scheduling.attempt_state import (
+    COLLECTION_SECONDS,
+    PAUSED_STALL_SECONDS,
+    STALL_SECONDS,
+    AttemptState,
+    Disconnect,
+    Received,
+    Success,
+    Tick,
+)
+from coded_kmeans.mpc.preprocessing import DEAL_STEP
+from coded_kmeans.mpc.runtime.messages import DealReport, encode_mask
+
+GROUP = GroupParameters(6, 1, 1, 2)
+ATTEMPT_ID = bytes(16)
+FIRST_WORKER = 10
+"""Worker indexes differ from positions."""
+TICK_SECONDS = 0.25
+VALIDATE_TASK = ValidateTask(None, (), (), ())
+
+
+class Machine:
+    def __init__(self, task=VALIDATE_TASK, group_count=1, timeout_factor=1):
+        self.positions = range(group_count * GROUP.size)
+        plan = Plan(
+            attempt_id=ATTEMPT_ID,
+            job_id="job",
+            pass_index=0,
+            group_index=0,
+            fence=1,
+            workers=tuple(FIRST_WORKER + position for position in self.positions),
+            incarnations=(b"1",) * len(self.positions),
+            task=task,
+            surplus_count=GROUP.surplus_count,
+        )
+        self.state, self.now = AttemptState(plan, GROUP, timeout_factor, 0.0), 0.0
+
+    def receive(self, message, *positions):
+        for position in positions:
+            assert self.state.handle_event(Received(position, message)) == []
+
+    def tick(self, closed=0, silent=0, progress=None, seconds=TICK_SECONDS):
+        self.now += seconds
+        everyone = (1 << len(self.positions)) - 1
+        progress = dict.fromkeys(self.positions, 0) if progress is None else progress
+        responsive = everyone & ~closed & ~silent
+        return self.state.handle_event(Tick(self.now, everyone & ~closed, responsive, responsive, progress))
+
+    def run_until_instructions(self, **options):
+        while not (instructions := self.tick(**options)):
+            assert self.now < 1000
+        return instructions
+
+
+def report_inconsistency(suspect_position):
+    return Failed(ATTEMPT_ID, "a check failed", is_inconsistent=True, suspect_position=suspect_position)
+
+
+def test_attempt_succeeds_when_a_quorum_has_finished():
+    machine = Machine()
+    machine.receive(Finished(ATTEMPT_ID), 0, 1, 2, 3, 3)
+    assert machine.tick() == []
+    machine.receive(Finished(ATTEMPT_ID), 4)
+    assert machine.tick() == [Success()]
+
+
+def test_transfer_needs_a_quorum_of_the_receiving_group():
+    machine = Machine(TransferTask(None, (), 1), group_count=2)
+    machine.receive(Finished(ATTEMPT_ID), *range(10))
+    assert machine.tick() == []
+    machine.receive(Finished(ATTEMPT_ID), 10)
+    assert machine.tick() == [Success()]
+
+
+def test_repair_waits_only_for_its_responsive_targets():
+    machine = Machine(RepairTask(False, {}, (1, 2), 2))
+    machine.receive(Finished(ATTEMPT_ID), 1)
+    assert machine.tick() == []
+    assert machine.tick(silent=0b100) == [Success()]
+
+
+def test_deal_is_decided_once():
+    machine = Machine()
+    machine.receive(Reported(ATTEMPT_ID, DealReport(DEAL_STEP, encode_mask(0b111110))), *range(6))
+    (decided,) = machine.tick()
+    assert isinstance(decided, Decided) and decided.decision.dealers == (1, 2, 3, 4, 5)
+    assert machine.tick() == []
+
+
+def test_attempt_is_lost_without_a_quorum():
+    machine = Machine()
+    machine.receive(Failed(ATTEMPT_ID, BACKLOG_REASON), 0)
+    assert machine.tick() == []
+    (failure,) = machine.tick(closed=0b10)
+    assert failure.kind == "lost" and f"worker 10: {BACKLOG_REASON}" in failure.reason
+    assert machine.state.has_exceeded_backlog
+
+
+@pytest.mark.parametrize("timeout_factor", [1, 4])
+@pytest.mark.parametrize(("silent", "expected_seconds"), [(0, STALL_SECONDS), (1, PAUSED_STALL_SECONDS)])
+def test_stall_timeout_is_longer_while_a_silent_worker_may_resume(silent, expected_seconds, timeout_factor):
+    machine = Machine(timeout_factor=timeout_factor)
+    (failure,) = machine.run_until_instructions(silent=silent)
+    assert failure.kind == "stalled" and failure.names_links and "12 -> 11" in failure.reason
+    assert machine.now == pytest.approx(timeout_factor * expected_seconds, abs=3 * TICK_SECONDS)
+
+
+def test_attempt_does_not_stall_with_progress_or_without_a_quorum_or_while_the_coordinator_is_paused():
+    machine = Machine()
+    assert not any(machine.tick(progress={0: count}) for count in range(1000))
+    assert not any(machine.tick(silent=0b11) for _ in range(1000))
+    assert machine.tick(seconds=1000) == []
+
+
+def test_stall_disconnects_the_workers_that_lack_the_plan():
+    instructions = Machine().run_until_instructions(progress=dict.fromkeys([0, 1, 2, 3], 0))
+    assert instructions[:-1] == [Disconnect(4), Disconnect(5)]
+
+
+def test_failed_check_outweighs_a_finished_quorum():
+    machine = Machine()
+    machine.receive(Finished(ATTEMPT_ID), 0, 1, 2, 3, 4)
+    machine.receive(report_inconsistency(None), 5)
+    (failure,) = machine.tick()
+    assert (failure.kind, failure.reports) == ("inconsistent", {15: None})
+
+
+def test_later_reports_are_collected_and_nothing_is_decided_meanwhile():
+    machine = Machine()
+    machine.receive(Reported(ATTEMPT_ID, DealReport(DEAL_STEP, encode_mask(0b111111))), *range(6))
+    machine.receive(report_inconsistency(3), 0)
+    assert machine.tick() == []
+    machine.receive(report_inconsistency(3), 1)
+    (failure,) = machine.tick()
+    assert failure.reports == {10: 13, 11: 13} and failure.named_workers == [13]
+
+
+@pytest.mark.parametrize(("suspect_position", "expected_named"), [(3, []), (None, []), (99, []), (-1, []), (0, [10])])
+def test_single_report_names_only_its_own_worker(suspect_position, expected_named):
+    machine = Machine()
+    machine.receive(report_inconsistency(suspect_position), 0, 0)
+    (failure,) = machine.run_until_instructions()
+    assert failure.kind == "inconsistent" and failure.named_workers == expected_named
+    assert machine.now == (TICK_SECONDS if expected_named else COLLECTION_SECONDS)
+
+
+@pytest.mark.parametrize(("task", "expected_kinds"), [(VALIDATE_TASK, ["invalid"]), (RepairTask(False, {}, (1,), 2), [])])
+def test_invalid_upload_ends_only_a_validation(task, expected_kinds):
+    machine = Machine(task)
+    machine.receive(Failed(ATTEMPT_ID, "a value is out of range", is_invalid_upload=True), 0)
+    assert [failure.kind for failure in machine.tick()] == expected_kinds

@@ -1,0 +1,196 @@
+"""The retry policy against models of faults, in a group of the main job's size."""
+
+from dataclasses import dataclass, field
+from random import Random
+
+import pytest
+
+from coded_kmeans.coordinator.scheduling.attempt_state import Failure
+from coded_kmeans.coordinator.scheduling.retry_policy import (
+    GIVE_UP_COUNTS,
+    Exclude,
+    GiveUp,
+    Restore,
+    RetryPolicy,
+    Slack,
+)
+
+SIZE, QUORUM = 150, 135
+FAULTY, VICTIM = 77, 140
+ATTEMPT_LIMIT = 200
+
+
+@dataclass
+class Run:
+    """One task. `get_reports(run, participants)` returns an attempt's reports, which are empty if it succeeds."""
+
+    get_reports: object
+    is_validated: bool = True
+    down_count: int = 0
+    can_restore: bool = True
+    earlier_omissions: tuple = ()
+    verdicts: list = field(default_factory=list)
+    attempt_count: int = 0
+    outcome: str = "retrying"
+
+    def __post_init__(self):
+        policy, workers = RetryPolicy(self.is_validated, self.earlier_omissions), list(range(self.down_count, SIZE))
+        while self.outcome == "retrying" and self.attempt_count < ATTEMPT_LIMIT:
+            slacks = [Slack(workers, len(workers) - QUORUM)]
+            self.omitted = policy.choose_omitted(slacks)
+            participants = [index for index in workers if index not in self.omitted]
+            assert len(participants) >= QUORUM
+            self.attempt_count += 1
+            if not (reports := self.get_reports(self, participants)):
+                self.outcome = "succeeded"
+            elif verdict := policy.record_failure(Failure("inconsistent", "", reports=reports), slacks, self.omitted):
+                self.verdicts.append(verdict)
+                match verdict:
+                    case Restore(index) if self.can_restore:
+                        policy.record_restoration(index)
+                    case Exclude(index):
+                        workers.remove(index)
+                        self.outcome = "retrying" if len(workers) >= QUORUM else "paused"
+                    case GiveUp():
+                        self.outcome = "given up"
+
+    def list_excluded(self):
+        return [verdict.worker_index for verdict in self.verdicts if isinstance(verdict, Exclude)]
+
+
+def report_faulty_sender(_, participants):
+    return dict.fromkeys(participants[:5], FAULTY) if FAULTY in participants else {}
+
+
+def report_wrong_stored_share(run, participants):
+    return {} if run.verdicts else report_faulty_sender(run, participants)
+
+
+def report_self_check(_, participants):
+    return {FAULTY: FAULTY} if FAULTY in participants else {}
+
+
+def report_dealer_with_one_victim(_, participants):
+    """It moves on to another victim if the first one is absent."""
+    victim = VICTIM if VICTIM in participants else participants[-1]
+    return dict.fromkeys(participants[:5], victim) if FAULTY in participants else {}
+
+
+def report_dealer_with_random_victims(run, participants):
+    victim = Random(run.attempt_count).choice(participants)
+    return dict.fromkeys(participants[:5], victim) if FAULTY in participants else {}
+
+
+def report_faulty_receiver(run, participants):
+    return {FAULTY: VICTIM if run.attempt_count % 5 else None} if FAULTY in participants else {}
+
+
+def report_unlocated_fault(_, participants):
+    return dict.fromkeys(participants[:5]) if FAULTY in participants else {}
+
+
+def report_garbage(_, participants):
+    return dict.fromkeys(participants)
+
+
+MISLEADING_FAULTS = [
+    report_dealer_with_one_victim,
+    report_dealer_with_random_victims,
+    report_faulty_receiver,
+    report_unlocated_fault,
+]
+
+
+def test_delay_and_timeout_grow_up_to_their_limits():
+    policy, delays, factors = RetryPolicy(True), [], []
+    for kind in ["lost", *["stalled"] * 30]:
+        assert policy.record_failure(Failure(kind, ""), [Slack(range(SIZE), 15)], ()) is None
+        delays.append(policy.delay_seconds)
+        factors.append(policy.timeout_factor)
+    assert delays[:3] == [0, 0.25, 0.5] and delays[-1] == 5
+    assert factors[:5] == [1, 2, 4, 8, 8]
+    assert policy.choose_omitted([Slack(range(SIZE), 15)]) == set()
+
+
+def test_one_transient_fault_blames_and_omits_nobody():
+    run = Run(lambda run, participants: report_faulty_sender(run, participants) if run.attempt_count == 1 else {})
+    assert (run.outcome, run.verdicts, run.omitted) == ("succeeded", [], set())
+
+
+@pytest.mark.parametrize("down_count", [0, 15])
+@pytest.mark.parametrize("seed", range(10))
+def test_long_series_of_transient_faults_excludes_nobody_and_fails_no_job(seed, down_count):
+    def get_reports(run, participants):
+        named = Random(f"{seed} {run.attempt_count}").choice([*participants, *[None] * 50])
+        return dict.fromkeys(participants[:5], named) if run.attempt_count < 150 else {}
+
+    run = Run(get_reports, down_count=down_count)
+    assert (run.outcome, run.list_excluded()) == ("succeeded", [])
+
+
+@pytest.mark.parametrize("down_count", [0, 15])
+def test_wrong_stored_share_is_restored(down_count):
+    run = Run(report_wrong_stored_share, down_count=down_count)
+    assert (run.outcome, run.attempt_count, run.list_excluded()) == ("succeeded", 3, [])
+    assert run.verdicts[0].worker_index == FAULTY and FAULTY not in run.omitted
+
+
+@pytest.mark.parametrize("get_reports", [report_faulty_sender, report_self_check])
+@pytest.mark.parametrize(("down_count", "expected_outcome"), [(0, "succeeded"), (14, "succeeded"), (15, "paused")])
+def test_worker_that_stays_wrong_is_excluded(get_reports, down_count, expected_outcome):
+    run = Run(get_reports, down_count=down_count)
+    assert [type(verdict) for verdict in run.verdicts] == [Restore, Exclude]
+    assert (run.outcome, run.list_excluded()) == (expected_outcome, [FAULTY])
+
+
+def test_suspect_whose_inputs_cannot_be_restored_is_only_omitted():
+    run = Run(report_faulty_sender, can_restore=False)
+    assert (run.outcome, run.list_excluded(), run.omitted) == ("succeeded", [], {FAULTY})
+
+
+@pytest.mark.parametrize("down_count", [0, 8, 14])
+@pytest.mark.parametrize("get_reports", MISLEADING_FAULTS)
+def test_fault_that_makes_others_look_wrong_excludes_nobody(get_reports, down_count):
+    run = Run(get_reports, down_count=down_count)
+    assert (run.outcome, run.list_excluded()) == ("succeeded", [])
+
+
+@pytest.mark.parametrize("get_reports", MISLEADING_FAULTS)
+def test_successive_tasks_narrow_the_omissions_down_to_the_faulty_worker(get_reports):
+    run = Run(get_reports)
+    for _ in range(5):
+        run = Run(get_reports, earlier_omissions=sorted(run.omitted))
+    assert (run.attempt_count, run.omitted, run.verdicts) == (2, {FAULTY}, [])
+
+
+def test_two_unlocated_faults_are_omitted_together():
+    run = Run(lambda _, participants: dict.fromkeys(participants[:5]) if {3, FAULTY} & set(participants) else {})
+    assert (run.outcome, run.verdicts) == ("succeeded", [])
+
+
+@pytest.mark.parametrize("get_reports", [report_faulty_sender, report_self_check, *MISLEADING_FAULTS])
+def test_faulty_worker_neither_rejects_unvalidated_inputs_nor_is_blamed_for_them(get_reports):
+    run = Run(get_reports, is_validated=False)
+    assert (run.outcome, run.verdicts) == ("succeeded", [])
+
+
+def test_located_shares_of_unvalidated_inputs_stay_omitted():
+    def get_reports(_, participants):
+        return {participants[0]: index for index in (FAULTY, VICTIM, 9) if index in participants}
+
+    run = Run(get_reports, is_validated=False)
+    assert (run.outcome, run.attempt_count) == ("succeeded", 4)
+
+
+@pytest.mark.parametrize("down_count", [0, 14, 15])
+def test_inconsistent_unvalidated_inputs_are_given_up(down_count):
+    run = Run(report_garbage, is_validated=False, down_count=down_count)
+    assert run.verdicts == [GiveUp()] and GIVE_UP_COUNTS[0] <= run.attempt_count <= GIVE_UP_COUNTS[1]
+
+
+def test_validated_inputs_are_never_given_up():
+    assert Run(report_garbage).verdicts == []
+
+
+def test_invalid_upload_is_given_up_at_once():
+    assert RetryPolicy(False).record_failure(Failure("invalid", ""), [Slack(range(SIZE), 15)], ()) == GiveUp()
