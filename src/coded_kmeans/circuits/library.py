@@ -3,19 +3,19 @@
 import functools
 
 from coded_kmeans.circuits.arithmetic import add_words, compare_words, select_word, subtract_words
-from coded_kmeans.circuits.builder import ONE, ZERO, CircuitBuilder, Word
+from coded_kmeans.circuits.builder import ONE, ZERO, CircuitBuilder, Wire, Word
 from coded_kmeans.circuits.schedule import Circuit, compile_circuit
-from coded_kmeans.coding.conversion_code import get_conversion_code
-from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.coding.conversion_code import ConversionCode
 
 
 @functools.lru_cache(8)
-def build_conversion_circuit(group: GroupParameters, bit_count: int) -> Circuit:
+def build_conversion_circuit(code: ConversionCode, bit_count: int) -> Circuit:
     """Multiply the coordinates, of `bit_count + g` bits each, by the conversion code and drop the g guard bits."""
-    code, total_bits = get_conversion_code(group, is_prime=True), bit_count + group.guard_bits
+    guard_bits = code.distance.bit_length() - 1
+    total_bits = bit_count + guard_bits
     builder = CircuitBuilder(code.length * total_bits)
     sums = code.apply(builder.split_inputs(total_bits), functools.partial(add_words, builder))
-    return compile_circuit(builder, [bit for word in sums for bit in word[group.guard_bits :]])
+    return compile_circuit(builder, [bit for word in sums for bit in word[guard_bits:]])
 
 
 @functools.lru_cache(8)
@@ -35,9 +35,10 @@ def build_argmin_circuit(score_count: int, score_bits: int) -> Circuit:
 
 
 @functools.lru_cache(8)
-def build_division_circuit(bit_count: int, quotient_bits: int, minimum_divisor: int = 1) -> Circuit:
+def build_division_circuit(bit_count: int, quotient_bits: int, minimum_divisor: int, flag_divisor: int) -> Circuit:
     """Return `numerator // divisor`, or `fallback` if the divisor is below `minimum_divisor`, by restoring division.
 
+    One more output is a flag: whether the divisor is below `flag_divisor`, or that bit of `fallback`.
     The three inputs have `bit_count` bits. Requires `numerator < divisor << quotient_bits < 2**bit_count`.
     """
     builder = CircuitBuilder(3 * bit_count)
@@ -50,6 +51,12 @@ def build_division_circuit(bit_count: int, quotient_bits: int, minimum_divisor: 
         difference, fits = subtract_words(builder, shifted, divisor)
         remainder = select_word(builder, fits, difference, shifted)[:-1]
         quotient.insert(0, fits)
-    minimum = min(minimum_divisor, 1 << len(remainder))
-    is_small = compare_words(builder, [ONE if minimum >> index & 1 else ZERO for index in range(len(divisor))], divisor)
-    return compile_circuit(builder, select_word(builder, is_small, fallback[:quotient_bits], quotient))
+
+    def is_divisor_below(limit: int) -> Wire:
+        limit = min(limit, 1 << len(remainder))
+        return compare_words(builder, [ONE if limit >> index & 1 else ZERO for index in range(len(divisor))], divisor)
+
+    result = [*quotient, is_divisor_below(flag_divisor)]
+    return compile_circuit(
+        builder, select_word(builder, is_divisor_below(minimum_divisor), fallback[: len(result)], result)
+    )

@@ -11,11 +11,11 @@ from typing import TypeVar
 import numpy as np
 
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.fields.field import Array
+from coded_kmeans.fields.field import Array, Field
 
 Term = TypeVar("Term")
 
-MAXIMUM_ROTATION_COUNT = 16
+MAXIMUM_INSTANCE_COUNT = 16
 
 
 # Row `i` of a distance-4 leaf is `(a + b) + (c + (i + 4))`, with coordinates counted from the end of the block. Any 3
@@ -39,7 +39,7 @@ class ConversionCode:
         self.length = 1 << group.quorum.bit_length() - 1
         self.distance = 1 << group.guard_bits
         self._leaf_lengths = (16, 32) if is_prime else ()
-        # The last block costs 56 additions for 6 outputs. Without them, two rotations need 132 dealers.
+        # The last block costs 56 additions for 6 outputs. Without them, two instances need 132 dealers.
         self._dropped_length = (
             32 if is_prime and (self.length, self.distance) == (128, 16) and group.quorum >= 132 else 0
         )
@@ -47,7 +47,7 @@ class ConversionCode:
         self.pivots: list[int] = self.generator.argmax(axis=1).tolist()
         """The first coordinate of each row. The values and the free coordinates determine these."""
         self.free_coordinates = [index for index in range(self.length) if index not in self.pivots]
-        self.rotation_count = min(group.quorum // len(self.free_coordinates), MAXIMUM_ROTATION_COUNT)
+        self.instance_count = min(group.quorum // len(self.free_coordinates), MAXIMUM_INSTANCE_COUNT)
         """Independent instances of the code per conversion, each with its own owners, to spread the dealing."""
 
     def apply(self, coordinates: Sequence[Term], add: Callable[[Term, Term], Term]) -> list[Term]:
@@ -76,10 +76,13 @@ class ConversionCode:
             coordinates[self.pivots[row]] = identity[row] - self.generator[row] @ coordinates
         return coordinates[self.pivots]
 
-    def get_free_owners(self, dealers: Sequence[int], rotation: int) -> Sequence[int]:
-        """Return the distinct agreed dealers that own the free coordinates of one rotation."""
-        count = len(self.free_coordinates)
-        return dealers[rotation * count : (rotation + 1) * count]
+    def solve(self, field: Field, values: Sequence[Array], free: Sequence[Array]) -> Array:
+        """Return the pivots[row, :] for which B maps the coordinates to `values`, given the `free` ones."""
+        return field.matmul((self.solver % field.characteristic).astype(field.dtype), [*values, *free])
+
+    def count_coordinate_units(self, unit_count: int) -> int:
+        """Return the units per coordinate with which all instances together hold `unit_count` units."""
+        return -(-unit_count // (self.instance_count * len(self.pivots)))
 
 
 @functools.cache

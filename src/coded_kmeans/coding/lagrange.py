@@ -27,6 +27,7 @@ class LagrangeCode:
         np.fill_diagonal(self._differences, 1)
         self._inverse_differences = field.invert(self._differences)
         self.get_interpolation = functools.lru_cache(256)(self._build_interpolation)
+        self.get_parity_checks = functools.lru_cache(256)(self._build_parity_checks)
         self.get_stripe_encoder = functools.lru_cache(32)(self._build_stripe_encoder)
         self.get_stripe_decoder = functools.lru_cache(64)(self._build_stripe_decoder)
 
@@ -43,9 +44,22 @@ class LagrangeCode:
         matrix[is_source] = is_same_point[is_source]
         return matrix
 
+    def _build_parity_checks(self, points: Points, count: int) -> Array:
+        """Return `count` rows that annihilate the values at `points` of all degrees below `len(points) - count`.
+
+        Row `j` is `weight_i * point_i**j`, with the barycentric weights, none of which is zero.
+        """
+        indexes = np.array(points, np.intp)
+        checks = np.empty((count, len(points)), self.field.dtype)
+        if count:
+            checks[0] = self.field.product(self._inverse_differences[indexes][:, indexes], axis=1)
+        for power in range(1, count):
+            checks[power] = self.field.multiply(checks[power - 1], indexes.astype(self.field.dtype))
+        return checks
+
     @functools.cached_property
     def vandermonde(self) -> Array:
-        """The matrix from Q coefficients to the values at all workers' points."""
+        """The matrix from T + K coefficients to the values at all workers' points."""
         points = np.arange(self.group.size).astype(self.field.dtype)
         columns = [np.ones_like(points)]
         while len(columns) <= self.group.product_degree:
@@ -54,7 +68,7 @@ class LagrangeCode:
 
     @functools.cached_property
     def _base_stripe_decoder(self) -> Array:
-        """The matrix from the values at points `0 .. Q - 1` to the K high coefficients."""
+        """The matrix from the values at points `0 .. T + K - 1` to the K high coefficients."""
         field, size = self.field, self.group.product_degree + 1
         matrix = np.hstack([self.vandermonde[:size], np.eye(size, dtype=field.dtype)])
         for index in range(size):  # The leading minors are Vandermonde determinants, so no pivot is zero.
@@ -97,30 +111,29 @@ class LagrangeCode:
             raise ValueError(f"degree {degree} needs {degree + 1} shares, got {len(sources)}")
         return self.evaluate(sources, targets or self.slot_points, [shares[source] for source in sources])
 
-    def is_consistent(
-        self, shares: Shares, degree: int, columns: slice | None = None, bit_transposed: bool = False
-    ) -> bool:
-        """Return whether `columns` of all `shares` lie on polynomials of at most `degree`."""
-        points = tuple(sorted(shares))
-        surplus_count = len(points) - degree - 1
-        if surplus_count <= 0:
-            return True
-        interpolation = self.get_interpolation(points[: degree + 1], points[degree + 1 :])
-        checks = np.hstack([interpolation, self.field.subtract(0, np.eye(surplus_count, dtype=self.field.dtype))])
-        rows = [shares[point] for point in points]
-        return not self.field.matmul(checks, rows, bit_transposed=bit_transposed, columns=columns).any()
+    def compute_syndromes(self, shares: Shares, count: int) -> Array:
+        """Return `count` syndromes[check, column] of `shares`. Any `count` wrong shares make one of them nonzero.
 
-    def locate_error(
-        self, shares: Shares, degree: int, columns: slice | None = None, bit_transposed: bool = False
-    ) -> int | None:
-        """Return the position of the only wrong share among inconsistent `shares`, if they identify one."""
-        if len(shares) < degree + 3:
-            return None
-        for suspect in shares:
-            others = {point: share for point, share in shares.items() if point != suspect}
-            if self.is_consistent(others, degree, columns, bit_transposed):
-                return suspect
+        They are zero for polynomials of degree below `len(shares) - count`.
+        """
+        return self.field.matmul(self.get_parity_checks(tuple(shares), max(count, 0)), list(shares.values()))
+
+    def is_consistent(self, shares: Shares, degree: int) -> bool:
+        """Return whether all `shares` lie on polynomials of at most `degree`."""
+        return not self.compute_syndromes(shares, len(shares) - degree - 1).any()
+
+    def locate_syndromes(self, points: Points, syndromes: Array) -> int | None:
+        """Return the one of `points` at which a single wrong value would give these nonzero syndromes, if any."""
+        if len(syndromes) > 1:
+            columns = syndromes[:, syndromes.any(axis=0)]
+            (point,) = self.field.multiply(columns[1, :1], self.field.invert(columns[0, :1])).tolist()
+            if point in points and np.array_equal(self.field.multiply(columns[:-1], point), columns[1:]):
+                return int(point)
         return None
+
+    def locate_error(self, shares: Shares, degree: int) -> int | None:
+        """Return the position of the only wrong share among inconsistent `shares`, if they identify one."""
+        return self.locate_syndromes(tuple(shares), self.compute_syndromes(shares, len(shares) - degree - 1))
 
 
 @functools.cache

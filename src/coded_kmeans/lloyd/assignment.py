@@ -1,108 +1,61 @@
-"""The assignment pass over one batch of rows, on shares."""
-
-import functools
-
-import numpy as np
+"""The assignment pass over one batch of rows, on shares. lloyd/layout.py defines the shapes of the stored objects."""
 
 from coded_kmeans.circuits.library import build_argmin_circuit
 from coded_kmeans.coding.group import LANE_COUNT
-from coded_kmeans.fields.field import Array
+from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.parameters import JobParameters
-from coded_kmeans.mpc.conversion import BinaryConversion, PrimeConversion
-from coded_kmeans.mpc.evaluator import CircuitEvaluation
-from coded_kmeans.mpc.preprocessing import Preprocessing
-from coded_kmeans.mpc.reshare import Reshare
-from coded_kmeans.mpc.runtime.session import Session
+from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
+from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
+from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
+from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum
+from coded_kmeans.mpc.primitives.sources import encode_constant
+from coded_kmeans.mpc.runtime.program import Sharing, compute, concatenate
 
 
-class Labelling:
-    """Finds each row's nearest center. Requires at least two clusters."""
+def compute_scores(rows: Sharing, centers: Sharing, parameters: JobParameters) -> Sharing:
+    """Return scores[center, row] of degree 2 D: the squared distance plus a non-negative constant per row.
 
-    def __init__(self, preprocessing: Preprocessing, parameters: JobParameters, block_count: int) -> None:
-        self._parameters = parameters
-        cluster_count, score_bits = parameters.cluster_count, parameters.score_bits
-        self._norms = Reshare(preprocessing, PRIME_FIELD, cluster_count)
-        self._conversion = BinaryConversion(preprocessing, cluster_count * block_count, score_bits)
-        self._argmin = CircuitEvaluation(preprocessing, build_argmin_circuit(cluster_count, score_bits), block_count)
-
-    async def _compute_scores(self, session: Session, rows: Array, centers: Array) -> Array:
-        """Return `<(x, weight), (2**b - 2 c, |c|**2)>`: the squared distance plus a non-negative per-row constant."""
-        session.enter_stage("scores")
-        field = PRIME_FIELD
-        norms = await self._norms.run(session, field.sum(field.multiply(centers, centers), axis=1))
-        weights = field.subtract(1 << self._parameters.precision_bits, field.add(centers, centers))
-        multiply = functools.partial(field.matmul, np.column_stack([weights, norms]), rows)
-        return await session.channel.compute(multiply, rows.nbytes)
-
-    async def run(self, session: Session, rows: Array, centers: Array) -> Array:
-        """Return labels[bit, block] for rows[feature + weight, block * lane] and centers[center, feature]."""
-        bits = await self._conversion.run(session, await self._compute_scores(session, rows, centers))
-        session.enter_stage("argmin")
-        return await self._argmin.run(session, bits.reshape(len(bits), len(centers), -1).swapaxes(0, 1))
+    A score is `<(x, weight), (2**b - 2 c, |c|**2)>`.
+    """
+    rows.program.stage = "scores"
+    norms = reshare((centers * centers).sum(axis=1))
+    return concatenate([(1 << parameters.precision_bits) - centers * 2, norms[:, None]], axis=1) @ rows
 
 
-def _sum_slots(slots: Array) -> Array:
-    return np.broadcast_to(PRIME_FIELD.sum(slots, axis=0), slots.shape)
+def assign_labels(rows: Sharing, centers: Sharing, parameters: JobParameters) -> Sharing:
+    """Return labels[bit, block], the index of each row's nearest center. Ties go to the lowest index."""
+    if not parameters.label_bits:
+        return encode_constant(rows.program, BINARY_FIELD, 0, 0, rows.shape[1] // LANE_COUNT)
+    score_bits = parameters.score_bits
+    bits = convert_to_binary(compute_scores(rows, centers, parameters).reshape(-1, LANE_COUNT), score_bits)
+    rows.program.stage = "argmin"
+    scores = bits.reshape(score_bits, len(centers), -1).swap_axes(0, 1)
+    return evaluate_circuit(build_argmin_circuit(len(centers), score_bits), scores)
 
 
-class Summation:
-    """Adds up the rows and the weights of each cluster."""
+def expand_one_hot(bits: Sharing, value_count: int) -> Sharing:
+    """Return degree-D one_hot[value, row] of the F_p bits[bit, row] of values below `value_count`.
 
-    def __init__(self, preprocessing: Preprocessing, parameters: JobParameters, block_count: int) -> None:
-        self._cluster_count = cluster_count = parameters.cluster_count
-        label_bits = parameters.label_bits
-        self._conversion = PrimeConversion(preprocessing, label_bits * block_count) if label_bits else None
-        self._splits = [
-            Reshare(preprocessing, PRIME_FIELD, self._count_splits(index) * block_count * LANE_COUNT)
-            for index in range(1, label_bits)
-        ]
-        total_count = cluster_count * (parameters.feature_count + 1)
-        self._totals = Reshare(preprocessing, PRIME_FIELD, total_count, _sum_slots)
-
-    def _count_splits(self, bit_index: int) -> int:
-        return min(1 << bit_index, self._cluster_count - (1 << bit_index))
-
-    async def _expand_one_hot(self, session: Session, labels: Array) -> Array:
-        """After bit `i`, row `j` says whether the label is `j` modulo `2**(i + 1)`."""
-        one_hot = np.empty((self._cluster_count, labels.shape[1] * LANE_COUNT), np.uint64)
-        one_hot[0] = 1
-        if self._conversion is None:
-            return one_hot
-        bits = (await self._conversion.run(session, labels)).reshape(len(labels), -1)
-        session.enter_stage("one-hot")
-
-        def split_rows(index: int, upper: Array) -> None:
-            one_hot[1 << index :][: len(upper)] = upper
-            one_hot[: len(upper)] = PRIME_FIELD.subtract(one_hot[: len(upper)], upper)
-
-        for index, bit in enumerate(bits):
-            lower = one_hot[: self._count_splits(index)]
-            upper = await session.channel.compute(functools.partial(PRIME_FIELD.multiply, lower, bit), lower.nbytes)
-            if index:
-                upper = await self._splits[index - 1].run(session, upper)
-            await session.channel.compute(functools.partial(split_rows, index, upper), upper.nbytes)
-        return one_hot
-
-    async def run(self, session: Session, rows: Array, labels: Array) -> Array:
-        """Return totals[center, feature + count], with the same value in every slot."""
-        one_hot = await self._expand_one_hot(session, labels)
-        session.enter_stage("sums")
-        multiply = functools.partial(PRIME_FIELD.multiply_transposed, one_hot, rows)
-        return await self._totals.run(session, await session.channel.compute(multiply, rows.nbytes))
+    After bit `i`, entry `j` says whether the value is `j` modulo `2**(i + 1)`.
+    """
+    one_hot = concatenate([1 - bits[:1], bits[:1]])
+    for index in range(1, len(bits)):
+        split_count = min(len(one_hot), value_count - len(one_hot))
+        upper = reshare(one_hot[:split_count] * bits[index])
+        one_hot = concatenate([one_hot[:split_count] - upper, one_hot[split_count:], upper])
+    return one_hot
 
 
-class AssignmentPass:
-    def __init__(
-        self, preprocessing: Preprocessing, parameters: JobParameters, block_count: int, needs_totals: bool
-    ) -> None:
-        self._block_count = block_count
-        self._labelling = Labelling(preprocessing, parameters, block_count) if parameters.label_bits else None
-        self._summation = Summation(preprocessing, parameters, block_count) if needs_totals else None
-
-    async def run(self, session: Session, rows: Array, centers: Array) -> tuple[Array, Array | None]:
-        """Return the labels and, if needed, the totals."""
-        labels = np.empty((0, self._block_count), np.uint8)
-        if self._labelling:
-            labels = await self._labelling.run(session, rows, centers)
-        return labels, await self._summation.run(session, rows, labels) if self._summation else None
+def sum_clusters(rows: Sharing, labels: Sharing, parameters: JobParameters) -> Sharing:
+    """Return the degree-D totals[center, feature + count] of the rows and weights, the same in every slot."""
+    program = rows.program
+    if not parameters.label_bits:
+        program.stage = "sums"
+        return reshare_slot_sum(rows.sum(axis=1)[None])
+    bits = convert_to_prime(labels)
+    program.stage = "one-hot"
+    one_hot = expand_one_hot(bits, parameters.cluster_count)
+    program.stage = "sums"
+    shape = len(one_hot), len(rows)
+    return reshare_slot_sum(compute(PRIME_FIELD.multiply_transposed, one_hot, rows, shape=shape, is_product=True))

@@ -1,57 +1,65 @@
-"""The center update, on shares: `(2 * sum + count) // (2 * count)`, or the previous center of a small cluster."""
+"""The center update, on shares: `(2 * sum + count) // (2 * count)`, or the previous center of a small cluster.
+
+The update also keeps one secret flag per center. It is set if the center was last computed from fewer than
+`minimum_release_size` rows. The flags never affect the centers; they only blank them in the release.
+"""
+
+import functools
 
 import numpy as np
 
 from coded_kmeans.circuits.library import build_division_circuit
 from coded_kmeans.coding.group import LANE_COUNT
-from coded_kmeans.coding.lagrange import get_code
-from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.parameters import JobParameters
-from coded_kmeans.mpc.conversion import BinaryConversion, PrimeConversion
-from coded_kmeans.mpc.evaluator import CircuitEvaluation
-from coded_kmeans.mpc.preprocessing import Preprocessing
-from coded_kmeans.mpc.runtime.session import ProtocolError, Session
+from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
+from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
+from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
+from coded_kmeans.mpc.primitives.opening import open_and_compare
+from coded_kmeans.mpc.primitives.reshare import reshare
+from coded_kmeans.mpc.runtime.program import Sharing, compute, concatenate, pad_rows, rearrange
+from coded_kmeans.mpc.runtime.session import ProtocolError
 
 
-class CenterUpdate:
-    def __init__(self, preprocessing: Preprocessing, parameters: JobParameters, row_count: int) -> None:
-        self._row_count, self._precision_bits = row_count, parameters.precision_bits
-        self._unit_count = unit_count = -(-parameters.cluster_count * parameters.feature_count // LANE_COUNT)
-        bit_count = parameters.get_division_bits(row_count)
-        self._count_step_index = preprocessing.reserve_step()
-        preprocessing.record_messages(preprocessing.group.size - 1, PRIME_FIELD.dtype.itemsize)
-        self._to_binary = BinaryConversion(preprocessing, 3 * unit_count, bit_count)
-        circuit = build_division_circuit(bit_count, self._precision_bits, 2 * parameters.minimum_cluster_size)
-        self._division = CircuitEvaluation(preprocessing, circuit, unit_count)
-        self._to_prime = PrimeConversion(preprocessing, self._precision_bits * unit_count)
+def recompose_bits(bits: Sharing) -> Sharing:
+    """Return the integers[:] whose F_p bits[bit, :] these are, least significant first."""
+    powers = 1 << np.arange(len(bits), dtype=np.uint64)
+    return compute(lambda shares: PRIME_FIELD.matmul(powers[None], shares)[0], bits, shape=bits.shape[1:])
 
-    async def _check_row_count(self, session: Session, counts: Array) -> None:
-        """Open the sum of all counts, which is public. It reveals a missing or repeated batch.
 
-        `counts` must be reshared to degree D: the higher coefficients of a product depend on the data.
-        """
-        session.enter_stage("count check")
-        group, step = session.group, session.begin_step(self._count_step_index)
-        code = get_code(PRIME_FIELD, group)
-        total = PRIME_FIELD.sum(counts, axis=0)
-        session.send(step, 0, ((position, total) for position in range(group.size)))
-        shares = await session.receive_codeword(step, 0, code, group.degree)
-        if (code.decode(shares, group.degree) != self._row_count).any():
-            raise ProtocolError(f"the cluster counts do not add up to the job's {self._row_count} rows")
+def check_row_count(counts: Sharing, row_count: int) -> None:
+    """Open the sum of the reshared counts[center], which is public. It reveals a missing or repeated batch."""
+    counts.program.stage = "count check"
+    message = f"the cluster counts do not add up to the job's {row_count} rows"
+    open_and_compare(counts[:, None].sum(axis=0), row_count, functools.partial(ProtocolError, message))
 
-    async def run(self, session: Session, totals: Array, centers: Array) -> Array:
-        """Return the next centers[center, feature] from totals[center, feature + count]."""
-        field = PRIME_FIELD
-        sums, counts = totals[:, :-1], totals[:, -1:]
-        await self._check_row_count(session, counts)
-        operands = np.zeros((3, self._unit_count * LANE_COUNT), np.uint64)
-        operands[0, : centers.size] = field.add(field.add(sums, sums), counts).ravel()
-        operands[1, : centers.size] = np.repeat(field.add(counts, counts), centers.shape[1])
-        operands[2, : centers.size] = centers.ravel()
-        bits = await self._to_binary.run(session, operands)
-        session.enter_stage("division")
-        quotients = await self._division.run(session, bits.reshape(len(bits), 3, -1).swapaxes(0, 1))
-        center_bits = (await self._to_prime.run(session, quotients)).reshape(self._precision_bits, -1)
-        powers = 1 << np.arange(self._precision_bits, dtype=np.uint64)
-        return field.matmul(powers[None], center_bits)[0, : centers.size].reshape(centers.shape)
+
+def update_centers(
+    totals: Sharing, centers: Sharing, flags: Sharing, parameters: JobParameters, row_count: int, release_size: int
+) -> tuple[Sharing, Sharing]:
+    """Return the next degree-D centers[center, feature] and flags[center, 1], from totals[center, feature + count]."""
+    program, precision_bits, bit_count = (
+        totals.program,
+        parameters.precision_bits,
+        parameters.get_division_bits(row_count),
+    )
+    check_row_count(totals[:, -1], row_count)
+    program.stage = "open to binary"
+    counts = rearrange(lambda shares: np.broadcast_to(shares[:, -1:], centers.shape), totals)
+    operands = [totals[:, :-1] * 2 + counts, counts * 2, centers + flags * (1 << precision_bits)]
+    bits = convert_to_binary(concatenate([pad_rows(operand, LANE_COUNT) for operand in operands]), bit_count)
+    program.stage = "division"
+    circuit = build_division_circuit(bit_count, precision_bits, 2 * parameters.minimum_cluster_size, 2 * release_size)
+    results = convert_to_prime(evaluate_circuit(circuit, bits.reshape(bit_count, len(operands), -1).swap_axes(0, 1)))
+    next_flags = results[-1, : centers.size : centers.shape[1], None]
+    return recompose_bits(results[:-1, : centers.size]).reshape(*centers.shape), next_flags
+
+
+def build_release(centers: Sharing, flags: Sharing) -> Sharing:
+    """Return what holders may decode: release[center, feature + flag], with zeros in place of a flagged center.
+
+    Holders see whole polynomials, so the release is a fresh degree-D sharing. The local product would reveal the
+    withheld center through its high coefficients (leak).
+    """
+    centers.program.stage = "release"
+    return reshare(concatenate([centers * (1 - flags), flags], axis=1))

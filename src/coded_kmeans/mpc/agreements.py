@@ -1,6 +1,9 @@
 """The reports and decisions of all agreements, as the unions that a message decoder needs."""
 
-from coded_kmeans.mpc.runtime.messages import Decision as AnyDecision
-from coded_kmeans.mpc.runtime.messages import Report as AnyReport
+from typing import TypeAlias
 
-__all__ = ["AnyDecision", "AnyReport"]
+from coded_kmeans.mpc.conversion.pivot_agreement import PivotAssignment, PivotDecision, PivotReport
+from coded_kmeans.mpc.runtime.messages import DealDecision, DealReport
+
+AnyReport: TypeAlias = DealReport | PivotReport
+AnyDecision: TypeAlias = DealDecision | PivotAssignment | PivotDecision

@@ -1,21 +1,19 @@
 """Predicts a job's time, traffic, memory and disk from the costs and sizes that the coordinator itself uses."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from coded_kmeans.api.config import BACKLOG_BUDGET_FRACTION, ClusterConfig
-from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.api.frames import MESSAGE_OVERHEAD_BYTES
+from coded_kmeans.api.tasks import JobTask, TransferPart, TransferTask, UpdateTask
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.limits import check_job_limits
 from coded_kmeans.lloyd.parameters import JobParameters
-from coded_kmeans.lloyd.update import CenterUpdate
-from coded_kmeans.mpc.preprocessing import Cost, Preprocessing
-from coded_kmeans.mpc.reshare import Transfer
+from coded_kmeans.mpc.runtime.cost import Cost
 from coded_kmeans.planning import sizing
+from coded_kmeans.planning.programs import build_program
 from coded_kmeans.planning.sizing import STAGGER_FRACTION
 
-FRAME_OVERHEAD_BYTES = 44
-"""The length prefix, attempt id and tag of one message."""
 BASE_MEMORY_BYTES = 90 * 2**20
 """This and the next two constants are fitted to measurements (journal/cost-model.md)."""
 WORKING_SET_FRACTION = 0.52
@@ -72,20 +70,20 @@ class Prediction:
     worker_disk_bytes: int
 
 
-def _add_framing(cluster: ClusterConfig, cost: Cost) -> Cost:
-    """In a hop, a worker sends about one message to each member of its group."""
-    framing_bytes = cost.hop_count * (cluster.group_size - 1) * FRAME_OVERHEAD_BYTES
-    return Cost(cost.sent_bytes + framing_bytes, cost.largest_message_bytes, cost.hop_count)
+def _add_framing(cost: Cost) -> Cost:
+    return replace(cost, sent_bytes=cost.sent_bytes + cost.message_count * MESSAGE_OVERHEAD_BYTES)
 
 
-def _predict_update_cost(cluster: ClusterConfig, parameters: JobParameters, row_count: int) -> Cost:
+def _predict_update_costs(cluster: ClusterConfig, parameters: JobParameters, row_count: int) -> list[Cost]:
     """Include the gather of the totals and the scatter of the centers, which run for all other groups at once."""
-    preprocessing = Preprocessing(cluster.group)
-    CenterUpdate(preprocessing, parameters, row_count)
+    tasks: list[JobTask] = [UpdateTask(parameters, row_count, ("",), "", None, parameters.get_release_size(2))]
     if cluster.group_count > 1:
-        for column_count in (parameters.feature_count + 1, parameters.feature_count):
-            Transfer(preprocessing, PRIME_FIELD, parameters.cluster_count * column_count)
-    return _add_framing(cluster, preprocessing.predict_cost())
+        gather, scatter = (
+            [TransferPart("totals", ("",))],
+            [TransferPart("centers", ("",)), TransferPart("release", ("",))],
+        )
+        tasks += [TransferTask(parameters, tuple(parts), 0) for parts in (gather, scatter)]
+    return [_add_framing(build_program(cluster.group, task).predict_cost()) for task in tasks]
 
 
 def predict_job(
@@ -103,18 +101,20 @@ def predict_job(
     batch_block_count, concurrency = -(-block_count // batch_count), min(batch_count, sizing.BATCHES_IN_FLIGHT)
 
     batch, last_batch = (
-        _add_framing(cluster, sizing.predict_batch_cost(group, parameters, batch_block_count, needs_totals))
+        _add_framing(sizing.predict_batch_cost(layout, batch_block_count, needs_totals))
         for needs_totals in (True, False)
     )
-    update = _predict_update_cost(cluster, parameters, row_count)
+    update_costs = _predict_update_costs(cluster, parameters, row_count)
     pass_seconds, last_pass_seconds = (network.predict_seconds(cost, batch_count) for cost in (batch, last_batch))
-    update_seconds = network.predict_seconds(update)
+    update_seconds = sum(map(network.predict_seconds, update_costs))
     assignment_seconds = iteration_count * pass_seconds + last_pass_seconds
 
     pass_bytes, last_pass_bytes = (
         cluster.group_count * group.size * batch_count * cost.sent_bytes for cost in (batch, last_batch)
     )
-    job_bytes = iteration_count * (pass_bytes + group.size * update.sent_bytes) + last_pass_bytes
+    job_bytes = (
+        iteration_count * (pass_bytes + group.size * sum(cost.sent_bytes for cost in update_costs)) + last_pass_bytes
+    )
     # Holders upload concurrently, so the link of the largest holder or of each worker is the limit.
     upload_link_bytes = max(max(holder_block_counts) * group.size, block_count) * block_bytes
 
@@ -126,7 +126,7 @@ def predict_job(
         batches_per_group=batch_count,
         batch_row_count=-(-row_count // (cluster.group_count * batch_count)),
         batch_hop_count=batch.hop_count,
-        update_hop_count=update.hop_count,
+        update_hop_count=sum(cost.hop_count for cost in update_costs),
         upload_seconds=upload_link_bytes / network.worker_bytes_per_second,
         pass_seconds=pass_seconds,
         last_pass_seconds=last_pass_seconds,

@@ -1,14 +1,15 @@
 """Segment and batch sizes, from the workers' memory budget."""
 
+import functools
 import itertools
 
 from coded_kmeans.api.config import BACKLOG_BUDGET_FRACTION, ClusterConfig
-from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.lloyd.assignment import AssignmentPass
+from coded_kmeans.api.tasks import AssignTask, ValidateTask
 from coded_kmeans.lloyd.layout import ShareKind, ShareLayout
 from coded_kmeans.lloyd.parameters import JobParameters
-from coded_kmeans.mpc.preprocessing import Cost, Preprocessing
+from coded_kmeans.mpc.runtime.cost import Cost
 from coded_kmeans.net.interface import MAXIMUM_PAYLOAD_BYTES
+from coded_kmeans.planning.programs import build_program
 
 BATCHES_IN_FLIGHT = 3
 """While one batch computes or waits for a quorum, the others use the links."""
@@ -29,31 +30,53 @@ def count_disk_bytes(layout: ShareLayout, block_count: int) -> int:
     return layout.get_format("rows", block_count).byte_count + layout.parameters.iteration_count * result_bytes
 
 
-def predict_batch_cost(group: GroupParameters, parameters: JobParameters, block_count: int, needs_totals: bool) -> Cost:
-    preprocessing = Preprocessing(group)
-    AssignmentPass(preprocessing, parameters, block_count, needs_totals)
-    return preprocessing.predict_cost()
+@functools.lru_cache(64)
+def predict_batch_cost(layout: ShareLayout, block_count: int, needs_totals: bool = True) -> Cost:
+    task = AssignTask(layout.parameters, (), block_count, "", True, needs_totals)
+    return build_program(layout.group, task).predict_cost()
 
 
-def choose_batch_block_limit(cluster: ClusterConfig, parameters: JobParameters) -> int:
-    """The worst case is a worker that has fallen behind and holds all of an attempt's messages beside its rows.
+@functools.lru_cache(64)
+def predict_validation_cost(layout: ShareLayout, block_count: int) -> Cost:
+    task = ValidateTask(layout.parameters, (), (block_count * layout.group.block_row_count,), ("",))
+    return build_program(layout.group, task).predict_cost()
 
-    A worker that keeps up needs less than half as much per batch.
-    """
-    cost = predict_batch_cost(cluster.group, parameters, _PROBE_BLOCK_COUNT, needs_totals=True)
-    memory_bytes = (
-        cost.sent_bytes + 2 * ShareLayout(cluster.group, parameters).get_format("rows", _PROBE_BLOCK_COUNT).byte_count
-    )
+
+def _count_probe_bytes(layout: ShareLayout, cost: Cost) -> int:
+    """The worst case is a worker that has fallen behind and holds all of an attempt's messages beside its rows."""
+    return cost.sent_bytes + 2 * layout.get_format("rows", _PROBE_BLOCK_COUNT).byte_count
+
+
+def _choose_block_limit(layout: ShareLayout, probe_cost: Cost, memory_bytes: float) -> int:
     scale = min(
-        cluster.worker_memory_budget_bytes * BACKLOG_BUDGET_FRACTION / memory_bytes,
-        MAXIMUM_PAYLOAD_BYTES / 8 / cost.largest_message_bytes,
+        memory_bytes / _count_probe_bytes(layout, probe_cost),
+        MAXIMUM_PAYLOAD_BYTES / 8 / probe_cost.largest_message_bytes,
     )
     return max(int(scale * _PROBE_BLOCK_COUNT), 1)
 
 
+def choose_batch_block_limit(cluster: ClusterConfig, parameters: JobParameters) -> int:
+    """Return the most blocks in one batch. A worker that keeps up needs less than half of the memory allowed for it."""
+    layout, memory_bytes = (
+        ShareLayout(cluster.group, parameters),
+        cluster.worker_memory_budget_bytes * BACKLOG_BUDGET_FRACTION,
+    )
+    return _choose_block_limit(layout, predict_batch_cost(layout, _PROBE_BLOCK_COUNT), memory_bytes)
+
+
+def choose_validation_block_limit(layout: ShareLayout, batch_block_limit: int) -> int:
+    """Return the most blocks in one validation: no more than in a batch, and in no more memory."""
+    batch_bytes = _count_probe_bytes(layout, predict_batch_cost(layout, _PROBE_BLOCK_COUNT))
+    memory_bytes = batch_bytes * batch_block_limit / _PROBE_BLOCK_COUNT
+    return min(
+        _choose_block_limit(layout, predict_validation_cost(layout, _PROBE_BLOCK_COUNT), memory_bytes),
+        batch_block_limit,
+    )
+
+
 def choose_segment_block_count(layout: ShareLayout, batch_block_limit: int) -> int:
     block_count = min(MAXIMUM_SEGMENT_BYTES // layout.get_format("rows").byte_count, MAXIMUM_SEGMENT_BLOCKS)
-    return max(min(block_count, batch_block_limit // 4), 1)
+    return max(min(block_count, batch_block_limit // 4, choose_validation_block_limit(layout, batch_block_limit)), 1)
 
 
 def count_batches(block_count: int, largest_segment_block_count: int, block_limit: int) -> int:

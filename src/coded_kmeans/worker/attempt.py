@@ -1,24 +1,30 @@
 """One attempt on one worker: connects its protocol session to the mesh, the disk and the coordinator."""
 
 import asyncio
+import errno
+import functools
 import hashlib
 import logging
 from collections import defaultdict
 from collections.abc import Callable, Iterable
-from typing import TypeVar
+from typing import TypeVar, cast
 
 import msgspec
 
 from coded_kmeans.api.control import Failed, Finished, Plan, Reported, WorkerMessage
+from coded_kmeans.api.frames import format_header
+from coded_kmeans.api.objects import format_object_name
 from coded_kmeans.api.worker_requests import StageMetrics
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.mpc.preprocessing import Preprocessing
+from coded_kmeans.lloyd.validation import InvalidUploadError
+from coded_kmeans.mpc.agreements import AnyReport
+from coded_kmeans.mpc.runtime.execution import Output, compute_checksum, run_program
 from coded_kmeans.mpc.runtime.messages import Report
 from coded_kmeans.mpc.runtime.session import Payload, ProtocolError, Session
 from coded_kmeans.net.diagnostics import describe_exception
 from coded_kmeans.net.mesh import Mesh
+from coded_kmeans.planning.programs import build_program
 from coded_kmeans.worker.pair_keys import PairKeys
-from coded_kmeans.worker.programs import build_program
 from coded_kmeans.worker.shares import ShareStore
 
 Result = TypeVar("Result")
@@ -75,17 +81,16 @@ class WorkerAttempt:
             return 0
         return sum(sum(map(len, inbox.messages.values())) for inbox in self.session.inboxes.values())
 
-    def leave(self, reason: str) -> None:
+    def abandon(self, reason: str) -> None:
+        """End this worker's part in the attempt. The others may go on without it."""
         self._notify(Failed(self.plan.attempt_id, reason))
         self.end()
-
-    abandon = leave
 
     def end(self) -> None:
         self._is_active = False
         self._task.cancel()
         self._mesh.discard(self.plan.attempt_id)
-        # Not at once: a duty that is already runnable reads its inbox before the cancellation reaches it.
+        # Not at once: a background task that is already runnable reads its inbox before the cancellation reaches it.
         self._task.add_done_callback(lambda _: self._close_inboxes())
 
     def _close_inboxes(self) -> None:
@@ -95,7 +100,7 @@ class WorkerAttempt:
 
     def send(self, tag: bytes, messages: Iterable[tuple[int, Payload]], stage: str) -> None:
         plan, byte_count = self.plan, 0
-        header = plan.attempt_id + tag
+        header = format_header(plan.attempt_id, tag)
         for position, payload in messages:
             if self._is_active and plan.incarnations[position]:
                 self._mesh.send(plan.workers[position], header, payload, plan.attempt_id)
@@ -120,13 +125,13 @@ class WorkerAttempt:
 
     def _flush_report(self, step_index: int) -> None:
         if report := self._delayed_reports.pop(step_index, None):
-            self._notify(Reported(self.plan.attempt_id, report))
+            self._notify(Reported(self.plan.attempt_id, cast(AnyReport, report)))
 
     def enter_stage(self, stage: str) -> None:
-        self._leave_stage()
+        self._end_stage()
         self._stage = stage, self._loop.time()
 
-    def _leave_stage(self) -> None:
+    def _end_stage(self) -> None:
         if self._stage:
             self._get_stage_metrics(self._stage[0]).seconds += self._loop.time() - self._stage[1]
         self._stage = None
@@ -143,20 +148,31 @@ class WorkerAttempt:
         finally:
             self._kernel_count -= 1
 
+    async def read_object(self, name: str, is_required: bool) -> Payload | None:
+        return await (self._store.wait_and_read if is_required else self._store.read)(name)
+
+    async def _store_output(self, name: str, output: Output) -> None:
+        """Write the shares, and read them back: a corruption after their check must not count towards a quorum."""
+        await self._store.write(name, output.shares.tobytes())
+        if (data := await self._store.read(name)) is None:
+            raise OSError(errno.EIO, "it could not be read back")
+        if compute_checksum(data) != output.checksum:
+            await self._store.delete([name])
+            raise self.session.create_self_check_error("a stored result")
+
     async def _run_program(self) -> None:
-        session = self.session
+        session, plan = self.session, self.plan
         session.enter_stage("prepare")
-        preprocessing = Preprocessing(session.group)
-        program = await self.compute(lambda: build_program(preprocessing, self.plan), THREAD_THRESHOLD_BYTES)
-        await preprocessing.run(session, self.plan.late_positions)
-        session.enter_stage("read")
-        outputs = await program(session, self._store)
+        format_name = functools.partial(format_object_name, plan.job_id, suffix=plan.attempt_id.hex())
+        program = await self.compute(
+            lambda: build_program(session.group, plan.task, format_name), THREAD_THRESHOLD_BYTES
+        )
+        outputs = await run_program(program, session, plan.late_positions)
         self._is_finished = True
-        session.check_surplus_answers()
         session.enter_stage("store")
         try:
-            for name, shares in outputs.items():
-                await self._store.write(name, shares.tobytes())
+            for name, output in outputs.items():
+                await self._store_output(name, output)
         except OSError as error:
             self._notify(Failed(self.plan.attempt_id, f"cannot store an object: {error.strerror}"))
         else:
@@ -166,7 +182,7 @@ class WorkerAttempt:
         try:
             async with self._tasks:
                 await self._run_program()
-                self._leave_stage()
+                self._end_stage()
                 await asyncio.Event().wait()
         except ExceptionGroup as errors:
             error = errors.exceptions[0]
@@ -174,7 +190,10 @@ class WorkerAttempt:
             if isinstance(error, ProtocolError):
                 self._notify(Failed(self.plan.attempt_id, str(error), True, error.suspect_position))
                 self.end()
+            elif isinstance(error, InvalidUploadError):
+                self._notify(Failed(self.plan.attempt_id, str(error), is_invalid_upload=True))
+                self.end()
             else:
-                self.leave(f"{type(error).__name__}; see the worker's log")
+                self.abandon(f"{type(error).__name__}; see the worker's log")
         finally:
-            self._leave_stage()
+            self._end_stage()

@@ -1,61 +1,66 @@
 """What workers and the arbiter of an attempt tell each other. None of it depends on the data.
 
+An operation that needs all workers to make the same choice defines a `Report`, a `Decision` and an `Agreement`, and
+lists the first two in mpc/agreements.py. The runtime knows only these base classes, and the agreement on the deal.
+
 A mask is a set of positions: an integer in memory, and little-endian bytes in a message.
 """
 
-from collections.abc import Iterable, Iterator
-from typing import TypeAlias
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any, ClassVar, Protocol
 
 import msgspec
 
-NO_OWNER = -1
+from coded_kmeans.coding.group import GroupParameters
+
+DEAL_STEP = 0
 
 
-class Topic(msgspec.Struct, frozen=True, tag=True):
+class Decision(msgspec.Struct, frozen=True, tag=True):
+    """From the arbiter to all workers, about the operation with index `step`."""
+
+    step: int
+    is_final: ClassVar[bool] = True
+    """A final decision ends its agreement, and becomes part of the tags of all later messages."""
+
+
+class Agreement(Protocol):
+    """The arbiter's state for one step."""
+
+    def record_report(self, position: int, report: Any) -> None:
+        """Take note of a report of the type that created this agreement."""
+
+    def decide(self, now: float, responsive: int) -> Decision | None:
+        """Return the next decision, if there is one. Only the positions in the mask `responsive` count."""
+
+
+class Report(msgspec.Struct, frozen=True, tag=True):
+    """From a worker to the arbiter. It replaces the worker's earlier reports of the same `step`."""
+
     step: int
 
+    def create_agreement(self, group: GroupParameters, dealers: Sequence[int]) -> Agreement:
+        """Return the agreement of a step whose first report this is. `dealers` are those of the agreed deal."""
+        raise NotImplementedError
 
-class DealReport(Topic, frozen=True):
+
+class DealReport(Report, frozen=True):
     dealers: bytes
-    """The dealers that the worker has heard in full."""
+    """The mask of the dealers from whom the worker has received every part."""
 
 
-class DealDecision(Topic, frozen=True):
+class DealDecision(Decision, frozen=True):
     dealers: tuple[int, ...]
-
-
-class PivotReport(Topic, frozen=True):
-    """The first report says that the worker has reached this conversion."""
-
-    is_prime: bool
-    """Whether the values are in F_p, which selects the conversion code."""
-    owners: tuple[bytes, ...]
-    """For each round, the pivot owners whose deal the worker holds."""
-
-
-class PivotAssignment(Topic, frozen=True):
-    """Starts the next round. Pivots are listed by rotation, then by row of the code."""
-
-    owners: tuple[int, ...]
-    """NO_OWNER for a pivot that takes no part in this round."""
-    late_positions: tuple[int, ...] = ()
-    """Workers that have not reached the conversion. They get their shares as seeds."""
-
-
-class PivotDecision(Topic, frozen=True):
-    rounds: tuple[int, ...]
-    """For each pivot, the round whose owner's deal everybody uses."""
-
-
-Report: TypeAlias = DealReport | PivotReport
-Decision: TypeAlias = DealDecision | PivotAssignment | PivotDecision
+    """Q positions, sorted."""
 
 
 def build_mask(positions: Iterable[int]) -> int:
+    """Return the mask in which exactly the bits `positions` are set."""
     return sum(1 << position for position in set(positions))
 
 
 def iterate_mask(mask: int) -> Iterator[int]:
+    """Yield the positions in `mask`, in ascending order."""
     while mask:
         lowest_bit = mask & -mask
         yield lowest_bit.bit_length() - 1
@@ -63,8 +68,10 @@ def iterate_mask(mask: int) -> Iterator[int]:
 
 
 def encode_mask(mask: int) -> bytes:
+    """Return `mask` in the form that messages carry."""
     return mask.to_bytes((mask.bit_length() + 7) // 8, "little")
 
 
 def decode_mask(data: bytes) -> int:
+    """Invert `encode_mask`."""
     return int.from_bytes(data, "little")

@@ -1,4 +1,9 @@
-"""One worker's state within one attempt: tagged inboxes, the arbiter's decisions and background duties."""
+"""One worker's state within one attempt: tagged inboxes, the arbiter's decisions and background tasks.
+
+Every message has a tag: a digest of the plan and of the final decisions so far, the index of its step, and its hop
+within that step. A decoder reads one inbox, so it never mixes attempts, steps, or workers that disagree. Messages may
+arrive before their step begins, in any order and more than once.
+"""
 
 import asyncio
 import hashlib
@@ -9,10 +14,10 @@ from typing import Any, NamedTuple, Protocol, TypeAlias, TypeVar
 import msgspec
 
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.coding.lagrange import LagrangeCode
 from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.fields.field import Array
-from coded_kmeans.mpc.runtime.messages import DealDecision, Decision, PivotDecision, Report
+from coded_kmeans.fields.random import RandomStream
+from coded_kmeans.mpc.runtime.messages import Decision, Report
 
 Payload: TypeAlias = bytes | bytearray | memoryview
 Result = TypeVar("Result")
@@ -21,13 +26,10 @@ DIGEST_BYTES = 14
 STEP_BYTES = 4
 HOP_BYTES = 2
 TAG_BYTES = DIGEST_BYTES + STEP_BYTES + HOP_BYTES
-SAMPLED_COLUMN_COUNT = 64
-DEFERRED_CHECK_COUNT = 2
-"""An inbox stays open for surplus answers until this many later ones have been decoded."""
 
 
 class ProtocolError(CodedKMeansError):
-    """The attempt cannot give a right result and must be abandoned."""
+    """A check failed, so the attempt must be abandoned. It names a position, never a value or a syndrome (leak)."""
 
     def __init__(self, message: str, suspect_position: int | None = None) -> None:
         super().__init__(message)
@@ -41,7 +43,7 @@ class Channel(Protocol):
         """Send payloads to positions without blocking."""
 
     def report(self, report: Report, is_urgent: bool) -> None:
-        """Tell the arbiter. A report replaces the earlier ones of its step, and may be delayed unless urgent."""
+        """Tell the arbiter. A report may be delayed unless it is urgent."""
 
     def create_seed(self, receiver: int, tag: bytes) -> bytes:
         """Return the secret seed of this worker's dealing to `receiver` under `tag`. Thread-safe."""
@@ -49,19 +51,25 @@ class Channel(Protocol):
     def derive_seed(self, dealer: int, tag: bytes) -> bytes | None:
         """Return the seed that `dealer` creates for this worker under `tag`, if their key has arrived."""
 
-    def enter_stage(self, stage: str) -> None: ...
+    def enter_stage(self, stage: str) -> None:
+        """Attribute the time from now on to `stage`."""
 
     async def compute(self, kernel: Callable[[], Result], byte_count: int) -> Result:
         """Run `kernel`, which touches about `byte_count` bytes."""
 
+    async def read_object(self, name: str, is_required: bool) -> Payload | None:
+        """Return this worker's share of a stored object. If it has none, wait for a repair, or else return None."""
+
 
 class Step(NamedTuple):
-    """The context of a step's messages, fixed when the step begins."""
+    """The context of an operation's messages, fixed when the operation begins."""
 
+    number: int
     prefix: bytes
     stage: str
 
     def get_tag(self, hop: int) -> bytes:
+        """Return the tag of the messages of `hop`."""
         return self.prefix + hop.to_bytes(HOP_BYTES)
 
 
@@ -74,6 +82,7 @@ class Inbox:
         self._on_message: Callable[[int], None] | None = None
 
     def add(self, sender: int, payload: Payload) -> None:
+        """Keep `payload` unless the inbox is closed or has a message from `sender`."""
         if self.is_open and sender not in self.messages:
             self.messages[sender] = payload
             if self._on_message:
@@ -86,12 +95,14 @@ class Inbox:
             on_message(sender)
 
     async def wait_for_count(self, count: int) -> None:
+        """Return once any `count` senders have a message here."""
         if len(self.messages) < count:
             event = asyncio.Event()
             self._on_message = lambda _: event.set() if len(self.messages) == count else None
             await event.wait()
 
     async def wait_for_senders(self, senders: Iterable[int]) -> None:
+        """Return once all `senders` have a message here."""
         if missing := set(senders).difference(self.messages):
             event = asyncio.Event()
 
@@ -110,51 +121,68 @@ class Inbox:
 
 
 class Session:
+    """`plan_digest` is the SHA-256 digest of the attempt's plan. `tasks` ends with the attempt."""
+
     def __init__(
         self, group: GroupParameters, position: int, plan_digest: bytes, channel: Channel, tasks: asyncio.TaskGroup
     ) -> None:
         self.group, self.position, self.channel = group, position, channel
         self.inboxes: defaultdict[bytes, Inbox] = defaultdict(Inbox)
+        self.pending_checks: deque[Callable[[], None]] = deque()
+        """Checks of answers that may still arrive, in a group with fewer than two surplus answers."""
         self._latest_steps = [b""] * (2 * group.size)
-        self._digest = plan_digest[:DIGEST_BYTES]
+        self._plan_digest, self._digest = plan_digest, plan_digest[:DIGEST_BYTES]
         self._stage = ""
         self._tasks = tasks
         self._decisions: defaultdict[int, asyncio.Queue[Decision]] = defaultdict(asyncio.Queue)
-        self._deferred_checks: deque[Callable[[], None]] = deque()
+
+    @property
+    def members(self) -> range:
+        """The positions of this worker's own group. A member's evaluation point is its index in this range."""
+        first_position = self.position - self.position % self.group.size
+        return range(first_position, first_position + self.group.size)
 
     def enter_stage(self, stage: str) -> None:
-        self._stage = stage
-        self.channel.enter_stage(stage)
+        """Name the part of the program that follows, for metrics and errors."""
+        if stage != self._stage:
+            self._stage = stage
+            self.channel.enter_stage(stage)
 
-    def begin_step(self, index: int) -> Step:
-        """Tags cover the plan and every agreement so far, so workers that disagree never mix their messages."""
-        self._latest_steps[self.position] = index.to_bytes(4)
-        return Step(self._digest + self._latest_steps[self.position], self._stage)
+    def begin_step(self, number: int) -> Step:
+        """Return the context of step `number`. Steps begin in the order of their numbers."""
+        self._latest_steps[self.position] = number.to_bytes(STEP_BYTES)
+        return Step(number, self._digest + self._latest_steps[self.position], self._stage)
+
+    def create_challenge_stream(self, step: Step) -> RandomStream:
+        """Return public random bytes that all workers share. Nobody can predict them before the attempt is planned."""
+        return RandomStream(hashlib.sha256(self._plan_digest + step.number.to_bytes(STEP_BYTES)).digest())
 
     def add_message(self, sender: int, tag: bytes, payload: Payload) -> None:
+        """Deliver a message from the position `sender`."""
         if (step := tag[DIGEST_BYTES:-HOP_BYTES]) > self._latest_steps[sender]:
             self._latest_steps[sender] = step
         self.inboxes[tag].add(sender, payload)
 
     def has_passed(self, position: int, step: Step) -> bool:
-        """Return whether that worker is known to have begun a later step. Steps run in the order of their indexes."""
+        """Return whether that worker is known to have begun a later step."""
         return self._latest_steps[position] > step.prefix[DIGEST_BYTES:]
 
-    def start_duty(self, duty: Coroutine[Any, Any, None]) -> None:
-        """Run work for other workers in the background, until the attempt ends."""
-        self._tasks.create_task(duty)
-
-    start_background_task = start_duty
+    def start_background_task(self, task: Coroutine[Any, Any, None]) -> None:
+        """Run work that only other workers wait for, until the attempt ends."""
+        self._tasks.create_task(task)
 
     def add_decision(self, decision: Decision) -> None:
+        """Deliver a decision of the arbiter."""
         self._decisions[decision.step].put_nowait(decision)
 
-    def has_decision(self, step_index: int) -> bool:
-        return not self._decisions[step_index].empty()
+    def has_decision(self, step_number: int) -> bool:
+        """Return whether `receive_decision` would return at once."""
+        return not self._decisions[step_number].empty()
 
-    async def receive_decision(self, step_index: int) -> Decision:
-        decision = await self._decisions[step_index].get()
-        if isinstance(decision, DealDecision | PivotDecision):
+    async def receive_decision(self, step_number: int) -> Decision:
+        """Return the next decision of a step. A final one changes the tags of all later steps."""
+        decision = await self._decisions[step_number].get()
+        if decision.is_final:
             self._digest = hashlib.sha256(self._digest + msgspec.msgpack.encode(decision)).digest()[:DIGEST_BYTES]
         return decision
 
@@ -164,29 +192,6 @@ class Session:
         payloads = [(receiver, values.reshape(-1).view("u1").data) for receiver, values in ordered]
         self.channel.send(step.get_tag(hop), payloads, step.stage)
 
-    async def receive_codeword(
-        self, step: Step, hop: int, code: LagrangeCode, degree: int, bit_transposed: bool = False
-    ) -> dict[int, Payload]:
-        """Return `degree + 1` shares, ordered by sender, as soon as any have arrived. Check the surplus later."""
-        inbox = self.inboxes[step.get_tag(hop)]
-        await inbox.wait_for_count(degree + 1 + self.group.surplus_count)
-        shares = dict(sorted(inbox.messages.items())[: degree + 1])
-
-        def check_surplus() -> None:
-            messages = inbox.close()
-            column_count = len(next(iter(messages.values()))) // code.field.dtype.itemsize
-            window_count = -(-column_count // SAMPLED_COLUMN_COUNT)
-            start = hash((self.position, int.from_bytes(step.prefix))) % window_count * SAMPLED_COLUMN_COUNT
-            columns = slice(start, min(start + SAMPLED_COLUMN_COUNT, column_count))
-            if not code.is_consistent(messages, degree, columns, bit_transposed):
-                sender = code.locate_error(messages, degree, columns, bit_transposed)
-                raise ProtocolError(f"the answers are inconsistent in stage {step.stage!r}", sender)
-
-        self._deferred_checks.append(check_surplus)
-        self.check_surplus_answers(DEFERRED_CHECK_COUNT)
-        return shares
-
-    def check_surplus_answers(self, remaining_count: int = 0) -> None:
-        """Run the deferred checks, except the newest `remaining_count`."""
-        while len(self._deferred_checks) > remaining_count:
-            self._deferred_checks.popleft()()
+    def create_self_check_error(self, subject: str) -> ProtocolError:
+        """Return the error for a fault that this worker found in its own computation of `subject`."""
+        return ProtocolError(f"{subject} failed the worker's own check in stage {self._stage!r}", self.position)

@@ -1,0 +1,84 @@
+"""Validation of an upload on shares: it must be what an honest client would have encoded for some valid rows.
+
+| Test | Establishes |
+|---|---|
+| Masked combinations lie on a polynomial of degree D at Q workers | The shares of those workers are consistent |
+| Weights minus their public pattern, and the padding rows, are zero | Each real row counts once, and no other does |
+| Random subset sums equal the recomposition of their `w` converted bits | Every value is in `(-2**w, 2**w)` |
+| Each value, converted at the same width `w`, has no bit from `b` upwards | It is in `[0, 2**b)` modulo `2**w` |
+
+If a value is outside `(-2**w, 2**w)`, a sum with it and the same sum without it cannot both be in `[0, 2**w)`. A value
+that passes both tests is thus `low + h * 2**w`, with `-1 <= low < 2**b` and `h` in -1, 0 or 1. A set has at most
+`2**(w - b - 1)` values, and its size is added to its sums, so a sum is in range only if its `h` add up to zero. Any
+invalid value therefore fails each sum with probability 1/2. A wrong upload passes with probability below 2**-43.
+
+The workers learn only the verdict of the first test, of the next two together, and of the last.
+"""
+
+import functools
+from collections.abc import Sequence
+
+import numpy as np
+
+from coded_kmeans.coding.group import LANE_COUNT
+from coded_kmeans.errors import InvalidInputError
+from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.lloyd.layout import ShareLayout
+from coded_kmeans.lloyd.update import recompose_bits
+from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
+from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
+from coded_kmeans.mpc.primitives.opening import require_zero, verify_shares
+from coded_kmeans.mpc.primitives.sources import encode_public, sample_challenge
+from coded_kmeans.mpc.runtime.program import Sharing, compute, pad_rows
+
+SUBSET_SUM_COUNT = 44
+MAXIMUM_SET_BITS = 14
+"""Larger sets widen every value's conversion, and smaller ones need more sums (journal/range-check.md)."""
+
+
+class InvalidUploadError(InvalidInputError):
+    """The checked verdict on an upload whose shares are consistent."""
+
+
+def _list_pattern_errors(rows: Sharing, layout: ShareLayout, row_counts: Sequence[int]) -> list[Sharing]:
+    """Return sharings that are zero exactly if the weights and the padding rows are right."""
+    slot_count, block_row_count = layout.group.slot_count, layout.group.block_row_count
+    block_ends = np.cumsum([layout.count_blocks(row_count) for row_count in row_counts])
+    is_last_block = np.isin(np.arange(rows.shape[1]) // LANE_COUNT, block_ends - 1)
+    is_padding = [np.arange(block_row_count) > (row_count - 1) % block_row_count for row_count in row_counts]
+    padding = encode_public(rows.program, PRIME_FIELD, np.reshape(is_padding, (-1, slot_count)).T.astype(np.uint64))
+    last_blocks = rows[:, is_last_block]
+    return [rows[-1, ~is_last_block] - 1, last_blocks[-1] + padding - 1, last_blocks[:-1] * padding]
+
+
+def _compute_sum_errors(sets: Sharing, bit_count: int) -> Sharing:
+    """Return a sharing that is zero exactly if random subset sums of sets[set, :] are below `2**bit_count`."""
+    subsets = sample_challenge(sets.program, PRIME_FIELD, SUBSET_SUM_COUNT, sets.shape[1], is_bit=True)
+    shape = len(sets), SUBSET_SUM_COUNT
+    sums = compute(PRIME_FIELD.multiply_transposed, sets, subsets, shape=shape, is_product=True) + sets.shape[1]
+    bits = convert_to_prime(convert_to_binary(sums.reshape(-1, LANE_COUNT), bit_count))
+    return recompose_bits(bits) - sums.reshape(-1)
+
+
+def validate_rows(rows: Sharing, layout: ShareLayout, row_counts: Sequence[int]) -> None:
+    """Check rows[feature + weight, block * lane], which are segments of `row_counts` rows laid end to end.
+
+    A worker raises ProtocolError if the shares are inconsistent, and InvalidUploadError if their secrets are invalid.
+    """
+    program, precision_bits = rows.program, layout.parameters.precision_bits
+    program.stage = "degree check"
+    verify_shares([rows], answer_count=layout.group.quorum)
+    program.stage = "range check"
+    values = rows[:-1].reshape(-1, LANE_COUNT)
+    set_bits = min((values.size - 1).bit_length(), MAXIMUM_SET_BITS)
+    bit_count = precision_bits + 1 + set_bits
+    errors = _list_pattern_errors(rows, layout, row_counts)
+    errors.append(_compute_sum_errors(pad_rows(values, 1 << set_bits), bit_count))
+    range_text = f"outside the range of precision_bits {precision_bits}"
+    program.stage = "verdict"
+    require_zero(
+        errors, functools.partial(InvalidUploadError, f"a weight or a padding row is wrong, or a value is {range_text}")
+    )
+    upper_bits = convert_to_binary(values, bit_count)[precision_bits:]
+    program.stage = "verdict"
+    require_zero([upper_bits], functools.partial(InvalidUploadError, f"a value is {range_text}"))

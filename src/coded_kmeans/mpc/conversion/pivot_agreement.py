@@ -1,0 +1,134 @@
+"""The agreement on the owners of one conversion's pivots.
+
+The arbiter gives each pivot to a worker that has reached the conversion. If an owner stays silent, a further round
+gives its pivots to others. The final decision names one deal per pivot that a quorum holds.
+
+An owner learns its coordinate, whether or not its deal is used. So no worker ever gets a second role in one instance
+of the code (leak). If no such worker is left, the conversion waits for an earlier owner, or the attempt is replaced.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
+from typing import ClassVar
+
+import msgspec
+
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.mpc.runtime.arbiter import Holdings
+from coded_kmeans.mpc.runtime.messages import Decision, Report, build_mask, decode_mask, iterate_mask
+
+NO_OWNER = -1
+MINIMUM_REASSIGNMENT_SECONDS = 0.1
+
+
+class Roles(msgspec.Struct, frozen=True, array_like=True):
+    """The numbers of coordinates in each of the `instance_count` independent instances of a code."""
+
+    instance_count: int
+    pivot_count: int
+    free_count: int
+
+    def get_free_owners(self, dealers: Sequence[int], instance: int) -> Sequence[int]:
+        """Return the agreed dealers that own the free coordinates of `instance`. Each dealer serves at most one."""
+        return dealers[instance * self.free_count : (instance + 1) * self.free_count]
+
+
+class PivotReport(Report, frozen=True):
+    """The first report says that the worker has reached this conversion."""
+
+    roles: Roles
+    owners: tuple[bytes, ...]
+    """For each round, the mask of the pivot owners whose deal the worker holds."""
+
+    def create_agreement(self, group: GroupParameters, dealers: Sequence[int]) -> "PivotAgreement":
+        return PivotAgreement(group, self.step, self.roles, dealers)
+
+
+class PivotAssignment(Decision, frozen=True):
+    """Starts the next round. Pivots are listed by instance, then by row of the code."""
+
+    is_final: ClassVar[bool] = False
+    owners: tuple[int, ...]
+    """NO_OWNER for a pivot that takes no part in this round."""
+    late_positions: tuple[int, ...] = ()
+    """Workers that have not reached the conversion. They get their shares as seeds."""
+
+
+class PivotDecision(Decision, frozen=True):
+    rounds: tuple[int, ...]
+    """For each pivot, the round whose owner's deal everybody uses."""
+
+
+class PivotAgreement:
+    """Implements `Agreement`."""
+
+    def __init__(self, group: GroupParameters, step: int, roles: Roles, dealers: Sequence[int]) -> None:
+        self._group, self._step, self._row_count = group, step, roles.pivot_count
+        instances = range(roles.instance_count)
+        self._role_holders = [build_mask(roles.get_free_owners(dealers, instance)) for instance in instances]
+        self._reported: dict[int, list[int]] = {}  # Ordered by the time of the latest report.
+        self._holdings = Holdings[tuple[int, int]](group.quorum)
+        self._candidates: list[list[tuple[int, int]]] = [[] for _ in range(roles.instance_count * roles.pivot_count)]
+        self._round_count = 0
+        self._assigned_at = 0.0
+        self._reassign_at: float | None = None
+
+    def record_report(self, position: int, report: PivotReport) -> None:
+        previous, owners = self._reported.pop(position, []), [decode_mask(mask) for mask in report.owners]
+        for round_index, mask in enumerate(owners):
+            for owner in iterate_mask(mask & ~previous[round_index] if round_index < len(previous) else mask):
+                self._holdings.masks[round_index, owner] |= 1 << position
+        self._reported[position] = owners
+
+    def list_eligible_workers(self, instance: int, round_index: int, workers: list[int]) -> list[int]:
+        """Return those of `workers` that may own a pivot of `instance` in round `round_index`."""
+        return [worker for worker in workers if not self._role_holders[instance] >> worker & 1]
+
+    def _assign_pivots(
+        self, pivots: Iterable[int], workers: list[int], now: float, responsive: int
+    ) -> PivotAssignment | None:
+        """Spread `pivots` evenly over the eligible ones of `workers`, which are in the order of preference."""
+        owners = [NO_OWNER] * len(self._candidates)
+        loads: Counter[int] = Counter()
+        by_instance = defaultdict(list)
+        for pivot in pivots:
+            by_instance[pivot // self._row_count].append(pivot)
+        for instance, instance_pivots in by_instance.items():
+            eligible = self.list_eligible_workers(instance, self._round_count, workers)
+            for pivot, owner in zip(instance_pivots, sorted(eligible, key=loads.__getitem__), strict=False):
+                owners[pivot] = owner
+                loads[owner] += 1
+                self._role_holders[instance] |= 1 << owner
+                self._candidates[pivot].append((self._round_count, owner))
+        if not loads:
+            return None
+        self._round_count += 1
+        self._assigned_at, self._reassign_at = now, None
+        late = [each for each in range(self._group.size) if each not in self._reported or not responsive >> each & 1]
+        late.sort(key=lambda position: responsive >> position & 1)
+        return PivotAssignment(self._step, tuple(owners), tuple(late[: self._group.privacy_threshold]))
+
+    def decide(self, now: float, responsive: int) -> PivotAssignment | PivotDecision | None:
+        workers = [worker for worker in self._reported if responsive >> worker & 1]
+        if len(workers) < self._group.quorum:
+            return None
+        if not self._round_count:
+            return self._assign_pivots(range(len(self._candidates)), workers, now, responsive)
+        best = [
+            max(candidates, key=lambda deal: (self._holdings.count_holders(deal, responsive), deal))
+            for candidates in self._candidates
+        ]
+        held = set(self._holdings.select_common(dict.fromkeys(best), responsive))
+        failed = [pivot for pivot, deal in enumerate(best) if deal not in held]
+        if not failed:
+            return PivotDecision(self._step, tuple(round_index for round_index, _ in best))
+        missing_owners = {best[pivot][1] for pivot in failed}
+        if len(missing_owners) > self._group.fault_threshold:
+            return None
+        if self._reassign_at is None:  # Allow the last owners as long again as the others took.
+            self._reassign_at = now + max(now - self._assigned_at, MINIMUM_REASSIGNMENT_SECONDS)
+        if now < self._reassign_at:
+            return None
+        return self._assign_pivots(
+            failed, [each for each in workers[::-1] if each not in missing_owners], now, responsive
+        )

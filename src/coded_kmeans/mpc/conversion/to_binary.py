@@ -1,0 +1,52 @@
+"""Conversion of F_p sharings of integers to GF(2**8) sharings of their bits.
+
+A value `s` of `w` bits is moved to the top of the field element, as `(s + 1) * 2**(61 - w) - 1`, and split into the
+coordinates of a code. Owners deal only the top `w + g` bits of a coordinate, and ripple adders evaluate the code on
+those. Truncation and reduction modulo p lower a sum of 2**g coordinates by less than 2**g units of the lowest dealt
+bit, which the g guard bits, all ones, absorb.
+"""
+
+from coded_kmeans.circuits.library import build_conversion_circuit
+from coded_kmeans.coding.conversion_code import ConversionCode, get_conversion_code
+from coded_kmeans.coding.group import LANE_COUNT
+from coded_kmeans.coding.rmfe import EMBED
+from coded_kmeans.fields.binary import BINARY_FIELD
+from coded_kmeans.fields.field import Array
+from coded_kmeans.fields.prime import PRIME_BITS, PRIME_FIELD, pack_lanes
+from coded_kmeans.mpc.conversion.coordinates import Direction, exchange_coordinates
+from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
+from coded_kmeans.mpc.runtime.program import Sharing, compute, rearrange
+
+
+def convert_to_binary(values: Sharing, bit_count: int, code: ConversionCode | None = None) -> Sharing:
+    """Return degree-D bits[bit, unit], least significant first, of F_p values[unit, lane] of any degree.
+
+    The result is exact for values below `2**bit_count - 1`. The conversion is private for all values.
+    """
+    program, group = values.program, values.program.group
+    code = code or get_conversion_code(group, is_prime=True)
+    word_bits, scale = bit_count + group.guard_bits, 1 << PRIME_BITS - bit_count
+
+    def scale_values(shares: Array) -> Array:
+        return PRIME_FIELD.add(PRIME_FIELD.multiply(shares, scale), scale - 1)
+
+    def translate(secrets: Array) -> Array:
+        nibbles = pack_lanes(secrets.reshape(*secrets.shape[:2], -1, LANE_COUNT), PRIME_BITS - word_bits, word_bits)
+        return BINARY_FIELD.apply_linear_map(EMBED, nibbles)
+
+    def arrange_words(coordinates: Array) -> Array:
+        return (
+            coordinates.reshape(*coordinates.shape[:2], word_bits, -1)
+            .swapaxes(1, 2)
+            .reshape(code.length, word_bits, -1)
+        )
+
+    def arrange_bits(sums: Array) -> Array:
+        return sums.reshape(len(code.pivots), bit_count, -1).swapaxes(0, 1).reshape(bit_count, -1)[:, : len(values)]
+
+    program.stage = "open to binary"
+    direction = Direction(group.product_degree, BINARY_FIELD, word_bits, None, translate)
+    coordinates = exchange_coordinates(compute(scale_values, values, shape=values.shape), code, direction)
+    program.stage = "adders"
+    sums = evaluate_circuit(build_conversion_circuit(code, bit_count), rearrange(arrange_words, coordinates))
+    return rearrange(arrange_bits, sums)

@@ -1,0 +1,1 @@
+"""Operations on sharings that need messages or randomness."""

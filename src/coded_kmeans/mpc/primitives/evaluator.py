@@ -1,0 +1,62 @@
+"""Evaluation of a Boolean circuit on shares.
+
+A wire is a row of GF(2**8) polynomials, whose slots each embed four bits. XOR gates are local. All product gates of
+one depth are multiplied locally and share one reshare, in which the kings map each product back to an embedding.
+"""
+
+import functools
+
+import numpy as np
+
+from coded_kmeans.circuits.builder import FIRST_INPUT, ONE, ZERO
+from coded_kmeans.circuits.schedule import Circuit
+from coded_kmeans.coding.rmfe import ONES, REEMBED
+from coded_kmeans.fields.binary import BINARY_FIELD
+from coded_kmeans.fields.field import Array
+from coded_kmeans.mpc.primitives.reshare import reshare
+from coded_kmeans.mpc.runtime.program import Sharing
+from coded_kmeans.mpc.runtime.session import Session, Step
+
+reembed_slots = functools.partial(BINARY_FIELD.apply_linear_map, REEMBED)
+
+
+def _run_layer(circuit: Circuit, index: int, values: Array, wires: Array | None) -> list[Array | None]:
+    """Store the inputs or the previous layer's products. Return this layer's products or the outputs, and the wires."""
+    layer = circuit.layers[index]
+    if wires is None:
+        wires = np.empty((circuit.row_count, values.shape[-1]), np.uint8)
+        wires[ZERO], wires[ONE] = 0, ONES
+        wires[FIRST_INPUT : FIRST_INPUT + circuit.input_count].reshape(values.shape)[...] = values
+    else:
+        wires[circuit.layers[index - 1].destinations] = values
+    BINARY_FIELD.run_gates(wires, layer.gates)
+    if index == circuit.depth:
+        return [np.take(wires, circuit.outputs, axis=0), wires]
+    return [wires[circuit.product_start :][: len(layer.destinations)], wires]
+
+
+def evaluate_circuit(circuit: Circuit, inputs: Sharing) -> Sharing:
+    """Return outputs[wire, unit] of `circuit` on every lane and slot of inputs[..., unit]. Both have degree D.
+
+    The leading axes of `inputs`, in C order, are the input wires. Every slot must be an embedding of four bits.
+    """
+    program, width = inputs.program, inputs.shape[-1]
+    degree = program.group.degree
+    if (inputs.field, inputs.size) != (BINARY_FIELD, circuit.input_count * width) or inputs.degree > degree:
+        raise ValueError(f"inputs has shape {inputs.shape}, expected {circuit.input_count} binary wires of degree D")
+
+    async def run(
+        index: int, session: Session, _: Step, values: Array, wires: Array | None = None
+    ) -> list[Array | None]:
+        byte_count = values.nbytes + len(circuit.layers[index].gates) * width // 8
+        return await session.channel.compute(functools.partial(_run_layer, circuit, index, values, wires), byte_count)
+
+    state = [inputs]
+    for index, layer in enumerate(circuit.layers):
+        is_last = index == circuit.depth
+        row_count = len(circuit.outputs if is_last else layer.destinations)
+        values = inputs.derive(degree=degree if is_last else 2 * degree, shape=(row_count, width))
+        wires = inputs.derive(degree=2 * degree, shape=(circuit.row_count, width))
+        program.add_operation(functools.partial(run, index), state, [values, wires])
+        state = [values if is_last else reshare(values, reembed_slots), wires]
+    return state[0]

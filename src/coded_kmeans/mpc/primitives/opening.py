@@ -1,0 +1,106 @@
+"""Openings: the only operations after which workers know a value.
+
+A test of many polynomials first compresses them to a few random linear combinations. What is then opened is either
+public anyway, or has its own mask (leak).
+"""
+
+import functools
+from collections.abc import Callable, Sequence
+
+import numpy as np
+
+from coded_kmeans.coding.lagrange import get_code
+from coded_kmeans.fields.field import Array, Field
+from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum
+from coded_kmeans.mpc.primitives.sources import sample_challenge, sample_polynomials
+from coded_kmeans.mpc.runtime.codeword import Codeword, receive_codeword
+from coded_kmeans.mpc.runtime.cost import Hop
+from coded_kmeans.mpc.runtime.program import Sharing, concatenate, pad_rows
+from coded_kmeans.mpc.runtime.session import Session, Step
+
+COMPRESSED_BYTES = 8
+"""One F_p element or eight of GF(2**8). A nonzero array compresses to zero with probability at most 2**-56."""
+COMPRESSION_ROW_COUNT = 64
+
+
+def count_combinations(field: Field) -> int:
+    """Return the length of the result of `compress`."""
+    return COMPRESSED_BYTES // field.dtype.itemsize
+
+
+def compress(values: Sharing) -> Sharing:
+    """Return combinations[index] of all polynomials of `values`, with public random coefficients and the same degree.
+
+    A coefficient is the product of one for its row and one for its column, which keeps the challenge small.
+    """
+    program, field, count = values.program, values.field, count_combinations(values.field)
+    rows = pad_rows(values, max(-(-values.size // COMPRESSION_ROW_COUNT), 1), row_count=1)
+    columns = sample_challenge(program, field, count, len(rows)) @ rows
+    return (columns * sample_challenge(program, field, *columns.shape)).sum(axis=1)
+
+
+def _broadcast(values: Sharing, inspect: Callable[[Session, Codeword, Array], None], answer_count: int = 0) -> None:
+    """Have each holder of `values` send its shares to its whole group, and pass the answers to `inspect`."""
+    group = values.program.group
+
+    async def run(session: Session, step: Step, shares: Array | None) -> list[Array | None]:
+        if shares is not None:
+            session.send(step, 0, ((position, np.ascontiguousarray(shares)) for position in session.members))
+            code = get_code(values.field, group)
+            inspect(
+                session,
+                await receive_codeword(session, step, 0, code, values.degree, answer_count=answer_count),
+                shares,
+            )
+        return []
+
+    values.program.add_operation(run, [values], [], [Hop(group.size - 1, values.size * values.field.dtype.itemsize)])
+
+
+def open_and_compare(values: Sharing, expected: int, create_error: Callable[[], Exception]) -> None:
+    """Open `values` to the group, and raise `create_error()` unless every slot is `expected`.
+
+    The whole polynomials become known, so `values` must be a linear function of fresh degree-D sharings: the high
+    coefficients of a product depend on the data (leak).
+    """
+
+    def compare_slots(_session: Session, codeword: Codeword, _shares: Array) -> None:
+        if (codeword.evaluate() != expected).any():
+            raise create_error()
+
+    _broadcast(values, compare_slots)
+
+
+def require_zero(arrays: Sequence[Sharing], create_error: Callable[[], Exception]) -> None:
+    """Raise `create_error()` unless all slots of `arrays`, which have one field and any degree, are zero.
+
+    Only that verdict is revealed. Each slot of their combinations is multiplied by its own secret random matrix (leak),
+    and the slots are added, so the opened elements are either zero or uniform. A wrong verdict has probability 2**-55.
+    """
+    combinations = functools.reduce(Sharing.__add__, map(compress, arrays))
+    if combinations.degree > combinations.program.group.degree:
+        combinations = reshare(combinations)
+    factors = sample_polynomials(combinations.program, combinations.field, len(combinations), len(combinations))
+    open_and_compare(reshare_slot_sum((factors * combinations).sum(axis=1)), 0, create_error)
+
+
+def sample_check_masks(values: Sharing) -> Sharing:
+    """Return masks for one call of `verify_shares` in the field of `values`."""
+    return sample_polynomials(values.program, values.field, count_combinations(values.field))
+
+
+def verify_shares(arrays: Sequence[Sharing], masks: Sharing | None = None, answer_count: int = 0) -> None:
+    """Raise ProtocolError on each worker whose shares of the degree-D `arrays` do not agree with the others'.
+
+    The group opens combinations of the polynomials plus `masks`, which are uniform polynomials of degree D that serve
+    nothing else (leak). Each worker compares its own shares of those with the first `D + 1 + E` answers, or with
+    `answer_count`. With Q, any two workers that pass have shares of the same polynomials, whoever encoded them.
+    """
+    field = arrays[0].field
+    flat = concatenate([values.reshape(values.size) for values in arrays]) if len(arrays) > 1 else arrays[0]
+
+    def compare_shares(session: Session, codeword: Codeword, shares: Array) -> None:
+        if not np.array_equal(codeword.evaluate((session.members.index(session.position),))[0], shares):
+            raise session.create_self_check_error(f"a share in the {field.name} field")
+
+    _broadcast(compress(flat) + (sample_check_masks(flat) if masks is None else masks), compare_shares, answer_count)

@@ -1,0 +1,60 @@
+"""Sharings that come from no input: secret random ones, public random ones and public constants."""
+
+import math
+
+import numpy as np
+
+from coded_kmeans.coding.lagrange import get_code
+from coded_kmeans.fields.field import Array, Field
+from coded_kmeans.mpc.runtime.pads import ExtractedPadPool
+from coded_kmeans.mpc.runtime.program import Program, Sharing
+from coded_kmeans.mpc.runtime.session import Session, Step
+
+
+def sample_polynomials(program: Program, field: Field, *shape: int) -> Sharing:
+    """Return uniform polynomials of degree D in the dealing group. T workers know nothing but their own shares."""
+    group, count = program.group, math.prod(shape)
+    take_pads = program.deal.reserve_pads(ExtractedPadPool, field, group.degree, -(-count // group.privacy_threshold))
+
+    async def run(session: Session, _: Step) -> list[Array | None]:
+        return [np.concatenate(take_pads().shares)[:count].reshape(shape) if session.position < group.size else None]
+
+    program.add_operation(run, [], [output := Sharing(program, field, group.degree, shape)])
+    return output
+
+
+def sample_challenge(program: Program, field: Field, *shape: int, is_bit: bool = False) -> Sharing:
+    """Return public uniform elements, or bits, as polynomials of degree 0. Each attempt draws its own."""
+
+    async def run(session: Session, step: Step) -> list[Array | None]:
+        def sample_elements() -> Array:
+            elements = field.sample(session.create_challenge_stream(step), *shape)
+            return elements & 1 if is_bit else elements
+
+        return [await session.channel.compute(sample_elements, math.prod(shape) * field.dtype.itemsize)]
+
+    program.add_operation(run, [], [output := Sharing(program, field, 0, shape)], kind="function")
+    return output
+
+
+def encode_constant(program: Program, field: Field, value: int, *shape: int) -> Sharing:
+    """Return polynomials of degree 0 that have the public `value` in every slot."""
+
+    async def run(_session: Session, _step: Step) -> list[Array | None]:
+        return [np.full(shape, value, field.dtype)]
+
+    program.add_operation(run, [], [output := Sharing(program, field, 0, shape)], kind="function")
+    return output
+
+
+def encode_public(program: Program, field: Field, slots: Array) -> Sharing:
+    """Return the polynomials of degree L - 1 that have the public slots[slot, column]."""
+    code = get_code(field, program.group)
+
+    async def run(session: Session, _: Step) -> list[Array | None]:
+        return [code.evaluate(code.slot_points, (session.members.index(session.position),), slots)[0]]
+
+    program.add_operation(
+        run, [], [output := Sharing(program, field, len(slots) - 1, slots.shape[1:])], kind="function"
+    )
+    return output

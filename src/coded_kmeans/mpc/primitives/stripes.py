@@ -1,0 +1,82 @@
+"""The stripe code, which lets n kings share the work on K stripes and lets any Q of them answer.
+
+A worker cuts its shares into K stripes. They are the high coefficients of a polynomial whose values at the T anchors
+are pads, and king `j` gets the value at `j`. What a king decodes is therefore uniform. Whatever linear map the kings
+apply, their answers to one worker lie on such a polynomial again, of degree `T + K - 1`.
+"""
+
+from collections.abc import Callable
+
+from coded_kmeans.coding.lagrange import Shares, get_code
+from coded_kmeans.fields.field import Array, split_rows
+from coded_kmeans.mpc.runtime.codeword import Codeword, receive_codeword
+from coded_kmeans.mpc.runtime.cost import Hop
+from coded_kmeans.mpc.runtime.pads import PadPool, Pads
+from coded_kmeans.mpc.runtime.program import Sharing
+from coded_kmeans.mpc.runtime.session import Result, Session, Step
+
+TO_KINGS, FROM_KINGS = 0, 1
+
+
+class StripeExchange:
+    """The hops that carry `values` to the kings and back. Pads have `degree`, which must not be below the values'."""
+
+    def __init__(self, values: Sharing, degree: int, pool_type: type[PadPool], bit_transposed: bool) -> None:
+        self._values, self._pool_type, self._bit_transposed = values, pool_type, bit_transposed
+        if values.degree > degree:
+            raise ValueError(f"pads of degree {degree} cannot mask values of degree {values.degree}")
+        self.group, self.degree = values.program.group, degree
+        self.code = get_code(values.field, self.group)
+        alignment = 8 // values.field.dtype.itemsize
+        self.width = max(-(-values.size // (self.group.stripe_count * alignment)), 1) * alignment
+        self.message_bytes = self.width * values.field.dtype.itemsize
+        self.hops: list[Hop] = []
+
+    def declare_padded_hop(self) -> Callable[[], Pads]:
+        """Append a hop in which every worker sends to all but the dealing anchors. Return the source of its pads."""
+        size = self.group.size
+        receiver_count = size - self._pool_type.are_anchors_dealers * self.group.privacy_threshold
+        self.hops.append(Hop(receiver_count * (1 - 1 / size), self.message_bytes))
+        return self._values.program.deal.reserve_pads(self._pool_type, self.code.field, self.degree, self.width)
+
+    async def send_to_kings(self, session: Session, step: Step, pads: Pads, shares: Array) -> None:
+        """Send each king its combination of this worker's `shares` and pads.
+
+        A king that has answered needs nothing more, so a worker that is catching up sends very little.
+        """
+        answered = session.inboxes[step.get_tag(FROM_KINGS)].messages
+        kings = {king: row for row, king in enumerate(pads.receivers) if king not in answered}
+
+        def encode_stripes() -> Array:
+            rows = [*pads.shares, *split_rows(shares, self.width, self.group.stripe_count)]
+            encoder = self.code.get_stripe_encoder(pads.anchors, pads.receivers)[list(kings.values())]
+            return self.code.field.matmul(encoder, rows, bit_transposed=self._bit_transposed)
+
+        session.send(step, TO_KINGS, zip(kings, await self.compute(session, encode_stripes), strict=True))
+
+    async def receive_as_king(self, session: Session, step: Step, pads: Pads) -> Codeword:
+        """Return shares of this king's uniform polynomials. An anchor has dealt them itself."""
+        if pads.own_inbox:
+            return Codeword(self.code, self.degree, pads.own_inbox, step.stage)
+        return await receive_codeword(session, step, TO_KINGS, self.code, self.degree)
+
+    async def receive_from_kings(
+        self, session: Session, step: Step, hop: int = FROM_KINGS, own_inbox: Shares | None = None
+    ) -> Array:
+        """Return this worker's new shares, in the shape of the values. An anchor of `hop` passes its `own_inbox`."""
+        code, degree = self.code, self.group.product_degree
+        if own_inbox:
+            answers = Codeword(code, degree, own_inbox, step.stage)
+        else:
+            answers = await receive_codeword(session, step, hop, code, degree, bit_transposed=self._bit_transposed)
+
+        def decode_stripes() -> Array:
+            stripes = answers.decode(code.get_stripe_decoder)
+            # The kings would have sent an anchor's inbox bit-transposed.
+            return code.field.transpose_bits(stripes) if own_inbox else stripes
+
+        return (await self.compute(session, decode_stripes)).ravel()[: self._values.size].reshape(self._values.shape)
+
+    async def compute(self, session: Session, kernel: Callable[[], Result]) -> Result:
+        """Run `kernel`, which touches about one hop's messages."""
+        return await session.channel.compute(kernel, self.group.size * self.message_bytes)

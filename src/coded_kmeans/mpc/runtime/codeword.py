@@ -1,0 +1,91 @@
+"""Checked decoding: no received element is used before its syndromes are known to be zero.
+
+The answers in one inbox are values of polynomials of a known degree. A decoder waits for `degree + 1 + E` of them, and
+computes the syndromes as further rows of the matrix product that decodes them. With E = 2 it detects any two wrong
+answers. It never corrects, because half of all double errors look like a single one.
+
+A group with E < 2 also checks answers that arrive while its next PENDING_CHECK_COUNT inboxes are decoded.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+
+from coded_kmeans.coding.group import SURPLUS_COUNT
+from coded_kmeans.coding.lagrange import LagrangeCode, Points, Shares
+from coded_kmeans.fields.field import Array
+from coded_kmeans.mpc.runtime.session import ProtocolError, Session, Step
+
+PENDING_CHECK_COUNT = 2
+
+
+@dataclass(frozen=True)
+class Codeword:
+    """At least `degree + 1` equally long `answers`, keyed by position in ascending order. Methods are thread-safe."""
+
+    code: LagrangeCode
+    degree: int
+    answers: Shares
+    stage: str
+    bit_transposed: bool = False
+    """Whether the polynomials are those of the answers' bit-transposed bytes. Results are transposed back."""
+
+    @property
+    def points(self) -> Points:
+        """The evaluation point of each answer."""
+        return tuple(position % self.code.group.size for position in self.answers)
+
+    def decode(self, get_decoder: Callable[[Points], Array]) -> Array:
+        """Return `get_decoder(points) @ answers` for `degree + 1` of the answers, if all answers are consistent."""
+        points, field = self.points, self.code.field
+        decoder = get_decoder(points[: self.degree + 1])
+        checks = self.code.get_parity_checks(points, len(points) - self.degree - 1)
+        matrix = np.zeros((len(decoder) + len(checks), len(points)), field.dtype)
+        matrix[: len(decoder), : self.degree + 1], matrix[len(decoder) :] = decoder, checks
+        result = field.matmul(matrix, list(self.answers.values()), bit_transposed=self.bit_transposed)
+        if (syndromes := result[len(decoder) :]).any():
+            point = self.code.locate_syndromes(
+                points, field.transpose_bits(syndromes) if self.bit_transposed else syndromes
+            )
+            suspect_position = None if point is None else list(self.answers)[points.index(point)]
+            raise ProtocolError(f"the answers are inconsistent in stage {self.stage!r}", suspect_position)
+        return result[: len(decoder)]
+
+    def evaluate(self, targets: Points | None = None) -> Array:
+        """Return values[target, column] of the polynomials, by default in the slots."""
+        return self.decode(lambda points: self.code.get_interpolation(points, targets or self.code.slot_points))
+
+
+async def receive_codeword(
+    session: Session,
+    step: Step,
+    hop: int,
+    code: LagrangeCode,
+    degree: int,
+    *,
+    bit_transposed: bool = False,
+    answer_count: int = 0,
+) -> Codeword:
+    """Return the answers of `hop` once `degree + 1 + E`, and at least `answer_count`, have arrived from anyone."""
+    inbox, checked_count = session.inboxes[step.get_tag(hop)], max(degree + 1 + SURPLUS_COUNT, answer_count)
+    await inbox.wait_for_count(max(degree + 1 + session.group.surplus_count, answer_count))
+    codeword = Codeword(code, degree, dict(sorted(inbox.messages.items())[:checked_count]), step.stage, bit_transposed)
+
+    def check_further_answers() -> None:
+        answers = dict(sorted(inbox.close().items()))
+        if len(answers) > len(codeword.answers):
+            Codeword(code, degree, answers, step.stage, bit_transposed).evaluate(code.slot_points[:1])
+
+    if len(codeword.answers) < checked_count:
+        session.pending_checks.append(check_further_answers)
+        run_pending_checks(session, PENDING_CHECK_COUNT)
+    else:
+        inbox.close()
+    return codeword
+
+
+def run_pending_checks(session: Session, remaining_count: int = 0) -> None:
+    """Close and check the inboxes that were open for further answers, except the newest `remaining_count`."""
+    while len(session.pending_checks) > remaining_count:
+        session.pending_checks.popleft()()

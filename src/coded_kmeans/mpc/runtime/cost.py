@@ -1,0 +1,29 @@
+"""The traffic of a program, derived from the hops that its operations declare."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import NamedTuple
+
+
+class Hop(NamedTuple):
+    """One wave of equally long messages. `message_count` is the mean over the group of those to other workers."""
+
+    message_count: float
+    message_bytes: int
+
+
+@dataclass(frozen=True)
+class Cost:
+    """The mean payload of one worker in one attempt, without faults."""
+
+    sent_bytes: int
+    message_count: int
+    largest_message_bytes: int
+    hop_count: int
+
+
+def add_hops(hops: Iterable[Hop], hop_count: int) -> Cost:
+    """Return the cost of `hops`, which take `hop_count` consecutive one-way trips."""
+    counts, sizes = zip(Hop(0, 0), *hops, strict=True)
+    sent_bytes = sum(count * size for count, size in zip(counts, sizes, strict=True))
+    return Cost(round(sent_bytes), round(sum(counts)), max(sizes), hop_count)

@@ -1,0 +1,166 @@
+"""Dealing polynomials. The shares that a dealer may choose freely are expanded from seeds.
+
+A dealer may choose `degree + 1` shares of a uniform polynomial, and T shares of a sharing of secrets. Those receivers
+get a 32-byte seed, and the others get their shares. A seed is derived from the message's tag and a key that dealer and
+receiver exchanged earlier, so it serves one receiver and one purpose (leak). The dealer sends it all the same, as its
+sign of life. A receiver that was paused can derive it without the dealer, who may be paused by then.
+
+No receiver can check a dealing by itself, so the dealer does, before it sends.
+"""
+
+import bisect
+from collections.abc import Callable, Sequence
+from typing import NamedTuple, TypeAlias
+
+import numpy as np
+
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.coding.lagrange import LagrangeCode, Points, Shares, get_code
+from coded_kmeans.fields.field import Array, Field
+from coded_kmeans.fields.random import SEED_BYTES, RandomStream
+from coded_kmeans.mpc.runtime.cost import Hop
+from coded_kmeans.mpc.runtime.session import Payload, Session, Step
+
+SELF_CHECK_COUNTS = {"prime": 2, "binary": 5}
+"""Syndromes per column in a worker's check of its own work. Random errors pass with probability at most 2**-40."""
+
+
+class Part(NamedTuple):
+    """The public shape of a dealing: `element_count` polynomials of `degree`."""
+
+    field: Field
+    element_count: int
+    degree: int
+    has_secrets: bool = False
+    """Whether the dealer fixes the slots, which requires degree D. Otherwise the polynomials are uniform."""
+
+    @property
+    def byte_count(self) -> int:
+        """The size of one receiver's shares."""
+        return self.element_count * self.field.dtype.itemsize
+
+    def count_seeds(self, group: GroupParameters) -> int:
+        """Return the number of receivers whose shares the dealer may choose."""
+        return group.privacy_threshold if self.has_secrets else self.degree + 1
+
+    def list_hops(self, group: GroupParameters) -> list[Hop]:
+        """Return one dealer's messages: those with shares, and those with seeds."""
+        seed_count = self.count_seeds(group)
+        return [Hop(group.size - seed_count, self.byte_count), Hop(seed_count - 1, SEED_BYTES)]
+
+
+class ShareReader:
+    """Hands out the shares in a dealer's message, each once. A seed is expanded only as far as it is read."""
+
+    def __init__(self, part: Part, message: Payload, is_seed: bool) -> None:
+        self._field, self._remaining_count = part.field, part.element_count
+        self._source = RandomStream(bytes(message)) if is_seed else np.frombuffer(message, part.field.dtype)
+
+    def read(self, count: int | None = None) -> Array:
+        """Return the next `count` shares, or all the remaining ones."""
+        count = self._remaining_count if count is None else count
+        self._remaining_count -= count
+        if isinstance(self._source, RandomStream):
+            return self._field.sample(self._source, count)
+        shares, self._source = self._source[:count], self._source[count:]
+        return shares
+
+
+class Dealing(NamedTuple):
+    """What one dealer sends in one hop."""
+
+    part: Part
+    messages: Sequence[Array]
+    """One per receiver: its shares, or their seed."""
+    seeded_positions: Points
+
+    def open_readers(self, positions: Points) -> dict[int, ShareReader]:
+        """Return what `positions` would read from their messages. Seeds are expanded anew."""
+        return {
+            position: ShareReader(self.part, self.messages[position].data, position in self.seeded_positions)
+            for position in positions
+        }
+
+    def read_shares(self, positions: Points) -> dict[int, Array]:
+        """Return all the shares of `positions`."""
+        return {position: reader.read() for position, reader in self.open_readers(positions).items()}
+
+
+def verify_polynomials(
+    session: Session, code: LagrangeCode, degree: int, shares: Shares, secrets: Array | None
+) -> None:
+    """Raise ProtocolError unless this worker's own `shares` and secrets[slot, :] lie on polynomials of `degree`."""
+    values = dict(shares) if secrets is None else {**shares, **dict(zip(code.slot_points, secrets, strict=True))}
+    if code.compute_syndromes(values, min(len(values) - degree - 1, SELF_CHECK_COUNTS[code.field.name])).any():
+        raise session.create_self_check_error("a dealing")
+
+
+class DealRound:
+    """One worker's part in a step in which several workers deal. Each dealing has its own hop, and so its own seeds."""
+
+    def __init__(self, session: Session, step: Step, late_positions: Points, first_hop: int = 0) -> None:
+        """At most T `late_positions` get a seed from every dealer. The other seeds go to the dealer's successors."""
+        self.session, self._step, self._late_positions = session, step, late_positions
+        self._ring = [position for position in range(session.group.size) if position not in late_positions]
+        self._next_hop = first_hop
+
+    def _is_seeded(self, part: Part, dealer: int, receiver: int) -> bool:
+        distance = (bisect.bisect_left(self._ring, receiver) - bisect.bisect_left(self._ring, dealer)) % len(self._ring)
+        ring_seed_count = part.count_seeds(self.session.group) - len(self._late_positions)
+        return receiver in self._late_positions or distance < ring_seed_count
+
+    def deal(self, part: Part, secrets: Array | None = None) -> Dealing:
+        """Return the next hop's dealing, of secrets[slot, column] if `part` has secrets. Any T shares are uniform.
+
+        The caller must pass it to `verify` before it sends the messages.
+        """
+        session, tag = self.session, self._step.get_tag(self._next_hop)
+        code = get_code(part.field, session.group)
+        self._next_hop += 1
+        seeds = {
+            receiver: session.channel.create_seed(receiver, tag)
+            for receiver in code.worker_points
+            if self._is_seeded(part, session.position, receiver)
+        }
+        values = {receiver: ShareReader(part, seed, is_seed=True).read() for receiver, seed in seeds.items()}
+        if secrets is not None:
+            values |= dict(zip(code.slot_points, secrets, strict=True))
+        targets = tuple(receiver for receiver in code.worker_points if receiver not in seeds)
+        messages = dict(zip(targets, code.evaluate(tuple(values), targets, list(values.values())), strict=True))
+        messages |= {receiver: np.frombuffer(seed, np.uint8) for receiver, seed in seeds.items()}
+        return Dealing(part, [messages[receiver] for receiver in code.worker_points], tuple(seeds))
+
+    def verify(self, dealing: Dealing, secrets: Array | None = None) -> None:
+        """Raise ProtocolError unless the messages give polynomials of the right degree, with secrets[slot, column]."""
+        code = get_code(dealing.part.field, self.session.group)
+        verify_polynomials(self.session, code, dealing.part.degree, dealing.read_shares(code.worker_points), secrets)
+
+    async def receive_shares(self, hop: int, parts: dict[int, Part]) -> dict[int, ShareReader]:
+        """Return this worker's shares from the agreed dealers, which are the keys of `parts`."""
+        session, tag = self.session, self._step.get_tag(hop)
+        inbox = session.inboxes[tag]
+        is_seed = {dealer: self._is_seeded(part, dealer, session.position) for dealer, part in parts.items()}
+        for dealer in parts:
+            if is_seed[dealer] and dealer not in inbox.messages and (seed := session.channel.derive_seed(dealer, tag)):
+                inbox.add(dealer, seed)
+        await inbox.wait_for_senders(parts)
+        messages = inbox.close()
+        return {dealer: ShareReader(part, messages[dealer], is_seed[dealer]) for dealer, part in parts.items()}
+
+
+Generator: TypeAlias = Callable[[DealRound], list[Dealing]]
+"""Returns one verified dealing for each part of a contribution."""
+
+
+class Contribution:
+    """Values that every worker deals. After the agreement it holds the shares from the agreed dealers."""
+
+    def __init__(self, generate: Generator, parts: list[Part]) -> None:
+        self.generate, self.parts = generate, parts
+        self.shares: dict[int, dict[int, ShareReader]] = {}
+
+    def take_shares(self, part_index: int) -> dict[int, ShareReader]:
+        """Return this worker's shares of one part, by dealer. They can be taken once (leak)."""
+        if part_index not in self.shares:
+            raise RuntimeError("dealt values are used once, after the agreement")
+        return self.shares.pop(part_index)

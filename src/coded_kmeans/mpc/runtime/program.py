@@ -1,0 +1,190 @@
+"""Programs: the operations of one attempt, in order, with the sharings that flow between them.
+
+A `Sharing` stands for an array of polynomials, of which each worker will hold one value each. It carries the field, the
+degree and the shape, so a wrong combination fails while the program is built. Each polynomial has L slots; they are no
+axis of the shape, and local operations act on all slots alike.
+
+An operation is declared once, by `Program.add_operation`: its inputs, its outputs, its hops and its code. Its position
+in the program is its step number. The cost of a program is the sum of the declared hops.
+"""
+
+import functools
+import math
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass, replace
+from typing import Any, Literal, TypeAlias
+
+import numpy as np
+
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.fields.field import Array, Field
+from coded_kmeans.mpc.runtime.cost import Cost, Hop, add_hops
+from coded_kmeans.mpc.runtime.deal import Deal
+from coded_kmeans.mpc.runtime.session import Session, Step
+
+Shape: TypeAlias = tuple[int, ...]
+Runner: TypeAlias = Callable[..., Awaitable[Sequence[Array | None]]]
+"""Takes the session, the step and this worker's shares of each input. Returns its shares of each output.
+
+None stands for shares that the worker does not hold, as in the other group of a transfer.
+"""
+OperationKind: TypeAlias = Literal["effect", "function", "product"]
+"""A function may run twice, with the same result. A product is a function that multiplies two of its inputs."""
+
+
+@dataclass(frozen=True, eq=False)
+class Sharing:
+    """An array of polynomials over `field` of at most `degree`. Operators append local operations to `program`."""
+
+    program: "Program"
+    field: Field
+    degree: int
+    shape: Shape
+
+    def __post_init__(self) -> None:
+        if self.degree > self.program.group.product_degree:
+            raise ValueError(f"degree {self.degree} exceeds {self.program.group.product_degree}: reshare a factor")
+
+    @property
+    def size(self) -> int:
+        """The number of polynomials."""
+        return math.prod(self.shape)
+
+    def derive(self, **changes: Any) -> "Sharing":
+        """Return a new sharing of this type, with `changes` to its attributes, to be an operation's output."""
+        return replace(self, **changes)
+
+    def __len__(self) -> int:
+        return self.shape[0]
+
+    def __getitem__(self, index: Any) -> "Sharing":
+        return rearrange(lambda shares: shares[index], self)
+
+    def reshape(self, *shape: int) -> "Sharing":
+        """As `numpy.ndarray.reshape`."""
+        return rearrange(lambda shares: shares.reshape(shape), self)
+
+    def swap_axes(self, first: int, second: int) -> "Sharing":
+        """As `numpy.ndarray.swapaxes`."""
+        return rearrange(lambda shares: shares.swapaxes(first, second), self)
+
+    def sum(self, axis: int) -> "Sharing":
+        """Add the polynomials along `axis`. Slots are not added."""
+        shape = self.shape[:axis] + self.shape[axis + 1 :]
+        return compute(lambda shares: self.field.sum(shares, axis), self, shape=shape)
+
+    def _combine(self, kernel: Callable[..., Array], other: "Sharing | int", is_product: bool = False) -> "Sharing":
+        if isinstance(other, int):
+            return compute(lambda shares: kernel(shares, other), self, shape=self.shape)
+        return compute(kernel, self, other, shape=np.broadcast_shapes(self.shape, other.shape), is_product=is_product)
+
+    def __add__(self, other: "Sharing | int") -> "Sharing":
+        return self._combine(self.field.add, other)
+
+    def __sub__(self, other: "Sharing | int") -> "Sharing":
+        return self._combine(self.field.subtract, other)
+
+    def __rsub__(self, other: int) -> "Sharing":
+        return self._combine(lambda shares, value: self.field.subtract(value, shares), other)
+
+    def __mul__(self, other: "Sharing | int") -> "Sharing":
+        """Multiply slot by slot. Degrees add, and the high coefficients of a product depend on the data."""
+        return self._combine(self.field.multiply, other, is_product=True)
+
+    def __matmul__(self, other: "Sharing") -> "Sharing":
+        return compute(self.field.matmul, self, other, shape=(len(self), other.shape[1]), is_product=True)
+
+
+@dataclass(frozen=True)
+class Operation:
+    """One step of a program."""
+
+    stage: str
+    kind: OperationKind
+    run: Runner
+    inputs: Sequence[Sharing]
+    outputs: Sequence[Sharing]
+    hops: Sequence[Hop]
+
+
+class Program:
+    """Built from public parameters only, and run at most once, because it owns its dealt randomness."""
+
+    def __init__(self, group: GroupParameters) -> None:
+        self.group = group
+        self.deal = Deal(group)
+        self.operations: list[Operation] = []
+        self.outputs: dict[str, Sharing] = {}
+        """The results, by the name under which they are stored."""
+        self.stage = "read"
+        """The label, in metrics and errors, of the operations that are added next."""
+
+    def add_operation(
+        self,
+        run: Runner,
+        inputs: Sequence[Sharing],
+        outputs: Sequence[Sharing],
+        hops: Sequence[Hop] = (),
+        kind: OperationKind = "effect",
+    ) -> None:
+        """Append an operation that computes the new sharings `outputs` from `inputs`, and sends `hops`."""
+        self.operations.append(Operation(self.stage, kind, run, inputs, outputs, hops))
+
+    def read_objects(self, names: Sequence[str], field: Field, shape: Shape, is_required: bool = True) -> Sharing:
+        """Return the stored degree-D objects `names`, joined along the last axis of `shape`.
+
+        Unless they are required, a worker that lacks one holds no shares of the result.
+        """
+
+        async def run(session: Session, _: Step) -> list[Array | None]:
+            parts = []
+            for name in names:
+                if (data := await session.channel.read_object(name, is_required)) is None:
+                    return [None]
+                parts.append(np.frombuffer(data, field.dtype).reshape(*shape[:-1], -1))
+            return [
+                await session.channel.compute(lambda: np.concatenate(parts, -1), sum(part.nbytes for part in parts))
+            ]
+
+        self.add_operation(run, [], [output := Sharing(self, field, self.group.degree, shape)], kind="function")
+        return output
+
+    def predict_cost(self) -> Cost:
+        """Return one worker's traffic in the deal and in all operations."""
+        hops = [hop for operation in self.operations for hop in operation.hops]
+        return add_hops(self.deal.list_hops() + hops, hop_count=1 + len(hops))
+
+
+def compute(kernel: Callable[..., Array], *inputs: Sharing, shape: Shape, is_product: bool = False) -> Sharing:
+    """Return `kernel` of each worker's shares of `inputs`, which have one field.
+
+    `kernel` must be affine, or with `is_product` bilinear in two inputs, and must not modify its arguments.
+    """
+    if len({each.field for each in inputs}) > 1:
+        raise ValueError("the inputs of a local operation must have one field")
+
+    async def run(session: Session, _: Step, *shares: Any) -> list[Array | None]:
+        if any(each is None for each in shares):
+            return [None]
+        return [await session.channel.compute(functools.partial(kernel, *shares), sum(each.nbytes for each in shares))]
+
+    degrees = sorted(each.degree for each in inputs)
+    output = inputs[0].derive(degree=sum(degrees[-2:]) if is_product else degrees[-1], shape=shape)
+    output.program.add_operation(run, inputs, [output], kind="product" if is_product else "function")
+    return output
+
+
+def rearrange(function: Callable[..., Array], *inputs: Sharing) -> Sharing:
+    """As `compute`, for a `function` that only moves or repeats elements, or adds zeros of their dtype."""
+    return compute(function, *inputs, shape=function(*(np.empty(each.shape, []) for each in inputs)).shape)
+
+
+def concatenate(inputs: Sequence[Sharing], axis: int = 0) -> Sharing:
+    """As `numpy.concatenate`."""
+    return rearrange(lambda *shares: np.concatenate(shares, axis), *inputs)
+
+
+def pad_rows(values: Sharing, width: int, row_count: int = 0) -> Sharing:
+    """Return the flat `values` in rows of `width`, padded with zeros to whole rows and to at least `row_count`."""
+    padding_count = max(-values.size % width, row_count * width - values.size)
+    return rearrange(lambda shares: np.append(shares, np.zeros(padding_count, shares.dtype)).reshape(-1, width), values)

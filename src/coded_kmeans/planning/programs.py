@@ -1,0 +1,115 @@
+"""The program of each kind of task. Workers run it, and the planner takes its cost from it.
+
+Every output is checked against the other workers' shares before it is stored.
+"""
+
+import functools
+import itertools
+from collections.abc import Callable, Iterable, Sequence
+from typing import TypeAlias
+
+from coded_kmeans.api.objects import ObjectKind
+from coded_kmeans.api.tasks import AssignTask, RepairTask, Task, TransferTask, UpdateTask, ValidateTask
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.fields.binary import BINARY_FIELD
+from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.lloyd.assignment import assign_labels, sum_clusters
+from coded_kmeans.lloyd.layout import ShareKind, ShareLayout
+from coded_kmeans.lloyd.update import build_release, update_centers
+from coded_kmeans.lloyd.validation import validate_rows
+from coded_kmeans.mpc.primitives.opening import sample_check_masks, verify_shares
+from coded_kmeans.mpc.primitives.repair import repair_shares, restrict_shares
+from coded_kmeans.mpc.primitives.reshare import transfer
+from coded_kmeans.mpc.primitives.sources import encode_constant
+from coded_kmeans.mpc.runtime.program import Program, Sharing, concatenate
+
+Outputs: TypeAlias = dict[ObjectKind, Sharing]
+CHECK_STAGE = "result check"
+
+
+def _read_sum(program: Program, layout: ShareLayout, kind: ShareKind, names: Iterable[str]) -> Sharing:
+    objects = [program.read_objects([name], *layout.get_format(kind)) for name in names]
+    return functools.reduce(Sharing.__add__, objects)
+
+
+def _split_columns(values: Sharing, widths: Sequence[int]) -> list[Sharing]:
+    return [values[..., start:end] for start, end in itertools.pairwise(itertools.accumulate(widths, initial=0))]
+
+
+def _add_assignment(program: Program, task: AssignTask) -> Outputs:
+    layout = ShareLayout(program.group, task.parameters)
+    centers = _read_sum(program, layout, "centers", [task.centers])
+    rows = program.read_objects(task.segments, *layout.get_format("rows", task.block_count))
+    labels = assign_labels(rows, centers, task.parameters)
+    outputs: Outputs = {"labels": labels} if task.needs_labels else {}
+    if task.needs_totals:
+        outputs["totals"] = sum_clusters(rows, labels, task.parameters)
+    program.stage = CHECK_STAGE
+    for values in outputs.values():
+        verify_shares([values])
+    return outputs
+
+
+def _add_update(program: Program, task: UpdateTask) -> Outputs:
+    layout = ShareLayout(program.group, task.parameters)
+    totals = _read_sum(program, layout, "totals", task.totals)
+    centers = _read_sum(program, layout, "centers", [task.centers])
+    if task.release:
+        flags = _read_sum(program, layout, "release", [task.release])[:, -1:]
+    else:
+        flags = encode_constant(program, PRIME_FIELD, 0, len(centers), 1)
+    centers, flags = update_centers(totals, centers, flags, task.parameters, task.row_count, task.minimum_release_size)
+    release = build_release(centers, flags)
+    program.stage = CHECK_STAGE
+    verify_shares([centers, release])
+    return {"centers": centers, "release": release}
+
+
+def _add_transfer(program: Program, task: TransferTask) -> Outputs:
+    """The receiving group deals nothing, so the masks of its check travel with the values."""
+    layout = ShareLayout(program.group, task.parameters)
+    parts = [_read_sum(program, layout, part.kind, part.inputs) for part in task.parts]
+    program.stage = "reshare"
+    sent = [*(values.reshape(-1) for values in parts), sample_check_masks(parts[0])]
+    *received, masks = _split_columns(transfer(concatenate(sent)), [len(values) for values in sent])
+    program.stage = CHECK_STAGE
+    verify_shares(received, masks)
+    return {part.kind: values for part, values in zip(task.parts, received, strict=True)}
+
+
+def _add_repair(program: Program, task: RepairTask) -> dict[str, Sharing]:
+    field, widths = BINARY_FIELD if task.is_binary else PRIME_FIELD, list(task.element_counts.values())
+    values = program.read_objects(list(task.element_counts), field, (sum(widths),), is_required=False)
+    program.stage = "exchange"
+    values = repair_shares(values, task.targets)
+    program.stage = CHECK_STAGE
+    verify_shares([values])
+    return dict(zip(task.element_counts, _split_columns(restrict_shares(values, task.targets), widths), strict=True))
+
+
+def _add_validation(program: Program, task: ValidateTask) -> dict[str, Sharing]:
+    layout = ShareLayout(program.group, task.parameters)
+    block_counts = [layout.count_blocks(row_count) for row_count in task.row_counts]
+    rows = program.read_objects(task.inputs, *layout.get_format("rows", sum(block_counts)))
+    validate_rows(rows, layout, task.row_counts)
+    widths = [layout.get_format("rows", block_count).shape[1] for block_count in block_counts]
+    return dict(zip(task.outputs, _split_columns(rows, widths), strict=True))
+
+
+def build_program(group: GroupParameters, task: Task, format_name: Callable[[ObjectKind], str] = str) -> Program:
+    """Return the program of `task`. `format_name` gives the object name of each output that the task does not name."""
+    program = Program(group)
+    outputs: Outputs = {}
+    match task:
+        case AssignTask():
+            outputs = _add_assignment(program, task)
+        case UpdateTask():
+            outputs = _add_update(program, task)
+        case TransferTask():
+            outputs = _add_transfer(program, task)
+        case RepairTask():
+            program.outputs = _add_repair(program, task)
+        case ValidateTask():
+            program.outputs = _add_validation(program, task)
+    program.outputs |= {format_name(kind): values for kind, values in outputs.items()}
+    return program
