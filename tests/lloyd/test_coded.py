@@ -1,55 +1,44 @@
 """Whole iterations on the in-memory network, where each receiver hears another quorum, against the reference."""
 
-import random
 from dataclasses import replace
-from functools import partial
 
 import numpy as np
 import pytest
 from hypothesis import given, settings, strategies
 
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.lloyd.assignment import AssignmentPass
-from coded_kmeans.lloyd.layout import ShareLayout, encode_centers, encode_rows
-from coded_kmeans.lloyd.quantization import quantize_rows
-from coded_kmeans.lloyd.update import CenterUpdate
+from coded_kmeans.lloyd.layout import WITHHELD, encode_centers
+from coded_kmeans.lloyd.reference import Reference
 from coded_kmeans.mpc.runtime.session import ProtocolError
 from tests.support.lloyd_cases import EDGE_CASES, create_integer_case, create_random_case
-from tests.support.protocol import ALL_FAULTS, Network
+from tests.support.protocol import ALL_FAULTS
 from tests.support.sharing import SEEDS, draw_groups
+from tests.support.tasks import TaskRunner
 
-GROUP = GroupParameters(6, 1, 1)
+GROUP = GroupParameters(8, 1, 1, 2)
 
 
 def check_case(group, case, seed=0, faults=ALL_FAULTS):
-    parameters, seeds = case.job.parameters, random.Random(seed)
-    layout = ShareLayout(group, parameters)
-    segments = [encode_rows(quantize_rows(rows, parameters, "rows"), group) for rows in case.holder_rows]
-    rows = np.concatenate([shares.reshape(group.size, parameters.feature_count + 1, -1) for shares in segments], axis=2)
-    block_counts = [layout.count_blocks(len(rows)) for rows in case.holder_rows]
-    centers = encode_centers(quantize_rows(case.job.initial_centers, parameters, "centers"), group)
-    centers = centers.reshape(group.size, parameters.cluster_count, -1)
-
-    def run_operation(build_operation, *inputs):
-        return Network(group, seeds.random(), faults).run_operation(build_operation, *inputs)
-
-    def run_pass(needs_totals):
-        build = partial(AssignmentPass, parameters=parameters, block_count=sum(block_counts), needs_totals=needs_totals)
-        results = run_operation(build, rows, centers)
-        return ({position: result[index] for position, result in results.items()} for index in range(2))
-
-    _, totals = run_pass(needs_totals=True)
-    build_update = partial(CenterUpdate, parameters=parameters, row_count=sum(map(len, case.holder_rows)))
-    for iteration, (expected_centers, _, expected_labels) in enumerate(case.compute_expected_iterations(), 1):
-        centers = run_operation(build_update, totals, centers)
-        center_shares = {position: shares.tobytes() for position, shares in centers.items()}
-        np.testing.assert_array_equal(layout.decode_centers(center_shares), expected_centers)
-        labels, totals = run_pass(needs_totals=iteration < parameters.iteration_count)
+    """Return the released centers of each iteration."""
+    parameters, row_counts = case.job.parameters, list(map(len, case.holder_rows))
+    runner, reference = TaskRunner(group, parameters, seed, faults), Reference(parameters, case.job.initial_centers)
+    segments, centers = runner.store_case(case)
+    names, releases = {"centers": centers, "release": None} | runner.run_pass(segments, centers), []
+    for iteration in range(1, parameters.iteration_count + 1):
+        reference.run_iteration(case.holder_rows)
+        release_size = parameters.get_release_size(len(row_counts))
+        names |= runner.run_update(names["totals"], names["centers"], names["release"], sum(row_counts), release_size)
+        np.testing.assert_array_equal(
+            runner.layout.decode_centers(runner.objects[names["centers"]]), reference.quantized_centers
+        )
+        releases.append(runner.layout.decode_release(runner.objects[names["release"]]))
+        np.testing.assert_array_equal(releases[-1], reference.released_quantized_centers)
+        assert not runner.layout.decode_centers(runner.objects[names["release"]])[reference.is_withheld, :-1].any()
+        names |= runner.run_pass(segments, names["centers"], needs_totals=iteration < parameters.iteration_count)
         if parameters.label_bits:
-            decoded = layout.decode_labels({key: shares.tobytes() for key, shares in labels.items()})
-            starts = np.cumsum([0, *block_counts]) * group.block_row_count
-            for start, expected in zip(starts, expected_labels, strict=False):
-                np.testing.assert_array_equal(decoded[start:][: len(expected)], expected)
+            expected_labels = [reference.assign(rows) for rows in case.holder_rows]
+            np.testing.assert_equal(runner.decode_labels(names["labels"], row_counts), expected_labels)
+    return releases
 
 
 @pytest.mark.parametrize("name", EDGE_CASES)
@@ -87,7 +76,7 @@ def test_widest_scores_that_fit_the_field():
 
 def test_stopped_workers():
     faults = replace(ALL_FAULTS, stopped_positions=frozenset({0, 5}))
-    check_case(GroupParameters(11, 3, 2), create_random_case(precision_bits=6, iteration_count=1), faults=faults)
+    check_case(GroupParameters(13, 3, 2, 2), create_random_case(precision_bits=6, iteration_count=1), faults=faults)
 
 
 @settings(max_examples=20, deadline=None)
@@ -112,7 +101,32 @@ def test_random_job(group, cluster_count, feature_count, precision_bits, row_cou
 @pytest.mark.parametrize("counts", [(4, 5), (6, 5), (0, 0)])
 def test_count_check_rejects_missing_or_repeated_rows(counts):
     parameters = create_random_case(cluster_count=2, feature_count=1).job.parameters
-    totals = encode_centers(np.column_stack([(7, 9), counts]), GROUP).reshape(GROUP.size, 2, 2)
-    centers = encode_centers(np.array([1, 2]), GROUP).reshape(GROUP.size, 2, 1)
+    runner = TaskRunner(GROUP, parameters)
+    totals = runner.store_shares(encode_centers(np.column_stack([(7, 9), counts]), GROUP))
     with pytest.raises(ProtocolError, match="10 rows"):
-        Network(GROUP).run_operation(partial(CenterUpdate, parameters=parameters, row_count=10), totals, centers)
+        runner.run_update(totals, runner.store_shares(encode_centers(np.array([1, 2]), GROUP)), None, row_count=10)
+
+
+@pytest.mark.parametrize("release_size", [1, 2, 3, 5, 10**6])
+def test_centers_of_small_clusters_are_withheld(release_size):
+    """The clusters have 0 to 4 rows. The empty one keeps its public initial center."""
+    centers = np.arange(5) * 50
+    rows = np.repeat(centers + 7, range(5))
+    (release,) = check_case(GROUP, create_integer_case(rows[:, None], centers[:, None], 8, 1, 1, release_size))
+    assert release.ravel().tolist() == [0] + [
+        WITHHELD if size < release_size else 50 * size + 7 for size in range(1, 5)
+    ]
+
+
+def test_flag_is_inherited_by_a_cluster_that_keeps_its_center():
+    """Cluster 1 has two rows in the first pass and none later."""
+    case = create_integer_case([[9], [9], [9], [11], [29], [31], [31], [31]], [[0], [20], [40]], 8, 3, 1, 3)
+    assert [release.ravel().tolist() for release in check_case(GROUP, case)] == [
+        [9, WITHHELD, 31],
+        *[[10, WITHHELD, 31]] * 2,
+    ]
+
+
+def test_flag_is_cleared_when_the_cluster_grows():
+    case = create_integer_case([[0], [0], [0], [0], [90], [110]], [[0], [200]], 8)
+    assert [release.ravel().tolist() for release in check_case(GROUP, case)] == [[18, WITHHELD], [0, 100]]

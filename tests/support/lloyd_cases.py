@@ -24,7 +24,9 @@ class Case:
         return iterations
 
 
-def create_integer_case(rows, centers, precision_bits, iteration_count=2, minimum_cluster_size=1):
+def create_integer_case(
+    rows, centers, precision_bits, iteration_count=2, minimum_cluster_size=1, minimum_release_size=None
+):
     """Return a case whose quantization step is 1. The first of its three holders has one row."""
     job = JobSpec.create(
         initial_centers=centers,
@@ -33,6 +35,7 @@ def create_integer_case(rows, centers, precision_bits, iteration_count=2, minimu
         precision_bits=precision_bits,
         iteration_count=iteration_count,
         minimum_cluster_size=minimum_cluster_size,
+        minimum_release_size=minimum_release_size,
     )
     return Case(job, np.split(np.array(rows, np.float64), [1, max(len(rows) // 4, 2)]))
 

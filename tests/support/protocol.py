@@ -6,14 +6,18 @@ import random
 import selectors
 from dataclasses import dataclass, replace
 from types import SimpleNamespace
+from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
+from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
-from coded_kmeans.mpc.preprocessing import Preprocessing
-from coded_kmeans.mpc.reshare import Transfer
+from coded_kmeans.mpc.conversion.pivot_agreement import PivotAssignment, PivotDecision
+from coded_kmeans.mpc.runtime.execution import run_program
+from coded_kmeans.mpc.runtime.program import Program, Sharing
 from coded_kmeans.mpc.runtime.arbiter import Arbiter
-from coded_kmeans.mpc.runtime.messages import PivotAssignment, PivotDecision, build_mask
+from coded_kmeans.mpc.runtime.messages import build_mask
 from coded_kmeans.mpc.runtime.session import Session
 from coded_kmeans.worker.pair_keys import PairKeys
 
@@ -22,9 +26,10 @@ ARBITER_PERIOD_SECONDS = 0.005
 LATE_DELIVERY_SECONDS = 0.3
 TIMEOUT_SECONDS = 600.0
 OPERATION_STAGE = "operation"
-"""The stage after the deal, until the program enters one of its own."""
+"""The stage of a program's operations, until it names one of its own."""
 LOSS_TOLERANT_STAGES = frozenset(
     [OPERATION_STAGE, "scores", "adders", "argmin", "one-hot", "sums", "count check", "division", "exchange"]
+    + ["release", "result check", "degree check", "verdict"]
 )
 """Stages without an agreement. In the others a worker needs every agreed deal, so a dropped message arrives late."""
 
@@ -102,7 +107,10 @@ class _MemoryChannel:
         pass
 
     async def compute(self, kernel, byte_count):
-        return kernel()
+        return self._network.run_kernel(self._position, kernel)
+
+    async def read_object(self, name, is_required):
+        return self._network.objects[name].get(self._position)
 
 
 class Network:
@@ -110,7 +118,8 @@ class Network:
 
     `intercept_message(message)` returns the payload to deliver, or None to drop it. `on_decision(decision)` runs before
     a decision is broadcast. `should_suspend(message)` suspends the sender's output from that message on, and the
-    attempt ends once every worker has finished or is suspended.
+    attempt ends once every worker has finished or is suspended. `run_kernel(position, kernel)` runs a local computation.
+    `objects[name][position]` is a stored share.
     """
 
     def __init__(self, group, seed=0, faults=NO_FAULTS, group_count=1):
@@ -123,6 +132,8 @@ class Network:
         self.intercept_message = lambda message: message.payload
         self.on_decision = lambda decision: None
         self.should_suspend = lambda message: False
+        self.run_kernel = lambda position, kernel: kernel()
+        self.objects = {}
         self._random = random.Random(seed)
         self._arbiter = Arbiter(group)
         self._sessions, self._contexts, self._results = {}, {}, {}
@@ -132,7 +143,7 @@ class Network:
         self._control_times = {}
 
     def run(self, build_program):
-        """Return each worker's result by position. `build_program(preprocessing)` returns `async program(session)`."""
+        """Return each worker's outputs by position and name. `build_program(group)` returns a Program."""
         with asyncio.Runner(loop_factory=_VirtualLoop) as runner:
             try:
                 runner.run(self._run_attempt(build_program))
@@ -140,8 +151,10 @@ class Network:
                 raise errors.exceptions[0] from None
         return dict(sorted(self._results.items()))
 
-    def run_operation(self, build_operation, *inputs):
-        return self.run(bind_operation(build_operation, *inputs))
+    def run_function(self, function, *inputs):
+        """Return the shares of `function(*sharings)` by position, for the workers that hold them."""
+        results = self.run(bind_function(function, *inputs))
+        return {position: outputs["0"] for position, outputs in results.items() if outputs}
 
     def send_message(self, message):
         if message.sender in self._suspended_positions or self.should_suspend(message):
@@ -228,13 +241,8 @@ class Network:
                 self._schedule(delay, position, self._deliver_decision, session, decision)
 
     async def _run_worker(self, session, build_program):
-        preprocessing = Preprocessing(self.group)
-        program = build_program(preprocessing)
-        await preprocessing.run(session, self.faults.late_positions)
-        session.enter_stage(OPERATION_STAGE)
-        result = await program(session)
-        session.check_surplus_answers()
-        self._results[session.position] = result
+        outputs = await run_program(build_program(self.group), session, self.faults.late_positions)
+        self._results[session.position] = {name: output.shares for name, output in outputs.items()}
 
     def _list_pending_positions(self):
         return sorted(set(self.positions).difference(self.stopped_positions, self._suspended_positions, self._results))
@@ -263,26 +271,56 @@ class Network:
                 task.cancel()
 
 
-def bind_operation(build_operation, *inputs):
-    """Return the builder of the program `operation.run(session, *shares)` for `inputs` of shares[worker, ...]."""
+class Input(NamedTuple):
+    """shares[worker][...] of polynomials of `degree`. A worker's entry is None if it holds no shares."""
 
-    def build_program(preprocessing):
-        operation = build_operation(preprocessing)
-        return lambda session: operation.run(session, *(shares[session.position] for shares in inputs))
+    shares: object
+    degree: int
+
+
+def add_input(program, values):
+    """Return the sharing of an Input, or of shares[worker, ...] of degree D."""
+    shares, degree = values if isinstance(values, Input) else (values, program.group.degree)
+    shares = [shares.get(index) for index in range(program.group.size)] if isinstance(shares, dict) else shares
+    example = next(each for each in shares if each is not None)
+
+    async def provide_shares(session, _):
+        return [shares[session.position] if session.position < len(shares) else None]
+
+    sharing = Sharing(program, BINARY_FIELD if example.dtype == np.uint8 else PRIME_FIELD, degree, example.shape)
+    program.add_operation(provide_shares, [], [sharing])
+    return sharing
+
+
+def bind_function(function, *inputs):
+    """Return the builder of a program whose outputs "0", "1", ... are the results of `function(*sharings)`."""
+
+    def build_program(group):
+        program = Program(group)
+        program.stage = OPERATION_STAGE
+        results = function(*[add_input(program, values) for values in inputs])
+        results = results if isinstance(results, tuple | list) else [] if results is None else [results]
+        program.outputs = {str(index): sharing for index, sharing in enumerate(results)}
+        return program
 
     return build_program
 
 
-def build_transfer(preprocessing, shares):
-    """Return the program that reshares F_p shares[worker, :] from the first group to the second."""
-    transfer = Transfer(preprocessing, PRIME_FIELD, shares.shape[1])
+def bind_coroutine(run, reserve=lambda program: ()):
+    """Return the builder of a program that runs `await run(session, step, *reserve(program))` and has no outputs."""
 
-    def run_transfer(session):
-        if session.position >= session.group.size:
-            return transfer.receive(session)
-        return transfer.send(session, shares[session.position])
+    def build_program(group):
+        program = Program(group)
+        program.stage, arguments = OPERATION_STAGE, reserve(program)
 
-    return run_transfer
+        async def run_operation(session, step):
+            await run(session, step, *arguments)
+            return []
+
+        program.add_operation(run_operation, [], [])
+        return program
+
+    return build_program
 
 
 def stop_first_pivot_owners(network, owner_count=1):

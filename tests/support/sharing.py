@@ -3,7 +3,7 @@
 import numpy as np
 from hypothesis import strategies
 
-from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
+from coded_kmeans.coding.group import LANE_COUNT, SURPLUS_COUNT, GroupParameters
 from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.coding.rmfe import EMBED, extract_lanes
 from coded_kmeans.fields.binary import BINARY_FIELD
@@ -16,7 +16,8 @@ SEEDS = strategies.integers(0, 2**32)
 def draw_groups(max_size, min_fault_threshold=0):
     """Return a strategy for every valid group of at most `max_size` workers."""
     groups = (
-        GroupParameters(size, privacy_threshold, fault_threshold)
+        GroupParameters(size, privacy_threshold, fault_threshold, surplus_count)
+        for surplus_count in range(SURPLUS_COUNT + 1)
         for size in range(3, max_size + 1)
         for privacy_threshold in range(1, size)
         for fault_threshold in range(min_fault_threshold, size)

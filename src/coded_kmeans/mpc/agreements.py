@@ -1,9 +1,16 @@
-"""The reports and decisions of all agreements, as the unions that a message decoder needs."""
+"""The reports and decisions of all agreements, as the unions that a message decoder needs.
 
-from typing import TypeAlias
+All other code handles them through their base classes.
+"""
+
+from typing import TYPE_CHECKING, TypeAlias
 
 from coded_kmeans.mpc.conversion.pivot_agreement import PivotAssignment, PivotDecision, PivotReport
-from coded_kmeans.mpc.runtime.messages import DealDecision, DealReport
+from coded_kmeans.mpc.runtime.messages import DealDecision, DealReport, Decision, Report
 
-AnyReport: TypeAlias = DealReport | PivotReport
-AnyDecision: TypeAlias = DealDecision | PivotAssignment | PivotDecision
+if TYPE_CHECKING:
+    AnyReport: TypeAlias = Report
+    AnyDecision: TypeAlias = Decision
+else:
+    AnyReport = DealReport | PivotReport
+    AnyDecision = DealDecision | PivotAssignment | PivotDecision

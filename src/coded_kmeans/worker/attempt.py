@@ -7,7 +7,7 @@ import hashlib
 import logging
 from collections import defaultdict
 from collections.abc import Callable, Iterable
-from typing import TypeVar, cast
+from typing import TypeVar
 
 import msgspec
 
@@ -17,7 +17,6 @@ from coded_kmeans.api.objects import format_object_name
 from coded_kmeans.api.worker_requests import StageMetrics
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.lloyd.validation import InvalidUploadError
-from coded_kmeans.mpc.agreements import AnyReport
 from coded_kmeans.mpc.runtime.execution import Output, compute_checksum, run_program
 from coded_kmeans.mpc.runtime.messages import Report
 from coded_kmeans.mpc.runtime.session import Payload, ProtocolError, Session
@@ -125,7 +124,7 @@ class WorkerAttempt:
 
     def _flush_report(self, step_index: int) -> None:
         if report := self._delayed_reports.pop(step_index, None):
-            self._notify(Reported(self.plan.attempt_id, cast(AnyReport, report)))
+            self._notify(Reported(self.plan.attempt_id, report))
 
     def enter_stage(self, stage: str) -> None:
         self._end_stage()
