@@ -39,11 +39,25 @@ def format_object_name(job_id: str, kind: ObjectKind, suffix: str | int) -> str:
 def format_uploaded_name(
     job_id: str, kind: ObjectKind, owner: Identity, key: str, byte_count: int, encoding_id: str
 ) -> str:
-    """Return the name of a client's object.
+    """Return the name of initial centers or of a validated segment.
 
     It is bound to `owner` and `byte_count`, so no client can write or claim another's, or commit one of the wrong size.
     """
     return format_object_name(job_id, kind, f"{compute_token(*owner, key, byte_count)}-{encoding_id}")
+
+
+def format_staged_prefix(holder: str) -> str:
+    """Return the part that follows the job id in the names of all staged objects of `holder`."""
+    return format_object_name("", "upload", f"{compute_token(holder)}-")
+
+
+def format_staged_name(job_id: str, holder: str, byte_count: int, key: str, encoding_id: str) -> str:
+    """Return the name of a segment that awaits validation. A worker derives each holder's disk use from such names."""
+    return f"{job_id}{format_staged_prefix(holder)}{byte_count}-{key}-{encoding_id}"
+
+
+def parse_staged_byte_count(name: str) -> int:
+    return int(name.split("-")[2])
 
 
 def list_suffixes(names: Iterable[str], job_id: str, kind: ObjectKind) -> list[str]:

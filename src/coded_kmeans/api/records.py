@@ -1,5 +1,6 @@
 """Stored records. The metadata store holds them, and workers keep copies of those that cannot be recomputed."""
 
+import functools
 import re
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -11,11 +12,13 @@ import msgspec
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.objects import compute_token, format_object_name, list_suffixes
 from coded_kmeans.api.requests import DEFAULT_WINDOW_SECONDS, Segment
+from coded_kmeans.api.upload_requests import BeginUpload
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.parameters import JobParameters
 
-RECORD_FORMAT_VERSION = 1
+RECORD_FORMAT_VERSION = 2
+"""Version 1 lacks fields that have defaults here. A reader of version 1 would ignore them and misread the shares."""
 CLUSTER_SCOPE = "cluster"
 """Takes the job id's position in the names of placements, tombstones and revocations."""
 _RECORD_NAME_PATTERN = re.compile(
@@ -31,6 +34,12 @@ class Withdrawal(msgspec.Struct, frozen=True):
     holder: str
     fingerprint: str
     row_count: int
+    is_superseded: bool = False
+    """The upload's shares were lost, and its holder has stored the same rows again."""
+
+    @classmethod
+    def create(cls, manifest: "Manifest", is_superseded: bool = False) -> "Withdrawal":
+        return cls(manifest.upload_id, manifest.holder, manifest.fingerprint, manifest.row_count, is_superseded)
 
 
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -53,7 +62,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     sealed_at: float | None = None
     ended_at: float | None = None
     state_version: int = 0
-    """The number of times that the job has failed, been cancelled, been retried or had an upload withdrawn."""
+    """The number of times that the job has failed, been cancelled, been retried, been closed or lost an upload."""
     name: str | None = None
     required_holders: tuple[str, ...] = ()
     withdrawals: tuple[Withdrawal, ...] = ()
@@ -63,6 +72,20 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The `sequence` of each upload whose shares may have failed the job. Upload names are not public."""
     surplus_count: int = 0
     """E, which fixes the degree and the slot count of all the job's shares."""
+    is_closed: bool = False
+    """The cutoff or a seal request has come during validations. The job is sealed when they have ended."""
+
+    @property
+    def accepts_uploads(self) -> bool:
+        return self.state == "open" and not self.is_closed
+
+    def describe_closure(self) -> str:
+        """Return why the job accepts no uploads."""
+        return "sealed" if self.state == "open" or self.sealed_at is not None else self.state
+
+    def add_withdrawal(self, withdrawal: Withdrawal) -> "JobRecord":
+        withdrawals = (*self.withdrawals, withdrawal)
+        return msgspec.structs.replace(self, withdrawals=withdrawals, state_version=self.state_version + 1)
 
     def get_layout(self, cluster: ClusterConfig) -> ShareLayout:
         return ShareLayout(cluster.get_group(self.surplus_count), self.parameters)
@@ -72,7 +95,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         return {withdrawal.upload_id for withdrawal in self.withdrawals}
 
 
-class Manifest(msgspec.Struct, frozen=True, kw_only=True):
+class Manifest(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     """An acknowledged upload."""
 
     holder: str
@@ -80,16 +103,16 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     sequence: int
     fingerprint: str
     segments: tuple[Segment, ...]
-    receipts: tuple[bytes, ...]
     version: int = 0
     """The number of withdrawn uploads that had the same holder and name."""
     column_digest: str | None = None
+    content_digest: str | None = None
 
-    @property
+    @functools.cached_property
     def upload_id(self) -> str:
         return compute_upload_id(self.holder, self.name, self.version)
 
-    @property
+    @functools.cached_property
     def row_count(self) -> int:
         return sum(segment.row_count for segment in self.segments)
 
@@ -133,8 +156,8 @@ def list_missing_holders(job: JobRecord, manifests: Iterable[Manifest]) -> tuple
     return tuple(holder for holder in job.required_holders if holder not in holders)
 
 
-def find_column_digest(manifests: Iterable[Manifest]) -> str | None:
-    return next((manifest.column_digest for manifest in manifests if manifest.column_digest), None)
+def find_column_digest(uploads: Iterable[Manifest | BeginUpload]) -> str | None:
+    return next((upload.column_digest for upload in uploads if upload.column_digest), None)
 
 
 def check_column_digest(source_name: str, column_digest: str | None, expected_digest: str | None) -> None:
@@ -202,6 +225,8 @@ def encode_record(record: object) -> bytes:
 
 
 def decode_record(data: bytes | memoryview, record_type: type[Record]) -> Record:
-    if data[0] != RECORD_FORMAT_VERSION:
-        raise CodedKMeansError(f"a record has format version {data[0]}; this release reads {RECORD_FORMAT_VERSION}")
+    if not 1 <= data[0] <= RECORD_FORMAT_VERSION:
+        raise CodedKMeansError(
+            f"a record has format version {data[0]}; this release reads 1 to {RECORD_FORMAT_VERSION}"
+        )
     return msgspec.msgpack.decode(data[1:], type=record_type)

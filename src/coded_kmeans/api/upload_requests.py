@@ -1,11 +1,12 @@
 """A holder's requests to a coordinator about its uploads, and their responses."""
 
-from typing import Annotated, TypeAlias
+from typing import Annotated, Literal, TypeAlias
 
 import msgspec
 
 from coded_kmeans.api.messages import Encoding, Groups, Message
 from coded_kmeans.api.objects import JobId, Token
+from coded_kmeans.lloyd.parameters import JobParameters
 
 Name: TypeAlias = Annotated[str, msgspec.Meta(min_length=1, max_length=255)]
 
@@ -19,8 +20,20 @@ class UploadReceipt(Message, frozen=True):
     """Set by the uploading client in its return value. It is never sent to the service."""
 
 
+class GetUploadSettings(Message, frozen=True):
+    """Answered by UploadSettings, whose size does not depend on the job's uploads."""
+
+    job_id: JobId
+
+
+class UploadSettings(Message, frozen=True):
+    parameters: JobParameters
+    surplus_count: int
+    withdrawal_count: int
+
+
 class BeginUpload(Message, frozen=True):
-    """Answered by the stored UploadReceipt if there is one, else by UploadPlan. RefusedError if the job is closed."""
+    """Answered by the stored UploadReceipt unless its shares are lost, else by UploadPlan or RefusedError."""
 
     job_id: JobId
     name: Name
@@ -28,9 +41,12 @@ class BeginUpload(Message, frozen=True):
     fingerprint: Token
     """A MAC of job id, name and quantized rows under a key that only the holder has. It identifies a retry."""
     withdrawal_count: Annotated[int, msgspec.Meta(ge=0)] = 0
-    """From a JobStatus read at the start of the upload. A later withdrawal of `name` invalidates the request."""
+    """From UploadSettings read at the start of the upload. A later withdrawal of `name` invalidates the request."""
     column_digest: Token | None = None
     """Of the ordered column names, if the rows are from tables and the job has no `feature_names`."""
+    content_digest: Token | None = None
+    """As `fingerprint`, without the name. It shows only whether two uploads of a holder to a job have equal rows."""
+    allow_duplicate: bool = False
 
 
 class PlannedSegment(Message, frozen=True):
@@ -47,7 +63,7 @@ class UploadPlan(Message, frozen=True):
 
 
 class CommitUpload(Message, frozen=True):
-    """Answered by UploadReceipt, which is the acknowledgement, or by MissingSegments.
+    """Starts the validation. Answered by UploadReceipt (the acknowledgement), ValidationPending or MissingSegments.
 
     RefusedError and InvalidInputError mean that the upload is not part of the job.
     """
@@ -60,6 +76,13 @@ class MissingSegments(Message, frozen=True):
     """Nothing was committed: fewer than Q workers hold these segments, which must be encoded and stored again."""
 
     indexes: tuple[int, ...]
+
+
+class ValidationPending(Message, frozen=True):
+    """The upload is complete, so the job waits for its verdict. Repeat the request."""
+
+    blocked_indexes: tuple[int, ...]
+    """The segments that too few responsive workers hold. A repeated request may give them new encodings."""
 
 
 class ListUploads(Message, frozen=True):
@@ -75,9 +98,18 @@ class StoredUpload(Message, frozen=True):
     fingerprint: str
 
 
+class UnfinishedUpload(Message, frozen=True):
+    upload_id: str
+    holder: str
+    name: str
+    row_count: int
+    state: Literal["storing", "validating"]
+
+
 class UploadList(Message, frozen=True):
     uploads: tuple[StoredUpload, ...]
     """The caller's uploads, in the order of their acknowledgement."""
+    unfinished: tuple[UnfinishedUpload, ...] = ()
 
 
 class WithdrawUpload(Message, frozen=True):
@@ -87,4 +119,4 @@ class WithdrawUpload(Message, frozen=True):
     upload_id: Token
 
 
-UploadRequest: TypeAlias = BeginUpload | CommitUpload | ListUploads | WithdrawUpload
+UploadRequest: TypeAlias = GetUploadSettings | BeginUpload | CommitUpload | ListUploads | WithdrawUpload

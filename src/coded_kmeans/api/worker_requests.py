@@ -9,10 +9,10 @@ from coded_kmeans.api.objects import JobId, Token
 
 
 class StoreShare(Message, frozen=True):
-    """The payload is the share. Answered by Done once it is durable. Holders store rows, administrators centers."""
+    """The payload is the share. Answered by Done once it is durable. Holders stage rows, administrators centers."""
 
     job_id: JobId
-    kind: Literal["rows", "centers"]
+    kind: Literal["upload", "centers"]
     key: Token
     encoding_id: Token
     """Random, and new for every encoding: shares of two encodings must never mix."""

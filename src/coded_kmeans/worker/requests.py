@@ -10,7 +10,14 @@ import psutil
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.messages import Done, Message
-from coded_kmeans.api.objects import ObjectKind, format_uploaded_name, parse_object_name
+from coded_kmeans.api.objects import (
+    ObjectKind,
+    format_staged_name,
+    format_staged_prefix,
+    format_uploaded_name,
+    parse_object_name,
+    parse_staged_byte_count,
+)
 from coded_kmeans.api.records import Commit, Seal, decode_record, format_commit_name, list_batches
 from coded_kmeans.api.worker_requests import (
     GetMetrics,
@@ -27,6 +34,8 @@ from coded_kmeans.fields.prime import PRIME, PRIME_FIELD
 from coded_kmeans.net.interface import Buffer, Identity
 from coded_kmeans.worker.shares import ShareStore
 
+MAXIMUM_STAGED_COUNT = 2**14
+"""Objects per holder. The largest upload has 4,096."""
 _STARTED_AT = time.time()
 
 
@@ -42,7 +51,7 @@ class RequestHandler:
 
     async def handle_request(self, peer: Identity, request: WorkerRequest, payload: Buffer) -> tuple[Message, Buffer]:
         match peer.role, request:
-            case ("holder", StoreShare(kind="rows") as share) | ("admin", StoreShare(kind="centers") as share):
+            case ("holder", StoreShare(kind="upload") as share) | ("admin", StoreShare(kind="centers") as share):
                 await self._store_share(peer, share, payload)
                 return Done(), b""
             case "holder", ReadCenters(job_id, iteration):
@@ -60,11 +69,28 @@ class RequestHandler:
     async def _store_share(self, owner: Identity, request: StoreShare, payload: Buffer) -> None:
         if not payload or len(payload) % 8 or np.frombuffer(payload, PRIME_FIELD.dtype).max() >= PRIME:
             raise InvalidInputError(f"the payload of {len(payload)} bytes is not an array of 8-byte field elements")
-        name = format_uploaded_name(request.job_id, request.kind, owner, request.key, len(payload), request.encoding_id)
+        if request.kind == "upload":
+            name = format_staged_name(request.job_id, owner.name, len(payload), request.key, request.encoding_id)
+            self._check_quota(owner.name, name, len(payload))
+        else:
+            name = format_uploaded_name(
+                request.job_id, "centers", owner, request.key, len(payload), request.encoding_id
+            )
         try:
             await self._store.write(name, payload)
         except OSError as error:
             raise UnavailableError(f"the worker cannot store the share: {error.strerror}") from error
+
+    def _check_quota(self, holder: str, name: str, byte_count: int) -> None:
+        """A holder's staged objects may occupy as much disk as remains free. The coordinators limit validated rows."""
+        prefix = format_staged_prefix(holder)
+        sizes = [parse_staged_byte_count(each) for each in self._store.staged_names if prefix in each]
+        is_exceeded = len(sizes) >= MAXIMUM_STAGED_COUNT or sum(sizes) + 2 * byte_count > self._store.free_bytes
+        if is_exceeded and name not in self._store.staged_names:
+            raise UnavailableError(
+                f"holder {holder!r} has reached its limit on this worker: {len(sizes)} unvalidated shares of "
+                f"{sum(sizes)} bytes, with {self._store.free_bytes} bytes free"
+            )
 
     async def _read_object(self, name: str) -> memoryview:
         if (data := await self._store.read(name)) is None:

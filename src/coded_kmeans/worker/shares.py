@@ -21,6 +21,8 @@ class ShareStore:
     def __init__(self, objects: ObjectStore, on_change: Callable[[InventoryChange], None]) -> None:
         self._objects, self._on_change = objects, on_change
         self.names = set(objects.list_names())
+        self.staged_names = {name for name in self.names if "/upload-" in name}
+        """Includes the objects that are being written."""
         self.free_bytes = objects.get_free_bytes()
         self._added = asyncio.Event()
         self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
@@ -31,18 +33,28 @@ class ShareStore:
 
     def _record_missing(self, names: list[str]) -> None:
         self.names.difference_update(names)
+        self.staged_names.difference_update(names)
         self._on_change(InventoryChange(removed=names))
 
     async def _write_and_record(self, name: str, data: Buffer) -> None:
-        async with self._get_lock(name):
-            await asyncio.to_thread(self._objects.write, name, data)
-        self.names.add(name)
+        try:
+            async with self._get_lock(name):
+                await asyncio.to_thread(self._objects.write, name, data)
+            self.names.add(name)
+        finally:
+            if name not in self.names:
+                self.staged_names.discard(name)
+            elif "/upload-" in name:
+                self.staged_names.add(name)
         self._on_change(InventoryChange(added=[name]))
         self._added.set()
         self._added = asyncio.Event()
 
     async def write(self, name: str, data: Buffer) -> None:
         """Store `data` durably. The inventory learns of it even if the caller is cancelled."""
+        if "/upload-" in name:
+            self.staged_names.add(name)
+        self.free_bytes = max(self.free_bytes - len(data), 0)  # An estimate until the next scan.
         task = asyncio.create_task(self._write_and_record(name, data))
         task.add_done_callback(lambda _: task.cancelled() or task.exception())  # A cancelled caller retrieves no error.
         await asyncio.shield(task)

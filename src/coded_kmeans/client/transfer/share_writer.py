@@ -37,7 +37,7 @@ class StoredEncoding:
 class ShareWriter:
     """Background writes are tasks of `scope` and end with it."""
 
-    def __init__(self, session: Session, scope: TaskScope, job_id: str, kind: Literal["rows", "centers"]) -> None:
+    def __init__(self, session: Session, scope: TaskScope, job_id: str, kind: Literal["upload", "centers"]) -> None:
         self._session, self._scope = session, scope
         self._job_id, self._kind = job_id, kind
         self._pending_writes: dict[WorkerCall, asyncio.Task[None]] = {}

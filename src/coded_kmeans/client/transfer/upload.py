@@ -1,4 +1,4 @@
-"""The upload of one holder's rows: scan, plan, store the segments, commit."""
+"""The upload of one holder's rows: scan, plan, store the segments, and await their validation."""
 
 import asyncio
 import functools
@@ -7,15 +7,17 @@ from typing import Any
 import msgspec
 
 from coded_kmeans.api.messages import Encoding
-from coded_kmeans.api.requests import GetJobStatus, JobStatus
 from coded_kmeans.api.upload_requests import (
     BeginUpload,
     CommitUpload,
+    GetUploadSettings,
     MissingSegments,
     Name,
     PlannedSegment,
     UploadPlan,
     UploadReceipt,
+    UploadSettings,
+    ValidationPending,
 )
 from coded_kmeans.client.connections.session import ProgressCallback, Session
 from coded_kmeans.client.connections.task_scope import TaskScope
@@ -30,9 +32,11 @@ PIPELINE_BYTES = 1280 * 2**20
 """The memory for segments that do not have their quorum yet."""
 MAXIMUM_PIPELINE_DEPTH = 8
 MAXIMUM_COMMIT_ATTEMPTS = 4
+BLOCKED_SECONDS = 5.0
+"""How long a validation may lack the workers that hold a segment before the segment is stored again."""
 
 _BEGIN_RESPONSE_TYPE: Any = UploadReceipt | UploadPlan
-_COMMIT_RESPONSE_TYPE: Any = UploadReceipt | MissingSegments
+_COMMIT_RESPONSE_TYPE: Any = UploadReceipt | MissingSegments | ValidationPending
 
 
 async def upload_rows(
@@ -42,20 +46,31 @@ async def upload_rows(
     data: UploadData,
     name: str | None,
     on_progress: ProgressCallback,
+    allow_duplicate: bool = False,
 ) -> UploadReceipt:
     if name is None:
         name = get_default_name(data)
     if name is not None:
         _check_name(name)
-    status = await session.coordinator_pool.call(GetJobStatus(job_id), JobStatus)
-    sources = await asyncio.to_thread(open_sources, data, status.parameters.feature_names)
-    rows = await ScannedRows.scan_sources(sources, status.parameters)
+    settings = await session.coordinator_pool.call(GetUploadSettings(job_id), UploadSettings)
+    sources = await asyncio.to_thread(open_sources, data, settings.parameters.feature_names)
+    rows = await ScannedRows.scan_sources(sources, settings.parameters)
     if name is None:
         name = f"array-{compute_mac(fingerprint_key, 'name', job_id, rows.digests[-1])}"
     fingerprint = compute_fingerprint(fingerprint_key, job_id, name, rows.digests[-1])
-    column_digest = check_column_names(sources, status.parameters.feature_names)
-    request = BeginUpload(job_id, name, rows.row_count, fingerprint, status.withdrawal_count, column_digest)
-    layout = ShareLayout(session.cluster.get_group(status.surplus_count), status.parameters)
+    column_digest = check_column_names(sources, settings.parameters.feature_names)
+    content_digest = compute_mac(fingerprint_key, "content", job_id, rows.digests[-1])
+    request = BeginUpload(
+        job_id,
+        name,
+        rows.row_count,
+        fingerprint,
+        settings.withdrawal_count,
+        column_digest,
+        content_digest,
+        allow_duplicate,
+    )
+    layout = ShareLayout(session.cluster.get_group(settings.surplus_count), settings.parameters)
     receipt = await _Upload(session, layout, request, rows, on_progress).run()
     on_progress(rows.row_count, rows.row_count)
     return msgspec.structs.replace(receipt, clipped_value_count=rows.clipped_value_count)
@@ -82,9 +97,12 @@ class _Upload:
             if isinstance(plan, UploadReceipt):
                 return plan
             encodings = {segment.key: encodings.get(segment.key, segment.stored) for segment in plan.segments}
-            encodings |= await self._store_segments(plan, encodings)
-            commit = CommitUpload(self._request, tuple(filter(None, encodings.values())))
-            outcome: UploadReceipt | MissingSegments = await pool.call(commit, _COMMIT_RESPONSE_TYPE, fail_fast=False)
+            async with TaskScope() as write_scope:  # A worker that resumes during the validation still gets its shares.
+                writer = ShareWriter(self._session, write_scope, self._request.job_id, "upload")
+                encodings |= await self._store_segments(writer, plan, encodings)
+                outcome = await self._wait_for_verdict(
+                    CommitUpload(self._request, tuple(filter(None, encodings.values())))
+                )
             if isinstance(outcome, UploadReceipt):
                 return outcome
             encodings |= {plan.segments[index].key: None for index in outcome.indexes}
@@ -93,7 +111,23 @@ class _Upload:
             f"{self._session.group.quorum} workers hold some of its segments"
         )
 
-    async def _store_segments(self, plan: UploadPlan, encodings: dict[str, Encoding | None]) -> dict[str, Encoding]:
+    async def _wait_for_verdict(self, commit: CommitUpload) -> UploadReceipt | MissingSegments:
+        """Wait for as long as a coordinator answers that the validation is pending."""
+        loop, pool = asyncio.get_running_loop(), self._session.coordinator_pool
+        blocked_since: dict[int, float] = {}
+        while True:
+            outcome: UploadReceipt | MissingSegments | ValidationPending
+            outcome = await pool.call(commit, _COMMIT_RESPONSE_TYPE, fail_fast=False)
+            if not isinstance(outcome, ValidationPending):
+                return outcome
+            now = loop.time()
+            blocked_since = {index: blocked_since.get(index, now) for index in outcome.blocked_indexes}
+            if now > min(blocked_since.values(), default=now) + BLOCKED_SECONDS:
+                return MissingSegments(outcome.blocked_indexes)
+
+    async def _store_segments(
+        self, writer: ShareWriter, plan: UploadPlan, encodings: dict[str, Encoding | None]
+    ) -> dict[str, Encoding]:
         """Store the segments whose entry in `encodings` is None, and return their new encodings."""
         self._stored_row_count = sum(segment.row_count for segment in plan.segments if encodings[segment.key])
         self._on_progress(self._stored_row_count, self._rows.row_count)
@@ -108,8 +142,7 @@ class _Upload:
             self._stored_row_count += segment.row_count
             self._on_progress(self._stored_row_count, self._rows.row_count)
 
-        async with TaskScope() as write_scope, TaskScope() as pipeline:
-            writer = ShareWriter(self._session, write_scope, self._request.job_id, "rows")
+        async with TaskScope() as pipeline:
             planned_segments = iter(plan.segments)
             while (quantized_rows := await asyncio.to_thread(lambda: next(segment_rows, None))) is not None:
                 segment = next(planned_segments)

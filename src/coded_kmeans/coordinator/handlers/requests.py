@@ -12,17 +12,20 @@ from coded_kmeans.api.requests import (
 from coded_kmeans.api.upload_requests import (
     BeginUpload,
     CommitUpload,
+    GetUploadSettings,
     ListUploads,
     StoredUpload,
     UploadList,
     UploadPlan,
     UploadReceipt,
+    UploadSettings,
     WithdrawUpload,
 )
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.handlers.cluster_status import get_cluster_status
 from coded_kmeans.coordinator.handlers.job_queries import JobQueries
 from coded_kmeans.coordinator.handlers.replacement import replace_worker
+from coded_kmeans.coordinator.handlers.upload_status import list_unfinished_uploads
 from coded_kmeans.coordinator.handlers.uploads import UploadService
 from coded_kmeans.coordinator.handlers.withdrawals import withdraw_upload
 from coded_kmeans.coordinator.recovery.reconciliation import Recovery
@@ -56,14 +59,16 @@ class RequestHandler:
         """Delay `response` until what it reports would survive a loss of the metadata."""
         match request, response:
             case (BeginUpload() as upload) | CommitUpload(upload), UploadReceipt():
-                if not await self._publisher.wait_for_copies(upload.job_id):
+                if not await self._publisher.wait_for_copies(upload.job_id, lambda each: each.name == upload.name):
                     raise UnavailableError(f"too few workers have stored the manifest of upload {upload.name!r}")
             # A recovery must never find the manifest of a replacement without the withdrawal that preceded it.
             case (WithdrawUpload(job_id), _) | (BeginUpload(job_id), UploadPlan()):
                 progress = self._context.view.jobs.get(job_id)
                 has_withdrawals = isinstance(request, WithdrawUpload) or not progress or progress.job.withdrawals
-                if has_withdrawals and not await self._publisher.wait_for_copies(job_id):
+                if has_withdrawals and not await self._publisher.wait_for_copies(job_id, lambda _: False):
                     raise UnavailableError(f"too few workers have stored the withdrawals of job {job_id}")
+            case GetUploadSettings(job_id), _:
+                await self._publisher.wait_for_copies(job_id, lambda _: False)
             case GetJobStatus(job_id) | ListUploads(job_id) | LocateResult(job_id) | CreateJob(job_id) | ChangeJob(
                 job_id
             ), _:
@@ -81,15 +86,20 @@ class RequestHandler:
         match peer.role, request:
             case "holder" | "admin", GetClusterStatus():
                 return await get_cluster_status(context, peer, self._recovery.is_in_progress)
+            case "holder" | "admin", GetUploadSettings(job_id):
+                job, _ = await lifecycle.read_current_job(context, job_id)
+                return UploadSettings(job.parameters, job.surplus_count, len(job.withdrawals))
             case "holder", BeginUpload() as upload:
-                return await self._uploads.begin_upload(peer, upload)
+                return await self._uploads.begin_upload(peer.name, upload)
             case "holder", CommitUpload() as commit:
-                return await self._uploads.commit_upload(peer, commit)
+                return await self._uploads.commit_upload(peer.name, commit)
             case "holder", ListUploads(job_id):
-                own = [each for each in (await self._jobs.get_progress(job_id)).manifests if each.holder == peer.name]
-                return UploadList(
-                    tuple(StoredUpload(each.upload_id, each.name, each.row_count, each.fingerprint) for each in own)
+                progress = await lifecycle.read_progress(context, job_id)
+                own = [each for each in progress.manifests if each.holder == peer.name]
+                stored = tuple(
+                    StoredUpload(each.upload_id, each.name, each.row_count, each.fingerprint) for each in own
                 )
+                return UploadList(stored, list_unfinished_uploads(progress, peer))
             case "holder", WithdrawUpload() as withdrawal:
                 await withdraw_upload(context, peer.name, withdrawal)
                 return Done()

@@ -1,13 +1,17 @@
-"""Planning and acknowledging uploads. An upload is keyed by job, holder and name, so a retry never counts twice."""
+"""Planning uploads and submitting them for validation. The key is job, holder and name, so no retry counts twice.
+
+Each request decides on one revision of the job, and its transaction is conditional on that revision.
+"""
 
 import asyncio
 import itertools
+import secrets
+from collections.abc import Sequence
 
-import msgspec
+from msgspec.structs import replace
 
 from coded_kmeans.api.messages import Encoding
-from coded_kmeans.api.records import JobRecord, Manifest, check_column_digest, compute_upload_id, find_column_digest
-from coded_kmeans.api.requests import Segment
+from coded_kmeans.api.records import JobRecord, Manifest, compute_upload_id
 from coded_kmeans.api.upload_requests import (
     BeginUpload,
     CommitUpload,
@@ -15,31 +19,23 @@ from coded_kmeans.api.upload_requests import (
     PlannedSegment,
     UploadPlan,
     UploadReceipt,
+    ValidationPending,
 )
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.coordinator.state.catalog import JOB_PREFIX, format_data_prefix, format_upload_key
-from coded_kmeans.coordinator.state.lifecycle import read_current_job
-from coded_kmeans.coordinator.state.segments import iterate_segment_names
-from coded_kmeans.coordinator.state.storage_checks import check_free_disk, find_missing_objects, has_receipt_quorum
-from coded_kmeans.errors import InvalidInputError, RefusedError
-from coded_kmeans.lloyd.limits import check_job_limits
+from coded_kmeans.coordinator.handlers.admission import allocate_segments, check_admission
+from coded_kmeans.coordinator.state.lifecycle import end_stagings, read_progress
+from coded_kmeans.coordinator.state.losses import find_lost_objects
+from coded_kmeans.coordinator.state.progress import JobProgress
+from coded_kmeans.coordinator.state.staging import STAGING_ID_LENGTH, Staging, discard_staging
+from coded_kmeans.coordinator.state.storage_checks import find_missing_objects, has_receipt_quorum
+from coded_kmeans.coordinator.state.validation import list_blocked_validations, plan_validations
+from coded_kmeans.errors import InvalidInputError, RefusedError, UnavailableError
 from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
-from coded_kmeans.net.interface import Identity
 
-MAXIMUM_UPLOAD_COUNT = 4096
-MAXIMUM_UPLOAD_SEGMENTS = 4096
-"""Keeps a manifest within one metadata value."""
-
-
-class Allocation(msgspec.Struct, frozen=True):
-    """The group and the row count of each segment of an upload that has begun."""
-
-    fingerprint: str
-    segments: tuple[tuple[int, int], ...]
-
-
-def _create_receipt(manifest: Manifest) -> UploadReceipt:
-    return UploadReceipt(manifest.holder, manifest.name, manifest.row_count)
+VERDICT_WAIT_SECONDS = 0.5
+"""Below the time after which a client also asks another coordinator."""
+RETAINED_TOMBSTONE_COUNT = 16
+"""Discarded stagings per holder and job."""
 
 
 class UploadService:
@@ -47,151 +43,194 @@ class UploadService:
         self._context = context
         self._lock = asyncio.Lock()  # Only reduces conflicts: the transactions are conditional.
 
-    async def _read_state(self, holder: Identity, upload: BeginUpload) -> UploadReceipt | tuple[JobRecord, int]:
-        """Return the stored receipt, or else the open job and its revision."""
+    async def begin_upload(self, holder: str, upload: BeginUpload) -> UploadReceipt | UploadPlan:
         context = self._context
-        job, revision = await read_current_job(context, upload.job_id)
-        # Read after the job: if the job is closed, the absence of a manifest is final.
-        key = format_upload_key(job.job_id, "manifest/", holder.name, upload.name)
-        manifest, _ = await context.catalog.read(key, Manifest)
-        version = _get_version(job, holder, upload)
-        is_withdrawn = compute_upload_id(holder.name, upload.name, version) in job.withdrawn_ids
-        if is_withdrawn or (manifest and manifest.version != version):
-            raise RefusedError(f"upload {upload.name!r} was withdrawn from job {job.job_id} after this request began")
-        if manifest:
-            if (manifest.fingerprint, manifest.row_count) != (upload.fingerprint, upload.row_count):
-                raise InvalidInputError(
-                    f"job {job.job_id} already has an upload named {upload.name!r} with other rows; "
-                    "withdraw it or use another name"
-                )
-            return _create_receipt(manifest)
-        if job.state != "open":
-            cause = f"is {job.state}" if job.sealed_at is None else "is sealed"
-            raise RefusedError(f"job {job.job_id} {cause}, so upload {upload.name!r} is not part of it")
-        check_job_limits(job.parameters, context.cluster.group, job.row_count + upload.row_count)
-        if job.upload_count >= MAXIMUM_UPLOAD_COUNT:
-            raise InvalidInputError(f"job {job.job_id} has reached the limit of {MAXIMUM_UPLOAD_COUNT} uploads")
-        if upload.row_count > (row_limit := MAXIMUM_UPLOAD_SEGMENTS * job.segment_row_count):
-            raise InvalidInputError(f"one upload to this job is limited to {row_limit} rows; split it into several")
-        if upload.column_digest:  # Every commit changes the job's revision, so concurrent uploads cannot both pass.
-            expected_digest = find_column_digest(await context.catalog.read_manifests(job.job_id))
-            check_column_digest(f"upload {upload.name!r}", upload.column_digest, expected_digest)
-        return job, revision
-
-    async def _allocate_segments(self, job: JobRecord, upload: BeginUpload) -> Allocation:
-        """Give each segment to the group with the fewest rows."""
-        context = self._context
-        loads, layout = [0] * context.cluster.group_count, job.get_layout(context.cluster)
-        for other in await context.catalog.read_records(format_data_prefix(job.job_id, "allocation/"), Allocation):
-            for group_index, row_count in other.segments:
-                loads[group_index] += row_count
-        previous_loads, segments = list(loads), []
-        for start in range(0, upload.row_count, job.segment_row_count):
-            segments.append((loads.index(min(loads)), min(job.segment_row_count, upload.row_count - start)))
-            loads[segments[-1][0]] += segments[-1][1]
-        for group_index, (load, previous_load) in enumerate(zip(loads, previous_loads, strict=True)):
-            if block_count := layout.count_blocks(load - previous_load):
-                check_free_disk(context, group_index, layout, block_count)
-        return Allocation(upload.fingerprint, tuple(segments))
-
-    def _find_stored_encodings(self, job_id: str) -> dict[tuple[str, int], Encoding]:
-        """Return the encodings that a quorum holds, by their name without the encoding id and by group."""
-        context, encodings = self._context, {}
-        for name, locations in context.registry.location_masks.items():
-            if name.startswith(f"{job_id}/rows-") and locations.bit_count() >= context.cluster.group.quorum:
-                prefix, _, encoding_id = name.rpartition("-")
-                for group_index, members in enumerate(context.view.placement.groups):
-                    if locations & build_mask(members):
-                        receipts = build_mask(
-                            position for position, each in enumerate(members) if locations >> each & 1
-                        )
-                        if receipts.bit_count() >= context.cluster.group.quorum:
-                            encodings[f"{prefix}-", group_index] = Encoding(encoding_id, encode_mask(receipts))
-        return encodings
-
-    async def begin_upload(self, holder: Identity, upload: BeginUpload) -> UploadReceipt | UploadPlan:
-        context, key = self._context, format_upload_key(upload.job_id, "allocation/", holder.name, upload.name)
-        async with self._lock:
-            while True:
-                if isinstance(state := await self._read_state(holder, upload), UploadReceipt):
-                    return state
-                job, job_revision = state
-                allocation, revision = await context.catalog.read(key, Allocation)
-                if allocation and _is_allocation_of(allocation, upload):
-                    stored = self._find_stored_encodings(job.job_id)
-                    break
-                allocation, stored = await self._allocate_segments(job, upload), {}
-                conditions = {key: revision, JOB_PREFIX + job.job_id: job_revision}
-                if await context.catalog.write(conditions, {key: allocation}):
-                    break
-        await context.view.refresh()
-        segments = []
-        names = self._list_segment_names(job, holder, upload)
-        for (segment_key, prefix), (group_index, row_count) in zip(names, allocation.segments, strict=True):
-            segments.append(PlannedSegment(segment_key, group_index, row_count, stored.get((prefix, group_index))))
-        return UploadPlan(context.view.placement.groups, tuple(segments))
-
-    def _list_segment_names(self, job: JobRecord, holder: Identity, upload: BeginUpload) -> list[tuple[str, str]]:
-        upload_id = compute_upload_id(holder.name, upload.name, _get_version(job, holder, upload))
-        cluster = self._context.cluster
-        return list(iterate_segment_names(job, cluster, holder.name, upload_id, upload.fingerprint, upload.row_count))
-
-    async def commit_upload(self, holder: Identity, request: CommitUpload) -> UploadReceipt | MissingSegments:
-        context, upload, encodings = self._context, request.upload, request.encodings
-        if isinstance(state := await self._read_state(holder, upload), UploadReceipt):
-            return state
-        job, _ = state
-        allocation_key = format_upload_key(upload.job_id, "allocation/", holder.name, upload.name)
-        allocation, allocation_revision = await context.catalog.read(allocation_key, Allocation)
-        if not allocation or not _is_allocation_of(allocation, upload) or len(allocation.segments) != len(encodings):
-            if isinstance(state := await self._read_state(holder, upload), UploadReceipt):
-                return state
-            raise RefusedError(f"upload {upload.name!r} has not begun, or another one of that name has replaced it")
-        if not all(has_receipt_quorum(context.cluster, encoding) for encoding in encodings):
-            raise InvalidInputError(f"every segment needs {context.cluster.group.quorum} receipts")
-        segments, objects = [], []
-        names = self._list_segment_names(job, holder, upload)
-        for (_, prefix), encoding, (group_index, row_count) in zip(names, encodings, allocation.segments, strict=True):
-            name = prefix + encoding.encoding_id
-            segments.append(Segment(name, group_index, row_count))
-            objects.append((group_index, name, encoding))
-        if missing := await find_missing_objects(context, objects):
-            return MissingSegments(tuple(missing))
-
-        async with self._lock:
-            if isinstance(state := await self._read_state(holder, upload), UploadReceipt):
-                return state
-            job, revision = state
-            manifest = Manifest(
-                holder=holder.name,
-                name=upload.name,
-                sequence=job.upload_count,
-                fingerprint=upload.fingerprint,
-                segments=tuple(segments),
-                receipts=tuple(encoding.receipts for encoding in encodings),
-                version=_get_version(job, holder, upload),
-                column_digest=upload.column_digest,
-            )
-            job = msgspec.structs.replace(
-                job, row_count=job.row_count + upload.row_count, upload_count=job.upload_count + 1
-            )
-            records = {format_upload_key(job.job_id, "manifest/", holder.name, upload.name): manifest}
-            # The condition on the allocation makes the refusal above final for a delayed duplicate of this request.
-            if await context.catalog.write_job(job, revision, records, {allocation_key: allocation_revision}):
+        while True:
+            progress = await read_progress(context, upload.job_id)
+            manifest, staging = _find_upload(progress, holder, upload)
+            if staging:
+                return self._create_plan(progress, staging)
+            if manifest and not await self._is_lost(progress, manifest):
                 return _create_receipt(manifest)
-        return await self.commit_upload(holder, request)
+            async with self._lock:
+                progress = await read_progress(context, upload.job_id)
+                if _find_upload(progress, holder, upload) == (manifest, None):
+                    await self._create_staging(progress, holder, upload)
+
+    async def _is_lost(self, progress: JobProgress, manifest: Manifest) -> bool:
+        """Return whether the upload must be stored again, and the job still allows that."""
+        objects = {each.object_name: progress.describe_segment(each) for each in manifest.segments}
+        return progress.job.accepts_uploads and bool(await find_lost_objects(self._context, objects))
+
+    async def _create_staging(self, progress: JobProgress, holder: str, upload: BeginUpload) -> None:
+        context, job = self._context, progress.job
+        _check_open(job, upload)
+        check_admission(progress, holder, upload)
+        used_ids = job.withdrawn_ids
+        if lost := progress.find_manifest(holder, upload.name):
+            used_ids.add(lost.upload_id)
+        staging = Staging(
+            staging_id=secrets.token_hex(STAGING_ID_LENGTH // 2),
+            holder=holder,
+            upload=upload,
+            version=_find_version(used_ids, holder, upload),
+            created_revision=progress.revision,
+            segments=allocate_segments(context, progress, holder, upload.row_count),
+        )
+        tombstones = [each for each in progress.stagings if (each.holder, each.state) == (holder, "discarded")]
+        records: dict[str, object | None] = {each.format_key(): None for each in tombstones[:-RETAINED_TOMBSTONE_COUNT]}
+        replaced = progress.find_staging(holder, upload.name)
+        records |= {staging.format_key(): staging, **(discard_staging(replaced) if replaced else {})}
+        await end_stagings(context, progress, job, [replaced] if replaced else [], records)
+
+    def _create_plan(self, progress: JobProgress, staging: Staging) -> UploadPlan:
+        """Include the encodings that are being validated, or else those that a quorum holds."""
+        context, groups = self._context, self._context.view.placement.groups
+        locations, quorum = context.registry.location_masks, context.cluster.group.quorum
+        marker, segments = f"-{staging.staging_id}", []
+        names = {
+            name.rpartition("-")[0]: name
+            for name in [name for name in locations if marker in name]
+            if locations[name].bit_count() >= quorum
+        }
+        for index, (group_index, row_count) in enumerate(staging.segments):
+            prefix, stored = staging.format_staged_name(progress.layout, index, encoding_id=""), None
+            name = prefix + staging.encoding_ids[index] if staging.encoding_ids else names.get(prefix[:-1], "")
+            mask = locations.get(name, 0)
+            receipts = build_mask(position for position, each in enumerate(groups[group_index]) if mask >> each & 1)
+            if staging.encoding_ids or receipts.bit_count() >= quorum:
+                stored = Encoding(name.removeprefix(prefix), encode_mask(receipts))
+            segments.append(PlannedSegment(staging.format_segment_key(index), group_index, row_count, stored))
+        return UploadPlan(groups, tuple(segments))
+
+    async def commit_upload(
+        self, holder: str, request: CommitUpload
+    ) -> UploadReceipt | MissingSegments | ValidationPending:
+        context, upload, encodings = self._context, request.upload, request.encodings
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + VERDICT_WAIT_SECONDS
+        while True:
+            progress = await read_progress(context, upload.job_id)
+            seen_count = context.view.changed.count
+            _check_verdict(progress, holder, request)
+            manifest, staging = _find_upload(progress, holder, upload)
+            if not staging:
+                if manifest and not await self._is_lost(progress, manifest):
+                    return _create_receipt(manifest)
+                _check_open(progress.job, upload)
+                if progress.find_staging(holder, upload.name):
+                    raise RefusedError(f"another upload named {upload.name!r} has replaced this one")
+                return MissingSegments(tuple(range(len(encodings))))  # It has expired, or was lost with the metadata.
+            if len(encodings) != len(staging.segments):
+                raise InvalidInputError(f"expected {len(staging.segments)} encodings, got {len(encodings)}")
+            if indexes := self._list_new_segments(progress, staging, encodings):
+                if missing := await self._find_missing_segments(progress, staging, encodings, indexes):
+                    return MissingSegments(missing)
+                await self._submit_segments(staging, encodings, indexes)
+            elif loop.time() < deadline:
+                await context.view.changed.wait(deadline - loop.time(), seen_count)
+            else:
+                return self._describe_validation(progress, staging)
+
+    def _list_new_segments(self, progress: JobProgress, staging: Staging, encodings: Sequence[Encoding]) -> list[int]:
+        """Return the segments to submit: at first all, and later those of blocked tasks that were stored again."""
+        if staging.state == "storing":
+            return list(range(len(encodings)))
+        return [
+            index
+            for validation in list_blocked_validations(self._context, progress, staging)
+            if all(encodings[each].encoding_id != staging.encoding_ids[each] for each in validation.segment_indexes)
+            for index in validation.segment_indexes
+        ]
+
+    async def _find_missing_segments(
+        self, progress: JobProgress, staging: Staging, encodings: Sequence[Encoding], indexes: list[int]
+    ) -> tuple[int, ...]:
+        context, objects = self._context, []
+        if staging.state == "storing" and not all(has_receipt_quorum(context.cluster, each) for each in encodings):
+            raise InvalidInputError(f"every segment needs {context.cluster.group.quorum} receipts")
+        for index in indexes:
+            name = staging.format_staged_name(progress.layout, index, encodings[index].encoding_id)
+            objects.append((staging.segments[index][0], name, encodings[index]))
+        return tuple(indexes[each] for each in await find_missing_objects(context, objects))
+
+    async def _submit_segments(self, staging: Staging, encodings: Sequence[Encoding], indexes: list[int]) -> None:
+        """Start the validation of the segments `indexes`, unless `staging` has changed."""
+        context, submitted = self._context, set(indexes)
+        async with self._lock:
+            progress = await read_progress(context, staging.upload.job_id)
+            if staging not in progress.active_stagings:
+                return
+            if staging.state == "storing":
+                try:
+                    check_admission(progress, staging.holder, staging.upload)
+                except InvalidInputError:
+                    if await end_stagings(context, progress, progress.job, [staging], discard_staging(staging)):
+                        raise
+                    return
+            encoding_ids = tuple(
+                each.encoding_id if index in submitted else staging.encoding_ids[index]
+                for index, each in enumerate(encodings)
+            )
+            staging = replace(staging, state="validating", encoding_ids=encoding_ids)
+            kept = [each for each in staging.validations if each.segment_indexes[0] not in submitted]
+            staging = replace(staging, validations=(*kept, *plan_validations(context, progress, staging, indexes)))
+            await context.catalog.write_job(progress.job, progress.revision, {staging.format_key(): staging})
+
+    def _describe_validation(self, progress: JobProgress, staging: Staging) -> ValidationPending:
+        context = self._context
+        for group_index in sorted({group_index for group_index, _ in staging.segments}):
+            if not context.has_quorum(group_index):
+                raise UnavailableError(
+                    f"the validation of upload {staging.upload.name!r} needs {context.cluster.group.quorum} workers of "
+                    f"group {group_index}, and {context.count_responsive(group_index)} are responsive"
+                )
+        blocked = list_blocked_validations(context, progress, staging)
+        return ValidationPending(tuple(index for each in blocked for index in each.segment_indexes))
 
 
-def _is_allocation_of(allocation: Allocation, upload: BeginUpload) -> bool:
-    row_count = sum(row_count for _, row_count in allocation.segments)
-    return (allocation.fingerprint, row_count) == (upload.fingerprint, upload.row_count)
+def _create_receipt(manifest: Manifest) -> UploadReceipt:
+    return UploadReceipt(manifest.holder, manifest.name, manifest.row_count)
 
 
-def _get_version(job: JobRecord, holder: Identity, upload: BeginUpload) -> int:
-    """Return how often the upload's name had been withdrawn when the client began the upload."""
-    withdrawn_ids = {withdrawal.upload_id for withdrawal in job.withdrawals[: upload.withdrawal_count]}
-    return next(
-        version
-        for version in itertools.count()
-        if compute_upload_id(holder.name, upload.name, version) not in withdrawn_ids
-    )
+def _check_open(job: JobRecord, upload: BeginUpload) -> None:
+    if not job.accepts_uploads:
+        raise RefusedError(f"job {job.job_id} is {job.describe_closure()}, so upload {upload.name!r} is not part of it")
+
+
+def _check_verdict(progress: JobProgress, holder: str, request: CommitUpload) -> None:
+    encoding_ids = {encoding.encoding_id for encoding in request.encodings}
+    for staging in progress.stagings:
+        if staging.rejection and staging.holder == holder and not encoding_ids.isdisjoint(staging.encoding_ids):
+            raise InvalidInputError(
+                f"upload {staging.upload.name!r} failed its validation and is not part of job {progress.job.job_id}: "
+                f"{staging.rejection}"
+            )
+
+
+def _find_version(used_ids: set[str], holder: str, upload: BeginUpload) -> int:
+    return next(each for each in itertools.count() if compute_upload_id(holder, upload.name, each) not in used_ids)
+
+
+def _find_upload(progress: JobProgress, holder: str, upload: BeginUpload) -> tuple[Manifest | None, Staging | None]:
+    """Return the manifest and the active staging of `upload`. Both exist while lost rows are stored again."""
+    job, identity = progress.job, (upload.fingerprint, upload.row_count)
+    known_ids = {
+        each.upload_id
+        for index, each in enumerate(job.withdrawals)
+        if index < upload.withdrawal_count or each.is_superseded
+    }
+    version = _find_version(known_ids, holder, upload)
+    manifest, staging = progress.find_manifest(holder, upload.name), progress.find_staging(holder, upload.name)
+    if compute_upload_id(holder, upload.name, version) in job.withdrawn_ids or (
+        manifest and manifest.version != version
+    ):
+        raise RefusedError(f"upload {upload.name!r} was withdrawn from job {job.job_id} after this request began")
+    if manifest and (manifest.fingerprint, manifest.row_count) != identity:
+        raise InvalidInputError(
+            f"job {job.job_id} already has an upload named {upload.name!r} with other rows; "
+            "withdraw it or use another name"
+        )
+    if staging and (staging.upload.fingerprint, staging.upload.row_count) != identity:
+        staging = None
+    return manifest, staging

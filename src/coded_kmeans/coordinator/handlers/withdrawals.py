@@ -1,6 +1,6 @@
-"""Withdrawal of an upload from an open job.
+"""Withdrawal of an acknowledged or unfinished upload from an open job.
 
-One transaction, conditional on the job's revision like the seal, deletes the manifest and appends a Withdrawal to the
+One transaction, conditional on the job's revision like the seal, deletes the upload and appends a Withdrawal to the
 job's record. Each upload under a name has its own id, so a delayed request never affects a later upload.
 """
 
@@ -9,36 +9,44 @@ from msgspec.structs import replace
 from coded_kmeans.api.records import Withdrawal
 from coded_kmeans.api.upload_requests import WithdrawUpload
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.coordinator.state.catalog import format_upload_key
-from coded_kmeans.coordinator.state.lifecycle import read_current_job
-from coded_kmeans.errors import NotFoundError, RefusedError
+from coded_kmeans.coordinator.state.catalog import format_manifest_key
+from coded_kmeans.coordinator.state.lifecycle import end_stagings, read_progress
+from coded_kmeans.coordinator.state.progress import JobProgress
+from coded_kmeans.coordinator.state.staging import discard_staging
+from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError
+
+WITHDRAWAL_CAPACITY = 4096
+"""Keeps a job's record within one metadata value. A holder may use as many entries as remain for the others."""
+
+
+def _find_name(progress: JobProgress, holder: str, upload_id: str) -> str:
+    names = {each.upload_id: each.upload.name for each in progress.active_stagings if each.holder == holder}
+    names |= {each.upload_id: each.name for each in progress.manifests if each.holder == holder}
+    if upload_id not in names:
+        raise NotFoundError(f"holder {holder!r} has no upload with id {upload_id} in job {progress.job.job_id}")
+    return names[upload_id]
 
 
 async def withdraw_upload(context: Context, holder: str, request: WithdrawUpload) -> None:
     """Repeating a withdrawal that has taken effect does nothing, even after the seal."""
-    catalog, upload_id = context.catalog, request.upload_id
     while True:
-        job, revision = await read_current_job(context, request.job_id)
-        if any((each.holder, each.upload_id) == (holder, upload_id) for each in job.withdrawals):
+        progress = await read_progress(context, request.job_id)
+        job = progress.job
+        own = [each for each in job.withdrawals if each.holder == holder]
+        if any(each.upload_id == request.upload_id and not each.is_superseded for each in own):
             return
-        manifests = await catalog.read_manifests(job.job_id)
-        manifest = next((each for each in manifests if (each.holder, each.upload_id) == (holder, upload_id)), None)
-        if manifest is None:
-            if (await catalog.read_job(job.job_id))[1] != revision:
-                continue  # A duplicate of this request may have deleted the manifest.
-            raise NotFoundError(f"holder {holder!r} has no upload with id {upload_id} in job {job.job_id}")
-        if job.state != "open":
-            cause = job.state if job.sealed_at is None else "sealed"
-            raise RefusedError(f"job {job.job_id} is {cause}, so upload {manifest.name!r} cannot be withdrawn")
-        changed = replace(
-            job,
-            row_count=job.row_count - manifest.row_count,
-            withdrawals=(*job.withdrawals, Withdrawal(upload_id, holder, manifest.fingerprint, manifest.row_count)),
-            state_version=job.state_version + 1,
-        )
-        deletions = {
-            format_upload_key(job.job_id, "manifest/", holder, manifest.name): None,
-            format_upload_key(job.job_id, "allocation/", holder, manifest.name): None,
-        }
-        if await catalog.write_job(changed, revision, deletions):
+        name = _find_name(progress, holder, request.upload_id)
+        if not job.accepts_uploads:
+            raise RefusedError(f"job {job.job_id} is {job.describe_closure()}, so upload {name!r} cannot be withdrawn")
+        if len(own) >= WITHDRAWAL_CAPACITY - len(job.withdrawals):
+            raise InvalidInputError(f"holder {holder!r} has reached its limit of {len(own)} withdrawals from this job")
+        records: dict[str, object | None] = {}
+        if manifest := progress.find_manifest(holder, name):
+            job = replace(job, row_count=job.row_count - manifest.row_count).add_withdrawal(Withdrawal.create(manifest))
+            records[format_manifest_key(job.job_id, holder, name)] = None
+        if staging := progress.find_staging(holder, name):
+            upload = staging.upload
+            job = job.add_withdrawal(Withdrawal(staging.upload_id, holder, upload.fingerprint, upload.row_count))
+            records |= discard_staging(staging)
+        if await end_stagings(context, progress, job, [staging] if staging else [], records):
             return

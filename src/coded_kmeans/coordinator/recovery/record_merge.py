@@ -15,6 +15,7 @@ from coded_kmeans.api.records import (
     JobRecord,
     Manifest,
     Seal,
+    Withdrawal,
     format_commit_name,
     format_job_name,
     format_manifest_name,
@@ -30,9 +31,10 @@ from coded_kmeans.coordinator.state.catalog import (
     Placement,
     format_commit_key,
     format_data_prefix,
-    format_upload_key,
+    format_manifest_key,
 )
 from coded_kmeans.coordinator.state.progress import JobProgress
+from coded_kmeans.coordinator.state.staging import Staging
 from coded_kmeans.coordinator.state.view import MetadataView
 
 REVOCATION_SCOPE = "revocations"
@@ -98,6 +100,15 @@ async def _merge_manifests(
     return tuple(merged)
 
 
+def _remove_superseded(job: JobRecord, manifests: tuple[Manifest, ...]) -> tuple[JobRecord, tuple[Manifest, ...]]:
+    """Workers may hold the manifest that replaced a lost upload, and not yet the withdrawal of the same transaction."""
+    latest = {(each.holder, each.name): each for each in sorted(manifests, key=lambda each: each.version)}
+    for manifest in manifests:
+        if latest[manifest.holder, manifest.name] is not manifest:
+            job = job.add_withdrawal(Withdrawal.create(manifest, is_superseded=True))
+    return job, tuple(each for each in manifests if latest[each.holder, each.name] is each)
+
+
 async def merge_job(context: Context, job_id: str, names: Collection[str], read_record: RecordReader) -> Writes:
     """Return the writes for one job. Its JobRecord is last, and makes the other writes visible."""
     catalog, progress = context.catalog, context.view.stored_jobs.get(job_id)
@@ -117,9 +128,14 @@ async def merge_job(context: Context, job_id: str, names: Collection[str], read_
 
     known_manifests = progress.manifests if progress else ()
     manifests = seal.manifests if seal else await _merge_manifests(job, known_manifests, names, read_record)
+    job, manifests = _remove_superseded(job, manifests)
     manifest_entries = await catalog.store.get_range(format_data_prefix(job_id, "manifest/"))
     writes: Writes = dict.fromkeys(entry.key for entry in manifest_entries)
-    writes |= {format_upload_key(job_id, "manifest/", each.holder, each.name): each for each in manifests}
+    writes |= {format_manifest_key(job_id, each.holder, each.name): each for each in manifests}
+    ended_ids = job.withdrawn_ids | {manifest.upload_id for manifest in manifests}
+    for staging in await catalog.read_records(format_data_prefix(job_id, "staging/"), Staging):
+        if staging.state != "discarded" and (seal or staging.upload_id in ended_ids):
+            writes[staging.format_key()] = None
     iteration = progress.job.committed_iteration if progress else 0
     while seal and format_commit_name(job_id, iteration + 1) in names:
         iteration += 1

@@ -27,7 +27,8 @@ from coded_kmeans.metadata.interface import MetadataStore
 from coded_kmeans.storage.files import write_private_file
 
 MAGIC = b"coded-kmeans metadata snapshot\n"
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+"""Version 1 has the same structure, and only records of format version 1."""
 LEASE_POLL_SECONDS = 0.1
 _DIGEST_BYTES = 32
 
@@ -100,8 +101,8 @@ def read_snapshot(path: Path) -> Snapshot:
             version, digest, content = file.read(1), file.read(_DIGEST_BYTES), file.read()
     except OSError as error:
         raise InvalidInputError(f"cannot read {path}: {error.strerror}") from error
-    if version and version[0] != FORMAT_VERSION:
-        raise InvalidInputError(f"{path} has format version {version[0]}; this release reads {FORMAT_VERSION}")
+    if version and not 1 <= version[0] <= FORMAT_VERSION:
+        raise InvalidInputError(f"{path} has format version {version[0]}; this release reads 1 to {FORMAT_VERSION}")
     if hashlib.sha256(content).digest() != digest:
         raise InvalidInputError(f"{path} is truncated or damaged: its checksum does not match")
     return msgspec.msgpack.decode(content, type=Snapshot)

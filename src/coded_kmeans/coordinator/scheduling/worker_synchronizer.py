@@ -8,13 +8,16 @@ from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher, has_durable_records
 from coded_kmeans.coordinator.state.leases import format_group_resource
+from coded_kmeans.coordinator.state.maintenance import MAXIMUM_DELETIONS, JobMaintenance
 from coded_kmeans.coordinator.state.progress import HOME_GROUP_INDEX, JobProgress
 from coded_kmeans.coordinator.state.registry import WorkerLink
+from coded_kmeans.coordinator.state.staging import parse_staging_id
 from coded_kmeans.mpc.runtime.messages import iterate_mask
 
 PERIOD_SECONDS = 0.25
 COLLECTION_SECONDS = 2.0
-MAXIMUM_DELETIONS = 10_000
+MANIFEST_SECONDS = 1.0
+"""A job may have thousands of manifests, and a response does not wait for this scan: it publishes what it needs."""
 
 
 class WorkerSynchronizer:
@@ -22,7 +25,8 @@ class WorkerSynchronizer:
         self._context, self._publisher = context, publisher
         self._sent_peers: weakref.WeakKeyDictionary[WorkerLink, tuple[int, ...]] = weakref.WeakKeyDictionary()
         self._loop = asyncio.get_running_loop()
-        self._next_collection_time = 0.0
+        self._next_collection_time = self._next_manifest_time = 0.0
+        self._maintenance = JobMaintenance(context)
 
     async def send_peers(self) -> None:
         context = self._context
@@ -50,15 +54,22 @@ class WorkerSynchronizer:
         all_workers = context.registry.get_responsive_mask(list(context.registry.links))
         if context.view.revocation_ids:  # Spares enforce them too.
             self._publisher.publish_records(all_workers, job_id="")
-        self._publisher.publish_records(own_workers)
+        if self._loop.time() >= self._next_manifest_time:
+            self._next_manifest_time = self._loop.time() + MANIFEST_SECONDS
+            self._publisher.publish_records(own_workers)
+        else:
+            self._publisher.publish_records(own_workers, is_selected=lambda _: False)
         if self._loop.time() >= self._next_collection_time:
             self._next_collection_time = self._loop.time() + COLLECTION_SECONDS
             self._collect_garbage(all_workers)
+        await self._maintenance.maintain_jobs()
 
-    def _is_released(self, name: str, durable_jobs: dict[str, JobProgress]) -> bool:
+    def _is_released(self, name: str, durable_jobs: dict[str, JobProgress], discarded_ids: set[str]) -> bool:
         """Only a tombstone, a withdrawal or a job's success releases an object. Absence from the metadata does not."""
         job_id, kind, _ = parse_object_name(name)
         if job_id in self._context.view.tombstones:
+            return True
+        if discarded_ids and kind == "rows" and parse_staging_id(name) in discarded_ids:
             return True
         if (progress := durable_jobs.get(job_id)) is None:
             return False
@@ -75,8 +86,10 @@ class WorkerSynchronizer:
             if (progress.job.state == "succeeded" or progress.job.withdrawals)
             and has_durable_records(context, progress)
         }
+        stagings = (staging for progress in context.view.jobs.values() for staging in progress.stagings)
+        discarded_ids = {staging.staging_id for staging in stagings if staging.state == "discarded"}
         held_names = (name for name, locations in registry.location_masks.items() if locations & workers)
-        released = {name for name in held_names if self._is_released(name, durable_jobs)}
+        released = {name for name in held_names if self._is_released(name, durable_jobs, discarded_ids)}
         for index in iterate_mask(workers if released else 0):
             if names := sorted(released & registry.links[index].objects):
                 registry.links[index].send(DeleteObjects(names[:MAXIMUM_DELETIONS]))

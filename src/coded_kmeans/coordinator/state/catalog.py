@@ -29,12 +29,12 @@ TRANSACTION_SIZE = 100
 
 
 def format_data_prefix(job_id: str, section: str = "") -> str:
-    """Sections: `allocation/`, `manifest/`, `result/` and `commit/`."""
+    """Sections: `staging/`, `validation/`, `manifest/`, `result/` and `commit/`."""
     return f"data/{job_id}/{section}"
 
 
-def format_upload_key(job_id: str, section: Literal["allocation/", "manifest/"], holder: str, name: str) -> str:
-    return f"{format_data_prefix(job_id, section)}{quote(holder, safe='')}/{quote(name, safe='')}"
+def format_manifest_key(job_id: str, holder: str, name: str) -> str:
+    return f"{format_data_prefix(job_id, 'manifest/')}{quote(holder, safe='')}/{quote(name, safe='')}"
 
 
 def format_commit_key(job_id: str, iteration: int) -> str:
@@ -53,6 +53,8 @@ class TaskKey(NamedTuple):
     """The batch index of an assignment, the other group's index of a gather or scatter, and 0 for the update."""
 
     def format_key(self) -> str:
+        if self.kind == "validate":
+            return f"{format_data_prefix(self.job_id, 'validation/')}{self.number}"
         return f"{format_pass_prefix(self.job_id, self.pass_index)}{self.kind}/{self.number:06}"
 
 
@@ -65,6 +67,8 @@ class TaskResult(msgspec.Struct, frozen=True):
     row_count: int
     started_at: float
     finished_at: float
+    has_release: bool = True
+    """Whether an update or a scatter stored a release beside the centers. False in a record of format version 1."""
 
 
 class Placement(msgspec.Struct, frozen=True):
@@ -169,6 +173,12 @@ class Catalog:
     async def read_manifests(self, job_id: str) -> tuple[Manifest, ...]:
         manifests = await self.read_records(format_data_prefix(job_id, "manifest/"), Manifest)
         return tuple(sorted(manifests, key=lambda manifest: manifest.sequence))
+
+    async def read_results(self, prefix: str) -> list[TaskResult]:
+        return [
+            msgspec.structs.replace(decode_record(each.value, TaskResult), has_release=each.value[0] > 1)
+            for each in await self.store.get_range(prefix)
+        ]
 
     async def read_generation(self) -> tuple[Generation, int]:
         generation, revision = await self.read(GENERATION_KEY, Generation)

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from datetime import UTC, datetime
 from typing import Literal
 
@@ -15,12 +15,14 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.catalog import (
     JOB_PREFIX,
     TOMBSTONE_PREFIX,
+    TRANSACTION_SIZE,
     format_commit_key,
     format_data_prefix,
 )
 from coded_kmeans.coordinator.state.progress import JobProgress, ReadyTask
+from coded_kmeans.coordinator.state.staging import Staging, discard_staging
 from coded_kmeans.coordinator.state.storage_checks import check_free_disk, find_missing_objects, has_receipt_quorum
-from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError
+from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError, UnavailableError
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.limits import check_job_limits
 from coded_kmeans.net.interface import Identity
@@ -83,7 +85,13 @@ def _change_state(
 
 
 async def _seal_record(context: Context, job: JobRecord) -> JobRecord:
-    """The manifests are read after `job`, so they match it if its revision still holds."""
+    """Seal the job, or close it while uploads are being validated.
+
+    The other records are read after `job`, so they match it if its revision still holds.
+    """
+    stagings = await context.catalog.read_records(format_data_prefix(job.job_id, "staging/"), Staging)
+    if any(staging.state == "validating" for staging in stagings):
+        return replace(job, is_closed=True, state_version=job.state_version + 1)
     now, layout = context.get_time(), job.get_layout(context.cluster)
     manifests = await context.catalog.read_manifests(job.job_id)
     if missing := list_missing_holders(job, manifests):
@@ -98,8 +106,12 @@ async def _seal_record(context: Context, job: JobRecord) -> JobRecord:
     return replace(job, state="running", batch_sizes=tuple(batch_sizes), sealed_at=now)
 
 
+async def seal_closed_job(context: Context, progress: JobProgress) -> None:
+    await context.catalog.write_job(await _seal_record(context, progress.job), progress.revision)
+
+
 def is_past_cutoff(context: Context, job: JobRecord) -> bool:
-    return job.state == "open" and job.cutoff is not None and context.get_time() >= job.cutoff
+    return job.accepts_uploads and job.cutoff is not None and context.get_time() >= job.cutoff
 
 
 async def read_current_job(context: Context, job_id: str) -> tuple[JobRecord, int]:
@@ -111,9 +123,53 @@ async def read_current_job(context: Context, job_id: str) -> tuple[JobRecord, in
         await context.catalog.write_job(await _seal_record(context, job), revision)
 
 
+async def read_progress(context: Context, job_id: str) -> JobProgress:
+    """As `read_current_job`, with all of the job's records."""
+    await read_current_job(context, job_id)
+    await context.view.refresh()
+    if progress := context.view.jobs.get(job_id):
+        return progress
+    raise UnavailableError(f"job {job_id} changed while it was being read")
+
+
+async def end_stagings(
+    context: Context,
+    progress: JobProgress,
+    job: JobRecord,
+    stagings: Iterable[Staging],
+    records: Mapping[str, object | None],
+    fence: Mapping[str, int] | None = None,
+) -> bool:
+    """Write `job` and `records` if `progress` is current, and delete the results of the validations of `stagings`."""
+    keys = [staging.get_task_key(each).format_key() for staging in stagings for each in staging.validations]
+    count = TRANSACTION_SIZE - len(records)
+    if not await context.catalog.write_job(job, progress.revision, {**records, **dict.fromkeys(keys[:count])}, fence):
+        return False
+    await context.catalog.write_in_chunks({}, dict.fromkeys(keys[count:]))
+    return True
+
+
+async def reject_upload(context: Context, ready: ReadyTask, reason: str, fence: Mapping[str, int]) -> None:
+    """Discard the upload whose validation `ready` has failed. Its holder receives `reason`."""
+    while True:
+        await context.view.refresh()
+        progress = context.view.jobs.get(ready.key.job_id)
+        stagings = progress.validating_stagings if progress else []
+        staging = next((each for each in stagings if ready.key in map(each.get_task_key, each.validations)), None)
+        if not progress or not staging:
+            return
+        if await end_stagings(context, progress, progress.job, [staging], discard_staging(staging, reason), fence):
+            logger.warning("job %s: refused an upload of holder %s: %s", ready.key.job_id, staging.holder, reason)
+            return
+        if (await context.catalog.read(JOB_PREFIX + ready.key.job_id, JobRecord))[1] == progress.revision:
+            return  # Another coordinator has the group's lease.
+
+
 async def _apply_action(context: Context, job: JobRecord, action: str) -> JobRecord:
     is_sealed = job.sealed_at is not None
     match action, job.state:
+        case "seal", "open" if job.is_closed:
+            return job
         case "seal", "open":
             if missing := list_missing_holders(job, await context.catalog.read_manifests(job.job_id)):
                 raise RefusedError(
@@ -150,6 +206,12 @@ async def fail_job(context: Context, ready: ReadyTask, reason: str, fence: Mappi
         failed = _change_state(progress.job, "failed", reason=reason, ended_at=context.get_time())
         failed = replace(failed, suspect_sequences=progress.list_input_sequences(ready.task))
         await context.catalog.write_job(failed, progress.revision, fence=fence)
+
+
+async def fail_job_for_loss(context: Context, progress: JobProgress) -> None:
+    """The status lists what is lost, because the names of uploads depend on who asks."""
+    failed = _change_state(progress.job, "failed", context.get_time(), "inputs of the job are lost")
+    await context.catalog.write_job(failed, progress.revision)
 
 
 async def commit_iteration(context: Context, progress: JobProgress, fence: Mapping[str, int]) -> None:

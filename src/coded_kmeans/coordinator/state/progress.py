@@ -5,18 +5,20 @@ home group, which computes `C_(c+1)` and scatters it. Pass `c + 1` follows, and 
 """
 
 import functools
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Iterator, Set
 from dataclasses import dataclass
 from typing import Literal
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.objects import ObjectKind, format_object_name
 from coded_kmeans.api.records import Batch, Commit, JobRecord, Manifest, format_manifest_name, list_batches
-from coded_kmeans.api.requests import TaskKind
-from coded_kmeans.api.tasks import AssignTask, JobTask, TransferPart, TransferTask, UpdateTask
+from coded_kmeans.api.requests import Segment, TaskKind
+from coded_kmeans.api.tasks import AssignTask, JobTask, TransferPart, TransferTask, UpdateTask, ValidateTask
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.state.catalog import TaskKey, TaskResult
-from coded_kmeans.coordinator.state.segments import iterate_segment_names
+from coded_kmeans.coordinator.state.segments import iterate_segment_prefixes
+from coded_kmeans.coordinator.state.staging import Staging
 from coded_kmeans.lloyd.layout import ObjectFormat, ShareKind, ShareLayout
 
 HOME_GROUP_INDEX = 0
@@ -48,7 +50,64 @@ class JobProgress:
     manifests: tuple[Manifest, ...]
     commits: tuple[Commit, ...]
     results: dict[TaskKey, TaskResult]
-    """Of the committed pass and the next one."""
+    """Of the committed pass and the next one, or of the validations while the job is open."""
+    stagings: tuple[Staging, ...] = ()
+    """Oldest first."""
+
+    @functools.cached_property
+    def active_stagings(self) -> list[Staging]:
+        """The unfinished uploads that can still become part of the job."""
+        states = ("validating",) if self.job.is_closed else ("validating", "storing")
+        return [each for each in self.stagings if each.state in states and self.job.state == "open"]
+
+    @functools.cached_property
+    def validating_stagings(self) -> list[Staging]:
+        return [each for each in self.active_stagings if each.state == "validating"]
+
+    @functools.cached_property
+    def finished_validations(self) -> frozenset[int]:
+        return frozenset(key.number for key in self.results if key.kind == "validate")
+
+    @functools.cached_property
+    def validation_tasks(self) -> dict[int, tuple[int, ValidateTask]]:
+        """The group index and the task of each validation, by its number."""
+        tasks = {}
+        for staging in self.validating_stagings:
+            segments = staging.list_validated_segments(self.layout)
+            for validation in staging.validations:
+                indexes = validation.segment_indexes
+                task = ValidateTask(
+                    self.job.parameters,
+                    tuple(
+                        staging.format_staged_name(self.layout, each, staging.encoding_ids[each]) for each in indexes
+                    ),
+                    tuple(segments[index].row_count for index in indexes),
+                    tuple(segments[index].object_name for index in indexes),
+                )
+                tasks[validation.number] = segments[indexes[0]].group_index, task
+        return tasks
+
+    @functools.cached_property
+    def row_counts(self) -> Counter[tuple[str, int]]:
+        """By holder and group index, the unfinished uploads included."""
+        counts: Counter[tuple[str, int]] = Counter()
+        for manifest in self.manifests:
+            for segment in manifest.segments:
+                counts[manifest.holder, segment.group_index] += segment.row_count
+        for staging in self.active_stagings:
+            for group_index, row_count in staging.segments:
+                counts[staging.holder, group_index] += row_count
+        return counts
+
+    def find_manifest(self, holder: str, name: str) -> Manifest | None:
+        return next((each for each in self.manifests if each.name == name and each.holder == holder), None)
+
+    def find_staging(self, holder: str, name: str) -> Staging | None:
+        return next((each for each in self.active_stagings if (each.holder, each.upload.name) == (holder, name)), None)
+
+    def describe_segment(self, segment: Segment) -> LiveObject:
+        segment_format = self.layout.get_format("rows", self.layout.count_blocks(segment.row_count))
+        return LiveObject(segment.group_index, segment_format, self.job.surplus_count)
 
     @functools.cached_property
     def batches(self) -> list[Batch]:
@@ -63,11 +122,18 @@ class JobProgress:
     @functools.cached_property
     def withdrawn_prefixes(self) -> frozenset[str]:
         """The object names of the withdrawn segments, without the trailing encoding id."""
+        job = self.job
         return frozenset(
             prefix
-            for each in self.job.withdrawals
-            for _, prefix in iterate_segment_names(
-                self.job, self.cluster, each.holder, each.upload_id, each.fingerprint, each.row_count
+            for each in job.withdrawals
+            for prefix in iterate_segment_prefixes(
+                job.job_id,
+                self.layout,
+                job.segment_row_count,
+                each.holder,
+                each.upload_id,
+                each.fingerprint,
+                each.row_count,
             )
         )
 
@@ -77,7 +143,9 @@ class JobProgress:
 
     def _get_output(self, pass_index: int, kind: TaskKind, number: int, object_kind: ObjectKind) -> str | None:
         result = self.results.get(TaskKey(self.job.job_id, pass_index, kind, number))
-        return format_object_name(self.job.job_id, object_kind, result.attempt_id) if result else None
+        if result is None or _lacks_release(result):
+            return None
+        return format_object_name(self.job.job_id, object_kind, result.attempt_id)
 
     def _get_centers(self, pass_index: int, group_index: int) -> str | None:
         if pass_index == self.job.committed_iteration:
@@ -140,7 +208,11 @@ class JobProgress:
     def ready_tasks(self) -> list[ReadyTask]:
         """The tasks that have no result and whose inputs exist."""
         if self.job.state != "running":
-            return []
+            return [
+                ReadyTask(TaskKey(self.job.job_id, 0, "validate", number), group_index, self.layout.group, task)
+                for number, (group_index, task) in self.validation_tasks.items()
+                if number not in self.finished_validations
+            ]
         committed = self.job.committed_iteration
         tasks = [*self._iterate_assignments(committed), *self._iterate_update_tasks()]
         return [task for task in [*tasks, *self._iterate_assignments(committed + 1)] if task.key not in self.results]
@@ -154,12 +226,22 @@ class JobProgress:
             if not isinstance(task, AssignTask) or any(segment.object_name in names for segment in manifest.segments)
         )
 
+    def list_irreplaceable_inputs(self) -> list[str]:
+        """Return the objects from which all results of the remaining iterations can be computed."""
+        centers = self.commits[-1].centers + self.commits[-1].releases[:1] if self.commits else self.job.initial_centers
+        return [*centers, *(segment.object_name for manifest in self.manifests for segment in manifest.segments)]
+
+    def list_unusable_results(self, lost_names: Set[str]) -> list[TaskResult]:
+        """Return the results whose tasks must run again."""
+        lost_ids = {name.rpartition("-")[2] for name in lost_names}
+        return [each for each in self.results.values() if _lacks_release(each) or each.attempt_id in lost_ids]
+
     def build_next_commit(self) -> Commit | None:
         iteration = self.job.committed_iteration + 1
         centers = _require_all([self._get_centers(iteration, index) for index in range(self.cluster.group_count)])
         labels = _require_all([self._get_output(iteration, "assign", batch.index, "labels") for batch in self.batches])
         releases = _require_all([self._get_update_output(index, "release") for index in range(len(centers))])
-        return Commit(iteration, centers, labels, releases) if centers and labels else None
+        return Commit(iteration, centers, labels, releases) if centers and labels and releases else None
 
     @property
     def completed_row_passes(self) -> int:
@@ -191,9 +273,16 @@ class JobProgress:
             return objects
         for group_index, name in enumerate(job.initial_centers):
             add_object(name, group_index, "centers")
-        for segment in (segment for manifest in self.manifests for segment in manifest.segments):
-            add_object(segment.object_name, segment.group_index, "rows", self.layout.count_blocks(segment.row_count))
+        segments = [segment for manifest in self.manifests for segment in manifest.segments]
+        for number in self.finished_validations & self.validation_tasks.keys():
+            group_index, task = self.validation_tasks[number]
+            segments += [
+                Segment(name, group_index, count) for name, count in zip(task.outputs, task.row_counts, strict=True)
+            ]
+        objects |= {segment.object_name: self.describe_segment(segment) for segment in segments}
         for (_, pass_index, kind, number), result in self.results.items():
+            if kind == "validate" or _lacks_release(result):
+                continue
             format_name = functools.partial(format_object_name, job.job_id, suffix=result.attempt_id)
             if kind in ("update", "scatter"):
                 add_object(format_name("centers"), number, "centers")
@@ -205,6 +294,10 @@ class JobProgress:
             if kind == "assign" and pass_index:
                 add_labels(format_name("labels"), self.batches[number])
         return objects
+
+
+def _lacks_release(result: TaskResult) -> bool:
+    return result.key.kind in ("update", "scatter") and not result.has_release
 
 
 def _require_all(names: list[str | None]) -> tuple[str, ...]:

@@ -16,15 +16,25 @@ INVENTORY_WAIT_SECONDS = 5.0
 """A worker's receipt may reach the client before its inventory change reaches the coordinator."""
 
 
-def check_free_disk(context: Context, group_index: int, layout: ShareLayout, block_count: int) -> None:
-    """Refuse `block_count` blocks and their results if more than S workers are known to lack the space."""
-    byte_count = count_disk_bytes(layout, block_count) + RESERVED_DISK_BYTES
+def check_free_disk(
+    context: Context, group_index: int, layout: ShareLayout, block_count: int, held_bytes: int = 0
+) -> None:
+    """Refuse `block_count` blocks and their results if more than S workers are known to lack the space.
+
+    `held_bytes` is the size of all rows of their holder. As much must remain free, and it covers the staged copy.
+    """
+    byte_count = count_disk_bytes(layout, block_count) + held_bytes + RESERVED_DISK_BYTES
     links = [context.registry.links.get(index) for index in context.get_members(group_index)]
     full_workers = [link.index for link in links if link and link.heartbeat.free_bytes < byte_count]
     if len(full_workers) > context.cluster.fault_threshold:
         raise RefusedError(
             f"each worker of group {group_index} needs {byte_count / 2**20:.0f} MiB of free disk, "
             f"which workers {full_workers} lack"
+            + (
+                f"; one holder's rows ({held_bytes / 2**20:.0f} MiB) may not exceed the free space"
+                if held_bytes
+                else ""
+            )
         )
 
 

@@ -4,7 +4,7 @@ import asyncio
 from typing import NamedTuple
 
 from coded_kmeans.api.config import ClusterConfig
-from coded_kmeans.api.records import Commit, JobRecord
+from coded_kmeans.api.records import Commit, JobRecord, Manifest
 from coded_kmeans.coordinator.state.catalog import (
     COORDINATOR_PREFIX,
     JOB_PREFIX,
@@ -16,12 +16,12 @@ from coded_kmeans.coordinator.state.catalog import (
     CoordinatorRecord,
     Generation,
     Placement,
-    TaskKey,
-    TaskResult,
     format_data_prefix,
+    format_manifest_key,
     format_pass_prefix,
 )
 from coded_kmeans.coordinator.state.progress import JobProgress
+from coded_kmeans.coordinator.state.staging import Staging
 from coded_kmeans.coordinator.waiting import ChangeSignal
 from coded_kmeans.net.peer_certificates import PeerCertificates
 
@@ -106,23 +106,45 @@ class MetadataView:
     async def _load_job(self, job: JobRecord, revision: int) -> JobProgress | None:
         """Return None for a job that has been deleted meanwhile."""
         catalog, job_id, cached = self._catalog, job.job_id, self.stored_jobs.get(job.job_id)
-        if cached and cached.revision == revision and job.state != "running":
+        is_unchanged = cached is not None and cached.revision == revision
+        if cached and is_unchanged and job.state != "running" and not cached.validating_stagings:
             return cached
-        if cached and cached.job.sealed_at is not None and cached.job.sealed_at == job.sealed_at:
-            manifests, commits = cached.manifests, cached.commits
+        if cached and (is_unchanged or (job.sealed_at is not None and cached.job.sealed_at == job.sealed_at)):
+            manifests, commits, stagings = cached.manifests, cached.commits, cached.stagings
         else:
-            manifests, commits = await catalog.read_manifests(job_id), ()
+            records = await catalog.read_records(format_data_prefix(job_id, "staging/"), Staging)
+            stagings = tuple(sorted(records, key=lambda staging: staging.created_revision))
+            if job.sealed_at is None:  # The stagings must be those of `revision`.
+                current, current_revision = await catalog.read(JOB_PREFIX + job_id, JobRecord)
+                if current_revision != revision:
+                    return await self._load_job(current, current_revision) if current else None
+            manifests, commits = await self._load_manifests(job, cached), ()
         if len(commits) != job.committed_iteration:
             commits = tuple(await catalog.read_records(format_data_prefix(job_id, "commit/"), Commit))
-        results: dict[TaskKey, TaskResult] = {}
-        if job.state not in ("open", "succeeded"):
-            for pass_index in (job.committed_iteration, job.committed_iteration + 1):
-                records = await catalog.read_records(format_pass_prefix(job_id, pass_index), TaskResult)
-                results |= {result.key: result for result in records}
-        if cached and (cached.revision, cached.results) == (revision, results):
+        prefixes = [format_pass_prefix(job_id, job.committed_iteration + offset) for offset in (0, 1)]
+        if job.state == "open" and any(staging.state == "validating" for staging in stagings):
+            prefixes = [format_data_prefix(job_id, "validation/")]
+        elif job.state == "succeeded" or job.sealed_at is None:
+            prefixes = []
+        results = {result.key: result for prefix in prefixes for result in await catalog.read_results(prefix)}
+        if cached and is_unchanged and cached.results == results:
             return cached
-        manifests = tuple(manifest for manifest in manifests if manifest.sequence < job.upload_count)
         if len(commits) < job.committed_iteration or sum(each.row_count for each in manifests) != job.row_count:
             current, current_revision = await catalog.read(JOB_PREFIX + job_id, JobRecord)  # After a withdrawal.
             return await self._load_job(current, current_revision) if current and current_revision != revision else None
-        return JobProgress(self._cluster, job, revision, manifests, commits[: job.committed_iteration], results)
+        commits = commits[: job.committed_iteration]
+        return JobProgress(self._cluster, job, revision, manifests, commits, results, stagings)
+
+    async def _load_manifests(self, job: JobRecord, cached: JobProgress | None) -> tuple[Manifest, ...]:
+        """Read only the new manifests if `cached` has their stagings, so that the cost of an upload stays constant."""
+        if cached and self.is_reconciled and len(cached.job.withdrawals) == len(job.withdrawals):
+            sequences, added = range(cached.job.upload_count, job.upload_count), {}
+            for staging in cached.active_stagings if sequences else ():
+                key = format_manifest_key(job.job_id, staging.holder, staging.upload.name)
+                if manifest := (await self._catalog.read(key, Manifest))[0]:
+                    added[manifest.sequence] = manifest
+            if all(sequence in added for sequence in sequences):
+                return cached.manifests + tuple(added[sequence] for sequence in sequences)
+        return tuple(
+            each for each in await self._catalog.read_manifests(job.job_id) if each.sequence < job.upload_count
+        )

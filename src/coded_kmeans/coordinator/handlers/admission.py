@@ -1,0 +1,84 @@
+"""The checks that an upload must pass to begin, and again to be validated. Every limit applies to one holder."""
+
+from coded_kmeans.api.records import check_column_digest, find_column_digest
+from coded_kmeans.api.upload_requests import BeginUpload
+from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.state.progress import JobProgress
+from coded_kmeans.coordinator.state.storage_checks import check_free_disk
+from coded_kmeans.errors import InvalidInputError
+from coded_kmeans.lloyd.limits import check_job_limits
+
+MAXIMUM_UPLOAD_COUNT = 4096
+MAXIMUM_UNFINISHED_COUNT = 64
+MAXIMUM_UPLOAD_SEGMENTS = 4096
+"""Keeps a manifest within one metadata value."""
+
+
+def check_admission(progress: JobProgress, holder: str, upload: BeginUpload) -> None:
+    """Compare `upload` with the job's other uploads. One that is being validated counts as if it were valid."""
+    job, name = progress.job, upload.name
+    stagings = [each for each in progress.active_stagings if (each.holder, each.upload.name) != (holder, name)]
+    validating = [each for each in stagings if each.state == "validating"]
+    lost = progress.find_manifest(holder, name)
+    row_count = job.row_count + upload.row_count + sum(each.upload.row_count for each in validating)
+    check_job_limits(job.parameters, progress.layout.group, row_count - (lost.row_count if lost else 0))
+    if upload.row_count > (row_limit := MAXIMUM_UPLOAD_SEGMENTS * job.segment_row_count):
+        raise InvalidInputError(f"one upload to this job is limited to {row_limit} rows; split it into several")
+    if (unfinished_count := sum(each.holder == holder for each in stagings)) >= MAXIMUM_UNFINISHED_COUNT:
+        raise InvalidInputError(
+            f"holder {holder!r} has reached the limit of {MAXIMUM_UNFINISHED_COUNT} unfinished uploads to job "
+            f"{job.job_id}; finish or withdraw some"
+        )
+    if lost:
+        return
+    manifests = [each for each in progress.manifests if each.holder == holder]
+    if len(manifests) + unfinished_count >= MAXIMUM_UPLOAD_COUNT:
+        raise InvalidInputError(
+            f"holder {holder!r} has reached the limit of {MAXIMUM_UPLOAD_COUNT} uploads to job {job.job_id}"
+        )
+    if upload.column_digest:
+        expected_digest = find_column_digest([*progress.manifests, *(each.upload for each in validating)])
+        check_column_digest(f"upload {name!r}", upload.column_digest, expected_digest)
+    if upload.content_digest and not upload.allow_duplicate:
+        names = [each.name for each in manifests if each.content_digest == upload.content_digest]
+        names += [
+            each.upload.name
+            for each in validating
+            if (each.holder, each.upload.content_digest) == (holder, upload.content_digest)
+        ]
+        if names:
+            raise InvalidInputError(
+                f"upload {name!r} has the same rows as upload {names[0]!r} to job {job.job_id}; "
+                "pass --allow-duplicate (allow_duplicate=True) if they should count twice"
+            )
+
+
+def _count_held_bytes(context: Context, holder: str, group_index: int) -> int:
+    """Return the size of one worker's shares of the holder's rows in all jobs, the unfinished uploads included."""
+    return sum(
+        progress.layout.count_segment_bytes(progress.row_counts[holder, group_index])
+        for progress in context.view.jobs.values()
+        if progress.job.state != "succeeded"
+    )
+
+
+def allocate_segments(
+    context: Context, progress: JobProgress, holder: str, row_count: int
+) -> tuple[tuple[int, int], ...]:
+    """Give each segment to the group with the fewest rows. Return its group index and row count.
+
+    Afterwards the holder's rows occupy no more disk than remains free, so every other holder still finds space.
+    """
+    layout, segment_row_count = progress.layout, progress.job.segment_row_count
+    loads = [0] * context.cluster.group_count
+    for (_, group_index), count in progress.row_counts.items():
+        loads[group_index] += count
+    previous_loads, segments = list(loads), []
+    for start in range(0, row_count, segment_row_count):
+        segments.append((loads.index(min(loads)), min(segment_row_count, row_count - start)))
+        loads[segments[-1][0]] += segments[-1][1]
+    for group_index, (load, previous_load) in enumerate(zip(loads, previous_loads, strict=True)):
+        if added_count := load - previous_load:
+            held_bytes = _count_held_bytes(context, holder, group_index) + layout.count_segment_bytes(added_count)
+            check_free_disk(context, group_index, layout, layout.count_blocks(added_count), held_bytes)
+    return tuple(segments)

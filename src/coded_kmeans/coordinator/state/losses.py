@@ -1,0 +1,46 @@
+"""Finds the objects that no repair can restore. A worker that does not answer may hold a share, so it proves no loss."""
+
+import asyncio
+import secrets
+from collections.abc import Mapping
+
+from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.state.progress import LiveObject
+from coded_kmeans.mpc.runtime.messages import build_mask
+
+CONFIRMATION_TIMEOUT_SECONDS = 2.0
+
+
+def _list_lost_names(context: Context, objects: Mapping[str, LiveObject], reporting_workers: int) -> set[str]:
+    """Return the `objects` that are lost according to the inventories of the workers in the mask."""
+    cluster, locations = context.cluster, context.registry.location_masks
+    masks = [build_mask(members) & reporting_workers for members in context.view.placement.groups]
+    return {
+        name
+        for name, each in objects.items()
+        if (missing_count := (masks[each.group_index] & ~locations.get(name, 0)).bit_count())
+        and cluster.group_size - missing_count < cluster.get_group(each.surplus_count).decoding_count
+    }
+
+
+async def _synchronize_inventories(context: Context) -> int:
+    """Return the mask of the workers that answer a request, and have therefore reported all earlier writes."""
+    links, name = list(context.registry.links.values()), secrets.token_hex(8)
+    reads = [
+        asyncio.wait_for(link.read_record(name, 2 * CONFIRMATION_TIMEOUT_SECONDS), CONFIRMATION_TIMEOUT_SECONDS)
+        for link in links
+    ]
+    responses = await asyncio.gather(*reads, return_exceptions=True)
+    return build_mask(
+        link.index
+        for link, response in zip(links, responses, strict=True)
+        if isinstance(response, bytes) and context.registry.links.get(link.index) is link
+    )
+
+
+async def find_lost_objects(context: Context, objects: Mapping[str, LiveObject]) -> set[str]:
+    """Return the `objects` of which fewer than D + 1 + E shares can still exist."""
+    names = _list_lost_names(context, objects, context.registry.get_responsive_mask(list(context.registry.links)))
+    if names <= context.lost_objects:
+        return names
+    return _list_lost_names(context, {name: objects[name] for name in names}, await _synchronize_inventories(context))

@@ -1,0 +1,112 @@
+"""The transitions that no request causes: acknowledgements, delayed seals, expiry, and the reaction to lost shares.
+
+Every coordinator runs them. Each write is conditional, so they need no lease.
+"""
+
+import asyncio
+import logging
+from collections import Counter
+
+from coded_kmeans.api.control import DeleteObjects
+from coded_kmeans.api.objects import parse_object_name
+from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.state import lifecycle
+from coded_kmeans.coordinator.state.catalog import TaskResult
+from coded_kmeans.coordinator.state.losses import find_lost_objects
+from coded_kmeans.coordinator.state.progress import JobProgress
+from coded_kmeans.coordinator.state.staging import discard_staging, parse_staging_id
+from coded_kmeans.coordinator.state.validation import acknowledge_upload, list_blocked_validations
+
+SCAN_SECONDS = 1.0
+MAXIMUM_DELETIONS = 10_000
+IDLE_TIMEOUT_SECONDS = 3600.0
+"""An upload expires after this time without a new share, unless its validation can proceed."""
+BLOCKED_TIMEOUT_SECONDS = 600.0
+"""The total time for which a closed job waits for a holder to store segments again."""
+
+logger = logging.getLogger(__name__)
+
+
+class JobMaintenance:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._loop = asyncio.get_running_loop()
+        self._scanned_at = self._loop.time()
+        self._idle_timers: dict[str, tuple[int | None, float]] = {}
+        """By staging id: the number of staged objects, which is None in a closed job, and the seconds at that value."""
+
+    async def maintain_jobs(self) -> None:
+        context = self._context
+        for progress in list(context.view.jobs.values()):
+            if progress.job.state == "open":
+                await self._advance_open_job(progress)
+        if context.view.is_reconciled and (elapsed_seconds := self._loop.time() - self._scanned_at) >= SCAN_SECONDS:
+            self._scanned_at += elapsed_seconds
+            staged_names = [name for name in context.registry.location_masks if "/upload-" in name]
+            await self._delete_staged_objects(staged_names)
+            # A long gap means that this process was paused, or that no request could succeed.
+            await self._expire_stagings(staged_names, min(elapsed_seconds, 2 * SCAN_SECONDS))
+            await self._handle_losses()
+
+    async def _advance_open_job(self, progress: JobProgress) -> None:
+        for staging in progress.validating_stagings:
+            if await acknowledge_upload(self._context, progress, staging):
+                return
+        if progress.job.is_closed and not progress.validating_stagings:
+            await lifecycle.seal_closed_job(self._context, progress)
+
+    def _list_unused_names(self, staged_names: list[str]) -> set[str]:
+        stagings = (each for progress in self._context.view.jobs.values() for each in progress.active_stagings)
+        active_ids = {(staging.upload.job_id, staging.staging_id) for staging in stagings}
+        return {name for name in staged_names if (parse_object_name(name)[0], parse_staging_id(name)) not in active_ids}
+
+    async def _delete_staged_objects(self, staged_names: list[str]) -> None:
+        """A staged object was never acknowledged, so its absence from the metadata suffices to release it."""
+        context = self._context
+        if not self._list_unused_names(staged_names):
+            return
+        await context.view.refresh()  # After the inventories: a staging precedes its objects.
+        unused_names = self._list_unused_names(staged_names) if context.view.is_reconciled else set()
+        for index in context.registry.get_responsive_workers(list(context.registry.links)):
+            if names := sorted(unused_names & context.registry.links[index].objects):
+                context.registry.links[index].send(DeleteObjects(names[:MAXIMUM_DELETIONS]))
+
+    async def _expire_stagings(self, staged_names: list[str], elapsed_seconds: float) -> None:
+        context, object_counts, timers, expired = self._context, Counter(map(parse_staging_id, staged_names)), {}, []
+        for progress in context.view.jobs.values():
+            is_closed = progress.job.is_closed
+            for staging in progress.active_stagings:
+                count = None if is_closed else object_counts[staging.staging_id]
+                previous_count, seconds = self._idle_timers.get(staging.staging_id, (count, 0.0))
+                if count != previous_count:
+                    seconds = 0.0
+                elif staging.state == "storing" or list_blocked_validations(context, progress, staging):
+                    seconds += elapsed_seconds
+                timers[staging.staging_id] = count, seconds
+                if seconds > (BLOCKED_TIMEOUT_SECONDS if is_closed else IDLE_TIMEOUT_SECONDS):
+                    expired.append((progress, staging))
+        self._idle_timers = timers
+        for progress, staging in expired:
+            if await lifecycle.end_stagings(context, progress, progress.job, [staging], discard_staging(staging)):
+                logger.info("job %s: an unfinished upload of holder %s expired", progress.job.job_id, staging.holder)
+
+    async def _handle_losses(self) -> None:
+        context = self._context
+        jobs = list(context.view.jobs.values())
+        objects = {name: each for progress in jobs for name, each in progress.live_objects.items()}
+        lost_names = await find_lost_objects(context, objects)
+        context.lost_objects.intersection_update(lost_names)
+        context.lost_objects.update(lost_names)
+        for progress in filter(lambda progress: progress.job.state == "running", jobs):
+            if lost_names and not lost_names.isdisjoint(progress.list_irreplaceable_inputs()):
+                await lifecycle.fail_job_for_loss(context, progress)
+                continue
+            for result in progress.list_unusable_results(lost_names):
+                await self._delete_result(result)
+
+    async def _delete_result(self, result: TaskResult) -> None:
+        """Have the task run again. Its new outputs share the same values, so the later results remain valid."""
+        catalog, key = self._context.catalog, result.key.format_key()
+        current, revision = await catalog.read(key, TaskResult)
+        if current and current.attempt_id == result.attempt_id:
+            await catalog.write({key: revision}, {key: None})

@@ -1,0 +1,88 @@
+"""The record of an upload that has begun and is not acknowledged, and the names of its objects.
+
+    storing -> validating -> acknowledged: a manifest replaces the record
+                          -> discarded: the record stays, as the tombstone of the rows that were already validated
+
+Every change also rewrites the job's record, so one revision covers a job, its manifests and its stagings.
+"""
+
+import functools
+from typing import Literal
+
+import msgspec
+
+from coded_kmeans.api.objects import compute_token, format_staged_name
+from coded_kmeans.api.records import compute_upload_id
+from coded_kmeans.api.requests import Segment
+from coded_kmeans.api.upload_requests import BeginUpload
+from coded_kmeans.coordinator.state.catalog import TaskKey, format_data_prefix
+from coded_kmeans.coordinator.state.segments import iterate_segment_prefixes
+from coded_kmeans.lloyd.layout import ShareLayout
+
+STAGING_ID_LENGTH = 16
+
+
+class Validation(msgspec.Struct, frozen=True, array_like=True):
+    """One ValidateTask, for segments of one group."""
+
+    number: int
+    """Random, so that no result applies to other encodings."""
+    segment_indexes: tuple[int, ...]
+
+
+class Staging(msgspec.Struct, frozen=True, kw_only=True, dict=True):
+    staging_id: str
+    """Random. It is part of every object name, so the objects of two stagings never mix."""
+    holder: str
+    upload: BeginUpload
+    version: int
+    created_revision: int
+    segments: tuple[tuple[int, int], ...]
+    """The group index and the row count of each segment."""
+    state: Literal["storing", "validating", "discarded"] = "storing"
+    encoding_ids: tuple[str, ...] = ()
+    validations: tuple[Validation, ...] = ()
+    rejection: str | None = None
+    """Why the upload is invalid, if it was discarded for that."""
+
+    @functools.cached_property
+    def upload_id(self) -> str:
+        return compute_upload_id(self.holder, self.upload.name, self.version)
+
+    def format_key(self) -> str:
+        return format_data_prefix(self.upload.job_id, "staging/") + self.staging_id
+
+    def format_segment_key(self, index: int) -> str:
+        return f"{self.staging_id}{index:016x}"
+
+    def format_staged_name(self, layout: ShareLayout, index: int, encoding_id: str) -> str:
+        byte_count = layout.count_segment_bytes(self.segments[index][1])
+        key = self.format_segment_key(index)
+        return format_staged_name(self.upload.job_id, self.holder, byte_count, key, encoding_id)
+
+    def get_task_key(self, validation: Validation) -> TaskKey:
+        return TaskKey(self.upload.job_id, 0, "validate", validation.number)
+
+    def list_validated_segments(self, layout: ShareLayout) -> tuple[Segment, ...]:
+        """Return the segments under the names that the validations give them."""
+        upload, segment_row_count = self.upload, self.segments[0][1]
+        prefixes = iterate_segment_prefixes(
+            upload.job_id, layout, segment_row_count, self.holder, self.upload_id, upload.fingerprint, upload.row_count
+        )
+        return tuple(
+            Segment(prefix + self.staging_id + compute_token(encoding_id)[STAGING_ID_LENGTH:], *segment)
+            for prefix, encoding_id, segment in zip(prefixes, self.encoding_ids, self.segments, strict=True)
+        )
+
+
+def parse_staging_id(name: str) -> str:
+    """Return the staging id in the name of a staged or of a validated segment."""
+    return name.split("-")[-2 if "/upload-" in name else -1][:STAGING_ID_LENGTH]
+
+
+def discard_staging(staging: Staging, rejection: str | None = None) -> dict[str, object | None]:
+    """Return the write that ends `staging` without a manifest."""
+    if staging.state == "storing":
+        return {staging.format_key(): None}
+    discarded = msgspec.structs.replace(staging, state="discarded", segments=(), validations=(), rejection=rejection)
+    return {staging.format_key(): discarded}

@@ -1,0 +1,82 @@
+"""Divides an upload's validation into tasks, and acknowledges the upload when they have finished."""
+
+import secrets
+from collections import defaultdict
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from coded_kmeans.api.records import Manifest, Withdrawal
+from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.state.catalog import format_manifest_key
+from coded_kmeans.coordinator.state.lifecycle import end_stagings
+from coded_kmeans.coordinator.state.progress import JobProgress
+from coded_kmeans.coordinator.state.staging import Staging, Validation
+from coded_kmeans.mpc.runtime.messages import build_mask
+
+
+def plan_validations(
+    context: Context, progress: JobProgress, staging: Staging, indexes: Iterable[int]
+) -> list[Validation]:
+    """Return tasks for the segments `indexes`.
+
+    A task needs Q workers that hold all its inputs, which are never repaired. So it only combines segments that are
+    on the same workers.
+    """
+    layout, block_limit = progress.layout, progress.job.batch_block_limit
+    indexes_by_location: defaultdict[tuple[int, int], list[int]] = defaultdict(list)
+    for index in indexes:
+        name = staging.format_staged_name(layout, index, staging.encoding_ids[index])
+        indexes_by_location[staging.segments[index][0], context.registry.location_masks.get(name, 0)].append(index)
+    size = max(block_limit // layout.count_blocks(staging.segments[0][1]), 1)
+    return [
+        Validation(int.from_bytes(secrets.token_bytes(7)), tuple(located[start : start + size]))
+        for located in indexes_by_location.values()
+        for start in range(0, len(located), size)
+    ]
+
+
+def list_blocked_validations(context: Context, progress: JobProgress, staging: Staging) -> list[Validation]:
+    """Return the validations that cannot lead to an acknowledgement now, although their group has a quorum."""
+    blocked, registry = [], context.registry
+    for validation in staging.validations:
+        group_index, task = progress.validation_tasks[validation.number]
+        if validation.number in progress.finished_validations:
+            is_blocked = not context.lost_objects.isdisjoint(task.outputs)
+        else:
+            workers = registry.get_responsive_mask(context.get_members(group_index))
+            for name in task.inputs:
+                workers &= registry.location_masks.get(name, 0)
+            is_blocked = workers.bit_count() < context.cluster.group.quorum
+        if is_blocked and context.has_quorum(group_index):
+            blocked.append(validation)
+    return blocked
+
+
+async def acknowledge_upload(context: Context, progress: JobProgress, staging: Staging) -> bool:
+    """Replace `staging` by a manifest if Q workers hold each validated segment. Return whether that was attempted."""
+    if not all(validation.number in progress.finished_validations for validation in staging.validations):
+        return False
+    job, upload, segments = progress.job, staging.upload, staging.list_validated_segments(progress.layout)
+    masks = [build_mask(members) for members in context.view.placement.groups]
+    for segment in segments:
+        locations = context.registry.location_masks.get(segment.object_name, 0) & masks[segment.group_index]
+        if locations.bit_count() < context.cluster.group.quorum:
+            return False
+    manifest = Manifest(
+        holder=staging.holder,
+        name=upload.name,
+        sequence=job.upload_count,
+        fingerprint=upload.fingerprint,
+        segments=segments,
+        version=staging.version,
+        column_digest=upload.column_digest,
+        content_digest=upload.content_digest,
+    )
+    job = replace(job, row_count=job.row_count + upload.row_count, upload_count=job.upload_count + 1)
+    if lost := progress.find_manifest(staging.holder, upload.name):
+        job = replace(job, row_count=job.row_count - lost.row_count)
+        job = job.add_withdrawal(Withdrawal.create(lost, is_superseded=True))
+    records = {staging.format_key(): None, format_manifest_key(job.job_id, staging.holder, upload.name): manifest}
+    await end_stagings(context, progress, job, [staging], records)
+    return True
