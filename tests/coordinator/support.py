@@ -10,7 +10,7 @@ import psutil
 
 from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, Profile, WorkerConfig, load_config
 from coded_kmeans.api.messages import Done, Encoding
-from coded_kmeans.api.upload_requests import BeginUpload, UploadPlan
+from coded_kmeans.api.upload_requests import BeginUpload, MissingSegments, UploadPlan, UploadReceipt, ValidationPending
 from coded_kmeans.api.worker_requests import StoreShare
 from coded_kmeans.client.job_file import JobSpec
 from coded_kmeans.client.sync_client import Client
@@ -112,6 +112,11 @@ class RunningCluster:
     def list_kinds(self, worker_index, job_id):
         return {name.partition("-")[0] for name in self.list_objects(worker_index, job_id)}
 
+    def list_rows(self, job_id):
+        """Return the validated segments that any worker holds."""
+        indexes = range(len(self.config.worker_addresses))
+        return {name for index in indexes for name in self.list_objects(index, job_id, "rows")}
+
     def replace_object(self, worker_index, name, data):
         """Give an object other content under a valid checksum."""
         directory = self.directory / f"objects-{secrets.token_hex(4)}"
@@ -152,10 +157,22 @@ class RunningCluster:
         upload = BeginUpload(job_id, name, len(ROWS[holder.name]), "f" * 32)
         return upload, self.send_request(holder, COORDINATOR, upload, UploadPlan)[0]
 
+    def commit_upload(self, holder, commit):
+        """Repeat `commit` while its validation is pending, and return the final response."""
+        responses = []
+
+        def has_verdict():
+            response_type = UploadReceipt | MissingSegments | ValidationPending
+            responses.append(self.send_request(holder, COORDINATOR, commit, response_type)[0])
+            return not isinstance(responses[-1], ValidationPending)
+
+        wait_until(has_verdict)
+        return responses[-1]
+
     def store_segment(self, holder, job_id, plan, change_share=bytes):
         """Store ROWS of `holder` as the only segment of `plan` on every worker of its group."""
         (segment,) = plan.segments
-        request = StoreShare(job_id, "rows", segment.key, secrets.token_hex(16))
+        request = StoreShare(job_id, "upload", segment.key, secrets.token_hex(16))
         shares = encode_rows(ROWS[holder.name], self.config.group)
         for index, share in zip(plan.groups[segment.group_index], shares, strict=True):
             self.send_request(holder, Identity("worker", str(index)), request, payload=change_share(share.tobytes()))

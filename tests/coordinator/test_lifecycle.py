@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from coded_kmeans.api.records import Manifest
 from coded_kmeans.api.requests import Segment
 from coded_kmeans.api.upload_requests import CommitUpload, UploadReceipt
-from coded_kmeans.coordinator.state.catalog import format_upload_key
+from coded_kmeans.coordinator.state.catalog import format_manifest_key
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError, NotFoundError, RefusedError
 from coded_kmeans.fields.prime import PRIME
 from coded_kmeans.net.interface import Identity
@@ -21,6 +21,8 @@ from coded_kmeans.storage.objects import ObjectStore
 from coded_kmeans.worker.service import Worker
 from tests.cli.support import wait_until
 from tests.coordinator.support import COORDINATOR, HOLDER_A, ROWS, TIMEOUT_SECONDS, start_cluster
+
+RESULT_KINDS = {"centers", "release", "labels", "commit"}
 
 
 @pytest.fixture(scope="module")
@@ -96,7 +98,7 @@ def test_job_cancelled_before_its_seal_stays_closed(cluster):
 
 def test_success_releases_rows_and_delete_releases_everything(cluster):
     job_id = cluster.finish_job(cluster.create_job())
-    wait_until(lambda: all(cluster.list_kinds(index, job_id) == {"centers", "labels", "commit"} for index in range(4)))
+    wait_until(lambda: all(cluster.list_kinds(index, job_id) == RESULT_KINDS for index in range(4)))
     cluster.assert_result(job_id, 1)
     cluster.kill_processes("workers", 3)
     for _ in range(2):
@@ -156,10 +158,10 @@ def test_overflow_is_refused_at_creation_and_at_upload_commit(cluster):
     async def add_large_upload(catalog):
         """Record another holder's upload without storing its rows."""
         segments = (Segment(f"{job_id}/rows-0", 0, row_limit - upload.row_count + 1),)
-        manifest = Manifest(holder="b", name="rows", sequence=0, fingerprint="", segments=segments, receipts=())
+        manifest = Manifest(holder="b", name="rows", sequence=0, fingerprint="", segments=segments)
         job, revision = await catalog.read_job(job_id)
         job = replace(job, row_count=manifest.row_count, upload_count=1)
-        assert await catalog.write_job(job, revision, {format_upload_key(job_id, "manifest/", "b", "rows"): manifest})
+        assert await catalog.write_job(job, revision, {format_manifest_key(job_id, "b", "rows"): manifest})
 
     cluster.run_with_catalog(add_large_upload)
     for request in (commit, upload):
@@ -193,7 +195,7 @@ def test_failed_job_keeps_its_rows_and_retry_resumes_it(cluster):
 def test_repair_fills_a_spare_and_an_empty_machine():
     with start_cluster(worker_count=5) as cluster:
         finished_job, open_job = cluster.finish_job(cluster.create_job()), cluster.create_job()
-        wait_until(lambda: cluster.list_kinds(0, finished_job) == {"centers", "labels", "commit"})
+        wait_until(lambda: cluster.list_kinds(0, finished_job) == RESULT_KINDS)
 
         def is_filled(index):
             return all(

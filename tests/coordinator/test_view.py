@@ -50,9 +50,9 @@ def test_view_that_missed_a_recovery_keeps_no_commit_of_the_previous_generation(
 
 def test_assignment_depends_only_on_the_uploads_of_its_batch():
     manifests = tuple(
-        Manifest(holder="a", name=name, sequence=sequence, fingerprint="", segments=(Segment(name, 0, 1),), receipts=())
+        Manifest(holder="a", name=name, sequence=sequence, fingerprint="", segments=(Segment(name, 0, 1),))
         for sequence, name in ((0, "0/rows-0"), (2, "0/rows-2"))
     )
     progress = JobProgress(CLUSTER, JOB, 1, manifests, (), {})
     assert progress.list_input_sequences(AssignTask(JOB.parameters, ("0/rows-2",), 1, "", True, True)) == (2,)
-    assert progress.list_input_sequences(UpdateTask(JOB.parameters, 2, (), "")) == (0, 2)
+    assert progress.list_input_sequences(UpdateTask(JOB.parameters, 2, (), "", None, 1)) == (0, 2)

@@ -7,7 +7,6 @@ import pytest
 
 from coded_kmeans.api.requests import ChangeJob
 from coded_kmeans.api.upload_requests import CommitUpload, UploadPlan, UploadReceipt, WithdrawUpload
-from coded_kmeans.cli.options import resolve_job_id
 from coded_kmeans.errors import CodedKMeansError, NotFoundError, PermissionDeniedError, RefusedError
 from tests.cli.support import wait_until
 from tests.coordinator.support import ADMIN, COORDINATOR, HOLDER_A, HOLDER_B, ROWS, TIMEOUT_SECONDS, start_cluster
@@ -22,13 +21,11 @@ def cluster():
 
 def test_delayed_duplicates_affect_neither_a_withdrawal_nor_a_later_upload(cluster):
     job_id, holder = cluster.create_job(holders="b"), cluster.clients["a"]
-    kept_objects = cluster.list_objects(0, job_id, "rows")
+    kept_objects = cluster.list_rows(job_id)
     upload, plan = cluster.begin_upload(HOLDER_A, job_id, name="rows")
     commit = CommitUpload(upload, (cluster.store_segment(HOLDER_A, job_id, plan),))
-    (withdrawn_object,) = {
-        name for name in cluster.list_objects(0, job_id, "rows") if commit.encodings[0].encoding_id in name
-    }
-    cluster.send_request(HOLDER_A, COORDINATOR, commit, UploadReceipt)
+    cluster.commit_upload(HOLDER_A, commit)
+    (withdrawn_object,) = cluster.list_rows(job_id) - kept_objects
     withdrawal = WithdrawUpload(job_id, holder.list_uploads(job_id)[0].upload_id)
     for identity, error_type in ((HOLDER_B, NotFoundError), (ADMIN, PermissionDeniedError)):
         with pytest.raises(error_type):
@@ -43,7 +40,7 @@ def test_delayed_duplicates_affect_neither_a_withdrawal_nor_a_later_upload(clust
     send_duplicates()
     assert (holder.list_uploads(job_id), holder.get_status(job_id).row_count) == ([], len(ROWS["b"]))
     wait_until(lambda: not any(withdrawn_object in cluster.list_objects(index, job_id) for index in range(4)))
-    assert set(kept_objects) <= set(cluster.list_objects(0, job_id))
+    assert kept_objects <= cluster.list_rows(job_id)
     holder.upload(job_id, ROWS["a"], name="rows")
     send_duplicates()
     cluster.finish_job(job_id)
@@ -129,6 +126,6 @@ def test_name_means_the_newest_job(cluster):
 
 def test_job_named_latest_takes_precedence_over_the_newest_job(cluster):
     named_job, newest_job = cluster.create_job(holders="", name="latest"), cluster.create_job(holders="")
-    assert resolve_job_id(cluster.admin, "latest") == named_job
+    assert cluster.admin.get_status("latest").job_id == named_job
     cluster.admin.delete_job(named_job)
-    assert resolve_job_id(cluster.admin, "latest") == newest_job
+    assert cluster.admin.get_status("latest").job_id == newest_job

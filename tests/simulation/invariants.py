@@ -37,7 +37,8 @@ class StorageMonitor:
         if parse_object_name(name)[1] not in SHARE_KINDS:
             return
         for other_index, other_data in self._shares[name].items():
-            if self._positions[other_index] == self._positions[worker_index]:
+            is_corrupted = not self._cluster.corrupted_workers.isdisjoint((worker_index, other_index))
+            if self._positions[other_index] == self._positions[worker_index] and not is_corrupted:
                 self._check(data == other_data, f"worker {worker_index} stored a different share of {name}")
         self._shares[name][worker_index] = data
 
@@ -58,7 +59,7 @@ class StorageMonitor:
         for key, value in writes.items():
             if key.startswith(JOB_PREFIX) and value is not None:
                 self._check_job_change(self._cluster.read_record(key, JobRecord), decode_record(value, JobRecord))
-            if not key.startswith("data/") or "/allocation/" in key:
+            if not key.startswith("data/") or "/staging/" in key or ("/validation/" in key and value is None):
                 continue
             job_id = key.split("/")[1]
             if value is None:
@@ -115,7 +116,7 @@ def list_storage_differences(cluster, job_id):
         for commit in cluster.read_records(format_data_prefix(job_id, "commit/"), Commit):
             for group_index, name in enumerate(commit.centers):
                 record_names = format_commit_name(job_id, 0), format_commit_name(job_id, commit.iteration)
-                expected_names[group_index] |= {name, *record_names}
+                expected_names[group_index] |= {name, commit.releases[group_index], *record_names}
             for batch in batches:
                 expected_names[batch.group_index].add(commit.labels[batch.index])
     differences = [] if job else [f"{each.key} remains" for each in cluster.database.get_range(f"data/{job_id}/")]
@@ -147,7 +148,7 @@ def list_leaks(cluster):
         context = machine.service._context
         if context.registry.attempt_handlers or context.stalls:
             leaks.append(f"{machine.host} keeps {len(context.registry.attempt_handlers)} attempts and {context.stalls}")
-        if (task_count := len(machine.loop.list_tasks())) > 12 + 3 * config.group_count:
+        if (task_count := len(machine.loop.list_tasks())) > 13 + 3 * config.group_count:
             leaks.append(f"{machine.host} has {task_count} tasks")
     connections = cluster.fabric.connections
     leaks += [f"{each.identity} queues {each.queued_bytes} bytes" for each in connections if each.queued_bytes]

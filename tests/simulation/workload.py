@@ -153,7 +153,9 @@ class Workload:
     async def _send_upload(self, client, upload):
         """Return whether it was acknowledged."""
         try:
-            receipt = await call_until_answered(client.upload, self.job_id, upload.rows, name=upload.name)
+            receipt = await call_until_answered(
+                client.upload, self.job_id, upload.rows, name=upload.name, allow_duplicate=True
+            )
         except RefusedError as error:
             self._cluster.log_event(f"{upload.name} was refused: {error}")
             assert upload.name not in self._is_acknowledged, f"{upload.name} was refused after its acknowledgement"
@@ -288,8 +290,8 @@ class Workload:
     async def _delete_job(self, client):
         """Nobody repeats a deletion that has taken effect."""
         if self._scenario.is_deleted_by_retention and self._read_job().ended_at:
-            for coordinator in self._cluster.coordinators:
-                coordinator.clock_skew_seconds += 2 * RETENTION_SECONDS
+            for machine in self._cluster.machines:
+                machine.clock_skew_seconds += 2 * RETENTION_SECONDS
             self._cluster.on_phase("delete")
             await wait_until(lambda: self._read_job() is None)
         while self._read_job():

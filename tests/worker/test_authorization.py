@@ -11,11 +11,12 @@ import pytest
 from msgspec.structs import replace
 
 from coded_kmeans.api import control, requests
-from coded_kmeans.api.cluster_requests import AddRevocations, GetClusterStatus, ReplaceWorker
+from coded_kmeans.api.cluster_requests import AddRevocations, GetClusterStatus, ReadmitWorker, ReplaceWorker
 from coded_kmeans.api.messages import Encoding
 from coded_kmeans.api.requests import (
     ChangeJob,
     CreateJob,
+    FindJob,
     GetJobStatus,
     ListJobs,
     ListTasks,
@@ -25,6 +26,7 @@ from coded_kmeans.api.requests import (
 from coded_kmeans.api.upload_requests import (
     BeginUpload,
     CommitUpload,
+    GetUploadSettings,
     ListUploads,
     MissingSegments,
     UploadReceipt,
@@ -91,6 +93,9 @@ def build_request_matrix(cluster, job_id):
         (COORDINATOR, GetJobStatus(job_id), clients),
         (COORDINATOR, ListJobs(), clients),
         (COORDINATOR, LocateResult(job_id), holder),
+        (COORDINATOR, FindJob("latest"), clients),
+        (COORDINATOR, GetUploadSettings(job_id), clients),
+        (COORDINATOR, ReadmitWorker(99), admin),
         (COORDINATOR, upload, holder),
         (COORDINATOR, CommitUpload(upload, ()), holder),
         (COORDINATOR, ListUploads(UNKNOWN_JOB), holder),
@@ -100,7 +105,7 @@ def build_request_matrix(cluster, job_id):
         (COORDINATOR, ListTasks(job_id), admin),
         (COORDINATOR, ReplaceWorker(99), admin),
         (COORDINATOR, AddRevocations((TOKEN,)), admin),
-        (WORKER, StoreShare(UNKNOWN_JOB, "rows", TOKEN, TOKEN), holder),
+        (WORKER, StoreShare(UNKNOWN_JOB, "upload", TOKEN, TOKEN), holder),
         (WORKER, StoreShare(UNKNOWN_JOB, "centers", TOKEN, TOKEN), admin),
         (WORKER, ReadCenters(job_id, 1), holder),
         (WORKER, ReadLabels(job_id, 1, list_segment_names(cluster, HOLDER_A, job_id)), holder),
@@ -177,7 +182,7 @@ def test_holder_can_neither_overwrite_nor_claim_a_segment_and_cannot_commit_a_wr
     job_id = cluster.create_job(holders="b")
     upload, plan = cluster.begin_upload(HOLDER_A, job_id)
     encoding = cluster.store_segment(HOLDER_A, job_id, plan)
-    overwrite = StoreShare(job_id, "rows", plan.segments[0].key, encoding.encoding_id)
+    overwrite = StoreShare(job_id, "upload", plan.segments[0].key, encoding.encoding_id)
     share_bytes = 3 * 8 * 4 * math.ceil(len(ROWS["a"]) / cluster.config.group.block_row_count)
     for holder in (HOLDER_A, HOLDER_B):
         for index in range(3):
@@ -199,7 +204,7 @@ def test_holder_can_neither_overwrite_nor_claim_a_segment_and_cannot_commit_a_wr
         await asyncio.gather(commit(claim), commit(short))
 
     asyncio.run(commit_both())
-    cluster.send_request(HOLDER_A, COORDINATOR, CommitUpload(upload, (encoding,)), UploadReceipt)
+    assert isinstance(cluster.commit_upload(HOLDER_A, CommitUpload(upload, (encoding,))), UploadReceipt)
     cluster.finish_job(job_id)
 
 
@@ -270,7 +275,7 @@ def test_coordinator_reads_and_writes_only_records():
 def test_invalid_field_values_are_refused(cluster):
     job_id = cluster.create_job()
     parameters, encodings = cluster.admin.get_status(job_id).parameters, (Encoding(TOKEN, b"\xff"),)
-    upload, share = BeginUpload(job_id, "other", 1, TOKEN), StoreShare(job_id, "rows", TOKEN, TOKEN)
+    upload, share = BeginUpload(job_id, "other", 1, TOKEN), StoreShare(job_id, "upload", TOKEN, TOKEN)
     invalid_parameters = [
         *(
             replace(parameters, **{field: value})

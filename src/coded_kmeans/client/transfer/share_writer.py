@@ -7,7 +7,6 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Literal
 
-from coded_kmeans.api.cluster_requests import ClusterStatus, GetClusterStatus
 from coded_kmeans.api.messages import Encoding
 from coded_kmeans.api.worker_requests import StoreShare
 from coded_kmeans.client.connections.peers import WorkerCall, check_quorum, is_quorum_decided
@@ -51,10 +50,8 @@ class ShareWriter:
         """Run `encode` on a thread, and return when Q of `worker_indexes` hold their row of its result."""
         request = StoreShare(self._job_id, self._kind, key, encoding_id=os.urandom(16).hex())
         shares = await asyncio.to_thread(encode)
-        calls = [
-            WorkerCall(self._session.get_worker(worker_index), share.data.cast("B"))
-            for worker_index, share in zip(worker_indexes, shares, strict=True)
-        ]
+        workers = await self._session.confirm_workers(worker_indexes)
+        calls = [WorkerCall(worker, share.data.cast("B")) for worker, share in zip(workers, shares, strict=True)]
         for call in calls:
             self._pending_writes[call] = self._scope.start_task(self._write_share(call, request))
         quorum = self._session.group.quorum
@@ -74,7 +71,7 @@ class ShareWriter:
         """Give responsive workers a grace period, which continues while they make progress."""
         if not self._pending_writes:
             return
-        status = await self._session.coordinator_pool.call(GetClusterStatus(), ClusterStatus, fail_fast=False)
+        status = await self._session.get_cluster_status(fail_fast=False)
         responsive_workers = {self._session.get_worker(index) for index in status.responsive_workers}
         calls = [call for call in self._pending_writes if call.worker in responsive_workers]
         with contextlib.suppress(TimeoutError):

@@ -54,12 +54,12 @@ async def upload_rows(
         _check_name(name)
     settings = await session.coordinator_pool.call(GetUploadSettings(job_id), UploadSettings)
     sources = await asyncio.to_thread(open_sources, data, settings.parameters.feature_names)
-    rows = await ScannedRows.scan_sources(sources, settings.parameters)
+    rows = await ScannedRows.scan_sources(sources, settings.parameters, allow_duplicate=allow_duplicate)
     if name is None:
         name = f"array-{compute_mac(fingerprint_key, 'name', job_id, rows.digests[-1])}"
     fingerprint = compute_fingerprint(fingerprint_key, job_id, name, rows.digests[-1])
     column_digest = check_column_names(sources, settings.parameters.feature_names)
-    content_digest = compute_mac(fingerprint_key, "content", job_id, rows.digests[-1])
+    content_digest = rows.compute_content_fingerprint(fingerprint_key, job_id)
     request = BeginUpload(
         job_id,
         name,
@@ -116,8 +116,9 @@ class _Upload:
         loop, pool = asyncio.get_running_loop(), self._session.coordinator_pool
         blocked_since: dict[int, float] = {}
         while True:
-            outcome: UploadReceipt | MissingSegments | ValidationPending
-            outcome = await pool.call(commit, _COMMIT_RESPONSE_TYPE, fail_fast=False)
+            outcome: UploadReceipt | MissingSegments | ValidationPending = await pool.call(
+                commit, _COMMIT_RESPONSE_TYPE, fail_fast=False
+            )
             if not isinstance(outcome, ValidationPending):
                 return outcome
             now = loop.time()

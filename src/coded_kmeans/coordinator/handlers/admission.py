@@ -8,7 +8,8 @@ from coded_kmeans.coordinator.state.storage_checks import check_free_disk
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import check_job_limits
 
-MAXIMUM_UPLOAD_COUNT = 4096
+UPLOAD_CAPACITY = 8192
+"""Per job. A holder may use as many as remain for the others, so at most half."""
 MAXIMUM_UNFINISHED_COUNT = 64
 MAXIMUM_UPLOAD_SEGMENTS = 4096
 """Keeps a manifest within one metadata value."""
@@ -32,10 +33,9 @@ def check_admission(progress: JobProgress, holder: str, upload: BeginUpload) -> 
     if lost:
         return
     manifests = [each for each in progress.manifests if each.holder == holder]
-    if len(manifests) + unfinished_count >= MAXIMUM_UPLOAD_COUNT:
-        raise InvalidInputError(
-            f"holder {holder!r} has reached the limit of {MAXIMUM_UPLOAD_COUNT} uploads to job {job.job_id}"
-        )
+    own_count = len(manifests) + unfinished_count
+    if own_count >= max(UPLOAD_CAPACITY - len(progress.manifests) - len(stagings), 1):
+        raise InvalidInputError(f"holder {holder!r} has reached its limit of {own_count} uploads to job {job.job_id}")
     if upload.column_digest:
         expected_digest = find_column_digest([*progress.manifests, *(each.upload for each in validating)])
         check_column_digest(f"upload {name!r}", upload.column_digest, expected_digest)

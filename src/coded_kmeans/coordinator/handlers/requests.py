@@ -1,6 +1,6 @@
 """A coordinator's answers to clients. Every read reflects all transactions that completed before it."""
 
-from coded_kmeans.api.cluster_requests import AddRevocations, GetClusterStatus, ReplaceWorker
+from coded_kmeans.api.cluster_requests import AddRevocations, GetClusterStatus, ReadmitWorker, ReplaceWorker
 from coded_kmeans.api.messages import Done, Message
 from coded_kmeans.api.requests import (
     ChangeJob,
@@ -24,7 +24,7 @@ from coded_kmeans.api.upload_requests import (
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.handlers.cluster_status import get_cluster_status
 from coded_kmeans.coordinator.handlers.job_queries import JobQueries
-from coded_kmeans.coordinator.handlers.replacement import replace_worker
+from coded_kmeans.coordinator.handlers.replacement import readmit_worker, replace_worker
 from coded_kmeans.coordinator.handlers.upload_status import list_unfinished_uploads
 from coded_kmeans.coordinator.handlers.uploads import UploadService
 from coded_kmeans.coordinator.handlers.withdrawals import withdraw_upload
@@ -114,6 +114,9 @@ class RequestHandler:
                 return Done()
             case "admin", ReplaceWorker(worker_index):
                 await replace_worker(context, worker_index)
+                return await get_cluster_status(context, peer, self._recovery.is_in_progress)
+            case "admin", ReadmitWorker(worker_index):
+                await readmit_worker(context, worker_index)
                 return await get_cluster_status(context, peer, self._recovery.is_in_progress)
             case "admin", AddRevocations(revocation_ids):
                 records = {REVOCATION_PREFIX + revocation_id: True for revocation_id in revocation_ids}

@@ -23,7 +23,7 @@ from coded_kmeans.api.upload_requests import (
 )
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.handlers.admission import allocate_segments, check_admission
-from coded_kmeans.coordinator.state.lifecycle import end_stagings, read_progress
+from coded_kmeans.coordinator.state.lifecycle import check_before_cutoff, end_stagings, read_progress
 from coded_kmeans.coordinator.state.losses import find_lost_objects
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.staging import STAGING_ID_LENGTH, Staging, discard_staging
@@ -65,6 +65,7 @@ class UploadService:
     async def _create_staging(self, progress: JobProgress, holder: str, upload: BeginUpload) -> None:
         context, job = self._context, progress.job
         _check_open(job, upload)
+        check_before_cutoff(context, job)
         check_admission(progress, holder, upload)
         used_ids = job.withdrawn_ids
         if lost := progress.find_manifest(holder, upload.name):
@@ -162,6 +163,7 @@ class UploadService:
             if staging not in progress.active_stagings:
                 return
             if staging.state == "storing":
+                check_before_cutoff(context, progress.job)
                 try:
                     check_admission(progress, staging.holder, staging.upload)
                 except InvalidInputError:

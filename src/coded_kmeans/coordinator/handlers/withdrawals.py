@@ -10,7 +10,7 @@ from coded_kmeans.api.records import Withdrawal
 from coded_kmeans.api.upload_requests import WithdrawUpload
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.catalog import format_manifest_key
-from coded_kmeans.coordinator.state.lifecycle import end_stagings, read_progress
+from coded_kmeans.coordinator.state.lifecycle import check_before_cutoff, end_stagings, read_progress
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.staging import discard_staging
 from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError
@@ -38,7 +38,8 @@ async def withdraw_upload(context: Context, holder: str, request: WithdrawUpload
         name = _find_name(progress, holder, request.upload_id)
         if not job.accepts_uploads:
             raise RefusedError(f"job {job.job_id} is {job.describe_closure()}, so upload {name!r} cannot be withdrawn")
-        if len(own) >= WITHDRAWAL_CAPACITY - len(job.withdrawals):
+        check_before_cutoff(context, job)
+        if len(own) >= max(WITHDRAWAL_CAPACITY - len(job.withdrawals), 1):
             raise InvalidInputError(f"holder {holder!r} has reached its limit of {len(own)} withdrawals from this job")
         records: dict[str, object | None] = {}
         if manifest := progress.find_manifest(holder, name):

@@ -111,7 +111,13 @@ async def seal_closed_job(context: Context, progress: JobProgress) -> None:
 
 
 def is_past_cutoff(context: Context, job: JobRecord) -> bool:
-    return job.accepts_uploads and job.cutoff is not None and context.get_time() >= job.cutoff
+    return job.accepts_uploads and job.cutoff is not None and context.clock.has_time_passed(job.cutoff)
+
+
+def check_before_cutoff(context: Context, job: JobRecord) -> None:
+    """Call this before changing the uploads of an open job."""
+    if job.cutoff is not None and context.get_time() >= job.cutoff:
+        raise UnavailableError("the cutoff may have passed, and too few workers' clocks are known to confirm it")
 
 
 async def read_current_job(context: Context, job_id: str) -> tuple[JobRecord, int]:

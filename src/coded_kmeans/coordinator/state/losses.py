@@ -1,4 +1,4 @@
-"""Finds the objects that no repair can restore. A worker that does not answer may hold a share, so it proves no loss."""
+"""Finds the objects that no repair can restore. A worker that does not answer counts as holding its share."""
 
 import asyncio
 import secrets

@@ -45,6 +45,7 @@ def list_blocked_validations(context: Context, progress: JobProgress, staging: S
             is_blocked = not context.lost_objects.isdisjoint(task.outputs)
         else:
             workers = registry.get_responsive_mask(context.get_members(group_index))
+            workers &= ~build_mask(context.suspects.excluded_workers)
             for name in task.inputs:
                 workers &= registry.location_masks.get(name, 0)
             is_blocked = workers.bit_count() < context.cluster.group.quorum
@@ -58,7 +59,8 @@ async def acknowledge_upload(context: Context, progress: JobProgress, staging: S
     if not all(validation.number in progress.finished_validations for validation in staging.validations):
         return False
     job, upload, segments = progress.job, staging.upload, staging.list_validated_segments(progress.layout)
-    masks = [build_mask(members) for members in context.view.placement.groups]
+    excluded = build_mask(context.suspects.excluded_workers)
+    masks = [build_mask(members) & ~excluded for members in context.view.placement.groups]
     for segment in segments:
         locations = context.registry.location_masks.get(segment.object_name, 0) & masks[segment.group_index]
         if locations.bit_count() < context.cluster.group.quorum:
