@@ -82,10 +82,10 @@ def test_holder_reads_only_results_of_its_jobs_and_only_its_upload_names():
 
         # A commit record that names objects of another kind releases nothing.
         commit, _ = cluster.run_with_catalog(lambda catalog: catalog.read(format_commit_key(job_id, 1), Commit))
-        swapped_commit = replace(commit, centers=commit.labels, labels=commit.centers)
+        swapped_commit = replace(commit, releases=commit.labels, labels=commit.centers)
         cluster.replace_object(0, f"{job_id}/commit-1", encode_record(swapped_commit))
         location, _ = cluster.send_request(HOLDER_A, COORDINATOR, LocateResult(job_id), ResultLocation)
         names = tuple(segment.object_name for segment in location.uploads["rows"])
-        for request, kind in ((ReadCenters(job_id, 1), "centers"), (ReadLabels(job_id, 1, names), "labels")):
+        for request, kind in ((ReadCenters(job_id, 1), "release"), (ReadLabels(job_id, 1, names), "labels")):
             with pytest.raises(CodedKMeansError, match=f"is not a {kind} object"):
                 cluster.send_request(HOLDER_A, WORKER, request)

@@ -1,22 +1,19 @@
 """Duplicate rows, unfinished uploads and the limits on one holder."""
 
 import asyncio
-import contextlib
 from unittest import mock
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from coded_kmeans.api.objects import format_staged_name
 from coded_kmeans.api.records import Manifest
+from coded_kmeans.api.requests import Segment
 from coded_kmeans.api.upload_requests import BeginUpload, ListUploads, UploadList
 from coded_kmeans.api.worker_requests import StoreShare
 from coded_kmeans.coordinator.handlers.admission import MAXIMUM_UNFINISHED_COUNT, allocate_segments, check_admission
-from coded_kmeans.coordinator.state.catalog import Catalog
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.storage_checks import RESERVED_DISK_BYTES
-from coded_kmeans.api.requests import Segment
 from coded_kmeans.errors import InvalidInputError, RefusedError, UnavailableError
 from coded_kmeans.worker.requests import RequestHandler
 from coded_kmeans.worker.shares import ShareStore

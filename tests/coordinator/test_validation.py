@@ -188,7 +188,9 @@ def test_client_stores_a_segment_again_that_workers_lost_before_its_validation(c
                     executor.submit(submit_upload, cluster, commit).result()
                     executor.submit(cluster.admin.seal_job, job_id).result()
                 for index in (2, 3):
-                    for path in cluster.get_data_directory(index).glob(f"{job_id}/upload-*{commit.encodings[0].encoding_id}"):
+                    for path in cluster.get_data_directory(index).glob(
+                        f"{job_id}/upload-*{commit.encodings[0].encoding_id}"
+                    ):
                         path.unlink()
         return await wait_for_verdict(upload, commit)
 

@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.records import Commit, JobRecord, Manifest, decode_record, format_commit_name, list_batches
 from coded_kmeans.coordinator.state.catalog import JOB_PREFIX, TOMBSTONE_PREFIX, TaskResult, format_data_prefix
+from coded_kmeans.coordinator.state.staging import Staging
 
 SHARE_KINDS = ("rows", "centers", "release", "labels", "totals")
 
@@ -59,9 +60,11 @@ class StorageMonitor:
         for key, value in writes.items():
             if key.startswith(JOB_PREFIX) and value is not None:
                 self._check_job_change(self._cluster.read_record(key, JobRecord), decode_record(value, JobRecord))
-            if not key.startswith("data/") or "/staging/" in key or ("/validation/" in key and value is None):
+            if not key.startswith("data/") or "/staging/" in key:
                 continue
             job_id = key.split("/")[1]
+            if value is None and ("/validation/" in key or self._lacks_release(key)):
+                continue
             if value is None:
                 is_released = TOMBSTONE_PREFIX + job_id in entries or self._is_withdrawal(job_id, key, writes)
                 self._check(is_released, f"{key} was deleted without a tombstone or a withdrawal")
@@ -70,13 +73,35 @@ class StorageMonitor:
             if "/manifest/" in key:
                 job = self._cluster.read_record(JOB_PREFIX + job_id, JobRecord)
                 self._check(job.state == "open", f"{key} was written in state {job.state}")
+                self._check_validation(job_id, decode_record(value, Manifest))
                 self._check_quorum(key, [segment.object_name for segment in decode_record(value, Manifest).segments])
             elif "/result/" in key:
                 attempt_id = decode_record(value, TaskResult).attempt_id
                 self._check_quorum(key, [name for name in self._shares if name.endswith(attempt_id)])
             elif "/commit/" in key:
                 commit = decode_record(value, Commit)
+                self._check(len(commit.releases) == len(commit.centers), f"{key} lacks releases")
                 self._check_quorum(key, commit.centers + commit.releases + commit.labels)
+
+    def _lacks_release(self, key):
+        entry = self._cluster.database.entries.get(key)
+        return entry is not None and entry.value[0] == 1 and ("/update/" in key or "/scatter/" in key)
+
+    def _list_validating(self, job_id):
+        stagings = self._cluster.read_records(format_data_prefix(job_id, "staging/"), Staging)
+        return [staging for staging in stagings if staging.state == "validating"]
+
+    def _check_validation(self, job_id, manifest):
+        validated_indexes = [
+            index
+            for staging in self._list_validating(job_id)
+            for validation in staging.validations
+            for index in validation.segment_indexes
+            if staging.upload_id == manifest.upload_id
+            and staging.get_task_key(validation).format_key() in self._cluster.database.entries
+        ]
+        is_validated = sorted(validated_indexes) == list(range(len(manifest.segments)))
+        self._check(is_validated, f"{manifest.name} was acknowledged before its validation")
 
     def _is_withdrawal(self, job_id, key, writes):
         if "/manifest/" not in key or JOB_PREFIX + job_id not in writes:
@@ -90,6 +115,9 @@ class StorageMonitor:
         if old is not None:
             self._check(new.committed_iteration - old.committed_iteration in (0, 1), f"{old} became {new}")
             self._check(old.state != "succeeded", f"{old} became {new}")
+            self._check(new.is_closed >= old.is_closed, f"{old} became {new}")
+            if (old.state, new.state) in (("open", "running"), ("open", "failed")):
+                self._check(not self._list_validating(new.job_id), f"{new} was sealed during a validation")
             if old.state != "open":
                 self._check(new.state != "open" and new.row_count == old.row_count, f"{old} became {new}")
 

@@ -1,5 +1,6 @@
 """A fixed set of schedules, their determinism, and planted bugs that they must detect."""
 
+import dataclasses
 import os
 import re
 import subprocess
@@ -9,21 +10,29 @@ from unittest import mock
 
 import pytest
 
-from coded_kmeans.coordinator.handlers.requests import RequestHandler
+from coded_kmeans.coordinator.handlers.job_queries import JobQueries
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
+from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.leases import LeaseKeeper
 from coded_kmeans.worker.router import ATTEMPT_ID_BYTES, FrameRouter
 from tests.simulation.faults import FAULT_KINDS, PERMANENT_FAULT_KINDS, ROTATION_PERIODS
 from tests.simulation.runner import run_seed
-from tests.simulation.scenario import FIRST_WITHDRAWAL_SEED, PHASE_EVENT_COUNTS, draw_scenario
+from tests.simulation.scenario import (
+    FIRST_INVALID_UPLOAD_SEED,
+    FIRST_WITHDRAWAL_SEED,
+    PHASE_EVENT_COUNTS,
+    UPLOAD_DEFECTS,
+    draw_scenario,
+)
 
 REGRESSION_SEEDS = (644, 1023, 1413)
 """A coordinator is cut off from one group and holds the lease of another."""
+INVALID_UPLOAD_SEEDS = range(FIRST_INVALID_UPLOAD_SEED, FIRST_INVALID_UPLOAD_SEED + 20)
 SEEDS = (*REGRESSION_SEEDS, *range(120), *range(FIRST_WITHDRAWAL_SEED, FIRST_WITHDRAWAL_SEED + 30))
 
 
-@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("seed", [*SEEDS, *INVALID_UPLOAD_SEEDS])
 def test_schedule_keeps_promises(seed):
     violations = run_seed(seed).violations
     assert not violations, f"{violations[0]}\nreplay: python -m tests.simulation --seeds {seed} --verbose"
@@ -35,6 +44,11 @@ def test_seeds_cover_every_fault_phase_and_rotation_period():
     assert {fault.kind for fault in faults} >= {*FAULT_KINDS, *PERMANENT_FAULT_KINDS}
     assert {fault.phase for fault in faults} == {*PHASE_EVENT_COUNTS, "withdrawal"}
     assert {scenario.rotation_seconds for scenario in scenarios if scenario.mode == "rotation"} == set(ROTATION_PERIODS)
+
+
+def test_seeds_cover_every_upload_defect():
+    defects = {upload.defect for seed in INVALID_UPLOAD_SEEDS for upload in draw_scenario(seed).uploads}
+    assert defects == {None, *UPLOAD_DEFECTS}
 
 
 def test_trace_depends_only_on_seed():
@@ -87,7 +101,7 @@ def disable_repair(monkeypatch):
 
 
 def hide_pauses(monkeypatch):
-    monkeypatch.setattr(RequestHandler, "_find_pause_reason", lambda *_: None)
+    monkeypatch.setattr(JobQueries, "_find_pause_reason", lambda *_: None)
 
 
 def keep_leases_of_partitioned_coordinator(monkeypatch):
@@ -96,6 +110,16 @@ def keep_leases_of_partitioned_coordinator(monkeypatch):
 
 def ignore_withdrawals(monkeypatch):
     monkeypatch.setattr("coded_kmeans.coordinator.handlers.requests.withdraw_upload", mock.AsyncMock())
+
+
+def seal_during_validation(monkeypatch):
+    seal_record = lifecycle._seal_record
+
+    async def seal_without_stagings(context, job):
+        catalog = mock.Mock(wraps=context.catalog, read_records=mock.AsyncMock(return_value=[]))
+        return await seal_record(dataclasses.replace(context, catalog=catalog), job)
+
+    monkeypatch.setattr(lifecycle, "_seal_record", seal_without_stagings)
 
 
 def leak_attempts(monkeypatch):
@@ -113,6 +137,7 @@ def leak_attempts(monkeypatch):
         (keep_leases_of_partitioned_coordinator, "timeout in step 'run the job'"),
         (leak_attempts, r"keeps \[Plan"),
         (ignore_withdrawals, "has a manifest after its withdrawal"),
+        (seal_during_validation, "sealed during a validation"),
     ],
 )
 def test_planted_bug_is_detected(monkeypatch, plant_bug, expected_pattern):

@@ -16,6 +16,7 @@ from coded_kmeans.coordinator.state.catalog import JOB_PREFIX
 from coded_kmeans.errors import InvalidInputError, NotFoundError, PermissionDeniedError, RefusedError, UnavailableError
 from coded_kmeans.lloyd.reference import Reference
 from tests.simulation.cluster import RETENTION_SECONDS
+from tests.simulation.defects import DefectiveNetwork
 from tests.simulation.invariants import list_last_commit_objects, list_leaks, list_storage_differences, read_manifests
 
 POLL_SECONDS = 0.5
@@ -51,6 +52,8 @@ class Workload:
         """The final outcome, by upload name. False for a refused or withdrawn upload."""
         self._withdrawal_states = {}
         """By upload name: `requested`, and then `withdrawn` unless it is refused."""
+        self._rejected_names = set()
+        """The uploads whose version with a defect has been refused."""
         self._committed_iteration = 0
         self._finished_holders = set()
         self._admin_operations = deque()
@@ -114,6 +117,16 @@ class Workload:
         assert status.row_count == sum(len(upload.rows) for upload in self._scenario.uploads if upload.name in names)
         assert status.state != "paused" or self._scenario.mode != "rotation", f"S paused workers caused {status}"
         return status
+
+    async def _upload_with_defect(self, machine, network, upload):
+        await asyncio.sleep(self._created_at + upload.start_seconds - self._scheduler.now)
+        async with self._create_client(machine, DefectiveNetwork(network, upload.defect)) as client:
+            try:
+                assert not await self._send_upload(client, upload), f"{upload} was acknowledged with its defect"
+            except InvalidInputError as error:
+                assert "failed its validation" in str(error), error
+                self._cluster.log_event(f"{upload.name} is invalid: {error}")
+        self._rejected_names.add(upload.name)
 
     async def _upload_rows(self, client, upload):
         await asyncio.sleep(self._created_at + upload.start_seconds - self._scheduler.now)
@@ -190,8 +203,14 @@ class Workload:
             return
         uploads = [upload for upload in self._scenario.uploads if upload.holder == name]
         await wait_until(lambda: self.job_id)
+
+        async def upload_versions(upload):
+            if upload.defect and upload.name not in self._rejected_names:
+                await self._upload_with_defect(machine, network, upload)
+            await self._upload_rows(client, upload)
+
         async with self._create_client(machine, network) as client:
-            await asyncio.gather(*(self._upload_rows(client, upload) for upload in uploads))
+            await asyncio.gather(*map(upload_versions, uploads))
             checked_count, status = 0, None
             while status is None or status.state not in ("succeeded", "failed"):
                 await asyncio.sleep(POLL_SECONDS)

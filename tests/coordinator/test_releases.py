@@ -1,0 +1,72 @@
+"""Holders download releases and never working centers, also of a job that release 0.1.0 began."""
+
+import dataclasses
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from coded_kmeans.api.records import RECORD_FORMAT_VERSION, Commit, decode_record, encode_record
+from coded_kmeans.api.worker_requests import ReadCenters
+from coded_kmeans.coordinator.state.catalog import format_commit_key
+from coded_kmeans.errors import CodedKMeansError, UnavailableError
+from coded_kmeans.lloyd.layout import ShareLayout
+from tests.cli.support import wait_until
+from tests.coordinator.support import HOLDER_A, WORKER, start_cluster
+from tests.simulation.runner import run_scenario
+from tests.simulation.scenario import draw_scenario
+
+
+def test_records_of_both_versions_are_read_and_later_ones_are_refused():
+    commit = Commit(1, ("centers",), ("labels",))
+    old_record = b"\x01" + msgspec.msgpack.encode({"iteration": 1, "centers": ["centers"], "labels": ["labels"]})
+    assert encode_record(commit)[0] == RECORD_FORMAT_VERSION == 2
+    assert decode_record(old_record, Commit) == decode_record(encode_record(commit), Commit) == commit
+    with pytest.raises(CodedKMeansError, match="format version 3"):
+        decode_record(b"\x03" + old_record[1:], Commit)
+
+
+def test_worker_never_answers_with_the_working_centers_of_a_commit_that_has_releases():
+    with start_cluster() as cluster:
+        job_id = cluster.finish_job(cluster.create_job(1))
+        layout = ShareLayout(cluster.config.group, cluster.admin.get_status(job_id).parameters)
+        commit, _ = cluster.run_with_catalog(lambda catalog: catalog.read(format_commit_key(job_id, 1), Commit))
+        paths = [
+            cluster.get_data_directory(0) / name for name in (f"{job_id}/commit-1", *commit.centers, *commit.releases)
+        ]
+        wait_until(lambda: all(path.exists() for path in paths))
+        cluster.kill_processes("coordinators")  # Nothing repairs the release.
+        _, share = cluster.send_request(HOLDER_A, WORKER, ReadCenters(job_id, 1))
+        assert len(share) == layout.get_format("release").byte_count and paths[2].read_bytes().endswith(share)
+        paths[2].unlink()
+        for _ in range(2):  # The first read removes the release from the worker's inventory.
+            with pytest.raises(UnavailableError, match="does not hold"):
+                cluster.send_request(HOLDER_A, WORKER, ReadCenters(job_id, 1))
+        cluster.replace_object(0, f"{job_id}/commit-1", encode_record(replace(commit, releases=commit.centers)))
+        with pytest.raises(CodedKMeansError, match="is not a release object"):
+            cluster.send_request(HOLDER_A, WORKER, ReadCenters(job_id, 1))
+
+
+@pytest.mark.parametrize("kind", ["update", "scatter"])
+def test_uncommitted_result_of_format_version_1_is_computed_again(kind):
+    """The simulation checks that every commit has releases on a quorum, and that the downloads are exact."""
+    scenarios = (draw_scenario(seed) for seed in range(5, 1000, 10))
+    scenario = next(each for each in scenarios if each.cluster.group_count == 2 and not each.has_cutoff)
+    old_ids, committed_names = [], []
+
+    def prepare_cluster(cluster, _):
+        transact = cluster.database.transact
+
+        def transact_with_one_old_result(conditions, writes, *arguments):
+            for key, value in writes.items():
+                if value and f"/{kind}/" in key and not old_ids:
+                    old_ids.append(decode_record(value, dict)["attempt_id"])
+                    writes = {**writes, key: b"\x01" + value[1:]}
+                elif value and "/commit/" in key:
+                    committed_names.extend(decode_record(value, Commit).releases)
+            return transact(conditions, writes, *arguments)
+
+        cluster.database.transact = transact_with_one_old_result
+
+    assert not run_scenario(dataclasses.replace(scenario, faults=()), 0, prepare_cluster=prepare_cluster).violations
+    assert committed_names and not any(name.endswith(old_ids[0]) for name in committed_names)
