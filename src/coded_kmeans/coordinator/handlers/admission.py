@@ -32,15 +32,15 @@ def check_admission(progress: JobProgress, holder: str, upload: BeginUpload) -> 
         )
     if lost:
         return
-    manifests = [each for each in progress.manifests if each.holder == holder]
-    own_count = len(manifests) + unfinished_count
+    own_count = progress.index.upload_counts[holder] + unfinished_count
     if own_count >= max(UPLOAD_CAPACITY - len(progress.manifests) - len(stagings), 1):
         raise InvalidInputError(f"holder {holder!r} has reached its limit of {own_count} uploads to job {job.job_id}")
     if upload.column_digest:
-        expected_digest = find_column_digest([*progress.manifests, *(each.upload for each in validating)])
+        expected_digest = progress.index.column_digest or find_column_digest(each.upload for each in validating)
         check_column_digest(f"upload {name!r}", upload.column_digest, expected_digest)
     if upload.content_digest and not upload.allow_duplicate:
-        names = [each.name for each in manifests if each.content_digest == upload.content_digest]
+        manifest = progress.index.by_content.get((holder, upload.content_digest))
+        names = [manifest.name] if manifest else []
         names += [
             each.upload.name
             for each in validating

@@ -44,18 +44,19 @@ class UploadService:
         self._lock = asyncio.Lock()  # Only reduces conflicts: the transactions are conditional.
 
     async def begin_upload(self, holder: str, upload: BeginUpload) -> UploadReceipt | UploadPlan:
-        context = self._context
+        context, is_resumed = self._context, True
         while True:
             progress = await read_progress(context, upload.job_id)
             manifest, staging = _find_upload(progress, holder, upload)
             if staging:
-                return self._create_plan(progress, staging)
+                return self._create_plan(progress, staging, is_resumed)
             if manifest and not await self._is_lost(progress, manifest):
                 return _create_receipt(manifest)
             async with self._lock:
                 progress = await read_progress(context, upload.job_id)
                 if _find_upload(progress, holder, upload) == (manifest, None):
                     await self._create_staging(progress, holder, upload)
+                    is_resumed = False
 
     async def _is_lost(self, progress: JobProgress, manifest: Manifest) -> bool:
         """Return whether the upload must be stored again, and the job still allows that."""
@@ -84,15 +85,15 @@ class UploadService:
         records |= {staging.format_key(): staging, **(discard_staging(replaced) if replaced else {})}
         await end_stagings(context, progress, job, [replaced] if replaced else [], records)
 
-    def _create_plan(self, progress: JobProgress, staging: Staging) -> UploadPlan:
+    def _create_plan(self, progress: JobProgress, staging: Staging, is_resumed: bool) -> UploadPlan:
         """Include the encodings that are being validated, or else those that a quorum holds."""
         context, groups = self._context, self._context.view.placement.groups
         locations, quorum = context.registry.location_masks, context.cluster.group.quorum
         marker, segments = f"-{staging.staging_id}", []
         names = {
             name.rpartition("-")[0]: name
-            for name in [name for name in locations if marker in name]
-            if locations[name].bit_count() >= quorum
+            for name in (locations if is_resumed else ())
+            if marker in name and locations[name].bit_count() >= quorum
         }
         for index, (group_index, row_count) in enumerate(staging.segments):
             prefix, stored = staging.format_staged_name(progress.layout, index, encoding_id=""), None

@@ -30,17 +30,17 @@ MAXIMUM_RECORD_BACKLOG_BYTES = 2**20
 COPY_TIMEOUT_SECONDS = 2.0
 COPY_POLL_SECONDS = 0.05
 
-ManifestFilter: TypeAlias = Callable[[Manifest], bool] | None
+ManifestSelection: TypeAlias = Callable[[Manifest], bool] | None
 """Selects the manifests of an open job. None selects all."""
 
 
-def iterate_job_records(progress: JobProgress, is_selected: ManifestFilter = None) -> Iterator[tuple[str, object]]:
+def iterate_job_records(progress: JobProgress, selection: ManifestSelection = None) -> Iterator[tuple[str, object]]:
     """Yield the object name and the content of each record that workers should hold."""
     job = progress.job
     if job.state != "succeeded":
         yield format_job_name(job.job_id, job.state_version), job
     if job.sealed_at is None:
-        yield from ((format_manifest_name(job.job_id, each), each) for each in filter(is_selected, progress.manifests))
+        yield from ((format_manifest_name(job.job_id, each), each) for each in filter(selection, progress.manifests))
     else:
         sealed_job = replace(
             job,
@@ -70,7 +70,7 @@ class RecordPublisher:
         self._loop = asyncio.get_running_loop()
         self._resend_times: weakref.WeakKeyDictionary[WorkerLink, dict[str, float]] = weakref.WeakKeyDictionary()
 
-    def _iterate_records(self, job_id: str | None, is_selected: ManifestFilter) -> Iterator[tuple[str, object]]:
+    def _iterate_records(self, job_id: str | None, selection: ManifestSelection) -> Iterator[tuple[str, object]]:
         """Yield the revocations, the placement, and the records of `job_id` or, if it is None, of every job."""
         view = self._context.view
         if not view.is_reconciled:
@@ -82,18 +82,18 @@ class RecordPublisher:
             if each in view.tombstones:
                 yield format_tombstone_name(each), each
             elif progress := view.jobs.get(each):
-                yield from iterate_job_records(progress, is_selected)
+                yield from iterate_job_records(progress, selection)
 
     def _get_verified_mask(self, workers: int) -> int:
         return workers & ~build_mask(self._context.view.generation.unverified_workers)
 
-    def publish_records(self, workers: int, job_id: str | None = None, is_selected: ManifestFilter = None) -> None:
+    def publish_records(self, workers: int, job_id: str | None = None, selection: ManifestSelection = None) -> None:
         """Send the records that the workers in the mask `workers` lack."""
         registry, now, workers = self._context.registry, self._loop.time(), self._get_verified_mask(workers)
         for link, times in self._resend_times.items():
             for name in [name for name, time in times.items() if time <= now or name in link.objects]:
                 del times[name]
-        for name, record in self._iterate_records(job_id, is_selected):
+        for name, record in self._iterate_records(job_id, selection):
             payload = b""
             for index in iterate_mask(workers & ~registry.location_masks.get(name, 0)):
                 link = registry.links[index]
@@ -103,17 +103,17 @@ class RecordPublisher:
                     link.send(StoreRecord(name), payload)
                     times[name] = now + RESEND_SECONDS
 
-    async def wait_for_copies(self, job_id: str, is_selected: ManifestFilter = None) -> bool:
+    async def wait_for_copies(self, job_id: str, selection: ManifestSelection = None) -> bool:
         """Wait until, in each group, Q workers or all responsive ones hold the job's and the cluster's records.
 
         Return False after COPY_TIMEOUT_SECONDS.
         """
         context, deadline = self._context, self._loop.time() + COPY_TIMEOUT_SECONDS
         await context.view.refresh()
-        names = {name for name, _ in self._iterate_records(job_id, is_selected)}
+        names = {name for name, _ in self._iterate_records(job_id, selection)}
         while context.view.is_reconciled:
             # A record that is no longer listed has been superseded, for example a manifest by the seal.
-            if not names <= (current_names := {name for name, _ in self._iterate_records(job_id, is_selected)}):
+            if not names <= (current_names := {name for name, _ in self._iterate_records(job_id, selection)}):
                 names = current_names
             locations, pending_workers = self._get_verified_mask(-1), 0
             for name in names:
@@ -126,7 +126,7 @@ class RecordPublisher:
                 return True
             if self._loop.time() > deadline:
                 break
-            self.publish_records(pending_workers, job_id, is_selected)
+            self.publish_records(pending_workers, job_id, selection)
             await context.registry.changed.wait(COPY_POLL_SECONDS)
             await asyncio.sleep(COPY_POLL_SECONDS / 10)  # Batches the inventory changes of a large group.
         return False

@@ -7,7 +7,7 @@ home group, which computes `C_(c+1)` and scatters it. Pass `c + 1` follows, and 
 import functools
 from collections import Counter
 from collections.abc import Iterator, Set
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal
 
 from coded_kmeans.api.config import ClusterConfig
@@ -17,6 +17,7 @@ from coded_kmeans.api.requests import Segment, TaskKind
 from coded_kmeans.api.tasks import AssignTask, JobTask, TransferPart, TransferTask, UpdateTask, ValidateTask
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.state.catalog import TaskKey, TaskResult
+from coded_kmeans.coordinator.state.manifest_index import ManifestIndex
 from coded_kmeans.coordinator.state.segments import iterate_segment_prefixes
 from coded_kmeans.coordinator.state.staging import Staging
 from coded_kmeans.lloyd.layout import ObjectFormat, ShareKind, ShareLayout
@@ -53,6 +54,12 @@ class JobProgress:
     """Of the committed pass and the next one, or of the validations while the job is open."""
     stagings: tuple[Staging, ...] = ()
     """Oldest first."""
+    partial_index: ManifestIndex = field(default_factory=ManifestIndex)
+    """Of a prefix of `manifests`."""
+
+    @functools.cached_property
+    def index(self) -> ManifestIndex:
+        return self.partial_index.add_manifests(self.manifests[len(self.partial_index.by_name) :])
 
     @functools.cached_property
     def active_stagings(self) -> list[Staging]:
@@ -90,17 +97,14 @@ class JobProgress:
     @functools.cached_property
     def row_counts(self) -> Counter[tuple[str, int]]:
         """By holder and group index, the unfinished uploads included."""
-        counts: Counter[tuple[str, int]] = Counter()
-        for manifest in self.manifests:
-            for segment in manifest.segments:
-                counts[manifest.holder, segment.group_index] += segment.row_count
+        counts = self.index.row_counts.copy()
         for staging in self.active_stagings:
             for group_index, row_count in staging.segments:
                 counts[staging.holder, group_index] += row_count
         return counts
 
     def find_manifest(self, holder: str, name: str) -> Manifest | None:
-        return next((each for each in self.manifests if each.name == name and each.holder == holder), None)
+        return self.index.by_name.get((holder, name))
 
     def find_staging(self, holder: str, name: str) -> Staging | None:
         return next((each for each in self.active_stagings if (each.holder, each.upload.name) == (holder, name)), None)

@@ -20,6 +20,7 @@ from coded_kmeans.coordinator.state.catalog import (
     format_manifest_key,
     format_pass_prefix,
 )
+from coded_kmeans.coordinator.state.manifest_index import ManifestIndex
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.staging import Staging
 from coded_kmeans.coordinator.waiting import ChangeSignal
@@ -110,7 +111,7 @@ class MetadataView:
         if cached and is_unchanged and job.state != "running" and not cached.validating_stagings:
             return cached
         if cached and (is_unchanged or (job.sealed_at is not None and cached.job.sealed_at == job.sealed_at)):
-            manifests, commits, stagings = cached.manifests, cached.commits, cached.stagings
+            manifests, index, commits, stagings = cached.manifests, cached.index, cached.commits, cached.stagings
         else:
             records = await catalog.read_records(format_data_prefix(job_id, "staging/"), Staging)
             stagings = tuple(sorted(records, key=lambda staging: staging.created_revision))
@@ -118,7 +119,7 @@ class MetadataView:
                 current, current_revision = await catalog.read(JOB_PREFIX + job_id, JobRecord)
                 if current_revision != revision:
                     return await self._load_job(current, current_revision) if current else None
-            manifests, commits = await self._load_manifests(job, cached), ()
+            (manifests, index), commits = await self._load_manifests(job, cached), ()
         if len(commits) != job.committed_iteration:
             commits = tuple(await catalog.read_records(format_data_prefix(job_id, "commit/"), Commit))
         prefixes = [format_pass_prefix(job_id, job.committed_iteration + offset) for offset in (0, 1)]
@@ -129,14 +130,17 @@ class MetadataView:
         results = {result.key: result for prefix in prefixes for result in await catalog.read_results(prefix)}
         if cached and is_unchanged and cached.results == results:
             return cached
-        if len(commits) < job.committed_iteration or sum(each.row_count for each in manifests) != job.row_count:
+        commits = commits[: job.committed_iteration]
+        progress = JobProgress(self._cluster, job, revision, manifests, commits, results, stagings, index)
+        if len(commits) < job.committed_iteration or progress.index.row_counts.total() != job.row_count:
             current, current_revision = await catalog.read(JOB_PREFIX + job_id, JobRecord)  # After a withdrawal.
             return await self._load_job(current, current_revision) if current and current_revision != revision else None
-        commits = commits[: job.committed_iteration]
-        return JobProgress(self._cluster, job, revision, manifests, commits, results, stagings)
+        return progress
 
-    async def _load_manifests(self, job: JobRecord, cached: JobProgress | None) -> tuple[Manifest, ...]:
-        """Read only the new manifests if `cached` has their stagings, so that the cost of an upload stays constant."""
+    async def _load_manifests(
+        self, job: JobRecord, cached: JobProgress | None
+    ) -> tuple[tuple[Manifest, ...], ManifestIndex]:
+        """Return the manifests and an index of a prefix. Read only the new ones if `cached` has their stagings."""
         if cached and self.is_reconciled and len(cached.job.withdrawals) == len(job.withdrawals):
             sequences, added = range(cached.job.upload_count, job.upload_count), {}
             for staging in cached.active_stagings if sequences else ():
@@ -144,7 +148,6 @@ class MetadataView:
                 if manifest := (await self._catalog.read(key, Manifest))[0]:
                     added[manifest.sequence] = manifest
             if all(sequence in added for sequence in sequences):
-                return cached.manifests + tuple(added[sequence] for sequence in sequences)
-        return tuple(
-            each for each in await self._catalog.read_manifests(job.job_id) if each.sequence < job.upload_count
-        )
+                return cached.manifests + tuple(added[sequence] for sequence in sequences), cached.index
+        manifests = await self._catalog.read_manifests(job.job_id)
+        return tuple(each for each in manifests if each.sequence < job.upload_count), ManifestIndex()

@@ -1,0 +1,36 @@
+"""What an upload needs to know about a job's earlier uploads, without a scan of them."""
+
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from coded_kmeans.api.records import Manifest, find_column_digest
+
+
+@dataclass(frozen=True)
+class ManifestIndex:
+    by_name: dict[tuple[str, str], Manifest] = field(default_factory=dict)
+    """By holder and name."""
+    by_content: dict[tuple[str, str | None], Manifest] = field(default_factory=dict)
+    """By holder and content digest."""
+    upload_counts: Counter[str] = field(default_factory=Counter)
+    """By holder."""
+    row_counts: Counter[tuple[str, int]] = field(default_factory=Counter)
+    """By holder and group index."""
+    column_digest: str | None = None
+
+    def add_manifests(self, manifests: Sequence[Manifest]) -> "ManifestIndex":
+        """Return an index that also has `manifests`."""
+        if not manifests:
+            return self
+        row_counts = self.row_counts.copy()
+        for manifest in manifests:
+            for segment in manifest.segments:
+                row_counts[manifest.holder, segment.group_index] += segment.row_count
+        return ManifestIndex(
+            self.by_name | {(each.holder, each.name): each for each in manifests},
+            self.by_content | {(each.holder, each.content_digest): each for each in manifests},
+            self.upload_counts + Counter(each.holder for each in manifests),
+            row_counts,
+            self.column_digest or find_column_digest(manifests),
+        )
