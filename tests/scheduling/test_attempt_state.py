@@ -1,7 +1,6 @@
 """The state machine of an attempt, driven directly by events."""
 
 import pytest
-from coded_kmeans.mpc.preprocessing import DEAL_STEP
 
 from coded_kmeans.api.control import BACKLOG_REASON, Decided, Failed, Finished, Plan, Reported
 from coded_kmeans.api.tasks import RepairTask, TransferTask, ValidateTask
@@ -16,6 +15,7 @@ from coded_kmeans.coordinator.scheduling.attempt_state import (
     Success,
     Tick,
 )
+from coded_kmeans.mpc.preprocessing import DEAL_STEP
 from coded_kmeans.mpc.runtime.messages import DealReport, encode_mask
 
 GROUP = GroupParameters(6, 1, 1, 2)
@@ -151,9 +151,7 @@ def test_single_report_names_only_its_own_worker(suspect_position, expected_name
     assert machine.now == (TICK_SECONDS if expected_named else COLLECTION_SECONDS)
 
 
-@pytest.mark.parametrize(
-    ("task", "expected_kinds"), [(VALIDATE_TASK, ["invalid"]), (RepairTask(False, {}, (1,), 2), [])]
-)
+@pytest.mark.parametrize(("task", "expected_kinds"), [(VALIDATE_TASK, ["invalid"]), (RepairTask(False, {}, (1,), 2), [])])
 def test_invalid_upload_ends_only_a_validation(task, expected_kinds):
     machine = Machine(task)
     machine.receive(Failed(ATTEMPT_ID, "a value is out of range", is_invalid_upload=True), 0)

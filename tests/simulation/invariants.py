@@ -176,7 +176,7 @@ def list_leaks(cluster):
         context = machine.service._context
         if context.registry.attempt_handlers or context.stalls:
             leaks.append(f"{machine.host} keeps {len(context.registry.attempt_handlers)} attempts and {context.stalls}")
-        if (task_count := len(machine.loop.list_tasks())) > 13 + 3 * config.group_count:
+        if (task_count := len(machine.loop.list_tasks())) > 14 + 3 * config.group_count:
             leaks.append(f"{machine.host} has {task_count} tasks")
     connections = cluster.fabric.connections
     leaks += [f"{each.identity} queues {each.queued_bytes} bytes" for each in connections if each.queued_bytes]

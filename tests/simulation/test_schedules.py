@@ -11,7 +11,7 @@ from unittest import mock
 import pytest
 
 from coded_kmeans.coordinator.handlers.job_queries import JobQueries
-from coded_kmeans.coordinator.scheduling.attempt import Attempt
+from coded_kmeans.coordinator.scheduling.attempt_state import AttemptState
 from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
 from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.leases import LeaseKeeper
@@ -93,7 +93,7 @@ def acknowledge_before_quorum(monkeypatch):
 
 
 def commit_before_storage(monkeypatch):
-    monkeypatch.setattr(Attempt, "_is_complete", lambda attempt, _: bool(attempt._finished))
+    monkeypatch.setattr(AttemptState, "_is_complete", lambda state, _: bool(state.finished))
 
 
 def disable_repair(monkeypatch):

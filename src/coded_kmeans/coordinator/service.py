@@ -19,6 +19,7 @@ from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.catalog import Catalog
 from coded_kmeans.coordinator.state.clock import ClusterClock
 from coded_kmeans.coordinator.state.leases import RENEWAL_SECONDS, LeaseKeeper
+from coded_kmeans.coordinator.state.maintenance import JobMaintenance
 from coded_kmeans.coordinator.state.registry import WorkerRegistry
 from coded_kmeans.coordinator.state.suspects import SuspectTable
 from coded_kmeans.coordinator.state.view import POLL_SECONDS, MetadataView
@@ -66,6 +67,7 @@ class Coordinator:
                 tasks.create_task(repeat_forever(self._recovery.advance_recovery, ChangeSignal(), POLL_SECONDS))
                 tasks.create_task(repeat_forever(synchronizer.synchronize_workers, view.changed, PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(synchronizer.send_peers, context.registry.link_added, PERIOD_SECONDS))
+                tasks.create_task(repeat_forever(JobMaintenance(context).maintain_jobs, view.changed, PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(self._apply_deadlines, view.changed, PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(self._finish_deletions, ChangeSignal(), RENEWAL_SECONDS))
                 tasks.create_task(repeat_forever(self._monitor_workers, ChangeSignal(), RENEWAL_SECONDS))

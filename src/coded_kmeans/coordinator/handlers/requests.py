@@ -52,23 +52,23 @@ class RequestHandler:
         # The connection may have been accepted before this coordinator had read or recovered the revocations.
         self._context.view.peer_certificates.check_connection(connection)
         response = await self._answer_request(peer, request)
-        await self._wait_for_record_copies(request, response)
+        await self._wait_for_record_copies(peer, request, response)
         return response, b""
 
-    async def _wait_for_record_copies(self, request: CoordinatorRequest, response: Message) -> None:
+    async def _wait_for_record_copies(self, peer: Identity, request: CoordinatorRequest, response: Message) -> None:
         """Delay `response` until what it reports would survive a loss of the metadata."""
         match request, response:
             case (BeginUpload() as upload) | CommitUpload(upload), UploadReceipt():
-                if not await self._publisher.wait_for_copies(upload.job_id, lambda each: each.name == upload.name):
+                if not await self._publisher.wait_for_copies(upload.job_id, [(peer.name, upload.name)]):
                     raise UnavailableError(f"too few workers have stored the manifest of upload {upload.name!r}")
             # A recovery must never find the manifest of a replacement without the withdrawal that preceded it.
             case (WithdrawUpload(job_id), _) | (BeginUpload(job_id), UploadPlan()):
                 progress = self._context.view.jobs.get(job_id)
                 has_withdrawals = isinstance(request, WithdrawUpload) or not progress or progress.job.withdrawals
-                if has_withdrawals and not await self._publisher.wait_for_copies(job_id, lambda _: False):
+                if has_withdrawals and not await self._publisher.wait_for_copies(job_id, selection=()):
                     raise UnavailableError(f"too few workers have stored the withdrawals of job {job_id}")
             case GetUploadSettings(job_id), _:
-                await self._publisher.wait_for_copies(job_id, lambda _: False)
+                await self._publisher.wait_for_copies(job_id, selection=())
             case GetJobStatus(job_id) | ListUploads(job_id) | LocateResult(job_id) | CreateJob(job_id) | ChangeJob(
                 job_id
             ), _:

@@ -177,7 +177,9 @@ class UploadService:
             )
             staging = replace(staging, state="validating", encoding_ids=encoding_ids)
             kept = [each for each in staging.validations if each.segment_indexes[0] not in submitted]
-            staging = replace(staging, validations=(*kept, *plan_validations(context, progress, staging, indexes)))
+            staging = replace(
+                staging, validations=(*kept, *await plan_validations(context, progress, staging, indexes))
+            )
             await context.catalog.write_job(progress.job, progress.revision, {staging.format_key(): staging})
 
     def _describe_validation(self, progress: JobProgress, staging: Staging) -> ValidationPending:

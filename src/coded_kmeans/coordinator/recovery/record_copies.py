@@ -2,14 +2,13 @@
 
 import asyncio
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator, Sequence
 from typing import TypeAlias
 
 from msgspec.structs import replace
 
 from coded_kmeans.api.control import StoreRecord
 from coded_kmeans.api.records import (
-    Manifest,
     Seal,
     encode_record,
     format_commit_name,
@@ -30,8 +29,8 @@ MAXIMUM_RECORD_BACKLOG_BYTES = 2**20
 COPY_TIMEOUT_SECONDS = 2.0
 COPY_POLL_SECONDS = 0.05
 
-ManifestSelection: TypeAlias = Callable[[Manifest], bool] | None
-"""Selects the manifests of an open job. None selects all."""
+ManifestSelection: TypeAlias = Sequence[tuple[str, str]] | None
+"""Holder and name of the manifests of an open job. None selects all."""
 
 
 def iterate_job_records(progress: JobProgress, selection: ManifestSelection = None) -> Iterator[tuple[str, object]]:
@@ -40,7 +39,8 @@ def iterate_job_records(progress: JobProgress, selection: ManifestSelection = No
     if job.state != "succeeded":
         yield format_job_name(job.job_id, job.state_version), job
     if job.sealed_at is None:
-        yield from ((format_manifest_name(job.job_id, each), each) for each in filter(selection, progress.manifests))
+        selected = progress.manifests if selection is None else map(progress.index.by_name.get, selection)
+        yield from ((format_manifest_name(job.job_id, each), each) for each in selected if each)
     else:
         sealed_job = replace(
             job,

@@ -181,7 +181,8 @@ class GroupDriver:
                     policy, outcome, slacks, omitted, ready.group, ready.task.inputs
                 ):
                     case GiveUp():
-                        await lifecycle.fail_job(context, ready, outcome.reason, self._fence)
+                        give_up = lifecycle.reject_upload if is_validation else lifecycle.fail_job
+                        await give_up(context, ready, outcome.reason, self._fence)
                         await context.view.refresh()
                         return
                     case Restore(worker_index) if worker_index in policy.restored_workers:

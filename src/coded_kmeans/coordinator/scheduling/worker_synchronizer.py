@@ -8,7 +8,7 @@ from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher, has_durable_records
 from coded_kmeans.coordinator.state.leases import format_group_resource
-from coded_kmeans.coordinator.state.maintenance import MAXIMUM_DELETIONS, JobMaintenance
+from coded_kmeans.coordinator.state.maintenance import MAXIMUM_DELETIONS
 from coded_kmeans.coordinator.state.progress import HOME_GROUP_INDEX, JobProgress
 from coded_kmeans.coordinator.state.registry import WorkerLink
 from coded_kmeans.coordinator.state.staging import parse_staging_id
@@ -26,7 +26,6 @@ class WorkerSynchronizer:
         self._sent_peers: weakref.WeakKeyDictionary[WorkerLink, tuple[int, ...]] = weakref.WeakKeyDictionary()
         self._loop = asyncio.get_running_loop()
         self._next_collection_time = self._next_manifest_time = 0.0
-        self._maintenance = JobMaintenance(context)
 
     async def send_peers(self) -> None:
         context = self._context
@@ -58,11 +57,10 @@ class WorkerSynchronizer:
             self._next_manifest_time = self._loop.time() + MANIFEST_SECONDS
             self._publisher.publish_records(own_workers)
         else:
-            self._publisher.publish_records(own_workers, is_selected=lambda _: False)
+            self._publisher.publish_records(own_workers, selection=())
         if self._loop.time() >= self._next_collection_time:
             self._next_collection_time = self._loop.time() + COLLECTION_SECONDS
             self._collect_garbage(all_workers)
-        await self._maintenance.maintain_jobs()
 
     def _is_released(self, name: str, durable_jobs: dict[str, JobProgress], discarded_ids: set[str]) -> bool:
         """Only a tombstone, a withdrawal or a job's success releases an object. Absence from the metadata does not."""

@@ -61,11 +61,12 @@ async def create_job(context: Context, creator: Identity, request: CreateJob) ->
     ):
         raise RefusedError(f"groups {missing} do not hold initial center shares of {byte_count} bytes on a quorum")
     batch_block_limit = await asyncio.to_thread(choose_batch_block_limit, cluster, parameters)
+    segment_block_count = await asyncio.to_thread(choose_segment_block_count, layout, batch_block_limit)
     job = JobRecord(
         job_id=job_id,
         parameters=parameters,
         initial_centers=names,
-        segment_row_count=choose_segment_block_count(layout, batch_block_limit) * cluster.group.block_row_count,
+        segment_row_count=segment_block_count * cluster.group.block_row_count,
         batch_block_limit=batch_block_limit,
         cutoff=request.cutoff,
         created_at=context.get_time(),

@@ -1,8 +1,9 @@
 """Divides an upload's validation into tasks, and acknowledges the upload when they have finished."""
 
+import asyncio
 import secrets
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
@@ -13,10 +14,11 @@ from coded_kmeans.coordinator.state.lifecycle import end_stagings
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.staging import Staging, Validation
 from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.planning.sizing import choose_validation_block_limit
 
 
-def plan_validations(
-    context: Context, progress: JobProgress, staging: Staging, indexes: Iterable[int]
+async def plan_validations(
+    context: Context, progress: JobProgress, staging: Staging, indexes: Sequence[int]
 ) -> list[Validation]:
     """Return tasks for the segments `indexes`.
 
@@ -24,6 +26,8 @@ def plan_validations(
     on the same workers.
     """
     layout, block_limit = progress.layout, progress.job.batch_block_limit
+    if len(indexes) > 1:  # The first call for a layout builds circuits.
+        block_limit = await asyncio.to_thread(choose_validation_block_limit, layout, block_limit)
     indexes_by_location: defaultdict[tuple[int, int], list[int]] = defaultdict(list)
     for index in indexes:
         name = staging.format_staged_name(layout, index, staging.encoding_ids[index])
