@@ -1,6 +1,7 @@
 """A holder that disappears during its upload keeps no disk, and does not block the job."""
 
 import asyncio
+import functools
 from dataclasses import replace
 
 from coded_kmeans.api.objects import format_staged_prefix
@@ -33,6 +34,11 @@ def run_with_absent_holder(seal_seconds, last_state, can_read_shares):
             stagings = cluster.read_records(format_data_prefix(job_id, "staging/"), Staging)
             return [each.state for each in stagings if each.holder == HOLDER and each.state != "discarded"]
 
+        def damage_and_read(disk, read, name):
+            if is_staged(name):
+                disk.objects[name] = None
+            return read(name)
+
         async def run_holder(machine, network):
             await wait_until(lambda: cluster.read_records(JOB_PREFIX, JobRecord))
             job_id = cluster.read_records(JOB_PREFIX, JobRecord)[0].job_id
@@ -50,7 +56,7 @@ def run_with_absent_holder(seal_seconds, last_state, can_read_shares):
             observations.append(cluster.read_record(JOB_PREFIX + job_id, JobRecord))
 
         for disk in [] if can_read_shares else cluster.disks[1:]:
-            disk.read = lambda name, read=disk.read: None if is_staged(name) else read(name)
+            disk.read = functools.partial(damage_and_read, disk, disk.read)
         cluster.add_machine("holder", HOLDER, run_holder)
 
     assert not run_scenario(scenario, 0, prepare_cluster=prepare_cluster).violations

@@ -77,7 +77,7 @@ class JobMaintenance:
             is_closed = progress.job.is_closed
             for staging in progress.active_stagings:
                 count = None if is_closed else object_counts[staging.staging_id]
-                previous_count, seconds = self._idle_timers.get(staging.staging_id, (count, 0.0))
+                previous_count, seconds = self._idle_timers.get(staging.staging_id, (-1, 0.0))
                 if count != previous_count:
                     seconds = 0.0
                 elif staging.state == "storing" or list_blocked_validations(context, progress, staging):
