@@ -113,7 +113,7 @@ def test_jobs_of_the_release_download_and_run_beside_a_new_job(cluster, metadata
         options = ("--config", "cluster/coordinators/0/config.toml")
         CommandRunner(cluster.directory).run_command("metadata", "restore", "metadata.snapshot", *options)
     # A worker of the second group loses its disk during the upgrade.
-    shares = cluster.read_objects(6, jobs["finished"], "labels") | cluster.read_shares(6, jobs["open"], "centers")
+    shares = cluster.read_objects(6, jobs["finished"], "labels") | cluster.read_objects(6, jobs["open"], "centers")
     assert len(shares) == ITERATION_COUNT + 1
     shutil.rmtree(cluster.get_data_directory(6))
     cluster.start()

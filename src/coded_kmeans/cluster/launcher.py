@@ -172,6 +172,7 @@ class LocalCluster:
     def _rejoin_member(self, process: LocalProcess, member: MemberConfig, process_group: int | None) -> None:
         """The start is retried too, because etcd exits if another host changed the membership after the addition."""
         deadline = time.monotonic() + REJOIN_TIMEOUT_SECONDS
+        errors: dict[str, str] = {}
         for endpoint in itertools.cycle(each for index, each in enumerate(member.endpoints) if index != member.index):
             _stop_processes([process], signal.SIGKILL)
             try:
@@ -181,9 +182,10 @@ class LocalCluster:
             except CodedKMeansError as error:
                 if member.has_write_ahead_log():  # The log belongs to the new id, which must not be removed again.
                     raise
+                errors[endpoint] = str(error)
                 if time.monotonic() > deadline:
                     raise CodedKMeansError(
-                        f"etcd member {member.index} cannot rejoin ({error}); "
+                        f"etcd member {member.index} cannot rejoin ({'; '.join(errors.values())}); "
                         f"run `cluster up` on the hosts of the other members, and then here again"
                     ) from error
                 time.sleep(_REJOIN_RETRY_SECONDS)
