@@ -7,6 +7,7 @@ import sys
 import time
 from pathlib import Path
 
+from coded_kmeans.api.frames import ATTEMPT_ID_BYTES
 from coded_kmeans.client.transfer import share_writer
 from coded_kmeans.coding.lagrange import LagrangeCode
 from coded_kmeans.coordinator.handlers import uploads
@@ -16,7 +17,7 @@ from coded_kmeans.lloyd.update import CenterUpdate
 from coded_kmeans.mpc.runtime.session import DIGEST_BYTES
 from coded_kmeans.net.mesh import Mesh
 from coded_kmeans.worker.attempt import WorkerAttempt
-from coded_kmeans.worker.router import ATTEMPT_ID_BYTES, FrameRouter
+from coded_kmeans.worker.router import FrameRouter
 from coded_kmeans.worker.shares import ShareStore
 
 CLOCK_OFFSET_FILE_NAME = "clock-offset"

@@ -10,12 +10,13 @@ from unittest import mock
 
 import pytest
 
+from coded_kmeans.api.frames import ATTEMPT_ID_BYTES
 from coded_kmeans.coordinator.handlers.job_queries import JobQueries
 from coded_kmeans.coordinator.scheduling.attempt_state import AttemptState
 from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
 from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.leases import LeaseKeeper
-from coded_kmeans.worker.router import ATTEMPT_ID_BYTES, FrameRouter
+from coded_kmeans.worker.router import FrameRouter
 from tests.simulation.faults import FAULT_KINDS, PERMANENT_FAULT_KINDS, ROTATION_PERIODS
 from tests.simulation.runner import run_seed
 from tests.simulation.scenario import (
