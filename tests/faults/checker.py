@@ -69,13 +69,20 @@ def assign_labels(rows, centers):
     return ((rows[:, None] - centers) ** 2).sum(axis=2).argmin(axis=1)
 
 
-def update_centers(rows, centers):
-    """Means are rounded half up. An empty cluster keeps its center."""
-    labels, updated = assign_labels(rows, centers), centers.copy()
+def update_centers(rows, centers, is_withheld, release_size):
+    """Means are rounded half up. An empty cluster keeps its center, and whether that is withheld."""
+    labels, updated, is_withheld = assign_labels(rows, centers), centers.copy(), is_withheld.copy()
     for index in np.unique(labels):
         members = rows[labels == index]
         updated[index] = (2 * members.sum(axis=0) + len(members)) // (2 * len(members))
-    return updated
+        is_withheld[index] = len(members) < release_size
+    return updated, is_withheld
+
+
+def is_awaiting_uploads(status):
+    """A job that takes no more uploads is running, but is not sealed until their validations have ended."""
+    state = status.response["state"]
+    return state == "open" or (state in ("running", "paused") and status.response.get("sealed_at", 0) is None)
 
 
 def create_lower_bound(observations):
@@ -169,7 +176,7 @@ class JobChecker:
         self._report.check_condition(promise, condition, f"job {self._job_id}{location}: {message}")
 
     def _check_membership(self):
-        """A closed job lists the final uploads. An open one lists a prefix of them, and uploads withdrawn later."""
+        """A sealed job lists the final uploads. Before that it lists a prefix of them, and uploads withdrawn later."""
         get_known_count = create_lower_bound(
             [(status.finished_at, len(self._list_kept_keys(status))) for status in self._statuses]
             + [
@@ -179,7 +186,7 @@ class JobChecker:
             ]
         )
         for status in self._statuses:
-            all_keys, is_open = list_upload_keys(status), status.response["state"] == "open"
+            all_keys, is_open = list_upload_keys(status), is_awaiting_uploads(status)
             keys = self._list_kept_keys(status) if is_open else all_keys
             expected = self._included[: len(keys)] if is_open else self._included
             named = expected + [self._withdrawn[key[::2]] for key in all_keys if key[::2] in self._withdrawn]
@@ -201,6 +208,9 @@ class JobChecker:
                 self._check(1, not is_included, f"upload {key} began after the cutoff and is included", uploads[0])
             if uploads[0].outcome == "unknown":
                 self._report.counts[f"uploads first unknown, finally {'included' if is_included else 'excluded'}"] += 1
+            if uploads[0].arguments.get("fault") == "invalid_shares":
+                self._check(3, not is_included, f"upload {key} has invalid shares and is included", uploads[0])
+                self._report.counts[f"uploads with invalid shares, {uploads[0].outcome}"] += 1
             if key[1] == "race":
                 self._report.counts[f"uploads racing the cutoff, {'included' if is_included else 'excluded'}"] += 1
             for upload in uploads:
@@ -292,6 +302,7 @@ class JobChecker:
             if key in self._rows
         }
         centers, first_values = [quantize_values(self._job["initial_centers"], self._job)], {}
+        flags, release_size = [np.zeros(len(centers[0]), bool)], min(len(self._list_included_holders()), 2)
         for download in self._downloads:
             response, iteration = download.response, download.response["iteration"]
             for owner, name in ((None, "quantized_centers"), (download.client, "labels")):
@@ -306,8 +317,11 @@ class JobChecker:
                 self._check(3, False, "a job without rows has a result", download)
                 continue
             while len(centers) <= iteration:
-                centers.append(update_centers(np.concatenate(list(rows.values())), centers[-1]))
-            is_equal = response["quantized_centers"] == centers[iteration].tolist()
+                updated = update_centers(np.concatenate(list(rows.values())), centers[-1], flags[-1], release_size)
+                centers, flags = [*centers, updated[0]], [*flags, updated[1]]
+            is_equal = (
+                response["quantized_centers"] == np.where(flags[iteration][:, None], -1, centers[iteration]).tolist()
+            )
             self._check(3, is_equal, f"the centers of iteration {iteration} differ from Lloyd", download)
             for key in filter(rows.__contains__, keys):
                 labels = decode_array(response["labels"][key[1]])

@@ -8,12 +8,15 @@ import time
 from pathlib import Path
 
 from coded_kmeans.api.frames import ATTEMPT_ID_BYTES
+from coded_kmeans.api.requests import Segment
 from coded_kmeans.client.transfer import share_writer
 from coded_kmeans.coding.lagrange import LagrangeCode
 from coded_kmeans.coordinator.handlers import uploads
 from coded_kmeans.coordinator.service import Coordinator
-from coded_kmeans.coordinator.state import storage_checks
-from coded_kmeans.lloyd.update import CenterUpdate
+from coded_kmeans.coordinator.state import storage_checks, validation
+from coded_kmeans.coordinator.state.maintenance import JobMaintenance
+from coded_kmeans.coordinator.state.staging import Staging
+from coded_kmeans.lloyd import update
 from coded_kmeans.mpc.runtime.session import DIGEST_BYTES
 from coded_kmeans.net.mesh import Mesh
 from coded_kmeans.worker.attempt import WorkerAttempt
@@ -81,16 +84,26 @@ def ignore_tags(set_attribute):
 
         attempt.session.begin_step = begin_step_without_digest
 
-    wrap_attribute(set_attribute, LagrangeCode, "is_consistent")(lambda *_, **__: True)
-    wrap_attribute(set_attribute, CenterUpdate, "_check_row_count")(lambda *_: asyncio.sleep(0))
+    wrap_attribute(set_attribute, LagrangeCode, "_build_parity_checks")(lambda original, *each: original(*each) * 0)
+    wrap_attribute(set_attribute, update, "open_and_compare")(lambda *_: None)
 
 
 def acknowledge_before_quorum(set_attribute):
-    """Bug: one receipt completes a segment of rows, in the client and in both of the coordinator's checks."""
+    """Bug: one receipt completes a segment, and the staged shares become the job's rows without a validation."""
     wrap_attribute(set_attribute, share_writer, "is_quorum_decided")(lambda original, calls, _: original(calls, 1))
     wrap_attribute(set_attribute, share_writer, "check_quorum")(lambda *_: None)
     wrap_attribute(set_attribute, uploads, "has_receipt_quorum")(lambda *_: True)
     wrap_attribute(set_attribute, storage_checks, "_is_stored")(lambda *_: True)
+    wrap_attribute(set_attribute, uploads, "plan_validations")(lambda *_: asyncio.sleep(0, []))
+    wrap_attribute(set_attribute, validation, "_is_on_quorum")(lambda *_: True)
+    wrap_attribute(set_attribute, JobMaintenance, "_list_unused_names")(lambda *_: set())
+
+    @wrap_attribute(set_attribute, Staging, "list_validated_segments")
+    def list_staged_segments(_, staging, layout):
+        return tuple(
+            Segment(staging.format_staged_name(layout, index, encoding_id), *staging.segments[index])
+            for index, encoding_id in enumerate(staging.encoding_ids)
+        )
 
 
 def commit_before_storage(set_attribute):

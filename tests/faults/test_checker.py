@@ -109,6 +109,8 @@ def test_correct_history_is_valid(tmp_path):
         ({"final download": create_status()}, 2, "no final read"),
         ({"download": create_download(centers=(1, 8, 15))}, 3, "centers of iteration 1 differ"),
         ({"download": create_download(labels=(0, 0, 0, 1))}, 3, "labels of"),
+        ({"upload": ("upload", {"name": "first", "row_count": 4, "fault": "invalid_shares"}, RECEIPT)}, 3, "invalid"),
+        ({"download": create_download(centers=(-1, 8, 15))}, 3, "centers of iteration 1 differ"),
         ({"final status": create_status("paused", 0)}, 5, "did not finish"),
         (dict.fromkeys(["status before withdrawal", "open status"], create_upload(RECEIPT)), 5, "has 0 commits"),
     ],

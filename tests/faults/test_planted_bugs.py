@@ -14,7 +14,7 @@ SHORT_TIMEOUTS = {"client_timeout_seconds": 10, "stall_timeout_seconds": 30, "cu
     ("bug", "scenario_name", "promise", "expected_message"),
     [
         ("ignore_tags", "replay_messages", 3, "differ from Lloyd"),
-        ("acknowledge_before_quorum", "wipe_after_upload_without_quorum", 1, "never reached a result; state paused"),
+        ("acknowledge_before_quorum", "wipe_after_upload_without_quorum", 1, "never reached a result; state failed"),
         ("commit_before_storage", "kill_all_processes_after_commit", 2, "no final read of committed iteration 1"),
     ],
 )

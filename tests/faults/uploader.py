@@ -19,8 +19,11 @@ from coded_kmeans.api.worker_requests import StoreShare
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.net.rpc import RpcClient
 from tests.faults.history import capture_outcome
+from tests.simulation.defects import add_defect
 
 FAULTS = ("kill_during_shares", "kill_before_commit", "kill_during_commit", "kill_after_commit", "drop_acknowledgement")
+INVALID_SHARES = "invalid_shares"
+"""A further fault, whose upload must never be acknowledged."""
 TIMEOUT_SECONDS = 20
 
 
@@ -30,7 +33,7 @@ def kill_process():
 
 def install_fault(fault, generator):
     original_call, share_counter, commit_counter = RpcClient.call, itertools.count(), itertools.count()
-    last_share_index = generator.randrange(20)
+    last_share_index, defect = generator.randrange(20), generator.choice(["range", "weight"])
 
     async def call_with_fault(self, request, *arguments):
         is_first_commit = isinstance(request, CommitUpload) and next(commit_counter) == 0
@@ -38,6 +41,8 @@ def install_fault(fault, generator):
             kill_process()
         if is_first_commit and fault == "kill_during_commit":
             asyncio.get_running_loop().call_later(generator.uniform(0.001, 0.01), kill_process)
+        if isinstance(request, StoreShare) and fault == INVALID_SHARES:
+            arguments = arguments[0], add_defect(arguments[1], defect, worker_index=0)
         response = await original_call(self, request, *arguments)
         if isinstance(request, StoreShare) and fault == "kill_during_shares":
             if next(share_counter) == last_share_index:
@@ -53,9 +58,11 @@ def install_fault(fault, generator):
 
 
 def upload_with_fault(profile, job_id, name, rows_path, fault):
-    install_fault(fault, random.Random(name))
+    install_fault(fault, random.Random(job_id if fault == INVALID_SHARES else name))
     with Client(profile, TIMEOUT_SECONDS) as client:
-        outcome = capture_outcome(lambda: msgspec.to_builtins(client.upload(job_id, rows_path, name=name)))
+        outcome = capture_outcome(
+            lambda: msgspec.to_builtins(client.upload(job_id, rows_path, name=name, allow_duplicate=True))
+        )
     print(json.dumps(outcome), flush=True)
 
 

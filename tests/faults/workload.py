@@ -157,7 +157,9 @@ class Workload:
 
     def _send_upload(self, upload, on_progress=None):
         def send(api):
-            return api.upload(upload.job_id, upload.rows, name=upload.name, on_progress=on_progress)
+            return api.upload(
+                upload.job_id, upload.rows, name=upload.name, on_progress=on_progress, allow_duplicate=True
+            )
 
         arguments = {"name": upload.name, "row_count": len(upload.rows)}
         return self._call_client(upload.holder, "upload", upload.job_id, arguments, send)
@@ -203,10 +205,12 @@ class Workload:
         job_id = job.response["job_id"]
         self._job_ids.append(job_id)
 
-        with ThreadPoolExecutor(len(self._holders)) as executor:
+        with ThreadPoolExecutor(len(self._holders)) as executor, ThreadPoolExecutor(1) as invalid_executor:
             remaining = executor.map(lambda holder: self._withdraw_early(job, job_index, holder), self._holders)
+            invalid_upload = invalid_executor.submit(self._upload_invalid_shares, job, job_index)
             uploads_by_holder = run_concurrently(lambda each: self._upload_early(job, job_index, each), self._holders)
             withdrawable_uploads = list(filter(None, remaining))
+        invalid_upload.result()
         self._race_closing(job, job_index, withdrawable_uploads)
 
         def upload_late(uploads):
@@ -279,6 +283,11 @@ class Workload:
             if withdrawal.outcome != "ok" and not withdrawal.is_not_found:
                 return None
         return None
+
+    def _upload_invalid_shares(self, job, job_index):
+        generator = self._create_generator(job_index, "invalid")
+        upload = self._create_upload(job, generator.choice(self._holders), "invalid", generator)
+        self._send_upload_with_fault(upload, uploader.INVALID_SHARES)
 
     def _upload_early(self, job, job_index, holder):
         """Send one upload twice concurrently, and one from a faulty process that is not always retried."""

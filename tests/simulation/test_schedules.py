@@ -83,14 +83,8 @@ def ignore_attempt_tags(monkeypatch):
 
 
 def acknowledge_before_quorum(monkeypatch):
-    monkeypatch.setattr("coded_kmeans.client.transfer.share_writer.is_quorum_decided", lambda *_: True)
-    monkeypatch.setattr("coded_kmeans.client.transfer.share_writer.check_quorum", lambda *_: None)
-    monkeypatch.setattr(
-        "coded_kmeans.client.transfer.share_writer.ShareWriter.wait_for_background_writes", mock.AsyncMock()
-    )
-    for module in ("handlers.uploads", "state.lifecycle"):
-        monkeypatch.setattr(f"coded_kmeans.coordinator.{module}.has_receipt_quorum", lambda *_: True)
-        monkeypatch.setattr(f"coded_kmeans.coordinator.{module}.find_missing_objects", mock.AsyncMock(return_value=[]))
+    commit_before_storage(monkeypatch)
+    monkeypatch.setattr("coded_kmeans.coordinator.state.validation._is_on_quorum", lambda *_: True)
 
 
 def commit_before_storage(monkeypatch):

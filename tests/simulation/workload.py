@@ -186,11 +186,12 @@ class Workload:
         assert any(self._is_acknowledged[each.name] for each in uploads), "a holder without an upload read a result"
         names = self._list_manifest_names()
         rows = np.concatenate([upload.rows for upload in self._scenario.uploads if upload.name in names])
-        reference = Reference(self._read_job().parameters, self._scenario.initial_centers)
+        holder_count = len({upload.holder for upload in self._scenario.uploads if upload.name in names})
+        reference = Reference(self._read_job().parameters, self._scenario.initial_centers, holder_count=holder_count)
         for _ in range(iteration):
             reference.update(reference.compute_totals(rows))
         assert result.iteration == iteration
-        np.testing.assert_array_equal(result.quantized_centers, reference.quantized_centers, "wrong centers")
+        np.testing.assert_array_equal(result.quantized_centers, reference.released_quantized_centers, "wrong centers")
         expected_labels = {
             each.name: reference.assign(each.rows) for each in uploads if self._is_acknowledged[each.name]
         }

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from coded_kmeans.api.records import Manifest, Withdrawal
+from coded_kmeans.api.requests import Segment
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.catalog import format_manifest_key
 from coded_kmeans.coordinator.state.lifecycle import end_stagings
@@ -58,17 +59,19 @@ def list_blocked_validations(context: Context, progress: JobProgress, staging: S
     return blocked
 
 
+def _is_on_quorum(context: Context, segment: Segment) -> bool:
+    members = build_mask(context.get_members(segment.group_index)) & ~build_mask(context.suspects.excluded_workers)
+    locations = context.registry.location_masks.get(segment.object_name, 0)
+    return (locations & members).bit_count() >= context.cluster.group.quorum
+
+
 async def acknowledge_upload(context: Context, progress: JobProgress, staging: Staging) -> bool:
     """Replace `staging` by a manifest if Q workers hold each validated segment. Return whether that was attempted."""
     if not all(validation.number in progress.finished_validations for validation in staging.validations):
         return False
     job, upload, segments = progress.job, staging.upload, staging.list_validated_segments(progress.layout)
-    excluded = build_mask(context.suspects.excluded_workers)
-    masks = [build_mask(members) & ~excluded for members in context.view.placement.groups]
-    for segment in segments:
-        locations = context.registry.location_masks.get(segment.object_name, 0) & masks[segment.group_index]
-        if locations.bit_count() < context.cluster.group.quorum:
-            return False
+    if not all(_is_on_quorum(context, segment) for segment in segments):
+        return False
     manifest = Manifest(
         holder=staging.holder,
         name=upload.name,
