@@ -151,7 +151,9 @@ def test_single_report_names_only_its_own_worker(suspect_position, expected_name
     assert machine.now == (TICK_SECONDS if expected_named else COLLECTION_SECONDS)
 
 
-@pytest.mark.parametrize(("task", "expected_kinds"), [(VALIDATE_TASK, ["invalid"]), (RepairTask(False, {}, (1,), 2), [])])
+@pytest.mark.parametrize(
+    ("task", "expected_kinds"), [(VALIDATE_TASK, ["invalid"]), (RepairTask(False, {}, (1,), 2), [])]
+)
 def test_invalid_upload_ends_only_a_validation(task, expected_kinds):
     machine = Machine(task)
     machine.receive(Failed(ATTEMPT_ID, "a value is out of range", is_invalid_upload=True), 0)

@@ -1,14 +1,16 @@
 """Faults that flip bits in the workers' messages, local arrays and stored shares, and that set clocks wrong."""
 
 import contextlib
+import statistics
 from collections import Counter
 from unittest import mock
 
 import numpy as np
 
 from coded_kmeans.api.objects import parse_object_name
-from coded_kmeans.api.records import decode_record
-from coded_kmeans.coordinator.state.catalog import VERSION_KEY
+from coded_kmeans.api.records import JobRecord, decode_record
+from coded_kmeans.coordinator.state.catalog import JOB_PREFIX, VERSION_KEY
+from coded_kmeans.coordinator.state.clock import DELAY_SECONDS
 from coded_kmeans.coordinator.state.suspects import SUSPECT_PREFIX, SuspectRecord, format_suspect_key
 from coded_kmeans.worker.attempt import WorkerAttempt
 from tests.simulation.faults import FaultInjector
@@ -38,7 +40,25 @@ class CorruptionInjector(FaultInjector):
         self.faulty_workers = set()
         self.suspect_workers, self.excluded_workers = set(), set()
         """The workers that have ever had such a record."""
-        cluster.on_transaction = self._check_blame
+        cluster.on_transaction = self._check_transaction
+
+    def _check_transaction(self, writes):
+        self._check_blame(writes)
+        self._check_deadlines(writes)
+
+    def _check_deadlines(self, writes):
+        """Only a cutoff seals a job that has one, and nothing deletes a job before the workload's last step."""
+        cluster, members = self._cluster, sum(self._cluster.read_groups(), ())
+        true_time = statistics.median(cluster.workers[index].get_wall_time() for index in members)
+        for key, value in writes.items():
+            if key.startswith(JOB_PREFIX) and (job := cluster.read_record(key, JobRecord)):
+                if value is None:
+                    is_early = not self._workload.step.startswith("delete")
+                else:
+                    is_sealed = job.state == "open" and decode_record(value, JobRecord).state != "open"
+                    is_early = is_sealed and job.cutoff is not None and true_time < job.cutoff - DELAY_SECONDS
+                if is_early:
+                    self._scheduler.report_violation(f"{key} was sealed or deleted before its time")
 
     def _check_blame(self, writes):
         for key, value in writes.items():

@@ -1,0 +1,68 @@
+"""Flipped bits and wrong clocks: seeded schedules, directed ones for each permanent fault, and planted bugs."""
+
+import math
+from dataclasses import replace
+
+import pytest
+
+from coded_kmeans.coordinator.scheduling.retry_policy import RetryPolicy
+from coded_kmeans.coordinator.state.clock import ClusterClock
+from tests.simulation.corruption import PERMANENT_CORRUPTION_KINDS, TRANSIENT_CORRUPTION_KINDS
+from tests.simulation.runner import run_scenario, run_seed
+from tests.simulation.scenario import FIRST_CORRUPTION_SEED, Fault, draw_scenario
+
+SEEDS = range(FIRST_CORRUPTION_SEED, FIRST_CORRUPTION_SEED + 32)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_schedule_with_corruption_keeps_promises(seed):
+    violations = run_seed(seed).violations
+    assert not violations, f"{violations[0]}\nreplay: python -m tests.simulation --seeds {seed} --verbose"
+
+
+def test_seeds_cover_every_corruption():
+    kinds = {fault.kind for seed in SEEDS for fault in draw_scenario(seed).faults}
+    assert kinds >= {*PERMANENT_CORRUPTION_KINDS, *TRANSIENT_CORRUPTION_KINDS, "corrupt_stored_shares"}
+
+
+def run_with_faults(seed, *kinds):
+    """Start a permanent fault of each kind at the seal. Return the violations and the injector."""
+    faults, injectors = tuple(Fault(kind, "seal", 1, 0.0, math.inf) for kind in kinds), []
+    scenario = replace(draw_scenario(seed), faults=faults, iteration_count=2)
+    outcome = run_scenario(scenario, seed, prepare_cluster=lambda _, injector: injectors.append(injector))
+    return outcome.violations, injectors[0]
+
+
+@pytest.mark.parametrize("seed", SEEDS[:3])
+def test_faulty_sender_is_excluded(seed):
+    violations, injector = run_with_faults(seed, "corrupt_sender")
+    assert not violations
+    assert injector.suspect_workers == injector.excluded_workers == injector.faulty_workers
+
+
+@pytest.mark.parametrize("seed", SEEDS[:3])
+@pytest.mark.parametrize("kind", ["corrupt_dealer", "corrupt_receiver"])
+def test_job_finishes_despite_a_worker_that_makes_others_look_wrong(kind, seed):
+    violations, injector = run_with_faults(seed, kind)
+    assert not violations
+    assert injector.excluded_workers <= injector.faulty_workers == injector._cluster.corrupted_workers
+
+
+def skip_cross_check(monkeypatch):
+    """Exclude a suspect without first omitting the others, and keep its dealer in."""
+    monkeypatch.setattr(RetryPolicy, "_list_unswept", lambda *_: [])
+    return ["corrupt_dealer"]
+
+
+def trust_local_clock(monkeypatch):
+    monkeypatch.setattr(ClusterClock, "has_time_passed", lambda clock, timestamp: clock.get_local_time() >= timestamp)
+    return ["skew_minority_of_clocks"]
+
+
+@pytest.mark.parametrize(
+    ("plant_bug", "expected_text"),
+    [(skip_cross_check, "healthy worker"), (trust_local_clock, "before its time")],
+)
+def test_planted_bug_is_detected(monkeypatch, plant_bug, expected_text):
+    kinds = plant_bug(monkeypatch)
+    assert any(expected_text in violation for seed in SEEDS for violation in run_with_faults(seed, *kinds)[0])
