@@ -176,7 +176,8 @@ def test_faulty_worker_neither_rejects_unvalidated_inputs_nor_is_blamed_for_them
 
 def test_located_shares_of_unvalidated_inputs_stay_omitted():
     def get_reports(_, participants):
-        return {participants[0]: index for index in (FAULTY, VICTIM, 9) if index in participants}
+        wrong_workers = [index for index in (FAULTY, VICTIM, 9) if index in participants]
+        return {participants[0]: wrong_workers[0]} if wrong_workers else {}
 
     run = Run(get_reports, is_validated=False)
     assert (run.outcome, run.attempt_count) == ("succeeded", 4)

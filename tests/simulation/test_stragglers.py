@@ -14,7 +14,7 @@ from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.scheduling import group_driver
 from coded_kmeans.coordinator.scheduling.attempt import BLOCKED_SECONDS, Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Success
-from coded_kmeans.coordinator.state.catalog import TaskKey
+from coded_kmeans.coordinator.state.catalog import COORDINATOR_PREFIX, CoordinatorRecord, TaskKey
 from coded_kmeans.coordinator.state.progress import ReadyTask
 from coded_kmeans.planning.sizing import BATCHES_IN_FLIGHT, SPARE_BATCH_COUNT
 from coded_kmeans.worker import service
@@ -146,7 +146,7 @@ def test_router_abandons_the_attempts_that_exceed_the_backlog_limit(backlogs, ex
 
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("byte_limit", [1, 2000])
-def test_job_finishes_within_the_backlog_limit_under_rotating_pauses(monkeypatch, byte_limit, seed):
+def test_job_finishes_within_the_backlog_limit_under_rotating_pauses(monkeypatch, batches, byte_limit, seed):
     """Until a backlog exceeds the limit, worker 6 reads no rows and no batch finishes. Then the pauses begin."""
     limit_backlog, excess_counts, retained_bytes, rotation_starters = FrameRouter.limit_backlog, [], [], []
 
@@ -189,6 +189,7 @@ def test_job_finishes_within_the_backlog_limit_under_rotating_pauses(monkeypatch
     run_job(seed, 4, prepare_cluster)
     assert any(excess_counts)
     assert set(retained_bytes) == {0}
+    assert sum(not batch.finished_at for batch in batches) < 12, "more attempts were lost than the job has batches"
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -254,3 +255,28 @@ def test_send_queues_beyond_the_s_longest_reduce_the_backlog_limit(monkeypatch, 
 
     run_in_virtual_time(check_once())
     worker._router.limit_backlog.assert_called_once_with(expected_limit)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_pause_reason_keeps_naming_the_failing_links(seed):
+    """Workers 4 to 6 lose their links to the others while several batches are past their deal."""
+    reasons, block_times = [], []
+    links = [(f"worker-{sender}", f"worker-{receiver}") for sender in range(4, 7) for receiver in range(4)]
+    links += [link[::-1] for link in links]
+
+    def prepare_cluster(cluster, injector):
+        def read_reason():
+            reasons.extend(cluster.read_record(f"{COORDINATOR_PREFIX}0", CoordinatorRecord).stalls.values())
+
+        def observe_phase(description):
+            if description == "protocol:assign/argmin" and not block_times:
+                block_times.append(cluster.scheduler.now)
+                cluster.fabric.block_links(links)
+                cluster.scheduler.call_later(50, cluster.fabric.unblock_links, links)
+                for seconds in range(12, 50):
+                    cluster.scheduler.call_later(seconds, read_reason)
+
+        cluster.on_phase = observe_phase
+
+    run_job(seed, 4, prepare_cluster)
+    assert len(reasons) == 38 and all("links between workers fail" in reason for reason in reasons), reasons
