@@ -1,0 +1,67 @@
+# Finding a faulty worker without blaming a healthy one
+
+## Problem
+
+The first report of a failed check named the suspect. That worker was left out of one task only, and was taken back as
+soon as the quorum needed it. Three reports without a suspect failed the job. But a report proves little: a dealer that
+sends one wrong pad makes its *receiver* look wrong to everybody, and a faulty receiver points at healthy senders.
+
+## Options
+
+The counts are attempts of one task in the model of `tests/scheduling/test_retry_policy.py`: n = 150, S = 15. They are
+not times.
+
+1. **Exclude a worker that several receivers name in several attempts, after a repair of its inputs.** This was the
+   specification. A dealer that always corrupts its message to one receiver, and then to the next, got 16 healthy
+   workers excluded, and the job paused.
+2. **Count reports per worker over the whole night.** Not built: transient faults would add up to an exclusion.
+3. **Blame a worker without which attempts succeed.** Not built. It would name faulty dealers and receivers too, but a
+   series of transient faults, each followed by a success, blames whoever happened to be omitted.
+4. **Option 1 with a cross-check (chosen).** Further attempts omit as many other workers as the quorum allows, in turn,
+   and keep the suspect. It is excluded only if it is still named after everybody else has been omitted once. The same
+   sweep finds a working quorum when nobody is named, as in groups with E < 2.
+
+| Permanent fault | 0 down | 8 down | 14 down | 15 down | Excluded |
+|---|---|---|---|---|---|
+| Wrong stored share | 3 | 3 | 3 | 3 | Nobody; the share is repaired |
+| Faulty sender | 14 | 25 | 139 | paused after 5 | The sender |
+| Dealer with one victim | 9 | 13 | 67 | paused after 5 | Nobody; with 15 down, **the victim** |
+| Dealer with random victims | 9 | 14 | 105 | keeps retrying | Nobody |
+| Faulty receiver | 3 | 3 | 4 | keeps retrying | Nobody |
+| No report locates it | 9 | 13 | 67 | keeps retrying | Nobody |
+
+The last four depend on the faulty worker's index, here 77. The group remembers which omission helped, and each later
+task tries half of it first. After five more tasks, the second attempt omitted only the faulty worker. The coordinator
+logs that set.
+
+## Limits
+
+- With S workers down nothing can be omitted, so there is no cross-check. A worker named in five attempts is then
+  excluded on the reports alone, and a dealer with one fixed victim gets that victim excluded. That is S + 1 faults.
+- A faulty worker that no report names is never excluded. It costs each task one failed attempt.
+- A dealer's victim can be a suspect, and have its inputs repaired, until the sweep omits the dealer.
+- Evidence is per task, so a worker that fails only some attempts costs time and is not excluded.
+- An exclusion has no copy on the workers. After a loss of the metadata the worker is found again.
+
+## Unvalidated inputs
+
+A holder can cause any report about a staged upload, or about a job of release 0.1.0. Such reports blame nobody, and no
+copy is discarded, because the other copies may be the wrong ones. The task is given up after a sweep: 13, 16, 16 and 5
+attempts with 0, 8, 14 and 15 down. Jobs with E = 0 are all treated like that. Other jobs never fail on a failed check:
+they report `paused`, and keep retrying.
+
+## The same policy for repairs, and two older faults
+
+Tasks and repairs had separate retry loops, and `Attempt.run` mixed the clock, the policy and I/O. `AttemptState` and
+`RetryPolicy` now have neither clock nor I/O, and both loops use them.
+
+**Attempts thrashed under a very low backlog limit.** An attempt that the limit loses now halves the number of batches in
+flight, and each finished batch adds a quarter. The simulation with a limit of one byte, 12 seeds, a job of 12 batches:
+
+| | Lost attempts | Virtual seconds | Median |
+|---|---|---|---|
+| Without | 22 to 53 | 41 to 72 | 65 |
+| With | 4 to 6 | 24 to 66 | 46 |
+
+**The pause reason could omit the failing links.** A coordinator published the last stall of a job. It now prefers a
+stall that names links or workers, and a later, vaguer failure of the same task does not replace it.
