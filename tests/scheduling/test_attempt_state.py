@@ -1,6 +1,7 @@
 """The state machine of an attempt, driven directly by events."""
 
 import pytest
+from coded_kmeans.mpc.preprocessing import DEAL_STEP
 
 from coded_kmeans.api.control import BACKLOG_REASON, Decided, Failed, Finished, Plan, Reported
 from coded_kmeans.api.tasks import RepairTask, TransferTask, ValidateTask
@@ -15,7 +16,6 @@ from coded_kmeans.coordinator.scheduling.attempt_state import (
     Success,
     Tick,
 )
-from coded_kmeans.mpc.preprocessing import DEAL_STEP
 from coded_kmeans.mpc.runtime.messages import DealReport, encode_mask
 
 GROUP = GroupParameters(6, 1, 1, 2)
@@ -117,6 +117,15 @@ def test_attempt_does_not_stall_with_progress_or_without_a_quorum_or_while_the_c
     assert not any(machine.tick(progress={0: count}) for count in range(1000))
     assert not any(machine.tick(silent=0b11) for _ in range(1000))
     assert machine.tick(seconds=1000) == []
+
+
+def test_attempt_that_needs_an_omitted_worker_is_abandoned():
+    """Position 0 was omitted, and position 1 has been paused since. A new attempt could use position 0."""
+    state, instructions, now = Machine().state, [], 0.0
+    while not instructions and now < 2 * STALL_SECONDS:
+        now += TICK_SECONDS
+        instructions = state.handle_event(Tick(now, 0b111110, 0b111100, 0b111101, dict.fromkeys(range(1, 6), 0)))
+    assert [failure.kind for failure in instructions] == ["stalled"]
 
 
 def test_stall_disconnects_the_workers_that_lack_the_plan():

@@ -17,7 +17,7 @@ from coded_kmeans.coordinator.scheduling.retry_policy import (
 
 SIZE, QUORUM = 150, 135
 FAULTY, VICTIM = 77, 140
-ATTEMPT_LIMIT = 200
+ATTEMPT_LIMIT = 300
 
 
 @dataclass
@@ -36,7 +36,7 @@ class Run:
     def __post_init__(self):
         policy, workers = RetryPolicy(self.is_validated, self.earlier_omissions), list(range(self.down_count, SIZE))
         while self.outcome == "retrying" and self.attempt_count < ATTEMPT_LIMIT:
-            slacks = [Slack(workers, len(workers) - QUORUM)]
+            slacks = [Slack(workers, len(workers) - QUORUM, workers if len(workers) > QUORUM else ())]
             self.omitted = policy.choose_omitted(slacks)
             participants = [index for index in workers if index not in self.omitted]
             assert len(participants) >= QUORUM
@@ -161,6 +161,32 @@ def test_successive_tasks_narrow_the_omissions_down_to_the_faulty_worker(get_rep
     for _ in range(5):
         run = Run(get_reports, earlier_omissions=sorted(run.omitted))
     assert (run.attempt_count, run.omitted, run.verdicts) == (2, {FAULTY}, [])
+
+
+def test_transient_fault_in_the_attempt_without_the_faulty_dealer_does_not_exclude_its_victim():
+    transient_reports = [{VICTIM: VICTIM}]
+
+    def get_reports(run, participants):
+        return report_dealer_with_one_victim(run, participants) or (
+            transient_reports.pop() if transient_reports else {}
+        )
+
+    run = Run(get_reports)
+    assert (run.outcome, run.list_excluded(), transient_reports) == ("succeeded", [], [])
+
+
+def test_suspect_is_not_excluded_while_a_worker_that_the_group_could_spare_was_never_omitted():
+    """For example the only target of a repair, or a worker whose inputs are needed until others are repaired."""
+    policy, slacks = RetryPolicy(True), [Slack(range(1, SIZE), 15, range(SIZE))]
+    for _ in range(100):
+        omitted = policy.choose_omitted(slacks)
+        if VICTIM in omitted:
+            return
+        verdict = policy.record_failure(Failure("inconsistent", "", reports={1: VICTIM, 2: VICTIM}), slacks, omitted)
+        assert not isinstance(verdict, Exclude)
+        if verdict:
+            policy.record_restoration(VICTIM)
+    pytest.fail("no attempt omitted the suspect")
 
 
 def test_two_unlocated_faults_are_omitted_together():

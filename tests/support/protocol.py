@@ -14,10 +14,10 @@ import numpy as np
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.mpc.conversion.pivot_agreement import PivotAssignment, PivotDecision
-from coded_kmeans.mpc.runtime.execution import run_program
-from coded_kmeans.mpc.runtime.program import Program, Sharing
 from coded_kmeans.mpc.runtime.arbiter import Arbiter
+from coded_kmeans.mpc.runtime.execution import run_program
 from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.mpc.runtime.program import Program, Sharing
 from coded_kmeans.mpc.runtime.session import Session
 from coded_kmeans.worker.pair_keys import PairKeys
 

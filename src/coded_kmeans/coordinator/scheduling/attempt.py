@@ -97,16 +97,17 @@ class Attempt:
             self._changed.notify()
 
     def _get_responsive_positions(self, timeout_seconds: float) -> int:
-        workers = self._registry.get_responsive_workers(self.plan.workers, timeout_seconds)
-        responsive = set(workers).difference(self._omitted_workers)
-        return build_mask(position for position, index in enumerate(self.plan.workers) if index in responsive)
+        return self._get_positions(set(self._registry.get_responsive_workers(self.plan.workers, timeout_seconds)))
+
+    def _get_positions(self, workers: Collection[int]) -> int:
+        return build_mask(position for position, index in enumerate(self.plan.workers) if index in workers)
 
     def _create_tick(self) -> Tick:
         attempt_id, links = self.plan.attempt_id, self._links.items()
         return Tick(
             now=self._loop.time(),
             connected=build_mask(position for position, link in links if not link.connection.is_closed),
-            responsive=self._get_responsive_positions(RESPONSIVE_SECONDS),
+            responsive=self._get_responsive_positions(RESPONSIVE_SECONDS) & ~self._get_positions(self._omitted_workers),
             punctual=self._get_responsive_positions(MISSED_HEARTBEAT_SECONDS),
             progress={
                 position: link.heartbeat.progress[attempt_id]

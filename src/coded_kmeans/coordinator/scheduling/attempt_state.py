@@ -53,7 +53,7 @@ class Tick(NamedTuple):
     responsive: int
     """The positions that were not omitted and have a recent heartbeat, on any connection."""
     punctual: int
-    """Those of `responsive` that have not missed a heartbeat."""
+    """The positions that have not missed a heartbeat, omitted ones included."""
     progress: Mapping[int, int]
     """The progress counter of each position whose last heartbeat lists the attempt."""
 
@@ -172,8 +172,8 @@ class AttemptState:
             can_waiting_help = live & ~tick.responsive and self._has_quorums(live & tick.responsive)
             timeout_seconds = self._timeout_factor * (PAUSED_STALL_SECONDS if can_waiting_help else STALL_SECONDS)
             self._timeout_fraction += elapsed_seconds / timeout_seconds
-        # The running workers form a quorum only together with some that have left this attempt. Under rotating pauses
-        # such an attempt advances by one hop per rotation, and a new one would not wait at all.
+        # The running workers form a quorum only together with some that have left this attempt or were omitted. Under
+        # rotating pauses such an attempt advances by one hop per rotation, and a new one would not wait at all.
         if self._has_quorums(tick.punctual) and not self._has_quorums(tick.punctual & live):
             self._degraded_seconds += elapsed_seconds
 

@@ -74,9 +74,11 @@ class FaultHandler:
             others = build_mask(context.list_usable_workers(self._group_index)) & ~(1 << worker_index)
             other_suspects = others & build_mask(context.suspects.suspect_workers)
             names = sorted(link.objects.intersection(inputs))
+            # Where the group allows it, a quorum of copies remains, so that a repair can omit a faulty sender.
+            needed_count = max(group.quorum - (others.bit_count() < group.quorum), group.decoding_count)
             for name in names:
                 copies = registry.location_masks[name] & others
-                if other_suspects & ~copies or copies.bit_count() < max(group.quorum - 1, group.decoding_count):
+                if other_suspects & ~copies or copies.bit_count() < needed_count:
                     return False
             link.send(DeleteObjects(names))
             return not names or await wait_until(lambda: not link.objects.issuperset(names), DISCARD_TIMEOUT_SECONDS)

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-from collections.abc import Collection
 
 from coded_kmeans.api.requests import TaskKind
 from coded_kmeans.api.tasks import TransferTask
@@ -108,7 +107,12 @@ class GroupDriver:
         masks = [build_mask(context.list_usable_workers(index)) for index in self._list_groups(ready)]
         for name in ready.task.inputs:
             masks[0] &= context.registry.location_masks.get(name, 0)
-        return [Slack(list(iterate_mask(mask)), mask.bit_count() - ready.group.quorum) for mask in masks]
+        return [
+            Slack(
+                list(iterate_mask(mask)), mask.bit_count() - ready.group.quorum, context.list_dispensable_workers(index)
+            )
+            for index, mask in zip(self._list_groups(ready), masks, strict=True)
+        ]
 
     def _has_quorums(self, ready: ReadyTask) -> bool:
         return all(slack.margin >= 0 for slack in self._get_slacks(ready))
@@ -167,10 +171,11 @@ class GroupDriver:
             while not is_validation or self._has_quorums(ready):
                 await self._wait_for_quorum(ready)
                 slacks = self._get_slacks(ready)
-                omitted = policy.choose_omitted(slacks)
-                attempt = self._create_attempt(ready, policy, slacks, omitted)
+                chosen = policy.choose_omitted(slacks)
+                omitted = chosen | self._list_omitted_without_inputs(ready, policy, slacks[0])
+                attempt = self._create_attempt(ready, policy, omitted)
                 if isinstance(outcome := await self._run_attempt(ready, attempt, policy), Success):
-                    self._faults.record_success(policy, omitted)
+                    self._faults.record_success(policy, chosen)
                     timing = ready.row_count, started_at, context.clock.get_local_time()
                     await self._record_result(
                         TaskResult(key, attempt.plan.attempt_id.hex(), self._group_index, *timing)
@@ -194,14 +199,14 @@ class GroupDriver:
         finally:
             context.stalls.pop(key, None)
 
-    def _create_attempt(
-        self, ready: ReadyTask, policy: RetryPolicy, slacks: list[Slack], omitted: Collection[int]
-    ) -> Attempt:
+    def _list_omitted_without_inputs(self, ready: ReadyTask, policy: RetryPolicy, slack: Slack) -> set[int]:
+        """Normally such a worker deals, and joins after its repair. But it may be faulty, or never get the inputs."""
+        if ready.key.kind != "validate" and not policy.inconsistent_count:
+            return set()
+        return set(self._context.get_members(self._group_index)) - {*slack.workers, policy.tested_worker}
+
+    def _create_attempt(self, ready: ReadyTask, policy: RetryPolicy, omitted: set[int]) -> Attempt:
         context, key = self._context, ready.key
-        omitted = {*omitted, *context.suspects.excluded_workers}
-        # A worker that lacks an input normally joins after its repair. It could be the faulty one, as a dealer.
-        if key.kind == "validate" or policy.inconsistent_count:
-            omitted |= set(context.get_members(self._group_index)) - {*slacks[0].workers, policy.tested_worker}
         return Attempt(
             context.registry,
             ready.group,
@@ -211,7 +216,7 @@ class GroupDriver:
             workers=sum(map(context.get_members, self._list_groups(ready)), ()),
             job_id=key.job_id,
             pass_index=key.pass_index,
-            omitted_workers=omitted,
+            omitted_workers=omitted | context.suspects.excluded_workers,
             timeout_factor=policy.timeout_factor,
         )
 

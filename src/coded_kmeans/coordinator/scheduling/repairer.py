@@ -113,7 +113,9 @@ class GroupRepairer:
             senders &= context.registry.location_masks.get(name, 0)
         target = context.get_members(self._group_index)[task.targets[policy.failure_count % len(task.targets)]]
         margin = min(usable.bit_count() - group.quorum, senders.bit_count() - group.decoding_count)
-        return Slack(list(iterate_mask(usable & ~(1 << target))), margin)
+        return Slack(
+            list(iterate_mask(usable & ~(1 << target))), margin, context.list_dispensable_workers(self._group_index)
+        )
 
     async def _run_task(self, task: RepairTask, policy: RetryPolicy | None) -> RetryPolicy | None:
         """Run one attempt. `policy` and the result are those of a series of failed repairs, or None outside one."""

@@ -11,12 +11,14 @@ reports point at, or whose omission helped an earlier task, and then all others 
 
 *The test of a suspect* finds out who is at fault. A worker that is named in SUSPECT_COUNT attempts discards the task's
 inputs, and repair restores them. The sweep then keeps it in and omits the others, because a faulty dealer, king or
-receiver can make it look wrong. It is excluded only if it is still named after each other worker has been omitted.
+receiver can make it look wrong. It is excluded only if it is still named after each other worker has been omitted
+CROSS_CHECK_COUNT times, or if S workers are down, so that nobody can be omitted.
 
 Unvalidated inputs may be wrong through a holder's fault. They are evidence against nobody and are never discarded, and
 their task is given up after one sweep. journal/fault-location.md has the alternatives.
 """
 
+import math
 from collections import Counter
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
@@ -31,6 +33,8 @@ MAXIMUM_TIMEOUT_FACTOR = 8
 SUSPECT_COUNT = 2
 RETEST_COUNT = 3
 """The attempts that must name a suspect after its inputs were restored."""
+CROSS_CHECK_COUNT = 2
+"""With 1, a transient fault in the one attempt without a faulty dealer would get its victim excluded."""
 NAMED_FRACTION = 0.8
 """Of the attempts that name any worker, those that must name the suspect. A faulty dealer's victims vary."""
 FULL_SWEEP_COUNT = 3
@@ -44,6 +48,8 @@ class Slack(NamedTuple):
 
     workers: Sequence[int]
     margin: int
+    dispensable_workers: Sequence[int] = ()
+    """All usable members, unless they are only a quorum. Any of them could be what makes a suspect look wrong."""
 
 
 class Restore(NamedTuple):
@@ -72,6 +78,7 @@ class RetryPolicy:
         self.failure_count = self.inconsistent_count = 0
         self._delay_count = self._sweep_count = self._naming_attempt_count = 0
         self._swept_workers: set[int] = set()
+        self._omission_counts: Counter[int] = Counter()
         self._scores: Counter[int] = Counter()
         """How often any report pointed at each worker, or it was the only one to report."""
         self._located_workers: dict[int, None] = {}
@@ -91,9 +98,17 @@ class RetryPolicy:
     @property
     def tested_worker(self) -> int | None:
         """The worker that must take part in the next attempt, so that it is either cleared or named again."""
-        if (index := self._leading_worker) is None or (self._sweep_count and index not in self._last_named_workers):
+        if (index := self._leading_worker) is None:
             return None
-        return index if index in self.restored_workers or self._naming_counts[index] < SUSPECT_COUNT else None
+        if index not in self.restored_workers:
+            is_pending = self._naming_counts[index] < SUSPECT_COUNT and index in self._last_named_workers
+        else:
+            is_retesting = index in self._last_named_workers and not self._has_failed_retest(index)
+            is_pending = is_retesting or self._sweep_count < CROSS_CHECK_COUNT
+        return index if is_pending else None
+
+    def _has_failed_retest(self, worker_index: int) -> bool:
+        return self._naming_counts[worker_index] >= self.restored_workers[worker_index] + RETEST_COUNT
 
     def _list_unswept(self, slack: Slack) -> list[int]:
         skipped = {self.tested_worker, *self._swept_workers}
@@ -121,18 +136,22 @@ class RetryPolicy:
             order = (scored or earlier)[:1] + located[: slack.margin - 1] + (scored or earlier)
         if self.inconsistent_count >= FULL_SWEEP_COUNT:
             order = order + unswept
-        return list(dict.fromkeys(order))[: slack.margin]
+        # After a stall, part of the margin is left for workers that pause during the attempt.
+        return list(dict.fromkeys(order))[: math.ceil(slack.margin / self.timeout_factor)]
 
     def record_restoration(self, worker_index: int) -> None:
         self.restored_workers[worker_index] = self._naming_counts[worker_index]
 
     def record_failure(self, failure: Failure, slacks: Sequence[Slack], omitted: Collection[int]) -> Verdict:
-        """Set `delay_seconds` and `timeout_factor` for the next attempt, and return what to do before it."""
+        """Set `delay_seconds` and `timeout_factor` for the next attempt, and return what to do before it.
+
+        `omitted` are all workers that the attempt left out, whether `choose_omitted` chose them or not.
+        """
         self.failure_count += 1
         if failure.kind == "stalled":
             self.timeout_factor = min(2 * self.timeout_factor, MAXIMUM_TIMEOUT_FACTOR)
         has_margin = any(slack.margin > 0 for slack in slacks)
-        if failure.kind == "inconsistent" and has_margin and not self._sweep_count:
+        if failure.kind == "inconsistent" and has_margin and self._sweep_count < CROSS_CHECK_COUNT:
             self.delay_seconds = 0.0
         else:
             self.delay_seconds = min(self._delay_count * RETRY_DELAY_SECONDS, MAXIMUM_DELAY_SECONDS)
@@ -143,11 +162,15 @@ class RetryPolicy:
         if has_margin and not any(map(self._list_unswept, slacks)):
             self._sweep_count += 1
             self._swept_workers.clear()
-        return self._choose_verdict(is_swept=self._sweep_count > 0 or not has_margin)
+        if self.is_validated:
+            return self._judge_named_workers([index for slack in slacks for index in slack.dispensable_workers])
+        is_swept = self._sweep_count > 0 or not has_margin
+        return GiveUp() if self.inconsistent_count >= GIVE_UP_COUNTS[0 if is_swept else 1] else None
 
     def _record_reports(self, failure: Failure, omitted: Collection[int]) -> None:
         self.inconsistent_count += 1
         self._swept_workers.update(omitted)
+        self._omission_counts.update(omitted)
         located = sorted({index for index in failure.reports.values() if index is not None})
         self._located_workers |= dict.fromkeys(located)
         self._last_named_workers = failure.named_workers
@@ -155,15 +178,14 @@ class RetryPolicy:
         self._naming_counts.update(failure.named_workers)
         self._naming_attempt_count += bool(failure.named_workers)
 
-    def _choose_verdict(self, is_swept: bool) -> Verdict:
-        if not self.is_validated:
-            return GiveUp() if self.inconsistent_count >= GIVE_UP_COUNTS[0 if is_swept else 1] else None
+    def _judge_named_workers(self, dispensable_workers: Sequence[int]) -> Verdict:
+        unchecked = {index for index in dispensable_workers if self._omission_counts[index] < CROSS_CHECK_COUNT}
         for index in self._last_named_workers:
             count = self._naming_counts[index]
             if index not in self.restored_workers:
                 if count >= SUSPECT_COUNT and 2 * count > self._naming_attempt_count:
                     return Restore(index)
-            elif is_swept and index == self._leading_worker and count >= self.restored_workers[index] + RETEST_COUNT:
+            elif unchecked <= {index} and index == self._leading_worker and self._has_failed_retest(index):
                 self._naming_counts.clear()
                 self._naming_attempt_count = 0
                 return Exclude(index)
