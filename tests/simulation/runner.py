@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from random import Random
 from unittest import mock
 
-from coded_kmeans.api.tasks import RepairTask
+from coded_kmeans.api.tasks import RepairTask, ValidateTask
 from coded_kmeans.worker.attempt import WorkerAttempt
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.corruption import CorruptionInjector
@@ -71,7 +71,7 @@ def _patch_environment(cluster, scenario, seed):
         plan = attempt.plan
         if (plan.attempt_id, stage) not in entered_stages:
             entered_stages.add((plan.attempt_id, stage))
-            phase = "repair" if isinstance(plan.task, RepairTask) else "protocol"
+            phase = {RepairTask: "repair", ValidateTask: "validation"}.get(type(plan.task), "protocol")
             description = f"{phase}:{plan.task.__struct_config__.tag}/{stage}"
             cluster.log_event(f"group {plan.group_index} attempt {plan.attempt_id.hex()[:6]} {description}")
             cluster.on_phase(description)

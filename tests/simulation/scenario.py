@@ -111,7 +111,10 @@ def _add_withdrawals(scenario, random, generator):
 def _add_defects(scenario, random):
     """Under rotating pauses no attempt may be abandoned, so those schedules get no defects."""
     defects = (None,) if scenario.mode == "rotation" else (None, *UPLOAD_DEFECTS)
-    return replace(scenario, uploads=tuple(replace(each, defect=random.choice(defects)) for each in scenario.uploads))
+    uploads = tuple(replace(each, defect=random.choice(defects)) for each in scenario.uploads)
+    kinds = random.choices(FAULT_KINDS, k=2 if scenario.mode == "faults" else 0)
+    faults = [replace(_draw_fault(random, kind, "upload"), phase="validation") for kind in kinds]
+    return replace(scenario, uploads=uploads, faults=(*scenario.faults, *faults))
 
 
 def _draw_corruptions(seed, random):
@@ -125,7 +128,11 @@ def _draw_corruptions(seed, random):
         faults.append(replace(_draw_fault(random, kind, "protocol"), duration_seconds=math.inf))
     if seed % 4 != 2:
         kinds = random.choices(TRANSIENT_CORRUPTION_KINDS, k=random.randint(3, 10))
-        faults += [_draw_fault(random, kind, random.choice(["protocol"] * 5 + ["repair"])) for kind in kinds]
+        phases = random.choices(["protocol", "validation", "repair"], [5, 2, 1], k=len(kinds))
+        faults += [
+            replace(_draw_fault(random, kind, "upload" if phase == "validation" else phase), phase=phase)
+            for kind, phase in zip(kinds, phases, strict=True)
+        ]
     if not has_permanent_fault and random.random() < 0.5:
         faults.append(_draw_fault(random, "corrupt_stored_shares", random.choice(["seal", "protocol"])))
     return faults

@@ -15,7 +15,7 @@ receiver can make it look wrong. It is excluded only if it is still named after 
 CROSS_CHECK_COUNT times, or if S workers are down, so that nobody can be omitted.
 
 Unvalidated inputs may be wrong through a holder's fault. They are evidence against nobody and are never discarded, and
-their task is given up after one sweep. journal/fault-location.md has the alternatives.
+their task is given up after the same sweeps. journal/fault-location.md has the alternatives.
 """
 
 import math
@@ -39,7 +39,7 @@ NAMED_FRACTION = 0.8
 """Of the attempts that name any worker, those that must name the suspect. A faulty dealer's victims vary."""
 FULL_SWEEP_COUNT = 3
 """From this many inconsistent attempts on, the next one omits as many workers as possible."""
-GIVE_UP_COUNTS = (5, 16)
+GIVE_UP_COUNTS = (10, 24)
 """The least and the most inconsistent attempts after which unvalidated inputs are given up."""
 
 
@@ -164,7 +164,7 @@ class RetryPolicy:
             self._swept_workers.clear()
         if self.is_validated:
             return self._judge_named_workers([index for slack in slacks for index in slack.dispensable_workers])
-        is_swept = self._sweep_count > 0 or not has_margin
+        is_swept = self._sweep_count >= CROSS_CHECK_COUNT or not has_margin
         return GiveUp() if self.inconsistent_count >= GIVE_UP_COUNTS[0 if is_swept else 1] else None
 
     def _record_reports(self, failure: Failure, omitted: Collection[int]) -> None:
