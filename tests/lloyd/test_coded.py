@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from hypothesis import given, settings, strategies
 
+from coded_kmeans.api.tasks import TransferPart, TransferTask
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.lloyd.layout import WITHHELD, encode_centers
 from coded_kmeans.lloyd.reference import Reference
@@ -116,6 +117,17 @@ def test_centers_of_small_clusters_are_withheld(release_size):
     assert release.ravel().tolist() == [0] + [
         WITHHELD if size < release_size else 50 * size + 7 for size in range(1, 5)
     ]
+
+
+def test_transfer_adds_and_moves_each_part():
+    runner = TaskRunner(GROUP, create_random_case(cluster_count=2, feature_count=1).job.parameters, faults=ALL_FAULTS)
+    totals = tuple(runner.store_shares(encode_centers(np.full((2, 2), value), GROUP)) for value in (3, 4))
+    centers = runner.store_shares(encode_centers(np.array([5, 6]), GROUP))
+    task = TransferTask(runner.parameters, (TransferPart("totals", totals), TransferPart("centers", (centers,))), 1)
+    results = [
+        runner.layout.decode_centers(runner.objects[name]).tolist() for name in runner.run_task(task, 2).values()
+    ]
+    assert results == [[[7, 7], [7, 7]], [[5], [6]]]
 
 
 def test_flag_is_inherited_by_a_cluster_that_keeps_its_center():

@@ -8,7 +8,7 @@
 | Each value, converted at the same width `w`, has no bit from `b` upwards | It is in `[0, 2**b)` modulo `2**w` |
 
 If a value is outside `(-2**w, 2**w)`, a sum with it and the same sum without it cannot both be in `[0, 2**w)`. A value
-that passes both tests is thus `low + h * 2**w`, with `-1 <= low < 2**b` and `h` in -1, 0 or 1. A set has at most
+that passes both tests is thus `low + h * 2**w`, with `-1 <= low <= 2**b` and `h` in -1, 0 or 1. A set has at most
 `2**(w - b - 1)` values, and its size is added to its sums, so a sum is in range only if its `h` add up to zero. Any
 invalid value therefore fails each sum with probability 1/2. A wrong upload passes with probability below 2**-43.
 

@@ -137,6 +137,8 @@ class Program:
         """
 
         async def run(session: Session, _: Step) -> list[Array | None]:
+            if session.position >= self.group.size:  # The receiving group of a transfer has no inputs.
+                return [None]
             parts = []
             for name in names:
                 if (data := await session.channel.read_object(name, is_required)) is None:
