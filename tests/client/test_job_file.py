@@ -1,5 +1,6 @@
 from datetime import UTC, datetime
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -29,6 +30,16 @@ def test_defaults_and_scalar_bounds(tmp_path):
         assert "0.125" not in repr(job)
 
 
+def test_release_and_clipping_keys(tmp_path):
+    parameters = load_job(write_job(tmp_path, minimum_release_size=5, maximum_clipped_fraction=1)).parameters
+    assert (parameters.get_release_size(1), parameters.maximum_clipped_fraction) == (5, 1)
+    stored = msgspec.to_builtins(parameters)
+    del stored["minimum_release_size"], stored["maximum_clipped_fraction"]  # As stored by release 0.1.0.
+    parameters = msgspec.convert(stored, JobParameters)
+    assert [parameters.get_release_size(holder_count) for holder_count in (1, 2, 40)] == [1, 2, 2]
+    assert parameters.maximum_clipped_fraction == 0.01
+
+
 def test_all_keys_with_bom_and_crlf(tmp_path):
     path = write_job(
         tmp_path, "utf-8-sig", "\r\n", cluster_count=3, precision_bits=12, cutoff="2027-03-01T03:00:00+02:00"
@@ -46,6 +57,9 @@ def test_all_keys_with_bom_and_crlf(tmp_path):
         ("iteration_count", "0", "between 1 and 1000"),
         ("precision_bits", "true", "got `bool`"),
         ("precision_bits", "40", "overflow"),
+        ("minimum_release_size", "0", "between 1 and"),
+        ("maximum_clipped_fraction", "5", "between 0 and 1"),
+        ("maximum_clipped_fraction", "nan", "between 0 and 1"),
         ("cluster_count", "4", "has 3 rows"),
         ("cutoff", "2027-03-01T01:00:00", "UTC offset"),
         ("cutoff", "2027-03-01", "datetime"),

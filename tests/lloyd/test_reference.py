@@ -2,6 +2,7 @@ import subprocess
 import sys
 import weakref
 
+import msgspec
 import numpy as np
 import pytest
 from hypothesis import given, settings
@@ -149,3 +150,26 @@ def test_imports_nothing_from_the_coded_path():
     modules = subprocess.check_output([sys.executable, "-c", script], text=True).split()
     project_modules = {name.removeprefix("coded_kmeans.") for name in modules if name.startswith("coded_kmeans.")}
     assert project_modules == {"errors", "lloyd", "lloyd.parameters", "lloyd.reference"}
+
+
+def test_withheld_flag_follows_the_last_recomputation():
+    centers = np.array([[0], [100], [200]])
+    parameters = msgspec.structs.replace(create_parameters(centers, 8), minimum_cluster_size=2, minimum_release_size=3)
+    reference = Reference(parameters, centers)
+    for values, expected_centers, expected_released in [
+        ([1, 3, 101, 102, 103, 201], [2, 102, 200], [-1, 102, 200]),
+        ([9, 104], [2, 102, 200], [-1, 102, 200]),
+        ([4, 5, 6, 110, 112], [5, 111, 200], [5, -1, 200]),
+    ]:
+        reference.run_iteration([np.array(values)[:, np.newaxis]])
+        assert reference.quantized_centers[:, 0].tolist() == expected_centers
+        assert reference.released_quantized_centers[:, 0].tolist() == expected_released
+        assert np.nan_to_num(reference.released_centers[:, 0], nan=-1).tolist() == expected_released
+
+
+@pytest.mark.parametrize(("holder_count", "expected"), [(1, [False, False]), (2, [True, False]), (40, [True, False])])
+def test_one_row_cluster_is_withheld_by_default_among_several_holders(holder_count, expected):
+    centers = np.array([[0], [100]])
+    reference = Reference(create_parameters(centers, 8), centers, holder_count=holder_count)
+    reference.run_iteration([np.array([[7], [99], [103]])])
+    assert reference.is_withheld.tolist() == expected

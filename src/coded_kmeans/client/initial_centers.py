@@ -14,6 +14,10 @@ from coded_kmeans.errors import InvalidInputError
 
 DEFAULT_MINIMUM_ROW_COUNT = 20
 SAMPLE_ROW_COUNT = 100_000
+DILUTION_ROW_COUNT = 10
+"""A part that ends in n equal rows also has at least min(n, DILUTION_ROW_COUNT) others, so that none dominates."""
+MAXIMUM_ERROR_SHARE = 0.75
+"""A row with a larger share of its set's squared error could be estimated from the mean and the set's typical row."""
 
 Rows = NDArray[np.float64]
 
@@ -29,7 +33,8 @@ def fit_initial_centers(
 ) -> Rows:
     """Return `cluster_count` means, each of at least `minimum_row_count` rows that are not all equal.
 
-    The rows are a reproducible uniform sample of `data`, clipped to the bounds.
+    The rows are a reproducible uniform sample of `data`, clipped to the bounds. Outliers that would dominate a mean
+    are omitted.
     """
     if cluster_count < 1 or minimum_row_count < 2:
         raise InvalidInputError(
@@ -42,8 +47,8 @@ def fit_initial_centers(
         raise InvalidInputError(f"each bound must be a number or {sample.shape[1]} numbers, one per column of the rows")
     bounds = np.asarray(lower_bounds, np.float64), np.asarray(upper_bounds, np.float64)
     sample = np.clip(sample, *bounds)
-    is_usable = len(sample) >= minimum_row_count and np.ptp(sample, axis=0).any()
-    candidates = [(0.0, sample)] if is_usable else []
+    rows = _drop_dominant_rows(sample, minimum_row_count)
+    candidates = [(0.0, rows)] if len(rows) >= minimum_row_count and np.ptp(rows, axis=0).any() else []
     indivisible: list[Rows] = []
     while candidates and len(candidates) + len(indivisible) < cluster_count:
         candidates.sort(key=lambda candidate: candidate[0])
@@ -78,7 +83,28 @@ def _sample_rows(sources: Sequence[RowSource], row_count: int) -> Rows:
     return sample
 
 
+def _drop_dominant_rows(rows: Rows, minimum_row_count: int) -> Rows:
+    """Remove rows above MAXIMUM_ERROR_SHARE. Equal rows count as one, unless there are `minimum_row_count` of them."""
+    while len(rows) >= minimum_row_count:
+        errors = np.square(rows - rows.mean(axis=0)).sum(axis=1)
+        is_farthest = (rows == rows[errors.argmax()]).all(axis=1)
+        if is_farthest.sum() >= minimum_row_count or errors[is_farthest].sum() <= MAXIMUM_ERROR_SHARE * errors.sum():
+            break
+        rows = rows[~is_farthest]
+    return rows
+
+
 def _split_rows(rows: Rows, minimum_row_count: int) -> list[Rows]:
+    """Return two parts without dominant rows, or no parts. Dominant rows are omitted, and the split is repeated."""
+    while parts := _bisect_rows(rows, minimum_row_count):
+        remaining_parts = [_drop_dominant_rows(part, minimum_row_count) for part in parts]
+        if sum(map(len, remaining_parts)) == len(rows):
+            return parts
+        rows = np.concatenate(remaining_parts)
+    return []
+
+
+def _bisect_rows(rows: Rows, minimum_row_count: int) -> list[Rows]:
     """Return the best two parts that each have `minimum_row_count` rows and are not constant, or no parts."""
     centered = rows - rows.mean(axis=0)
     axis = np.linalg.eigh(centered.T @ centered).eigenvectors[:, -1]
@@ -86,7 +112,9 @@ def _split_rows(rows: Rows, minimum_row_count: int) -> list[Rows]:
     order = np.argsort(projections, kind="stable")
     projections = projections[order]
     sizes = np.arange(minimum_row_count, len(rows) - minimum_row_count + 1)
-    sizes = sizes[(projections[sizes - 1] > projections[0]) & (projections[sizes] < projections[-1])]
+    tie_counts = (projections[:, np.newaxis] == projections[[0, -1]]).sum(axis=0)
+    first_size, last_size = tie_counts + np.minimum(tie_counts, DILUTION_ROW_COUNT)
+    sizes = sizes[(sizes >= first_size) & (len(rows) - sizes >= last_size)]
     if len(sizes) == 0:
         return []
     error_reductions = np.cumsum(projections)[sizes - 1] ** 2 / (sizes * (len(rows) - sizes))

@@ -21,6 +21,7 @@ from coded_kmeans.api.requests import (
     JobName,
 )
 from coded_kmeans.client.sources.row_source import open_source
+from coded_kmeans.client.withheld_centers import replace_withheld_centers
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import MAX_CLUSTER_COUNT, check_parameters
 from coded_kmeans.lloyd.parameters import DEFAULT_MAXIMUM_CLIPPED_FRACTION, JobParameters
@@ -63,6 +64,7 @@ class JobSpec:
         """Validate the arguments. Each bound is a number or one number per feature.
 
         `initial_centers` determines the feature count and the default `cluster_count`. A 1-D array is one column.
+        A row that is entirely NaN is a withheld center of a download; see `replace_withheld_centers`.
         """
         centers = _convert_array("initial_centers", initial_centers)
         if centers.ndim == 1:
@@ -95,6 +97,8 @@ class JobSpec:
         grid_upper = dequantize_centers(quantize_rows(upper, parameters, "upper_bounds"), parameters)
         if (is_rounded_up := np.greater(centers, upper) & np.less_equal(centers, grid_upper)).any():
             centers = np.where(is_rounded_up, upper, centers)
+        if np.isnan(centers).any():
+            centers = replace_withheld_centers(centers.astype(np.float64), parameters)
         check_rows(centers, msgspec.structs.replace(parameters, clip=False), "initial_centers")
         name = _convert_value("name", name, JobName | None, f"{IDENTIFIER_RULE}, and not 16 hexadecimal digits")
         holders = _convert_value(

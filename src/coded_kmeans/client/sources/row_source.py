@@ -14,6 +14,9 @@ from numpy.typing import NDArray
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
 from coded_kmeans.lloyd.quantization import NUMERIC_KINDS
 
+DATA_SUFFIXES = frozenset({".npy", ".parquet", ".csv", ".tsv"})
+COMPRESSION_BY_SUFFIX = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
+
 
 @runtime_checkable
 class RowSource(Protocol):
@@ -51,19 +54,35 @@ def open_source(data: SourceData, feature_names: Sequence[str] = ()) -> RowSourc
             f"expected a file path, a numpy array, a data frame or a RowSource, got {type(data).__name__}"
         )
     path = Path(data)
-    match path.suffix.lower():
-        case ".npy":
+    compression = COMPRESSION_BY_SUFFIX.get(path.suffix.lower())
+    suffix = (Path(path.stem) if compression else path).suffix.lower()
+    if not suffix and os.path.isfile(path):  # Hive, Trino and Redshift write files without an extension.
+        with _open_file(path) as file:
+            suffix = ".parquet" if file.read(4) == b"PAR1" else ".csv"
+    match suffix:
+        case ".npy" if not compression:
             return NpySource(path)
-        case ".parquet":
+        case ".parquet" if not compression:
             from coded_kmeans.client.sources.tables import ParquetSource
 
             return ParquetSource(path, feature_names)
         case ".csv" | ".tsv":
             from coded_kmeans.client.sources.csv_source import CsvSource
 
-            return CsvSource(path, feature_names)
+            return CsvSource(path, feature_names, compression)
     cause = "unsupported file type" if os.path.exists(path) else "no such file"
-    raise InvalidInputError(f"{path}: {cause}: expected a .npy, .parquet, .csv or .tsv file")
+    raise InvalidInputError(
+        f"{path}: {cause}: expected a .npy, .parquet, .csv or .tsv file, or CSV compressed as .gz, .bz2 or .zst"
+    )
+
+
+@contextmanager
+def _open_file(path: str | Path) -> Iterator[BufferedReader]:
+    try:
+        with open(path, "rb") as file:
+            yield file
+    except OSError as error:
+        raise InvalidInputError(f"{path}: cannot read the file: {error.strerror}") from error
 
 
 class ArraySource:
@@ -83,11 +102,11 @@ class NpySource:
 
     def __init__(self, path: Path) -> None:
         self.name = str(path)
-        with self._open_file() as file:
+        with _open_file(self.name) as file:
             self._read_header(file)
 
     def read_chunks(self, row_count: int) -> Iterator[NDArray[Any]]:
-        with self._open_file() as file:
+        with _open_file(self.name) as file:
             (total_row_count, column_count), is_fortran_order, dtype = self._read_header(file)
             data_offset = file.tell()
             for start in range(0, total_row_count, row_count):
@@ -100,14 +119,6 @@ class NpySource:
                 else:
                     self._read_values(file, chunk)
                 yield chunk
-
-    @contextmanager
-    def _open_file(self) -> Iterator[BufferedReader]:
-        try:
-            with open(self.name, "rb") as file:
-                yield file
-        except OSError as error:
-            raise InvalidInputError(f"{self.name}: cannot read the file: {error.strerror}") from error
 
     def _read_header(self, file: BufferedReader) -> tuple[tuple[int, int], bool, np.dtype[Any]]:
         try:

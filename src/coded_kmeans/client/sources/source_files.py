@@ -9,6 +9,7 @@ from typing import TypeAlias
 from coded_kmeans.api.objects import compute_token
 from coded_kmeans.api.records import check_column_digest
 from coded_kmeans.client.sources.row_source import RowSource, SourceData, open_source
+from coded_kmeans.client.sources.table_directories import check_directory, check_enclosing_directories
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
 
 UploadData: TypeAlias = SourceData | Sequence[str | os.PathLike[str]]
@@ -25,8 +26,13 @@ def open_sources(
 
 
 def _open_files(paths: list[Path], feature_names: Sequence[str]) -> list[RowSource]:
+    try:
+        listed_files = [file for path in paths for file in _iterate_files(path)]
+        check_enclosing_directories(listed_files)
+    except OSError as error:
+        raise InvalidInputError(f"{error.filename}: cannot read the path: {error.strerror}") from error
     files: dict[str, Path] = {}
-    for file in (file for path in paths for file in _iterate_files(path)):
+    for file in listed_files:
         if (real_path := os.path.realpath(file)) in files:
             raise InvalidInputError(f"{files[real_path]} and {file} are the same file, so its rows would count twice")
         files[real_path] = file
@@ -45,6 +51,7 @@ def check_column_names(sources: Sequence[RowSource], feature_names: Sequence[str
         compute_token(*map(str.casefold, column_names)): source.name
         for source in sources
         if not feature_names and (column_names := getattr(source, "column_names", None))
+        if not getattr(source, "has_vector_column", False)
     }
     if len(source_names_by_digest) > 1:
         first_name, second_name, *_ = source_names_by_digest.values()
@@ -73,10 +80,8 @@ def _iterate_files(path: Path) -> Iterator[Path]:
     if not os.path.isdir(path):
         yield path
         return
-    try:
-        names = sorted(os.listdir(path))
-    except OSError as error:
-        raise InvalidInputError(f"{path}: cannot read the directory: {error.strerror}") from error
+    names = sorted(os.listdir(path))
+    check_directory(path, names)
     for name in names:
         if not name.startswith((".", "_")):
             yield from _iterate_files(path / name)

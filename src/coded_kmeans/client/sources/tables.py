@@ -22,6 +22,8 @@ MAXIMUM_BATCH_ROW_COUNT = 2**16
 COLUMN_BUFFER_BYTES = 1 << 16
 """Without a buffer size, pyarrow reads whole row groups into memory."""
 NUMERIC_TYPE_PREDICATES = (pa.types.is_floating, pa.types.is_integer, pa.types.is_decimal, pa.types.is_boolean)
+LIST_TYPE_PREDICATES = (pa.types.is_list, pa.types.is_large_list, pa.types.is_fixed_size_list)
+VECTOR_BATCH_ROW_COUNT = 2**12
 
 
 class TableSource(ABC):
@@ -30,10 +32,14 @@ class TableSource(ABC):
     name: str
     column_names: list[str]
     """The feature columns."""
+    has_vector_column = False
+    """If set, the only feature column has one list per row, whose values are matched by position."""
     _available_names: list[str]
 
     @property
     def _batch_row_count(self) -> int:
+        if self.has_vector_column:
+            return VECTOR_BATCH_ROW_COUNT
         return max(1, min(BATCH_VALUE_COUNT // len(self.column_names), MAXIMUM_BATCH_ROW_COUNT))
 
     def read_chunks(self, row_count: int) -> Iterator[NDArray[Any]]:
@@ -44,9 +50,14 @@ class TableSource(ABC):
         id_names = [] if id_column is None else self._match_names([id_column])
         if id_names and id_names[0] in self.column_names:
             raise InvalidInputError(f"{self.name}: id column {id_column!r} is a feature column of the job")
-        first_row_index = 0
-        for batch in self._read_batches(self.column_names + id_names):
-            yield self._convert_batch(batch, first_row_index), batch.column(id_names[0]) if id_names else None
+        first_row_index, vector_length = 0, None
+        for batch in filter(len, self._read_batches(self.column_names + id_names)):
+            if self.has_vector_column:
+                rows = self._convert_vectors(batch.column(0), first_row_index, vector_length)
+                vector_length = rows.shape[1]
+            else:
+                rows = self._convert_batch(batch, first_row_index)
+            yield rows, batch.column(id_names[0]) if id_names else None
             first_row_index += batch.num_rows
 
     @abstractmethod
@@ -72,14 +83,16 @@ class TableSource(ABC):
         """Set and validate `column_names`. A stored pandas index is not a data column."""
         index_names = (schema.pandas_metadata or {}).get("index_columns", [])
         self._available_names = schema.names
-        self.column_names = self._match_names(
-            feature_names or [name for name in schema.names if name not in index_names]
-        )
+        vector_names = [field.name for field in schema if _is_list(field.type) and _is_numeric(field.type.value_type)]
+        has_named_feature = not set(map(str.casefold, feature_names)).isdisjoint(map(str.casefold, schema.names))
+        self.has_vector_column = len(vector_names) == 1 and not has_named_feature
+        names = feature_names or [name for name in schema.names if name not in index_names]
+        self.column_names = self._match_names(vector_names if self.has_vector_column else names)
         if row_count == 0 or not self.column_names:
             error_type = InvalidInputError if row_count else EmptySourceError
             raise error_type(f"{self.name}: the table is empty: {row_count} rows and {len(self.column_names)} columns")
         for column_index, field in enumerate(map(schema.field, self.column_names)):
-            if not any(predicate(field.type) for predicate in NUMERIC_TYPE_PREDICATES):
+            if not self.has_vector_column and not _is_numeric(field.type):
                 raise InvalidInputError(
                     f"{self.name}: column {column_index} (0-based index, name {field.name!r}) has the non-numeric "
                     f"type {field.type}" + ("" if feature_names else "; the job's feature_names can exclude it")
@@ -94,10 +107,33 @@ class TableSource(ABC):
                 raise InvalidInputError(
                     f"{self.name}: row {row_index}, column {column_index} (0-based indexes, name {name!r}) is null"
                 )
-            if pa.types.is_decimal(column.type):  # Parsing rounds correctly, unlike the direct cast.
-                column = column.cast(pa.string()).cast(pa.float64())
-            block[:, column_index] = column.to_numpy(zero_copy_only=False)
+            block[:, column_index] = _convert_values(column)
         return block
+
+    def _convert_vectors(self, column: pa.Array, first_row_index: int, length: int | None) -> NDArray[np.float64]:
+        """`length` is that of the preceding rows' lists. A null element becomes NaN, which `check_rows` refuses."""
+        lengths = column.value_lengths().fill_null(0).to_numpy()
+        length = length or int(lengths[0])
+        if (is_invalid := (lengths != length) | (lengths == 0)).any():
+            raise InvalidInputError(
+                f"{self.name}: row {first_row_index + is_invalid.argmax()} (0-based index), column "
+                f"{self.column_names[0]!r} is null, empty or a list of another length than the first row's"
+            )
+        return np.asarray(_convert_values(column.flatten()), np.float64).reshape(-1, length)
+
+
+def _is_list(data_type: pa.DataType) -> bool:
+    return any(predicate(data_type) for predicate in LIST_TYPE_PREDICATES)
+
+
+def _is_numeric(data_type: pa.DataType) -> bool:
+    return any(predicate(data_type) for predicate in NUMERIC_TYPE_PREDICATES)
+
+
+def _convert_values(values: pa.Array) -> NDArray[Any]:
+    if pa.types.is_decimal(values.type):  # Parsing rounds correctly, unlike the direct cast.
+        values = values.cast(pa.string()).cast(pa.float64())
+    return np.asarray(values.to_numpy(zero_copy_only=False))
 
 
 class FrameSource(TableSource):

@@ -1,0 +1,74 @@
+"""Initial centers from a download, and from one member's rows."""
+
+import json
+
+import numpy as np
+import pytest
+
+from coded_kmeans import InvalidInputError, JobSpec, fit_initial_centers, load_job
+from coded_kmeans.lloyd.quantization import dequantize_centers, quantize_rows
+from coded_kmeans.lloyd.reference import Reference
+from tests.support.inputs import NAMES, create_parameters
+
+
+def test_downloaded_center_at_a_rounded_up_bound_starts_the_next_job(tmp_path):
+    parameters = create_parameters(upper_bounds=[255, 10.6])
+    np.save(tmp_path / "centers.npy", dequantize_centers(np.array([[255, 11]]), parameters))
+    keys = "lower_bounds = 0\nupper_bounds = [255, 10.6]\nprecision_bits = 8\niteration_count = 1"
+    (tmp_path / "job.toml").write_text(f"{keys}\ninitial_centers = '.'\nfeature_names = ['x', 'y']")
+    with pytest.raises(InvalidInputError, match="not a complete download"):
+        load_job(tmp_path / "job.toml")
+    (tmp_path / "result.json").write_text(json.dumps({"feature_names": ["y", "x"]}))
+    with pytest.raises(InvalidInputError, match="unlike this job"):
+        load_job(tmp_path / "job.toml")
+    (tmp_path / "result.json").write_text(json.dumps({"feature_names": NAMES}))
+    assert quantize_rows(load_job(tmp_path / "job.toml").initial_centers, parameters, "").tolist() == [[255, 11]]
+
+
+def test_fitted_centers_find_separated_clusters():
+    means = np.array([[0, 0], [0, 30], [40, 0], [50, 50]])
+    generator = np.random.default_rng(0)
+    rows = np.repeat(means, [150_000, 20_000, 5000, 3000], axis=0) + generator.normal(size=(178_000, 2))
+    centers = fit_initial_centers(rows, cluster_count=4)
+    assert np.linalg.norm(means[:, None] - centers, axis=2).min(axis=1).max() < 0.5
+
+
+def test_fitted_centers_are_never_outliers_or_repeated_rows():
+    rows = np.concatenate([np.random.default_rng(0).normal(size=(400, 3)), np.full((100, 3), 9.0), [[1e4, 0, 0]]])
+    centers = fit_initial_centers(rows, cluster_count=8, minimum_row_count=10)
+    assert np.linalg.norm(rows[:, None] - centers, axis=2).min() > 1e-3
+    assert centers[:, 0].max() < 1e4 / 9
+    for unusable_rows in (rows[:30], np.ones((500, 3))):
+        with pytest.raises(InvalidInputError, match="use more rows"):
+            fit_initial_centers(unusable_rows, cluster_count=2)
+
+
+@pytest.mark.parametrize("source", [".", "centers.npy"])
+def test_withheld_centers_restart_by_splitting_a_cluster(tmp_path, caplog, source):
+    np.save(tmp_path / "centers.npy", [[np.nan, np.nan], [10, 10], [26, 10], [np.nan, np.nan], [186, 10]])
+    (tmp_path / "result.json").write_text("{}")
+    keys = "lower_bounds = 0\nupper_bounds = 255\nprecision_bits = 8\niteration_count = 1"
+    (tmp_path / "job.toml").write_text(f"{keys}\ninitial_centers = '{source}'")
+    job = load_job(tmp_path / "job.toml")
+    assert job.initial_centers.tolist() == [[176, 10], [10, 10], [26, 10], [11, 10], [186, 10]]
+    assert "clusters [0, 3] are withheld" in caplog.text
+    assert Reference(job.parameters, job.initial_centers).assign(job.initial_centers).tolist() == [0, 1, 2, 3, 4]
+
+
+def test_withheld_centers_need_one_released_center():
+    options = {"lower_bounds": 0, "upper_bounds": 16, "iteration_count": 1}
+    centers = JobSpec.create(initial_centers=[np.nan, 16, np.nan], **options).initial_centers[:, 0]
+    assert centers[:2].tolist() == [15, 16] and 15 < centers[2] < 16
+    with pytest.raises(InvalidInputError, match="every center is withheld"):
+        JobSpec.create(initial_centers=[np.nan, np.nan], **options)
+
+
+@pytest.mark.parametrize("noise", [0, 1])
+@pytest.mark.parametrize("copy_count", [1, 3])
+def test_fitted_centers_do_not_reveal_an_outlier(noise, copy_count):
+    """The mean of an outlier and 19 typical rows would be the outlier divided by 20."""
+    generator = np.random.default_rng(0)
+    blocks = [noise * generator.normal(size=(300, 3)), generator.normal(size=(300, 3)) + np.array([-30, 0, 0])]
+    rows = np.concatenate([*blocks, np.tile([5000, 7000, 9000], (copy_count, 1))])
+    for cluster_count in (1, 2, 6):
+        assert np.abs(fit_initial_centers(rows, cluster_count=cluster_count)[:, 1:]).max() < 3
