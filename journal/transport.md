@@ -123,3 +123,15 @@ by 55 KiB after 4 KiB frames. The final RSS includes about 90 MiB of the benchma
   300. Duplicates stay open and cost only memory.
 - Frames that are queued in a connection when it breaks are lost. `Connection` has no operation to take
   them back, and keeping a second reference in the mesh would cost on every frame.
+
+## Socket options
+
+- **`TCP_NOTSENT_LOWAT` is set by number.** conda-forge's Python 3.15.1 lacks the constant, and the option was skipped
+  silently, which leaves the backlog in the kernel, where it cannot be discarded.
+- **The retransmission cap of 5 s is a socket option, no longer a sysctl.** The cap also shortens the time after which
+  unacknowledged data aborts a connection, to about 63 s. That matches our keepalive, but the sysctl imposed it on every
+  program of the host. Partitions were not measured again with the socket option.
+- **Keepalive starts after 5 s, not 20 s.** After a power loss, a request that was already acknowledged waits on an idle
+  connection until a probe meets a reset. A test closes the peer's socket in repair mode, which sends no packet, and the
+  connection now fails after 5 s. An unreachable host still takes 60 s. Repeating requests from the client was the
+  alternative, but it would not cover the other links. The predicted cost is 30 probes per second on an idle worker.

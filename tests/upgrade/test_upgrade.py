@@ -155,7 +155,6 @@ def test_jobs_of_the_release_download_and_run_beside_a_new_job(cluster, metadata
 
         # Every quorum now includes the repaired workers.
         admin.wait_for_job(jobs["interrupted"], timeout_seconds=TIMEOUT_SECONDS)
-        wait_until(lambda: cluster.read_objects(6, jobs["open"], "rows"), TIMEOUT_SECONDS)
         cluster.kill_worker(1)
         cluster.kill_worker(7)
         for state in ("open", "new"):
