@@ -185,6 +185,8 @@ def test_failed_job_keeps_its_rows_and_retry_resumes_it(cluster):
         cluster.admin.wait_for_job(job_id, timeout_seconds=TIMEOUT_SECONDS)
     status = cluster.admin.get_status(job_id)
     assert (status.state, status.committed_iteration) == ("failed", 0)
+    assert "uploads: 'rows' of holder a, 'rows' of holder b." in status.reason
+    assert "uploads: an upload of holder a, 'rows' of holder b." in cluster.clients["b"].get_status(job_id).reason
     for path, content in zip(paths, contents, strict=True):
         path.with_suffix(".original").write_bytes(content)
         path.with_suffix(".original").replace(path)

@@ -152,7 +152,7 @@ class Workload:
                     await call_until_answered(client.withdraw_upload, self.job_id, name)
             except RefusedError as error:
                 self._cluster.log_event(f"the withdrawal of {name} was refused: {error}")
-                assert self._read_job().state != "open", f"an open job refused the withdrawal of {name}"
+                assert not self._read_job().accepts_uploads, f"an open job refused the withdrawal of {name}"
                 self.withdrawal_counts["refused"] += 1
                 self._is_acknowledged[name] = True
                 return

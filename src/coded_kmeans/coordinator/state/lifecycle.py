@@ -18,6 +18,7 @@ from coded_kmeans.coordinator.state.catalog import (
     TRANSACTION_SIZE,
     format_commit_key,
     format_data_prefix,
+    format_pass_prefix,
 )
 from coded_kmeans.coordinator.state.progress import JobProgress, ReadyTask
 from coded_kmeans.coordinator.state.staging import Staging, discard_staging
@@ -197,11 +198,20 @@ async def _apply_action(context: Context, job: JobRecord, action: str) -> JobRec
     raise RefusedError(f"cannot {action} job {job.job_id}: its state is {job.state}{detail}")
 
 
+async def _delete_uncommitted_results(context: Context, job: JobRecord, revision: int) -> None:
+    """A check that failed the job may have detected an error in the stored result of an earlier task."""
+    for pass_index in (job.committed_iteration, job.committed_iteration + 1):
+        entries = await context.catalog.store.get_range(format_pass_prefix(job.job_id, pass_index))
+        await context.catalog.write_in_chunks({JOB_PREFIX + job.job_id: revision}, {each.key: None for each in entries})
+
+
 async def change_job(context: Context, job_id: str, action: str) -> None:
     """Seal, cancel or retry a job. Repeating an action that has taken effect does nothing."""
     while True:
         job, revision = await read_current_job(context, job_id)
         changed = await _apply_action(context, job, action)
+        if job.suspect_sequences and changed.state == "running":
+            await _delete_uncommitted_results(context, job, revision)
         if changed is job or await context.catalog.write_job(changed, revision):
             return
 
