@@ -162,9 +162,19 @@ def test_single_report_names_only_its_own_worker(suspect_position, expected_name
 
 
 @pytest.mark.parametrize(
-    ("task", "expected_kinds"), [(VALIDATE_TASK, ["invalid"]), (RepairTask(False, {}, (1,), 2), [])]
+    ("task", "expected_kinds"), [(VALIDATE_TASK, ["invalid"]), (RepairTask(False, {}, (5,), 2), ["lost"])]
 )
 def test_invalid_upload_ends_only_a_validation(task, expected_kinds):
     machine = Machine(task)
     machine.receive(Failed(ATTEMPT_ID, "a value is out of range", is_invalid_upload=True), 0)
+    assert machine.tick() == []
+    machine.receive(Failed(ATTEMPT_ID, "a value is out of range", is_invalid_upload=True), 1, 2)
     assert [failure.kind for failure in machine.tick()] == expected_kinds
+
+
+def test_invalid_verdict_of_one_worker_is_an_inconsistency():
+    machine = Machine()
+    machine.receive(Failed(ATTEMPT_ID, "a value is out of range", is_invalid_upload=True), 0)
+    machine.receive(Finished(ATTEMPT_ID), 1, 2, 3, 4, 5)
+    (failure,) = machine.tick()
+    assert (failure.kind, failure.named_workers) == ("inconsistent", [10])

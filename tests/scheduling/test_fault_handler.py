@@ -27,6 +27,7 @@ def create_table():
     [
         (9, 9, None, True),
         (7, 9, None, True),
+        (7, 6, None, False),
         (6, 9, None, False),
         (9, 7, None, False),
         (9, 8, 8, False),

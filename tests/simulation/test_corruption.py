@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import pytest
 
-from coded_kmeans.coordinator.scheduling.retry_policy import RetryPolicy
+from coded_kmeans.coordinator.scheduling import retry_policy
 from coded_kmeans.coordinator.state.clock import ClusterClock
 from tests.simulation.corruption import PERMANENT_CORRUPTION_KINDS, TRANSIENT_CORRUPTION_KINDS
 from tests.simulation.runner import run_scenario, run_seed
@@ -26,8 +26,8 @@ def test_seeds_cover_every_corruption():
 
 
 def run_with_faults(seed, *kinds):
-    """Start a permanent fault of each kind at the seal. Return the violations and the injector."""
-    faults, injectors = tuple(Fault(kind, "seal", 1, 0.0, math.inf) for kind in kinds), []
+    """Start a permanent fault of each kind with the job's first attempt. Return the violations and the injector."""
+    faults, injectors = tuple(Fault(kind, "protocol", 1, 0.0, math.inf) for kind in kinds), []
     scenario = replace(draw_scenario(seed), faults=faults, iteration_count=2)
     outcome = run_scenario(scenario, seed, prepare_cluster=lambda _, injector: injectors.append(injector))
     return outcome.violations, injectors[0]
@@ -49,8 +49,7 @@ def test_job_finishes_despite_a_worker_that_makes_others_look_wrong(kind, seed):
 
 
 def skip_cross_check(monkeypatch):
-    """Exclude a suspect without first omitting the others, and keep its dealer in."""
-    monkeypatch.setattr(RetryPolicy, "_list_unswept", lambda *_: [])
+    monkeypatch.setattr(retry_policy, "CROSS_CHECK_COUNT", 0)
     return ["corrupt_dealer"]
 
 

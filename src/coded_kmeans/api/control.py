@@ -38,6 +38,8 @@ class Plan(Message, frozen=True, kw_only=True):
     """E of the shares that `task` reads."""
     late_positions: tuple[int, ...] = ()
     """At most T members that are silent or behind. They get all their dealt shares as seeds."""
+    ignored_senders: tuple[int, ...] = ()
+    """Positions that take part in a repair as if they lacked its objects, because their shares may be wrong."""
 
 
 class Decided(Message, frozen=True):

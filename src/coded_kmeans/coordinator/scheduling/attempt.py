@@ -44,6 +44,7 @@ class Attempt:
         job_id: str = "",
         pass_index: int = 0,
         omitted_workers: Collection[int] = (),
+        ignored_senders: Collection[int] = (),
         timeout_factor: float = 1.0,
     ) -> None:
         self._registry, self._group, self._loop = registry, group, asyncio.get_running_loop()
@@ -53,7 +54,7 @@ class Attempt:
             if index in registry.links and index not in omitted_workers
         }
         self._positions = {link: position for position, link in self._links.items()}
-        self._omitted_workers = omitted_workers
+        self._workers, self._omitted_workers = workers, omitted_workers
         incarnations = [b""] * len(workers)
         for position, link in self._links.items():
             incarnations[position] = link.heartbeat.incarnation
@@ -68,6 +69,7 @@ class Attempt:
             task=task,
             surplus_count=group.surplus_count,
             late_positions=self._find_late_positions(),
+            ignored_senders=tuple(iterate_mask(self._get_positions(ignored_senders))),
         )
         self._changed, self._started_at = ChangeSignal(), self._loop.time()
         self.state = AttemptState(self.plan, group, timeout_factor, self._started_at)
@@ -100,7 +102,7 @@ class Attempt:
         return self._get_positions(set(self._registry.get_responsive_workers(self.plan.workers, timeout_seconds)))
 
     def _get_positions(self, workers: Collection[int]) -> int:
-        return build_mask(position for position, index in enumerate(self.plan.workers) if index in workers)
+        return build_mask(position for position, index in enumerate(self._workers) if index in workers)
 
     def _create_tick(self) -> Tick:
         attempt_id, links = self.plan.attempt_id, self._links.items()

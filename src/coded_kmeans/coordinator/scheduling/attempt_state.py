@@ -8,12 +8,12 @@ liveness of the workers, and returns instructions: a `Decided` message to broadc
 among them outweighs a quorum of finished workers. The first rule that applies on a tick is taken:
 
     Phase       Condition                                               Instructions
-    running     a worker reported a failed check                        none; the phase becomes collecting
-    running     a worker reported an invalid upload                     Failure(invalid)
+    running     a worker reported a failed check or an invalid upload   none; the phase becomes collecting
     running     a quorum, or every responsive repair target, finished   Success
     running     fewer than a quorum can still take part                 Failure(lost)
     running     no progress for the stall timeout                       Disconnect..., Failure(stalled)
     running     otherwise                                               the arbiter's new decisions
+    collecting  VERDICT_COUNT workers reported an invalid upload        Failure(invalid)
     collecting  a worker is named, all reported, or the window is over  Failure(inconsistent)
 
 Nothing is decided while collecting, and no output of a failed attempt is used. Sets of positions are bit masks.
@@ -26,7 +26,7 @@ from typing import Literal, NamedTuple, TypeAlias
 
 from coded_kmeans.api.control import BACKLOG_REASON, Decided, Failed, Finished, Plan, Reported
 from coded_kmeans.api.tasks import RepairTask, ValidateTask
-from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.coding.group import SURPLUS_COUNT, GroupParameters
 from coded_kmeans.mpc.runtime.arbiter import Arbiter
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
 
@@ -38,6 +38,8 @@ MAXIMUM_TICK_GAP_SECONDS = 0.5
 """A longer gap means that the coordinator was paused, which says nothing about the workers."""
 COLLECTION_SECONDS = 1.0
 """How long after the first failed check the reports of other workers are awaited."""
+VERDICT_COUNT = SURPLUS_COUNT + 1
+"""Every worker decodes a validation's verdict, and one whose copy of it is corrupted must not reject the upload."""
 REPORTED_LINK_COUNT = 8
 
 
@@ -102,7 +104,7 @@ class AttemptState:
         self._last_failure = "their connections closed"
         self._reports: dict[int, int | None] = {}
         self._first_report = ""
-        self._invalid_reason: str | None = None
+        self._invalid_reasons: dict[int, str] = {}
 
     def handle_event(self, event: Received | Tick) -> list[Instruction]:
         """No event may follow a Success or a Failure, except messages that update `finished` and `failed`."""
@@ -123,20 +125,20 @@ class AttemptState:
         self.has_exceeded_backlog |= message.reason == BACKLOG_REASON
         self._last_failure = f"worker {workers[position]}: {message.reason}"
         if message.is_invalid_upload and isinstance(self._plan.task, ValidateTask):
-            self._invalid_reason = message.reason
+            self._invalid_reasons[workers[position]] = message.reason
         elif message.is_inconsistent:
             is_located = suspect is not None and 0 <= suspect < len(workers)
             self._reports.setdefault(workers[position], workers[suspect or 0] if is_located else None)
-            self._first_report = self._first_report or self._last_failure
+        else:
+            return
+        self._first_report = self._first_report or self._last_failure
 
     def _handle_tick(self, tick: Tick) -> list[Instruction]:
         elapsed_seconds, self._ticked_at = min(tick.now - self._ticked_at, MAXIMUM_TICK_GAP_SECONDS), tick.now
         live = tick.connected & ~self.failed
         responsive = live & tick.responsive
-        if self._reports:
+        if self._first_report:
             return self._collect_reports(elapsed_seconds, responsive)
-        if self._invalid_reason is not None:
-            return [Failure("invalid", self._invalid_reason)]
         if self._is_complete(responsive):
             return [Success()]
         if not self._has_quorums(live | self.finished):
@@ -150,10 +152,13 @@ class AttemptState:
 
     def _collect_reports(self, elapsed_seconds: float, responsive: int) -> list[Instruction]:
         self._collection_seconds += elapsed_seconds
-        reason = f"shares failed a check at {len(self._reports)} workers, first at {self._first_report}"
-        failure = Failure("inconsistent", reason, reports=dict(self._reports))
+        if len(self._invalid_reasons) >= VERDICT_COUNT:
+            return [Failure("invalid", Counter(self._invalid_reasons.values()).most_common(1)[0][0])]
+        reports = self._reports | {index: index for index in self._invalid_reasons}
+        reason = f"shares failed a check at {len(reports)} workers, first at {self._first_report}"
+        failure = Failure("inconsistent", reason, reports=reports)
         is_pending = responsive & ~self.finished and self._collection_seconds < COLLECTION_SECONDS
-        return [] if is_pending and not failure.named_workers else [failure]
+        return [] if is_pending and (self._invalid_reasons or not failure.named_workers) else [failure]
 
     def _has_quorums(self, positions: int) -> bool:
         return all((positions & mask).bit_count() >= self._group.quorum for mask in self._group_masks)

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.tasks import RepairTask
+from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Success
@@ -17,7 +18,7 @@ from coded_kmeans.coordinator.scheduling.fault_handler import FaultHandler
 from coded_kmeans.coordinator.scheduling.retry_policy import GiveUp, RetryPolicy, Slack
 from coded_kmeans.coordinator.state.progress import LiveObject
 from coded_kmeans.fields.binary import BINARY_FIELD
-from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
+from coded_kmeans.mpc.runtime.messages import build_mask
 
 NEEDED_SCAN_SECONDS = 0.05
 NEEDED_DELAY_SECONDS = 0.5
@@ -105,16 +106,25 @@ class GroupRepairer:
         first = next(iter(chosen.values()))
         return RepairTask(first.format.field is BINARY_FIELD, element_counts, targets, first.surplus_count)
 
-    def _get_slack(self, task: RepairTask, policy: RetryPolicy) -> Slack:
+    def _find_senders(self, task: RepairTask, group: GroupParameters) -> tuple[set[int], set[int]]:
+        """Return the usable workers that hold every object, and apart from them the suspects, if those can be spared."""
+        context = self._context
+        senders = {
+            index
+            for index in context.list_usable_workers(self._group_index)
+            if context.registry.links[index].objects.issuperset(task.element_counts)
+        }
+        suspects = senders & context.suspects.suspect_workers
+        return (senders - suspects, suspects) if len(senders - suspects) >= group.decoding_count else (senders, set())
+
+    def _get_slack(self, task: RepairTask, policy: RetryPolicy, sender_margin: int) -> Slack:
         """An attempt needs a quorum of dealers, enough senders, and one target. That target changes with each retry."""
-        context, group = self._context, self._context.cluster.get_group(task.surplus_count)
-        usable = senders = build_mask(context.list_usable_workers(self._group_index))
-        for name in task.element_counts:
-            senders &= context.registry.location_masks.get(name, 0)
-        target = context.get_members(self._group_index)[task.targets[policy.failure_count % len(task.targets)]]
-        margin = min(usable.bit_count() - group.quorum, senders.bit_count() - group.decoding_count)
+        context, group_index = self._context, self._group_index
+        target = context.get_members(group_index)[task.targets[policy.failure_count % len(task.targets)]]
         return Slack(
-            list(iterate_mask(usable & ~(1 << target))), margin, context.list_dispensable_workers(self._group_index)
+            [index for index in context.list_usable_workers(group_index) if index != target],
+            min(context.get_quorum_margin(group_index), sender_margin),
+            context.list_dispensable_workers(group_index),
         )
 
     async def _run_task(self, task: RepairTask, policy: RetryPolicy | None) -> RetryPolicy | None:
@@ -123,7 +133,8 @@ class GroupRepairer:
         group, is_validated = context.cluster.get_group(task.surplus_count), task.surplus_count > 0
         if policy is None or policy.is_validated != is_validated:
             policy = self._faults.create_policy(is_validated)
-        slacks = [self._get_slack(task, policy)]
+        senders, ignored_senders = self._find_senders(task, group)
+        slacks = [self._get_slack(task, policy, len(senders) - group.decoding_count)]
         omitted = policy.choose_omitted(slacks)
         attempt = Attempt(
             context.registry,
@@ -133,6 +144,7 @@ class GroupRepairer:
             fence=self._fence,
             workers=members,
             omitted_workers=omitted | context.suspects.excluded_workers,
+            ignored_senders=ignored_senders,
             timeout_factor=policy.timeout_factor,
         )
         try:
