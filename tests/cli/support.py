@@ -6,7 +6,6 @@ import subprocess
 import sys
 import time
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
 
 import numpy as np
 import psutil
@@ -122,15 +121,6 @@ def count_paused(processes):
         with suppress(psutil.NoSuchProcess):
             paused_count += process.status() == psutil.STATUS_STOPPED
     return paused_count
-
-
-@dataclass
-class StubHolder:
-    source: object
-    results: dict
-
-    def download_iterations(self, job_id, iterations):
-        return (self.results[iteration] for iteration in iterations)
 
 
 def wait_until(condition, timeout_seconds=120):

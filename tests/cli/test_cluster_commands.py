@@ -69,10 +69,27 @@ def test_job_from_creation_to_deletion(runner, rows, cluster):
 def test_cancelled_job_fails_wait_and_retry(runner, rows, cluster):
     runner.run_command("cluster", "up", "cluster", "--detach")
     job_id = runner.run_command("job", "create", "job.toml", *ADMIN).strip()
-    runner.run_command("job", "cancel", job_id, *ADMIN)
+    runner.run_command("job", "cancel", "latest", *ADMIN)
     assert "cancelled" in runner.read_error("job", "wait", job_id, *ADMIN, exit_status=1)
     runner.read_error("job", "retry", job_id, *ADMIN, exit_status=1)
     assert runner.run_command("job", "list", *ADMIN).splitlines()[1].split()[:2] == [job_id, "cancelled"]
+
+
+def test_download_announces_a_withheld_center_and_verifies_the_other_labels(runner, rows, cluster):
+    np.save(runner.directory / "a.npy", [[0, 0], [100, 100], [255, 1]])
+    np.save(runner.directory / "b.npy", [[2, 2], [102, 102]])
+    runner.run_command("cluster", "up", "cluster", "--detach")
+    runner.run_command("job", "create", "job.toml", *ADMIN)
+    runner.run_command("upload", "latest", "a.npy", *HOLDER_A)
+    runner.run_command("upload", "latest", "b.npy", *HOLDER_B)
+    runner.run_command("job", "seal", "latest", *ADMIN)
+    runner.run_command("job", "wait", "latest", *ADMIN)
+    arguments = ("download", "latest", "--output-directory", "out", "--verify", "a.npy", *HOLDER_A)
+    with runner.start_command(*arguments) as process:
+        stdout, stderr = process.communicate()
+    assert process.returncode == 0 and "clusters [2] are withheld" in stderr, stderr
+    assert "Verified 2 labels of upload a.npy; 1 more" in stdout
+    np.testing.assert_array_equal(np.load(runner.directory / "out/centers.npy"), [[1, 1], [101, 101], [np.nan] * 2])
 
 
 def test_up_restarts_a_killed_worker_and_ignores_a_paused_one(runner, cluster):

@@ -1,5 +1,6 @@
 """Commands and errors that need no running cluster."""
 
+import json
 import subprocess
 import sys
 
@@ -93,3 +94,31 @@ def test_conflicting_paths_are_refused(runner, rows, command):
     assert "would be overwritten" in runner.read_error(*arguments, "--output-directory", ".")
     assert "cannot create output directory" in runner.read_error(*arguments, "--output-directory", "job.toml")
     np.testing.assert_array_equal(np.load(runner.directory / "labels/b.npy"), rows["b"])
+
+
+@pytest.mark.parametrize("command", LOCAL_COMMANDS)
+def test_directory_is_one_holder(runner, rows, command):
+    (runner.directory / "2026.01/nested").mkdir(parents=True)
+    np.save(runner.directory / "2026.01/a.npy", rows["a"][:100])
+    np.save(runner.directory / "2026.01/nested/b.npy", rows["a"][100:].astype(np.float32))
+    arguments = (*command, "job.toml", "2026.01/", "b.parquet", "--output-directory")
+    assert "among the inputs" in runner.read_error(*arguments, "2026.01/out")
+    runner.run_command(*arguments, "out")
+    assert_result(runner.directory / "out", rows, 2, {"labels/2026.01.npy": "a", "labels/b.npy": "b"})
+
+
+@pytest.mark.parametrize("command", LOCAL_COMMANDS)
+@pytest.mark.parametrize(("paths", "expected_clusters"), [(["c.npy", "d.npy"], [2]), (["c.npy"], [])])
+def test_center_of_one_row_is_withheld_if_there_are_two_holders(runner, rows, command, paths, expected_clusters):
+    np.save(runner.directory / "c.npy", [[0, 0], [2, 2], [100, 100], [102, 102], [255, 1]])
+    np.save(runner.directory / "d.npy", [[1, 1]])
+    with runner.start_command(*command, "job.toml", *paths, "--output-directory", "out") as process:
+        _, stderr = process.communicate()
+    assert (process.returncode, "clusters [2] are withheld" in stderr) == (0, bool(expected_clusters)), stderr
+    output_directory = runner.directory / "out"
+    assert json.loads((output_directory / "result.json").read_text())["withheld_clusters"] == expected_clusters
+    for name, marker in (("centers.npy", np.nan), ("quantized_centers.npy", -1)):
+        expected = np.array([[1, 1], [101, 101], [255, 1]], float)
+        expected[expected_clusters] = marker
+        np.testing.assert_array_equal(np.load(output_directory / name), expected)
+    assert np.load(output_directory / "labels/c.npy").tolist() == [0, 0, 1, 1, 2]

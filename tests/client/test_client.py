@@ -15,6 +15,7 @@ import numpy as np
 import pytest
 
 from coded_kmeans import (
+    AsyncClient,
     Client,
     CodedKMeansError,
     InvalidInputError,
@@ -34,14 +35,24 @@ from coded_kmeans.client.transfer import share_writer
 from coded_kmeans.cluster.directory import initialize_cluster
 from coded_kmeans.cluster.launcher import LocalCluster
 from coded_kmeans.lloyd.reference import Reference
+from coded_kmeans.net.interface import MAXIMUM_HEADER_BYTES
 from tests.client.support import JOB_ID, SEGMENT_ROW_COUNT, create_job_spec, create_rows, pause_servers
 
 
-def test_upload_waits_for_the_receipts_of_a_slow_responsive_worker(service):
+def test_upload_waits_for_the_receipts_of_a_slow_responsive_worker(service, monkeypatch):
+    has_quorum = asyncio.Event()
+
     async def delay_worker(role, index, request):
         if (role, index) == ("worker", 7):
-            await asyncio.sleep(0.3)
+            await has_quorum.wait()
 
+    async def release_worker(writer):
+        has_quorum.set()
+        await wait_for_background_writes(writer)
+
+    wait_for_background_writes = share_writer.ShareWriter.wait_for_background_writes
+    monkeypatch.setattr(share_writer.ShareWriter, "wait_for_background_writes", release_worker)
+    monkeypatch.setattr(share_writer, "GRACE_IDLE_SECONDS", 60)
     service.intercept_request = delay_worker
     rows, progress = create_rows(10_001), []
     receipt = service.run_client(lambda client: client.upload(JOB_ID, rows, on_progress=lambda *x: progress.append(x)))
@@ -357,6 +368,30 @@ def test_job_with_paused_processes(cluster, clients, cluster_count):
         admin.seal_job(job_id)
         holder.wait_for_job(job_id)
         assert_matches_reference(holder.download(job_id), job, rows)
+
+
+def test_names_and_the_job_list_work_beyond_one_frame(clients):
+    admin, holder, _ = clients
+    feature_names = [f"transaction_feature_number_{index:04}" for index in range(4096)]
+    options = {"lower_bounds": 0, "upper_bounds": 1, "iteration_count": 1, "precision_bits": 4, "name": "wide"}
+    job = JobSpec.create(initial_centers=np.zeros((1, 4096)), feature_names=feature_names, **options)
+    job_ids = [admin.create_job(job) for _ in range(85)]
+    statuses = holder.list_jobs()
+    assert len(msgspec.msgpack.encode(statuses)) > MAXIMUM_HEADER_BYTES
+    assert [status.job_id for status in statuses if status.name == "wide"] == job_ids
+    assert holder.get_status("wide").job_id == holder.get_status("latest").job_id == job_ids[-1]
+    for _ in job_ids:
+        admin.delete_job("wide")
+    with pytest.raises(NotFoundError, match="'wide'"):
+        holder.get_status("wide")
+
+
+def test_asynchronous_client_loads_a_profile_and_reports_the_coordinators_certificate(cluster):
+    async def get_cluster_status():
+        async with AsyncClient.load_profile(cluster.directory / "profiles" / "a.toml") as client:
+            return await client.get_cluster_status()
+
+    assert [name.split()[0] for name in asyncio.run(get_cluster_status()).certificate_expiry_times] == ["coordinator"]
 
 
 def test_synchronous_client_inside_an_event_loop_runs_callbacks_on_the_calling_thread(clients):

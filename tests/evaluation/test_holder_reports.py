@@ -5,13 +5,11 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from coded_kmeans.client.result import Result
 from coded_kmeans.client.synthetic import SyntheticData
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.evaluation import comparison
 from coded_kmeans.evaluation.holder_reports import combine_reports, verify_holder
-from coded_kmeans.lloyd.reference import Reference
-from tests.cli.support import StubHolder
+from tests.evaluation.support import create_holders
 
 DATA = SyntheticData(seed=0, row_count=2000, holder_count=2, feature_count=2, cluster_count=3)
 JOB = DATA.create_job(2)
@@ -22,35 +20,13 @@ def use_small_chunks(monkeypatch):
     monkeypatch.setattr(comparison, "CHUNK_VALUE_COUNT", 100)
 
 
-def create_holders(perturbed_iteration=None):
-    """A perturbed center is consistent with every label and every later iteration."""
-    holders = [StubHolder(DATA.get_source(index), {}) for index in range(2)]
-    rows = [next(holder.source.read_chunks(DATA.row_count)) for holder in holders]
-    reference = Reference(JOB.parameters, JOB.initial_centers)
-    for iteration in (1, 2):
-        reference.run_iteration(rows)
-        reference.quantized_centers[1, 0] += iteration == perturbed_iteration
-        for holder, holder_rows in zip(holders, rows, strict=True):
-            holder.results[iteration] = Result(
-                job_id="job",
-                parameters=JOB.parameters,
-                iteration=iteration,
-                is_final=iteration == 2,
-                cluster_centers_=reference.centers,
-                quantized_centers=reference.quantized_centers,
-                labels_=reference.assign(holder_rows),
-                labels_by_upload={},
-            )
-    return holders
-
-
 def create_reports(holders, job_id="job"):
     return [verify_holder(job_id, JOB, DATA, holder, index) for index, holder in enumerate(holders)]
 
 
 @pytest.mark.parametrize(("iteration", "expected_counts"), [(None, [0, 0]), (1, [1, 0]), (2, [0, 1])])
 def test_centers_must_follow_from_the_totals(iteration, expected_counts):
-    verdict = combine_reports(DATA, create_reports(create_holders(iteration)))
+    verdict = combine_reports(DATA, create_reports(create_holders(DATA, JOB, iteration)))
     assert (verdict["center_mismatch_counts"], verdict["label_mismatch_counts"]) == (expected_counts, [0, 0])
     assert verdict["verified"] == (iteration is None)
 
@@ -67,7 +43,7 @@ def test_centers_must_follow_from_the_totals(iteration, expected_counts):
     ],
 )
 def test_difference_at_one_holder_is_found(iteration, field, corrupt, key, expected_count):
-    holders = create_holders()
+    holders = create_holders(DATA, JOB)
     result = holders[1].results[iteration]
     holders[1].results[iteration] = replace(result, **{field: corrupt(getattr(result, field))})
     verdict = combine_reports(DATA, create_reports(holders))
@@ -75,12 +51,12 @@ def test_difference_at_one_holder_is_found(iteration, field, corrupt, key, expec
 
 
 def test_incomplete_or_unrelated_reports_are_not_verified():
-    reports = create_reports(create_holders())
+    reports = create_reports(create_holders(DATA, JOB))
     verdict = combine_reports(DATA, reports[:1])
     assert (verdict["verified"], verdict["missing_holders"]) == (False, [1])
     with pytest.raises(InvalidInputError, match="more than one report"):
         combine_reports(DATA, [reports[0], reports[0]])
     with pytest.raises(InvalidInputError, match="different jobs"):
-        combine_reports(DATA, [reports[0], create_reports(create_holders(), "other")[1]])
+        combine_reports(DATA, [reports[0], create_reports(create_holders(DATA, JOB), "other")[1]])
     with pytest.raises(InvalidInputError, match="data options"):
         combine_reports(replace(DATA, seed=1), reports)

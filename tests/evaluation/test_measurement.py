@@ -10,14 +10,13 @@ import pytest
 from coded_kmeans.api.requests import TaskTiming
 from coded_kmeans.api.worker_requests import StageMetrics, WorkerMetrics
 from coded_kmeans.cli.output.progress import show_progress
-from coded_kmeans.client.result import Result
 from coded_kmeans.client.synthetic import SyntheticData
 from coded_kmeans.errors import CodedKMeansError
-from coded_kmeans.evaluation.comparison import Comparison, check_comparisons, compare_with_reference, read_chunks
+from coded_kmeans.evaluation.comparison import Comparison, check_comparisons, compare_with_reference
 from coded_kmeans.evaluation.pauses import PauseSchedule
 from coded_kmeans.evaluation.reports import summarize_tasks, summarize_workers
-from coded_kmeans.lloyd.reference import Reference
-from tests.cli.support import StubHolder, count_paused, wait_until
+from tests.cli.support import count_paused, wait_until
+from tests.evaluation.support import create_holders
 
 
 @pytest.mark.parametrize("iteration", [1, 2])
@@ -34,21 +33,7 @@ from tests.cli.support import StubHolder, count_paused, wait_until
 def test_comparison_finds_a_difference_in_any_iteration(iteration, field, corrupt, expected_counts):
     data = SyntheticData(seed=0, row_count=500, holder_count=2, feature_count=2, cluster_count=3)
     job = data.create_job(2)
-    holders = [StubHolder(data.get_source(index), {}) for index in range(2)]
-    reference = Reference(job.parameters, job.initial_centers)
-    for index in (1, 2):
-        reference.run_iteration(read_chunks(job, *(holder.source for holder in holders)))
-        for holder in holders:
-            holder.results[index] = Result(
-                job_id="job",
-                parameters=job.parameters,
-                iteration=index,
-                is_final=index == 2,
-                cluster_centers_=reference.centers,
-                quantized_centers=reference.quantized_centers,
-                labels_=reference.assign(next(read_chunks(job, holder.source))),
-                labels_by_upload={},
-            )
+    holders = create_holders(data, job)
     result = holders[1].results[iteration]
     holders[1].results[iteration] = replace(result, **{field: corrupt(getattr(result, field))})
     comparisons = compare_with_reference("job", job, holders, [holder.results[2] for holder in holders])

@@ -1,0 +1,69 @@
+"""Prediction, verification and output files of a result with withheld centers."""
+
+import json
+from dataclasses import replace
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+from coded_kmeans import CodedKMeansError, JobSpec, Result
+from coded_kmeans.api.upload_requests import StoredUpload
+from coded_kmeans.client.sources.scanned_rows import RowHasher, compute_fingerprint
+from coded_kmeans.client.sources.source_files import open_sources
+from coded_kmeans.client.verification import Verification
+
+JOB = JobSpec.create(
+    initial_centers=[[0], [100], [200]], lower_bounds=0, upper_bounds=255, iteration_count=1, precision_bits=8
+)
+ROWS = {"first": np.array([[1], [199]]), "second": np.array([[210], [90], [3]])}
+LABELS = {"first": [0, 2], "second": [2, 1, 0]}
+
+
+def create_result(withheld_clusters, labels=LABELS):
+    centers = JOB.initial_centers.copy()
+    centers[withheld_clusters] = np.nan
+    return Result(
+        job_id="job",
+        parameters=JOB.parameters,
+        iteration=1,
+        is_final=True,
+        cluster_centers_=centers,
+        quantized_centers=np.nan_to_num(centers, nan=-1).astype(np.int64),
+        labels_=np.concatenate(list(labels.values())).astype(np.int32),
+        labels_by_upload={name: np.array(values, np.int32) for name, values in labels.items()},
+    )
+
+
+def verify_second_upload(result, output_directory):
+    uploads = [
+        StoredUpload(name, name, len(rows), compute_fingerprint(b"key", "job", name, RowHasher().add_rows(rows)))
+        for name, rows in ROWS.items()
+    ]
+    return Verification(result, open_sources(ROWS["second"]), uploads, b"key", None).run(output_directory)
+
+
+def test_predict_uses_only_released_centers():
+    rows = np.array([[90], [100], [101], [255]])
+    assert create_result([]).predict(rows).tolist() == [1, 1, 1, 2]
+    with pytest.warns(UserWarning, match=r"clusters \[1\] are withheld"):
+        assert create_result([1]).predict(rows).tolist() == [0, 0, 2, 2]
+    with pytest.raises(CodedKMeansError, match="every center"):
+        create_result([0, 1, 2]).predict(rows)
+
+
+@pytest.mark.parametrize("labels", [LABELS, {"second": LABELS["second"]}])
+@pytest.mark.parametrize("withheld_clusters", [[], [1], [0, 1, 2]])
+def test_verification_keeps_the_labels_of_withheld_centers(tmp_path, labels, withheld_clusters):
+    assert verify_second_upload(create_result(withheld_clusters, labels), tmp_path) == "second"
+    assert pq.read_table(tmp_path / "labels.parquet")["cluster_label"].to_pylist() == LABELS["second"]
+    assert json.loads((tmp_path / "result.json").read_text())["withheld_clusters"] == withheld_clusters
+
+
+@pytest.mark.parametrize("wrong_labels", [[0, 1, 0], [2, 2, 0], [2, 1, 3]])
+def test_verification_finds_a_wrong_label_beside_a_withheld_center(tmp_path, wrong_labels):
+    result = create_result([1])
+    result = replace(result, labels_by_upload=result.labels_by_upload | {"second": np.array(wrong_labels)})
+    with pytest.raises(CodedKMeansError, match="1 of 3 downloaded labels"):
+        verify_second_upload(result, tmp_path)
+    assert list(tmp_path.iterdir()) == []
