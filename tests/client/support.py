@@ -18,9 +18,11 @@ from coded_kmeans.api.objects import compute_token
 from coded_kmeans.api.upload_requests import (
     BeginUpload,
     CommitUpload,
+    GetUploadSettings,
     PlannedSegment,
     UploadPlan,
     UploadReceipt,
+    UploadSettings,
 )
 from coded_kmeans.api.worker_requests import ReadCenters, StoreShare, WorkerRequest
 from coded_kmeans.client.connections.session import CONFIRMED_SETTINGS
@@ -166,6 +168,8 @@ class MockService:
         match request:
             case requests.GetJobStatus():
                 return self.status
+            case GetUploadSettings():
+                return UploadSettings(self.job.parameters, self.status.surplus_count, 0)
             case GetClusterStatus():
                 settings = {name: getattr(self.cluster, name) for name in CONFIRMED_SETTINGS} | self.status_overrides
                 return ClusterStatus(self.groups, (), self.responsive_workers, self.responsive_workers, **settings)

@@ -19,6 +19,7 @@ from coded_kmeans import (
     Client,
     CodedKMeansError,
     InvalidInputError,
+    JobSpec,
     NotFoundError,
     PermissionDeniedError,
     RefusedError,

@@ -33,7 +33,7 @@ def test_wrong_shares_are_located_exactly_if_enough_others_remain(field, data):
     errors = data.draw(st.dictionaries(indexes, st.integers(1, 255)))
     expected = {position for position, _ in errors}
     is_certain = surplus_count - len(expected) >= max(2, len(expected))
-    actual = find_wrong_positions(field, create_shares(field, group, positions, errors), group.degree)
+    actual = find_wrong_positions(get_code(field, group), create_shares(field, group, positions, errors), group.degree)
     assert actual == (expected if is_certain else None)
 
 
@@ -42,4 +42,4 @@ def test_15_wrong_shares_are_located_in_a_group_of_150_with_15_absent(field):
     group, generator = GroupParameters(150, 15, 15, 2), np.random.default_rng(0)
     errors = {(position, 1): int(generator.integers(1, 256)) for position in range(0, 135, 9)}
     shares = create_shares(field, group, range(135), errors)
-    assert find_wrong_positions(field, shares, group.degree) == set(range(0, 135, 9))
+    assert find_wrong_positions(get_code(field, group), shares, group.degree) == set(range(0, 135, 9))

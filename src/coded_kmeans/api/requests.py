@@ -10,7 +10,7 @@ import msgspec
 from coded_kmeans.api.cluster_requests import AddRevocations, GetClusterStatus, ReadmitWorker, ReplaceWorker
 from coded_kmeans.api.messages import Encoding, Groups, Message
 from coded_kmeans.api.objects import JobId
-from coded_kmeans.api.upload_requests import UploadReceipt, UploadRequest
+from coded_kmeans.api.upload_requests import UnfinishedUpload, UploadReceipt, UploadRequest
 from coded_kmeans.lloyd.parameters import JobParameters
 
 JobState: TypeAlias = Literal["open", "running", "paused", "succeeded", "failed", "cancelled"]
@@ -43,7 +43,7 @@ class JobStatus(Message, frozen=True, kw_only=True):
     committed_iteration: int
     """0 until the first iteration is committed."""
     reason: str | None
-    """Why the job is paused or has failed."""
+    """Why the job is paused, has failed or has not started, or which of its shares are lost."""
     parameters: JobParameters
     row_count: int
     uploads: tuple[UploadReceipt, ...]
@@ -52,6 +52,7 @@ class JobStatus(Message, frozen=True, kw_only=True):
     cutoff: float | None
     created_at: float
     sealed_at: float | None
+    """None until the job starts. A job is already running while it waits for the validation of its last uploads."""
     ended_at: float | None
     name: str | None = None
     missing_holders: tuple[str, ...] = ()
@@ -63,6 +64,8 @@ class JobStatus(Message, frozen=True, kw_only=True):
     """The `BeginUpload.column_digest` of the job's uploads, if any has one."""
     surplus_count: int = 0
     """E of the job's shares."""
+    unfinished_uploads: tuple[UnfinishedUpload, ...] = ()
+    """The first 1,024 of the caller's, or of all holders' for an administrator."""
 
 
 class FindJob(Message, frozen=True):

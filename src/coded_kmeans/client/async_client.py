@@ -18,7 +18,14 @@ from coded_kmeans.api.config import ClusterConfig, Profile, load_config
 from coded_kmeans.api.messages import Done
 from coded_kmeans.api.objects import JobId
 from coded_kmeans.api.requests import JobStatus, TaskTiming
-from coded_kmeans.api.upload_requests import ListUploads, StoredUpload, UploadList, UploadReceipt, WithdrawUpload
+from coded_kmeans.api.upload_requests import (
+    ListUploads,
+    StoredUpload,
+    UnfinishedUpload,
+    UploadList,
+    UploadReceipt,
+    WithdrawUpload,
+)
 from coded_kmeans.api.worker_requests import GetMetrics, WorkerMetrics
 from coded_kmeans.client.connections.peers import generate_backoff_delays
 from coded_kmeans.client.connections.revocations import get_revocation_path
@@ -137,7 +144,9 @@ class AsyncClient:
         on_progress = on_progress or _ignore_progress
         async with self._session.watch_revocations():
             job_id = await self._resolve_job(job_id)
-            return await upload_rows(self._session, self._fingerprint_key, job_id, data, name, on_progress)
+            return await upload_rows(
+                self._session, self._fingerprint_key, job_id, data, name, on_progress, allow_duplicate
+            )
 
     async def check_upload(self, job_id: str, data: UploadData, *, allow_duplicate: bool = False) -> RowCheck:
         """Validate `data` as `upload` does and count the used quantization levels. Nothing about `data` is sent."""
@@ -150,10 +159,17 @@ class AsyncClient:
         request = ListUploads(await self._resolve_job(job_id))
         return list((await self._coordinators.call(request, UploadList)).uploads)
 
+    async def list_unfinished_uploads(self, job_id: str) -> list[UnfinishedUpload]:
+        """Return this holder's uploads that have begun and are neither acknowledged nor expired."""
+        request = ListUploads(await self._resolve_job(job_id))
+        return list((await self._coordinators.call(request, UploadList)).unfinished)
+
     async def withdraw_upload(self, job_id: str, name: str) -> None:
-        """Remove this holder's upload from an open job and delete its shares. `name` can then be used again."""
+        """Remove this holder's upload, even an unfinished one, from an open job. `name` can then be used again."""
         job_id = await self._resolve_job(job_id)
-        upload_ids = {upload.name: upload.upload_id for upload in await self.list_uploads(job_id)}
+        listing = await self._coordinators.call(ListUploads(job_id), UploadList)
+        upload_ids = {upload.name: upload.upload_id for upload in listing.unfinished}
+        upload_ids |= {upload.name: upload.upload_id for upload in listing.uploads}
         if name not in upload_ids:
             raise NotFoundError(f"job {job_id} has no upload named {name!r}; this holder's are {list(upload_ids)}")
         await self._coordinators.call(WithdrawUpload(job_id, upload_ids[name]), Done, fail_fast=False)

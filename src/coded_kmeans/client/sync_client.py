@@ -72,6 +72,7 @@ class Client:
     upload = _create_blocking_method(AsyncClient.upload)
     check_upload = _create_blocking_method(AsyncClient.check_upload)
     list_uploads = _create_blocking_method(AsyncClient.list_uploads)
+    list_unfinished_uploads = _create_blocking_method(AsyncClient.list_unfinished_uploads)
     withdraw_upload = _create_blocking_method(AsyncClient.withdraw_upload)
     verify_result = _create_blocking_method(AsyncClient.verify_result)
     download = _create_blocking_method(AsyncClient.download)

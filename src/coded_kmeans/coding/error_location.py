@@ -8,20 +8,20 @@ the Berlekamp-Massey algorithm, has the wrong points as the roots of its charact
 import numpy as np
 
 from coded_kmeans.coding.group import SURPLUS_COUNT
-from coded_kmeans.coding.lagrange import Shares
+from coded_kmeans.coding.lagrange import LagrangeCode, Shares
 from coded_kmeans.fields.field import Array, Field
 
 
-def find_wrong_positions(field: Field, shares: Shares, degree: int) -> set[int] | None:
+def find_wrong_positions(code: LagrangeCode, shares: Shares, degree: int) -> set[int] | None:
     """Return the positions without which every column of `shares` has at most `degree`, or None if that is not certain.
 
     At least `degree + 1 + max(SURPLUS_COUNT, e)` shares remain after e are excluded. So no other polynomial agrees with
     as many shares, and a wrong one would need more than `max(SURPLUS_COUNT, e)` wrong shares that agree with it.
     """
-    positions = sorted(shares)
+    field, positions = code.field, sorted(shares)
     while (surplus_count := len(positions) - degree - 1) >= max(SURPLUS_COUNT, len(shares) - len(positions)):
         points = np.array(positions, field.dtype)
-        syndromes = field.matmul(_build_parity_checks(field, points, surplus_count), [shares[i] for i in positions])
+        syndromes = code.compute_syndromes({position: shares[position] for position in positions}, surplus_count)
         if not (is_wrong_column := syndromes.any(axis=0)).any():
             return set(shares).difference(positions)
         recurrence = _find_recurrence(field, syndromes[:, is_wrong_column.argmax()])
@@ -32,16 +32,6 @@ def find_wrong_positions(field: Field, shares: Shares, degree: int) -> set[int] 
             return None
         positions = points[values != 0].tolist()
     return None
-
-
-def _build_parity_checks(field: Field, points: Array, row_count: int) -> Array:
-    """Return `v_i x_i**j` with shape (j, i)."""
-    differences = field.subtract(points[:, None], points)
-    np.fill_diagonal(differences, 1)
-    rows = [field.invert(field.product(differences, axis=1))]
-    while len(rows) < row_count:
-        rows.append(field.multiply(rows[-1], points))
-    return np.stack(rows)
 
 
 def _find_recurrence(field: Field, sequence: Array) -> Array:

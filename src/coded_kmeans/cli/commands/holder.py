@@ -48,14 +48,23 @@ def upload_rows(
 
 
 @app.command("uploads")
-def list_uploads(job_id: JobId, profile: Profile, as_json: AsJson = False) -> None:
+def list_uploads(
+    job_id: JobId,
+    profile: Profile,
+    is_unfinished: Annotated[
+        bool, typer.Option("--unfinished", help="Print the uploads that have begun but are not saved instead.")
+    ] = False,
+    as_json: AsJson = False,
+) -> None:
     """Print this holder's uploads, in the order of their labels."""
     with open_client(profile) as client:
-        uploads = client.list_uploads(job_id)
+        uploads = client.list_unfinished_uploads(job_id) if is_unfinished else client.list_uploads(job_id)
+    headings = {"name": "NAME", "row_count": "ROWS"} | ({"state": "STATE"} if is_unfinished else {})
+    rows = [{key: getattr(upload, key) for key in headings} for upload in uploads]
     if as_json:
-        print_json([{"name": upload.name, "row_count": upload.row_count} for upload in uploads])
+        print_json(rows)
     else:
-        print_table([("NAME", "ROWS"), *((upload.name, upload.row_count) for upload in uploads)])
+        print_table([list(row.values()) for row in (headings, *rows)])
 
 
 @app.command("withdraw")

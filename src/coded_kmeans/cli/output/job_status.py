@@ -17,7 +17,11 @@ def print_status(client: Client, status: JobStatus, as_json: bool) -> None:
         print_json(status)
         return
     uploads = [f"{each.holder}: {each.name or '(name hidden)'}, {each.row_count} rows" for each in status.uploads]
-    print_table([*_list_rows(client, status), *(("upload", upload) for upload in uploads)])
+    unfinished_rows = [
+        ("unfinished upload", f"{each.holder}: {each.name}, {each.row_count} rows, {each.state}")
+        for each in status.unfinished_uploads
+    ]
+    print_table([*_list_rows(client, status), *(("upload", upload) for upload in uploads), *unfinished_rows])
 
 
 def watch_status(client: Client, job_id: str) -> None:

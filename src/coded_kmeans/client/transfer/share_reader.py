@@ -15,7 +15,7 @@ from coded_kmeans.client.connections.session import Session
 from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.coding.error_location import find_wrong_positions
 from coded_kmeans.coding.group import SURPLUS_COUNT
-from coded_kmeans.coding.lagrange import Shares
+from coded_kmeans.coding.lagrange import Shares, get_code
 from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
@@ -71,9 +71,10 @@ class ShareReader:
     async def _select_correct_shares(self) -> Shares:
         """Return all shares but the wrong ones. Wait for further shares until those are identified with certainty."""
         await self._wait_for_optional_shares(self._group.size)
+        code = get_code(self._format.field, self._group)
         while True:
             shares = dict(self._shares)
-            positions = await asyncio.to_thread(find_wrong_positions, self._format.field, shares, self._group.degree)
+            positions = await asyncio.to_thread(find_wrong_positions, code, shares, self._group.degree)
             if positions is not None:
                 break
             await self._wait_for_shares(len(shares) + 1, self._timeout_seconds)

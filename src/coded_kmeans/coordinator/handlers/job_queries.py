@@ -22,16 +22,18 @@ from coded_kmeans.api.requests import (
 )
 from coded_kmeans.api.upload_requests import UploadReceipt
 from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.handlers.upload_status import describe_job_condition, list_unfinished_uploads
 from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.catalog import TaskResult, format_data_prefix
 from coded_kmeans.coordinator.state.progress import JobProgress
-from coded_kmeans.errors import NotFoundError, PermissionDeniedError, RefusedError, UnavailableError
+from coded_kmeans.errors import NotFoundError, PermissionDeniedError, RefusedError
 from coded_kmeans.net.interface import Identity
 
 PAGE_BYTES = 2**20
 """A page of the job list ends with the status that reaches this size."""
 MAXIMUM_NAMED_UPLOAD_COUNT = 50
 """The limit for the uploads that the reason of a failure names."""
+MAXIMUM_UNFINISHED_UPLOAD_COUNT = 1024
 
 
 class JobQueries:
@@ -54,11 +56,7 @@ class JobQueries:
         return None
 
     async def get_progress(self, job_id: str) -> JobProgress:
-        await lifecycle.read_current_job(self._context, job_id)
-        await self._context.view.refresh()
-        if progress := self._context.view.jobs.get(job_id):
-            return progress
-        raise UnavailableError(f"job {job_id} changed while it was being read")
+        return await lifecycle.read_progress(self._context, job_id)
 
     def _find_job(self, name: str) -> FoundJob:
         jobs = self._context.view.jobs.values()
@@ -89,18 +87,23 @@ class JobQueries:
 
     def describe_job(self, peer: Identity, progress: JobProgress) -> JobStatus:
         job = progress.job
-        pause_reason = self._find_pause_reason(job.job_id) if job.state == "running" else None
+        state = "running" if job.state == "open" and job.is_closed else job.state
+        pause_reason = self._find_pause_reason(job.job_id) if state == "running" else None
         receipts = {
             each.sequence: UploadReceipt(
                 each.holder, each.name if peer.role == "admin" or each.holder == peer.name else "", each.row_count
             )
             for each in progress.manifests
         }
+        reasons = (
+            pause_reason or _describe_failure(job, receipts),
+            describe_job_condition(self._context, progress, peer),
+        )
         return JobStatus(
             job_id=job.job_id,
-            state="paused" if pause_reason else job.state,
+            state="paused" if pause_reason else state,
             committed_iteration=job.committed_iteration,
-            reason=pause_reason or _describe_failure(job, receipts),
+            reason="; ".join(filter(None, reasons)) or None,
             parameters=job.parameters,
             row_count=job.row_count,
             uploads=tuple(receipts.values()),
@@ -115,6 +118,7 @@ class JobQueries:
             window_seconds=job.window_seconds,
             column_digest=find_column_digest(progress.manifests),
             surplus_count=job.surplus_count,
+            unfinished_uploads=list_unfinished_uploads(progress, peer)[:MAXIMUM_UNFINISHED_UPLOAD_COUNT],
         )
 
     def _locate_result(self, holder: str, progress: JobProgress, iteration: int | None) -> ResultLocation:
