@@ -1,9 +1,14 @@
 """Integer arithmetic on words of equal length."""
 
+import itertools
 import math
 from collections.abc import Sequence
+from typing import TypeAlias
 
 from coded_kmeans.circuits.builder import ONE, ZERO, CircuitBuilder, Wire, Word
+
+Candidates: TypeAlias = Sequence[tuple[Wire, Word]]
+"""Pairs of a flag and a word. Exactly one flag is set."""
 
 
 def add_words(builder: CircuitBuilder, left: Word, right: Word) -> Word:
@@ -35,31 +40,36 @@ def subtract_words(builder: CircuitBuilder, left: Word, right: Word) -> tuple[Wo
     return list(map(builder.add_xor, differs, [ZERO, *generates])), builder.add_not(generates[-1])
 
 
-def _find_first_difference(builder: CircuitBuilder, items: Sequence[tuple[Wire, Wire]]) -> tuple[Wire, Wire]:
-    """Combine (is equal, value) pairs into: whether all are equal, and the value of the first unequal or last item."""
-    is_equal, terms = ONE, []
-    for is_item_equal, value in items[:-1]:
-        was_equal, is_equal = is_equal, builder.add_and(is_equal, is_item_equal)
-        terms.append((builder.add_xor(was_equal, is_equal), value))
-    result = builder.add_products([*terms, (is_equal, items[-1][1])])
-    return builder.add_and(is_equal, items[-1][0]), result
+def list_run_lengths(bit_count: int, first_length: int) -> list[int]:
+    """Cut `bit_count` bits into runs that grow, so that each ends when the result of those above it is known."""
+    lengths: list[int] = []
+    while (remaining_count := bit_count - sum(lengths)) > 0:
+        lengths.append(min(first_length + max(len(lengths) - 1, 0), remaining_count))
+    return lengths
+
+
+def compare_candidates(builder: CircuitBuilder, left: Candidates, right: Candidates, first_run_length: int) -> Wire:
+    """Return whether the flagged word of `left` exceeds that of `right`: its bit at their highest difference.
+
+    Runs of bits are scanned side by side. Between single words a scan costs one product gate per bit, and one per run.
+    """
+    bits = iter(reversed(range(len(left[0][1]))))
+    are_higher_runs_equal, terms = ONE, []
+    for run_length in list_run_lengths(len(left[0][1]), first_run_length):
+        is_equal, firsts = ONE, []
+        for bit in itertools.islice(bits, run_length):
+            differs = builder.add_products((flag, word[bit]) for flag, word in [*left, *right])
+            was_equal, is_equal = is_equal, builder.add_and(is_equal, builder.add_not(differs))
+            firsts.append((builder.add_xor(was_equal, is_equal), bit))  # Whether it is the run's highest difference.
+        values = [(flag, builder.add_products((first, word[bit]) for first, bit in firsts)) for flag, word in left]
+        terms.append((are_higher_runs_equal, builder.add_products(values)))
+        are_higher_runs_equal = builder.add_and(are_higher_runs_equal, is_equal)
+    return builder.add_products(terms)
 
 
 def compare_words(builder: CircuitBuilder, left: Word, right: Word) -> Wire:
-    """Return whether `left > right`: the bit of `left` at the highest position where they differ.
-
-    Runs of bits are scanned side by side, and then the runs' results. A scan costs one product gate per item, and
-    each run is ready just when the second scan reaches it. 37 bits take 42 gates at depth 9, against 37 at depth 37.
-    """
-    items = [(builder.add_not(builder.add_xor(*bits)), bits[0]) for bits in zip(left, right, strict=True)][::-1]
-    items.append((ZERO, ZERO))  # Decides a tie.
-    run_length = math.isqrt(len(items)) - 1
-    runs: list[tuple[Wire, Wire]] = []
-    while items:
-        run_length += len(runs) > 1 or not run_length
-        runs.append(_find_first_difference(builder, items[:run_length]))
-        del items[:run_length]
-    return _find_first_difference(builder, runs)[1]
+    """Return whether `left > right`, at about the lowest depth."""
+    return compare_candidates(builder, [(ONE, left)], [(ONE, right)], max(math.isqrt(len(left)) - 1, 1))
 
 
 def select_word(builder: CircuitBuilder, condition: Wire, if_true: Word, if_false: Word) -> Word:

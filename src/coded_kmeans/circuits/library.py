@@ -1,9 +1,9 @@
-"""The circuits of the product. Inputs and outputs are words laid end to end."""
+"""The circuits of the conversion and the update. Inputs and outputs are words laid end to end."""
 
 import functools
 
 from coded_kmeans.circuits.arithmetic import add_words, compare_words, select_word, subtract_words
-from coded_kmeans.circuits.builder import ONE, ZERO, CircuitBuilder, Wire, Word
+from coded_kmeans.circuits.builder import ONE, ZERO, CircuitBuilder, Wire
 from coded_kmeans.circuits.schedule import Circuit, compile_circuit
 from coded_kmeans.coding.conversion_code import ConversionCode
 
@@ -16,22 +16,6 @@ def build_conversion_circuit(code: ConversionCode, bit_count: int) -> Circuit:
     builder = CircuitBuilder(code.length * total_bits)
     sums = code.apply(builder.split_inputs(total_bits), functools.partial(add_words, builder))
     return compile_circuit(builder, [bit for word in sums for bit in word[guard_bits:]])
-
-
-@functools.lru_cache(8)
-def build_argmin_circuit(score_count: int, score_bits: int) -> Circuit:
-    """Return the index of the lowest score, by a tournament. Ties go to the lowest index."""
-    builder = CircuitBuilder(score_count * score_bits)
-    candidates = builder.split_inputs(score_bits)  # A score, followed by the index bits decided so far.
-    while len(candidates) > 1:
-        winners: list[Word] = []
-        for left, right in zip(candidates[::2], candidates[1::2], strict=False):
-            is_right_lower = compare_words(builder, left[:score_bits], right[:score_bits])
-            winners.append([*select_word(builder, is_right_lower, right, left), is_right_lower])
-        if len(candidates) % 2:
-            winners.append([*candidates[-1], ZERO])
-        candidates = winners
-    return compile_circuit(builder, candidates[0][score_bits:])
 
 
 @functools.lru_cache(8)

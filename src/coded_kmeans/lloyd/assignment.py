@@ -1,13 +1,13 @@
 """The assignment pass over one batch of rows, on shares. lloyd/layout.py defines the shapes of the stored objects."""
 
-from coded_kmeans.circuits.library import build_argmin_circuit
+from coded_kmeans.circuits.tournament import build_argmin_circuit, plan_tournament
 from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
-from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
+from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit, get_depth_price
 from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum
 from coded_kmeans.mpc.primitives.sources import encode_constant
 from coded_kmeans.mpc.runtime.program import Sharing, compute, concatenate
@@ -31,7 +31,8 @@ def assign_labels(rows: Sharing, centers: Sharing, parameters: JobParameters) ->
     bits = convert_to_binary(compute_scores(rows, centers, parameters).reshape(-1, LANE_COUNT), score_bits)
     rows.program.stage = "argmin"
     scores = bits.reshape(score_bits, len(centers), -1).swap_axes(0, 1)
-    return evaluate_circuit(build_argmin_circuit(len(centers), score_bits), scores)
+    rounds = plan_tournament(len(centers), score_bits, get_depth_price(rows.program.group, scores.shape[-1]))
+    return evaluate_circuit(build_argmin_circuit(len(centers), score_bits, rounds), scores)
 
 
 def expand_one_hot(bits: Sharing, value_count: int) -> Sharing:

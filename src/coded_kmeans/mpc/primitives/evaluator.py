@@ -10,14 +10,22 @@ import numpy as np
 
 from coded_kmeans.circuits.builder import FIRST_INPUT, ONE, ZERO
 from coded_kmeans.circuits.schedule import Circuit
+from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.rmfe import ONES, REEMBED
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.field import Array
 from coded_kmeans.mpc.primitives.reshare import reshare
+from coded_kmeans.mpc.runtime.cost import HOP_PRICE_BYTES
 from coded_kmeans.mpc.runtime.program import Sharing
 from coded_kmeans.mpc.runtime.session import Session, Step
 
 reembed_slots = functools.partial(BINARY_FIELD.apply_linear_map, REEMBED)
+
+
+def get_depth_price(group: GroupParameters, unit_count: int) -> float:
+    """Return, as a power of two, how many product gates on `unit_count` units cost as much as a level of depth."""
+    gate_bytes_per_hop = (group.size - group.privacy_threshold) * unit_count / group.stripe_count
+    return 2.0 ** (int(HOP_PRICE_BYTES / gate_bytes_per_hop).bit_length() - 1)
 
 
 def _run_layer(circuit: Circuit, index: int, values: Array, wires: Array | None) -> list[Array | None]:

@@ -4,6 +4,9 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
+HOP_PRICE_BYTES = 2**18
+"""A further hop is worthwhile if it saves each worker more than this traffic (journal/tournament.md)."""
+
 
 class Hop(NamedTuple):
     """One wave of equally long messages. `message_count` is the mean over the group of those to other workers."""

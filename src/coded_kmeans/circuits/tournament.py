@@ -1,0 +1,114 @@
+"""The index of the lowest score, by a tournament that reshares as little as its depth allows.
+
+A subtree of the tournament is a list of entries, one of which is its winner, marked by a secret one-hot flag. The XOR
+of two winners is `sum_j flag_j * score_j` over both subtrees, which is one product gate per bit, and a comparison
+needs only that XOR. So winners need not be selected. Entries double in every round, though, and so does the cost of
+their flags; a round may therefore first select both winners.
+
+A comparison scans the bits from the top, in runs that proceed side by side. Longer runs take fewer gates and more
+depth. `plan_tournament` chooses both for each round, from the price of a level of depth (journal/tournament.md).
+"""
+
+import functools
+import math
+from collections.abc import Sequence
+from typing import NamedTuple, TypeAlias
+
+from coded_kmeans.circuits.arithmetic import compare_candidates, list_run_lengths
+from coded_kmeans.circuits.builder import ONE, ZERO, CircuitBuilder, Wire, Word
+from coded_kmeans.circuits.schedule import Circuit, compile_circuit
+
+MAXIMUM_ENTRY_COUNT = 16
+
+
+class Round(NamedTuple):
+    selects_winners: bool
+    first_run_length: int
+
+
+class _Entry(NamedTuple):
+    flag: Wire
+    score: Word
+    label: Word
+
+
+_Subtree: TypeAlias = list[_Entry]
+
+
+def _select_word(builder: CircuitBuilder, subtree: _Subtree, words: Sequence[Word]) -> Word:
+    """Return the word of the flagged entry. The flags add up to one, so two entries need no more than one AND a bit."""
+    return [
+        builder.add_xor(
+            first,
+            builder.add_products(
+                (entry.flag, builder.add_xor(first, bit)) for entry, bit in zip(subtree[1:], bits, strict=True)
+            ),
+        )
+        for first, *bits in zip(*words, strict=True)
+    ]
+
+
+def _select_winner(builder: CircuitBuilder, subtree: _Subtree) -> _Entry:
+    scores, labels = [entry.score for entry in subtree], [entry.label for entry in subtree]
+    return _Entry(ONE, _select_word(builder, subtree, scores), _select_word(builder, subtree, labels))
+
+
+def _scale_flags(builder: CircuitBuilder, subtree: _Subtree, condition: Wire) -> _Subtree:
+    flags = [builder.add_and(entry.flag, condition) for entry in subtree[1:]]
+    flags.insert(0, functools.reduce(builder.add_xor, flags, condition))
+    return [entry._replace(flag=flag) for entry, flag in zip(subtree, flags, strict=True)]
+
+
+def _play_match(builder: CircuitBuilder, left: _Subtree, right: _Subtree, round_: Round) -> _Subtree:
+    if round_.selects_winners:
+        left, right = [_select_winner(builder, left)], [_select_winner(builder, right)]
+    candidates = ([(entry.flag, entry.score) for entry in subtree] for subtree in (left, right))
+    is_right_lower = compare_candidates(builder, *candidates, first_run_length=round_.first_run_length)
+    return _scale_flags(builder, left, builder.add_not(is_right_lower)) + _scale_flags(builder, right, is_right_lower)
+
+
+@functools.lru_cache(8)
+def build_argmin_circuit(score_count: int, score_bits: int, rounds: tuple[Round, ...]) -> Circuit:
+    """Return the index of the lowest of `score_count` words. Ties go to the lowest index."""
+    builder = CircuitBuilder(score_count * score_bits)
+    subtrees = [
+        [_Entry(ONE, score, [ONE if index >> bit & 1 else ZERO for bit in range(len(rounds))])]
+        for index, score in enumerate(builder.split_inputs(score_bits))
+    ]
+    for round_ in rounds:
+        pairs = zip(subtrees[::2], subtrees[1::2], strict=False)
+        subtrees = [_play_match(builder, *pair, round_) for pair in pairs] + subtrees[len(subtrees) // 2 * 2 :]
+    (final,) = subtrees
+    return compile_circuit(builder, _select_winner(builder, final).label)
+
+
+def _estimate_match(score_bits: int, entry_count: int, round_: Round) -> tuple[int, int]:
+    """Return about the product gates and the depth of a match between subtrees of `entry_count` entries."""
+    lengths = list_run_lengths(score_bits, round_.first_run_length)
+    gate_count, depth = score_bits + len(lengths) - 1, max(lengths) + (len(lengths) > 1)
+    if round_.selects_winners:
+        return gate_count + 2 * score_bits, depth + 1
+    if entry_count == 1:
+        return gate_count, depth
+    return gate_count + score_bits + entry_count * (len(lengths) + 2) - 2, depth + 3
+
+
+@functools.lru_cache(64)
+def plan_tournament(score_count: int, score_bits: int, depth_price: float) -> tuple[Round, ...]:
+    """Return the rounds that minimize the product gates plus `depth_price` gates for each level of depth."""
+
+    @functools.cache
+    def plan_rounds(subtree_count: int, entry_count: int) -> tuple[float, tuple[Round, ...]]:
+        if subtree_count == 1:
+            return 0, ()
+        plans = []
+        for selects_winners in (False, True)[entry_count >= MAXIMUM_ENTRY_COUNT : 1 + (entry_count > 1)]:
+            later_cost, later_rounds = plan_rounds(-(-subtree_count // 2), 2 if selects_winners else 2 * entry_count)
+            for length in range(max(math.isqrt(score_bits) - 1, 1), score_bits + 1):
+                gate_count, depth = _estimate_match(score_bits, entry_count, round_ := Round(selects_winners, length))
+                plans.append(
+                    (subtree_count // 2 * gate_count + depth_price * depth + later_cost, (round_, *later_rounds))
+                )
+        return min(plans)
+
+    return plan_rounds(score_count, 1)[1]

@@ -1,0 +1,45 @@
+"""Every form of the tournament, on plain bits, against numpy."""
+
+import numpy as np
+import pytest
+from hypothesis import given, settings, strategies
+
+from coded_kmeans.circuits.builder import FIRST_INPUT, ONE, ZERO
+from coded_kmeans.circuits.tournament import Round, build_argmin_circuit, plan_tournament
+from coded_kmeans.fields.binary import BINARY_FIELD
+from tests.support.sharing import SEEDS
+
+
+def check_tournament(score_count, score_bits, rounds, seed):
+    """The scores of one sample share a prefix of random length, so ties and late differences are frequent."""
+    generator, circuit = np.random.default_rng(seed), build_argmin_circuit(score_count, score_bits, rounds)
+    prefixes, suffixes = (generator.integers(2**score_bits, size=(count, 500)) for count in (1, score_count))
+    scores = prefixes ^ suffixes >> generator.integers(score_bits + 1, size=500)
+    wires = generator.integers(256, size=(circuit.row_count, 500), dtype=np.uint8)
+    wires[ZERO], wires[ONE] = 0, 1
+    wires[FIRST_INPUT:][: circuit.input_count] = (scores[:, None] >> np.arange(score_bits)[:, None] & 1).reshape(
+        -1, 500
+    )
+    for layer in circuit.layers:
+        BINARY_FIELD.run_gates(wires, layer.gates)
+        wires[layer.destinations] = wires[circuit.product_start :][: len(layer.destinations)].copy()
+    np.testing.assert_array_equal((1 << np.arange(len(rounds))) @ wires[circuit.outputs], scores.argmin(axis=0))
+    return sum(len(layer.destinations) for layer in circuit.layers), circuit.depth
+
+
+@settings(max_examples=150, deadline=None)
+@given(
+    data=strategies.data(), score_count=strategies.integers(2, 20), score_bits=strategies.integers(1, 12), seed=SEEDS
+)
+def test_any_rounds_find_the_first_minimum(data, score_count, score_bits, seed):
+    round_ = strategies.builds(Round, strategies.booleans(), strategies.integers(1, score_bits))
+    rounds = data.draw(strategies.tuples(*[round_] * (score_count - 1).bit_length()))
+    check_tournament(score_count, score_bits, rounds, seed)
+
+
+@pytest.mark.parametrize("score_count", [37, 64, 256])
+def test_a_higher_price_of_depth_gives_a_shallower_and_larger_circuit(score_count):
+    plans = [plan_tournament(score_count, 37, price) for price in (0.5, 8, 2**20)]
+    gate_counts, depths = zip(*(check_tournament(score_count, 37, rounds, 0) for rounds in plans), strict=True)
+    assert gate_counts[0] < gate_counts[1] < 0.85 * gate_counts[2]
+    assert depths[0] > depths[1] > depths[2] == 10 * len(plans[0])
