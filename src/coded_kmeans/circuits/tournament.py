@@ -62,8 +62,8 @@ def _scale_flags(builder: CircuitBuilder, subtree: _Subtree, condition: Wire) ->
 def _play_match(builder: CircuitBuilder, left: _Subtree, right: _Subtree, round_: Round) -> _Subtree:
     if round_.selects_winners:
         left, right = [_select_winner(builder, left)], [_select_winner(builder, right)]
-    candidates = ([(entry.flag, entry.score) for entry in subtree] for subtree in (left, right))
-    is_right_lower = compare_candidates(builder, *candidates, first_run_length=round_.first_run_length)
+    left_words, right_words = ([(entry.flag, entry.score) for entry in subtree] for subtree in (left, right))
+    is_right_lower = compare_candidates(builder, left_words, right_words, round_.first_run_length)
     return _scale_flags(builder, left, builder.add_not(is_right_lower)) + _scale_flags(builder, right, is_right_lower)
 
 

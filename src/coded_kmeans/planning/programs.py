@@ -13,8 +13,9 @@ from coded_kmeans.api.tasks import AssignTask, RepairTask, Task, TransferTask, U
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
-from coded_kmeans.lloyd.assignment import assign_labels, sum_clusters
+from coded_kmeans.lloyd.assignment import assign_labels
 from coded_kmeans.lloyd.layout import ShareKind, ShareLayout
+from coded_kmeans.lloyd.sums import sum_clusters
 from coded_kmeans.lloyd.update import build_release, update_centers
 from coded_kmeans.lloyd.validation import validate_rows
 from coded_kmeans.mpc.primitives.opening import sample_check_masks, verify_shares

@@ -87,6 +87,16 @@ def reshare(values: Sharing, slot_map: SlotMap = _keep_slots, pool_type: type[Pa
     return _DegreeReduction(values, slot_map, [slots], pool_type, is_transfer=False).outputs[0]
 
 
+def reshare_in_parts(
+    values: Sharing, parts: Sequence[range], pool_type: type[PadPool] = SelfDealtPadPool
+) -> list[Sharing]:
+    """Return for each range of slots a fresh sharing of degree `len(part) + T - 1` that equals `values` in those slots.
+
+    The parts share the first hop. Each second hop has its own pads (leak). A part's other slots are meaningless.
+    """
+    return _DegreeReduction(values, _keep_slots, parts, pool_type, is_transfer=False).outputs
+
+
 def reshare_slot_sum(values: Sharing) -> Sharing:
     """Return a fresh degree-D sharing that holds, in every slot, the sum of the slots of `values`."""
     return reshare(values, functools.partial(_add_slots, values.field))

@@ -1,0 +1,106 @@
+"""The sums and counts of the clusters over one batch of rows, on shares.
+
+With a one-hot vector per row, the sums are inner products, which are local. A vector of k entries costs about k
+products. It is cheaper to cut the label into two digits with one-hot vectors `u` and `v`, and to sum the triple
+products `u_a * v_b * x`. Those fit the product degree if `u` and `v` have about half of degree D, and so fewer slots:
+each is reshared as a few parts, which hold different slots. `sum_clusters` takes the form with less traffic.
+"""
+
+import numpy as np
+
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
+from coded_kmeans.mpc.primitives.reshare import reshare, reshare_in_parts, reshare_slot_sum
+from coded_kmeans.mpc.primitives.sources import encode_public
+from coded_kmeans.mpc.runtime.program import Sharing, compute, concatenate
+
+
+def expand_one_hot(bits: Sharing, value_count: int, reshares_last_level: bool = True) -> Sharing:
+    """Return one_hot[value, row] of the degree-D F_p bits[bit, row] of values below `value_count`.
+
+    After bit `i`, entry `j` says whether the value is `j` modulo `2**(i + 1)`. The entries that a bit splits off add up
+    to that bit, so the first needs no product. The result has degree D, or 2 D without `reshares_last_level`.
+    """
+    one_hot = concatenate([1 - bits[:1], bits[:1]])
+    for index in range(1, len(bits)):
+        split_count = min(len(one_hot), value_count - len(one_hot))
+        upper = bits[index : index + 1]
+        if split_count > 1:
+            others = one_hot[1:split_count] * upper
+            others = reshare(others) if reshares_last_level or index < len(bits) - 1 else others
+            upper = concatenate([upper - others.sum(axis=0), others])
+        one_hot = concatenate([one_hot[:split_count] - upper, one_hot[split_count:], upper])
+    return one_hot
+
+
+def _multiply_rows(one_hot: Sharing, rows: Sharing) -> Sharing:
+    return compute(PRIME_FIELD.multiply_transposed, one_hot, rows, shape=(len(one_hot), len(rows)), is_product=True)
+
+
+def list_slot_parts(group: GroupParameters) -> list[range]:
+    """Return the fewest ranges of slots of which two sharings times a row fit the product degree. May be empty."""
+    size = (group.product_degree - group.degree) // 2 + 1 - group.privacy_threshold
+    slots = range(group.slot_count)
+    return [slots[start : start + size] for start in slots[::size]] if size > 0 else []
+
+
+def _count_digit_values(cluster_count: int) -> tuple[int, int]:
+    low_count = 1 << (cluster_count - 1).bit_length() // 2
+    return low_count, -(-cluster_count // low_count)
+
+
+def prefers_triple_products(group: GroupParameters, cluster_count: int) -> bool:
+    """Return whether triple products send less than one one-hot vector. A reshare counts as two hops' worth."""
+    part_count, value_counts = len(list_slot_parts(group)), _count_digit_values(cluster_count)
+
+    def count_products(value_count: int) -> int:
+        return value_count - 1 - (value_count - 1).bit_length()
+
+    if not part_count or min(value_counts) < 2:
+        return False
+    digit_costs = [
+        2 * count_products(1 << (count - 1).bit_length() - 1) + (1 + part_count) * (count - 1) for count in value_counts
+    ]
+    return sum(digit_costs) < 2 * count_products(cluster_count)
+
+
+def sum_triple_products(rows: Sharing, bits: Sharing, cluster_count: int) -> Sharing:
+    """Return totals[center, feature + count] whose slots add up to the totals, for the F_p label bits[bit, row].
+
+    Outside its own slots, a part's products are functions of the data too. They stay shared and are multiplied by
+    zero, so no worker learns them (leak).
+    """
+    program, parts = rows.program, list_slot_parts(rows.program.group)
+    low_count, high_count = _count_digit_values(cluster_count)
+    low = expand_one_hot(bits[: len(bits) // 2], low_count, reshares_last_level=False)
+    high = expand_one_hot(bits[len(bits) // 2 :], high_count, reshares_last_level=False)
+    digit_parts = reshare_in_parts(concatenate([low[1:], high[1:]]), parts)
+    program.stage, totals = "sums", []
+    for digits in digit_parts:
+        low, high = (
+            concatenate([1 - each.sum(axis=0)[None], each])
+            for each in (digits[: low_count - 1], digits[low_count - 1 :])
+        )
+        totals += [
+            _multiply_rows(low[: cluster_count - index * low_count] * high[index], rows) for index in range(high_count)
+        ]
+    is_own_slot = np.array([[slot in part for part in parts] for slot in range(program.group.slot_count)], np.uint64)
+    part_totals = reshare(concatenate(totals)).reshape(len(parts), -1)
+    return (encode_public(program, PRIME_FIELD, is_own_slot)[None] @ part_totals).reshape(cluster_count, -1)
+
+
+def sum_clusters(rows: Sharing, labels: Sharing, parameters: JobParameters) -> Sharing:
+    """Return the degree-D totals[center, feature + count] of the rows and weights, the same in every slot."""
+    program, cluster_count = rows.program, parameters.cluster_count
+    if not parameters.label_bits:
+        program.stage = "sums"
+        return reshare_slot_sum(rows.sum(axis=1)[None])
+    bits = convert_to_prime(labels)
+    program.stage = "one-hot"
+    if prefers_triple_products(program.group, cluster_count):
+        return reshare_slot_sum(sum_triple_products(rows, bits, cluster_count))
+    one_hot = expand_one_hot(bits, cluster_count)
+    program.stage = "sums"
+    return reshare_slot_sum(_multiply_rows(one_hot, rows))
