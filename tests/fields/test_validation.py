@@ -51,7 +51,7 @@ def test_invalid_arguments(message, function):
         function()
 
 
-@pytest.mark.parametrize("gate", [(2, 0, 0, 0), (-1, 0, 0, 0), (0, 2, 0, 0), (0, 0, -1, 0), (1, 0, 0, 2)])
+@pytest.mark.parametrize("gate", [(3, 0, 0, 0), (2, 0, 0, 0), (-1, 0, 0, 0), (0, 2, 0, 0), (0, 0, -1, 0), (1, 0, 0, 2)])
 def test_invalid_gate_leaves_wires_unchanged(gate):
     wires = BYTES.copy()
     with pytest.raises(ValueError, match="gate 1 "):

@@ -3,6 +3,8 @@
 from collections.abc import Iterable, Sequence
 from typing import TypeAlias
 
+from coded_kmeans.fields.binary import ROTATION_PERIOD
+
 Wire: TypeAlias = int
 Word: TypeAlias = Sequence[Wire]
 """An unsigned integer, least significant bit first."""
@@ -12,9 +14,9 @@ FIRST_INPUT = 2
 
 
 class CircuitBuilder:
-    """A wire is a constant, an input, the XOR of two wires, or a product gate: an XOR of ANDs.
+    """A wire is a constant, an input, the XOR of two wires, a rotation, or a product gate: an XOR of ANDs.
 
-    XOR is local. A product gate costs one reshared value, however many ANDs it sums.
+    XOR and rotation are local. A product gate costs one reshared value, however many ANDs it sums.
     """
 
     def __init__(self, input_count: int) -> None:
@@ -22,6 +24,7 @@ class CircuitBuilder:
         self.depths = [0] * self.inputs.stop
         """The number of product gates on the longest path to each wire."""
         self.xor_gates: dict[Wire, tuple[Wire, Wire]] = {}
+        self.rotations: dict[Wire, tuple[Wire, int]] = {}
         self.product_gates: dict[Wire, list[tuple[Wire, Wire]]] = {}
 
     def split_inputs(self, bit_count: int) -> list[Word]:
@@ -35,6 +38,19 @@ class CircuitBuilder:
         self.xor_gates[len(self.depths)] = left, right
         self.depths.append(max(self.depths[left], self.depths[right]))
         return len(self.depths) - 1
+
+    def add_rotation(self, wire: Wire, delay: int) -> Wire:
+        """Return `wire` delayed by `delay` units within each ROTATION_PERIOD. A unit is inverted when it wraps."""
+        if not (delay := delay % (2 * ROTATION_PERIOD)):
+            return wire
+        self.rotations[len(self.depths)] = wire, delay
+        self.depths.append(self.depths[wire])
+        return len(self.depths) - 1
+
+    def list_operands(self, wire: Wire) -> Sequence[Wire]:
+        if wire in self.rotations:
+            return self.rotations[wire][:1]
+        return self.xor_gates.get(wire) or sum(self.product_gates.get(wire, ()), ())
 
     def add_not(self, wire: Wire) -> Wire:
         return self.add_xor(wire, ONE)

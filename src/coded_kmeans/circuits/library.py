@@ -3,7 +3,7 @@
 import functools
 
 from coded_kmeans.circuits.arithmetic import add_words, compare_words, select_word, subtract_words
-from coded_kmeans.circuits.builder import ONE, ZERO, CircuitBuilder, Wire
+from coded_kmeans.circuits.builder import ONE, ZERO, CircuitBuilder, Wire, Word
 from coded_kmeans.circuits.schedule import Circuit, compile_circuit
 from coded_kmeans.coding.conversion_code import ConversionCode
 
@@ -14,7 +14,11 @@ def build_conversion_circuit(code: ConversionCode, bit_count: int) -> Circuit:
     guard_bits = code.distance.bit_length() - 1
     total_bits = bit_count + guard_bits
     builder = CircuitBuilder(code.length * total_bits)
-    sums = code.apply(builder.split_inputs(total_bits), functools.partial(add_words, builder))
+
+    def rotate_word(word: Word, delay: int) -> Word:
+        return [builder.add_rotation(bit, delay) for bit in word]
+
+    sums = code.apply(builder.split_inputs(total_bits), functools.partial(add_words, builder), rotate_word)
     return compile_circuit(builder, [bit for word in sums for bit in word[guard_bits:]])
 
 

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from coded_kmeans.circuits.builder import FIRST_INPUT, CircuitBuilder, Wire, Word
-from coded_kmeans.fields.binary import MULTIPLY_GATE, XOR_GATE
+from coded_kmeans.fields.binary import MULTIPLY_GATE, ROTATE_GATE, XOR_GATE
 from coded_kmeans.fields.field import Array
 
 
@@ -34,14 +34,14 @@ class Circuit:
 
 
 class _Scheduler:
-    """Runs product gates as early and XOR gates as late as possible, and reuses the rows of dead wires."""
+    """Runs product gates as early and local gates as late as possible, and reuses the rows of dead wires."""
 
     def __init__(self, builder: CircuitBuilder, outputs: Word) -> None:
         self.builder = builder
         self.use_counts = Counter([*outputs, *range(FIRST_INPUT)])
         for wire in reversed(range(len(builder.depths))):
             if wire in self.use_counts:
-                self.use_counts.update(builder.xor_gates.get(wire) or sum(builder.product_gates.get(wire, ()), ()))
+                self.use_counts.update(builder.list_operands(wire))
         self.rows = {wire: wire for wire in range(builder.inputs.stop)}
         self.free_rows = [wire for wire in builder.inputs if wire not in self.use_counts]
         self.row_count = builder.inputs.stop
@@ -59,11 +59,12 @@ class _Scheduler:
             wire = stack.pop()
             if wire in self.rows:
                 continue
-            left, right = self.builder.xor_gates[wire]
+            rotation = self.builder.rotations.get(wire)
+            left, right = (rotation[0], rotation[0]) if rotation else self.builder.xor_gates[wire]
             if left in self.rows and right in self.rows:
-                operands = self.consume_wire(left), self.consume_wire(right)
+                operands = self.consume_wire(left), rotation[1] if rotation else self.consume_wire(right)
                 self.rows[wire] = self.allocate_row()
-                self.gates.append((XOR_GATE, self.rows[wire], *operands))
+                self.gates.append((ROTATE_GATE if rotation else XOR_GATE, self.rows[wire], *operands))
             else:
                 stack += wire, right, left
 

@@ -5,6 +5,7 @@ over the values' field, so any T coordinates are independent of the values.
 """
 
 import functools
+import itertools
 from collections.abc import Callable, Sequence
 from typing import TypeVar
 
@@ -34,6 +35,9 @@ def _apply_leaf(terms: Sequence[Term], add: Callable[[Term, Term], Term]) -> lis
 
 
 class ConversionCode:
+    period = 1
+    """The units of a coordinate must be a multiple of this."""
+
     def __init__(self, group: GroupParameters, is_prime: bool) -> None:
         """With `is_prime` the code is cheaper, but hides only values of F_p."""
         self.length = 1 << group.quorum.bit_length() - 1
@@ -50,8 +54,13 @@ class ConversionCode:
         self.instance_count = min(group.quorum // len(self.free_coordinates), MAXIMUM_INSTANCE_COUNT)
         """Independent instances of the code per conversion, each with its own owners, to spread the dealing."""
 
-    def apply(self, coordinates: Sequence[Term], add: Callable[[Term, Term], Term]) -> list[Term]:
-        """Multiply `coordinates` by B, sharing partial sums."""
+    def apply(
+        self,
+        coordinates: Sequence[Term],
+        add: Callable[[Term, Term], Term],
+        rotate: Callable[[Term, int], Term] | None = None,
+    ) -> list[Term]:
+        """Multiply `coordinates` by B, sharing partial sums. Only a code with a `period` calls `rotate`."""
         return self._apply_block(coordinates, self.distance, add)
 
     def _apply_block(self, terms: Sequence[Term], distance: int, add: Callable[[Term, Term], Term]) -> list[Term]:
@@ -82,7 +91,19 @@ class ConversionCode:
 
     def count_coordinate_units(self, unit_count: int) -> int:
         """Return the units per coordinate with which all instances together hold `unit_count` units."""
-        return -(-unit_count // (self.instance_count * len(self.pivots)))
+        return -(-unit_count // (self.instance_count * len(self.pivots) * self.period)) * self.period
+
+    @functools.cached_property
+    def addition_count(self) -> int:
+        """The calls of `add` in one call of `apply`."""
+        counter = itertools.count()
+        self.apply([0] * self.length, lambda _left, _right: next(counter), lambda term, _: term)
+        return next(counter)
+
+    @functools.cached_property
+    def excesses(self) -> Array:
+        """For each row and unit of a period: what B adds on binary words, if NOT stands for negation."""
+        return np.zeros((len(self.pivots), self.period), np.int64)
 
 
 @functools.cache

@@ -17,6 +17,8 @@ SUBTRACT: Final[int]
 MULTIPLY: Final[int]
 XOR_GATE: Final[int]
 MULTIPLY_GATE: Final[int]
+ROTATE_GATE: Final[int]
+ROTATION_PERIOD: Final[int]
 
 def list_instruction_sets() -> list[str]:
     """Return the instruction sets that this CPU supports, fastest first. The first is selected on import."""

@@ -11,6 +11,8 @@ from coded_kmeans.fields.random import RandomStream
 
 XOR_GATE = _kernels.XOR_GATE
 MULTIPLY_GATE = _kernels.MULTIPLY_GATE
+ROTATE_GATE = _kernels.ROTATE_GATE
+ROTATION_PERIOD = _kernels.ROTATION_PERIOD
 
 
 class BinaryField(Field):
@@ -45,6 +47,8 @@ class BinaryField(Field):
         """Execute the int32 instructions (opcode, destination, left, right) in order, in place, on rows of `wires`.
 
         `destination` may equal an operand. An invalid gate raises ValueError before any gate runs.
+        ROTATE_GATE rotates each ROTATION_PERIOD columns by `right`, which is below twice the period, and adds row 1 to
+        an element each time it wraps. It needs a whole number of periods.
         """
         if wires.dtype != self.dtype or wires.ndim != 2 or not wires.flags.c_contiguous:
             raise ValueError(f"wires is {wires.dtype} {wires.shape}, expected a C-contiguous 2-D uint8 array")

@@ -7,6 +7,7 @@ from coded_kmeans.api.config import BACKLOG_BUDGET_FRACTION, ClusterConfig
 from coded_kmeans.api.tasks import AssignTask, ValidateTask
 from coded_kmeans.lloyd.layout import ShareKind, ShareLayout
 from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.mpc.conversion.to_binary import choose_code
 from coded_kmeans.mpc.runtime.cost import Cost
 from coded_kmeans.net.interface import MAXIMUM_PAYLOAD_BYTES
 from coded_kmeans.planning.programs import build_program
@@ -76,7 +77,12 @@ def choose_validation_block_limit(layout: ShareLayout, batch_block_limit: int) -
 
 def choose_segment_block_count(layout: ShareLayout, batch_block_limit: int) -> int:
     block_count = min(MAXIMUM_SEGMENT_BYTES // layout.get_format("rows").byte_count, MAXIMUM_SEGMENT_BLOCKS)
-    return max(min(block_count, batch_block_limit // 4, choose_validation_block_limit(layout, batch_block_limit)), 1)
+    block_count = min(block_count, batch_block_limit // 4, choose_validation_block_limit(layout, batch_block_limit))
+    # The scores of whole segments then fill the conversion's code without padding.
+    cluster_count, score_bits = layout.parameters.cluster_count, layout.parameters.score_bits
+    code = choose_code(layout.group, cluster_count * batch_block_limit, score_bits)
+    unit_multiple = code.instance_count * len(code.pivots) * code.period
+    return block_count * cluster_count // unit_multiple * unit_multiple // cluster_count or max(block_count, 1)
 
 
 def count_batches(block_count: int, largest_segment_block_count: int, block_limit: int) -> int:

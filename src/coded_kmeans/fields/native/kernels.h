@@ -23,7 +23,8 @@ typedef unsigned __int128 wide_word;
 
 enum field { BINARY_FIELD, PRIME_FIELD, FIELD_COUNT };
 enum operation { ADD, SUBTRACT, MULTIPLY, OPERATION_COUNT };
-enum opcode { XOR_GATE, MULTIPLY_GATE, OPCODE_COUNT };
+enum opcode { XOR_GATE, MULTIPLY_GATE, ROTATE_GATE, OPCODE_COUNT };
+enum { ROTATION_PERIOD = 256, COMPLEMENT_ROW = 1 };
 
 struct gate {
     uint32_t opcode, destination, left, right;

@@ -219,12 +219,17 @@ METHOD(run_gates) {
     if (!gates) return PyErr_NoMemory();
     memcpy(gates, encoded.buf, encoded.len);
     size_t gate_count = encoded.len / sizeof(struct gate), valid_count = 0;
-    for (const struct gate *gate = gates; valid_count < gate_count; gate++, valid_count++)
-        if (gate->opcode >= OPCODE_COUNT || MAX(gate->destination, MAX(gate->left, gate->right)) >= row_count) break;
+    for (const struct gate *gate = gates; valid_count < gate_count; gate++, valid_count++) {
+        int is_rotation = gate->opcode == ROTATE_GATE;
+        uint32_t right_row = is_rotation ? COMPLEMENT_ROW : gate->right;
+        if (gate->opcode >= OPCODE_COUNT || MAX(gate->destination, MAX(gate->left, right_row)) >= row_count) break;
+        if (is_rotation && (width % ROTATION_PERIOD || gate->right >= 2 * ROTATION_PERIOD)) break;
+    }
     if (valid_count == gate_count)
         RUN_KERNEL((double)gate_count * width, kernels->run_gates(wires.buf, width, gates, gate_count));
     PyMem_Free(gates);
-    REQUIRE(valid_count == gate_count, "gate %zu has an unknown opcode or a row index outside [0, %zd)", valid_count,
+    REQUIRE(valid_count == gate_count,
+            "gate %zu has an unknown opcode, an invalid rotation or a row index outside [0, %zd)", valid_count,
             row_count);
     Py_RETURN_NONE;
 }
@@ -289,7 +294,8 @@ PyMODINIT_FUNC PyInit__kernels(void) {
     if (module && (PyModule_AddIntMacro(module, BINARY_FIELD) || PyModule_AddIntMacro(module, PRIME_FIELD) ||
                    PyModule_AddIntMacro(module, ADD) || PyModule_AddIntMacro(module, SUBTRACT) ||
                    PyModule_AddIntMacro(module, MULTIPLY) || PyModule_AddIntMacro(module, XOR_GATE) ||
-                   PyModule_AddIntMacro(module, MULTIPLY_GATE)))
+                   PyModule_AddIntMacro(module, MULTIPLY_GATE) || PyModule_AddIntMacro(module, ROTATE_GATE) ||
+                   PyModule_AddIntMacro(module, ROTATION_PERIOD)))
         Py_CLEAR(module);
     return module;
 }

@@ -36,12 +36,30 @@ KERNEL void transpose_bits(uint8_t *output, const uint8_t *values, size_t size) 
         store_vector(output + offset, transpose_words(load_vector(values + offset, size - offset)), size - offset);
 }
 
+_Static_assert(GATE_BLOCK_SIZE % ROTATION_PERIOD == 0, "a rotation must not cross a block of columns");
+
+/* Each period, followed by its complement, is one cycle of twice the length. */
+KERNEL void rotate_periods(uint8_t *output, const uint8_t *values, const uint8_t *ones, size_t delay, size_t size) {
+    uint8_t cycle[3 * ROTATION_PERIOD];
+    for (size_t offset = 0; offset < size; offset += ROTATION_PERIOD) {
+        memcpy(cycle, values + offset, ROTATION_PERIOD);
+        map_vectors(add_binary, cycle + ROTATION_PERIOD, cycle, ones + offset, ROTATION_PERIOD);
+        memcpy(cycle + 2 * ROTATION_PERIOD, cycle, ROTATION_PERIOD);
+        memcpy(output + offset, cycle + 2 * ROTATION_PERIOD - delay, ROTATION_PERIOD);
+    }
+}
+
 KERNEL void run_gates(uint8_t *wires, size_t width, const struct gate *gates, size_t gate_count) {
     for (size_t offset = 0; offset < width; offset += GATE_BLOCK_SIZE) {
         size_t size = MIN(width - offset, GATE_BLOCK_SIZE);
         for (const struct gate *gate = gates; gate < gates + gate_count; gate++) {
             uint8_t *destination = wires + gate->destination * width + offset;
-            const uint8_t *left = wires + gate->left * width + offset, *right = wires + gate->right * width + offset;
+            const uint8_t *left = wires + gate->left * width + offset;
+            if (gate->opcode == ROTATE_GATE) {
+                rotate_periods(destination, left, wires + COMPLEMENT_ROW * width + offset, gate->right, size);
+                continue;
+            }
+            const uint8_t *right = wires + gate->right * width + offset;
             if (gate->opcode == XOR_GATE) map_vectors(add_binary, destination, left, right, size);
             else map_vectors(multiply_binary, destination, left, right, size);
         }

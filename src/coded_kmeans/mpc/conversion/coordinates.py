@@ -10,6 +10,7 @@ checks the coordinate against its source shares, translates it again, and checks
 """
 
 import functools
+import itertools
 from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -43,6 +44,8 @@ class Direction:
     """Returns secrets[slot, :] of a random free coordinate. None: its polynomials are uniform."""
     translate: Callable[[Array], Array]
     """Maps source secrets[slot, coordinate, :] to target secrets[slot, coordinate, :]."""
+    prepare_row: Callable[[int, Array], Array] = lambda _, shares: shares
+    """An affine map, of the index of a row of the code and one instance's shares for it, that precedes the solution."""
 
 
 def _group_pivots(assignment: PivotAssignment) -> dict[int, list[int]]:
@@ -116,7 +119,7 @@ class _CoordinateExchange:
         return [source, self._deal_translation(deal_round, secrets, lambda: deal_round.verify(source, secrets))]
 
     async def _solve_pivots(self, session: Session, _: Step, values: Array) -> list[Array | None]:
-        code = self._code
+        code, prepare_row = self._code, self._direction.prepare_row
 
         def solve() -> Array:
             free_sources = self._free.take_shares(SOURCE_PART)
@@ -126,7 +129,8 @@ class _CoordinateExchange:
                 free = [
                     free_sources[owner].read() for owner in self._roles.get_free_owners(self._deal.dealers, instance)
                 ]
-                pivots[instance] = code.solve(self._source.field, rows[instance :: code.instance_count], free)
+                prepared = list(itertools.starmap(prepare_row, enumerate(rows[instance :: code.instance_count])))
+                pivots[instance] = code.solve(self._source.field, prepared, free)
             return pivots.reshape(-1, self._source_size)
 
         return [await session.channel.compute(solve, self._byte_count)]

@@ -4,18 +4,43 @@ A value `s` of `w` bits is moved to the top of the field element, as `(s + 1) * 
 coordinates of a code. Owners deal only the top `w + g` bits of a coordinate, and ripple adders evaluate the code on
 those. Truncation and reduction modulo p lower a sum of 2**g coordinates by less than 2**g units of the lowest dealt
 bit, which the g guard bits, all ones, absorb.
+
+In binary, a code negates a word by NOT, which is the exact negation of a 61-bit coordinate modulo p. The NOT of a
+partial sum is too high by a public amount, which is subtracted from the value beforehand.
 """
+
+import numpy as np
 
 from coded_kmeans.circuits.library import build_conversion_circuit
 from coded_kmeans.coding.conversion_code import ConversionCode, get_conversion_code
-from coded_kmeans.coding.group import LANE_COUNT
+from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.coding.rmfe import EMBED
+from coded_kmeans.coding.rotation_code import MAXIMUM_BIT_COUNT, get_rotation_code
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_BITS, PRIME_FIELD, pack_lanes
 from coded_kmeans.mpc.conversion.coordinates import Direction, exchange_coordinates
 from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
-from coded_kmeans.mpc.runtime.program import Sharing, compute, rearrange
+from coded_kmeans.mpc.runtime.program import Sharing, rearrange
+
+
+def choose_code(group: GroupParameters, unit_count: int, bit_count: int) -> ConversionCode:
+    """Return the code with the least traffic for `unit_count` units. The rotation code pads them to many more."""
+
+    def estimate_traffic(code: ConversionCode) -> float:
+        dealing_count = 1 + code.instance_count * len(code.pivots) / group.size
+        return code.count_coordinate_units(unit_count) * (
+            2 * code.instance_count * code.addition_count / group.stripe_count + dealing_count
+        )
+
+    rotation_code = get_rotation_code(group) if bit_count <= MAXIMUM_BIT_COUNT else None
+    return min(filter(None, [get_conversion_code(group, is_prime=True), rotation_code]), key=estimate_traffic)
+
+
+def compute_offsets(code: ConversionCode, bit_count: int) -> Array:
+    """Return offsets[row, unit * lane] for one period of `code`: what is added to a value after its scaling."""
+    scale = 1 << PRIME_BITS - bit_count
+    return np.repeat(scale - 1 - code.excesses * (scale // code.distance), LANE_COUNT, axis=1).astype(np.uint64)
 
 
 def convert_to_binary(values: Sharing, bit_count: int, code: ConversionCode | None = None) -> Sharing:
@@ -24,11 +49,14 @@ def convert_to_binary(values: Sharing, bit_count: int, code: ConversionCode | No
     The result is exact for values below `2**bit_count - 1`. The conversion is private for all values.
     """
     program, group = values.program, values.program.group
-    code = code or get_conversion_code(group, is_prime=True)
+    code = code or choose_code(group, len(values), bit_count)
     word_bits, scale = bit_count + group.guard_bits, 1 << PRIME_BITS - bit_count
+    offsets = compute_offsets(code, bit_count)
 
-    def scale_values(shares: Array) -> Array:
-        return PRIME_FIELD.add(PRIME_FIELD.multiply(shares, scale), scale - 1)
+    def scale_row(index: int, shares: Array) -> Array:
+        return PRIME_FIELD.add(
+            PRIME_FIELD.multiply(shares, scale).reshape(-1, offsets.shape[1]), offsets[index]
+        ).ravel()
 
     def translate(secrets: Array) -> Array:
         nibbles = pack_lanes(secrets.reshape(*secrets.shape[:2], -1, LANE_COUNT), PRIME_BITS - word_bits, word_bits)
@@ -45,8 +73,8 @@ def convert_to_binary(values: Sharing, bit_count: int, code: ConversionCode | No
         return sums.reshape(len(code.pivots), bit_count, -1).swapaxes(0, 1).reshape(bit_count, -1)[:, : len(values)]
 
     program.stage = "open to binary"
-    direction = Direction(group.product_degree, BINARY_FIELD, word_bits, None, translate)
-    coordinates = exchange_coordinates(compute(scale_values, values, shape=values.shape), code, direction)
+    direction = Direction(group.product_degree, BINARY_FIELD, word_bits, None, translate, scale_row)
+    coordinates = exchange_coordinates(values, code, direction)
     program.stage = "adders"
     sums = evaluate_circuit(build_conversion_circuit(code, bit_count), rearrange(arrange_words, coordinates))
     return rearrange(arrange_bits, sums)
