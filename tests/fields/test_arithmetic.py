@@ -9,7 +9,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from hypothesis.extra import numpy as array_strategies
 
-from coded_kmeans.fields.binary import BINARY_FIELD, MULTIPLY_GATE, XOR_GATE
+from coded_kmeans.fields.binary import BINARY_FIELD, CHECKSUM_GATE, MULTIPLY_GATE, XOR_GATE
 from coded_kmeans.fields.prime import PRIME, PRIME_FIELD, pack_lanes
 
 pytestmark = pytest.mark.usefixtures("instruction_set")
@@ -252,6 +252,14 @@ def test_run_gates(width, gate_count):
         expected[destination] = compute_elementwise(BINARY_FIELD, operation, expected[left], expected[right])
     BINARY_FIELD.run_gates(wires, gates)
     assert_identical(wires, expected)
+
+
+@pytest.mark.parametrize("width", [0, 1, 17, 64, 4099, 70_001])
+def test_checksum_gate(width):
+    wires = copy_unaligned(generate_elements(BINARY_FIELD, 2, width))
+    expected = np.pad(wires[1], (0, -width % 8)).view("<u8").sum(dtype=np.uint64)
+    gates = np.array([(CHECKSUM_GATE, 0, 1, 0), (XOR_GATE, 1, 1, 1), (CHECKSUM_GATE, 0, 1, 0)], np.int32)
+    assert BINARY_FIELD.run_gates(wires, gates).tolist() == [expected, 0, 0]
 
 
 @property_settings

@@ -41,7 +41,7 @@ PRIME, ADD = _kernels.PRIME_FIELD, _kernels.ADD
         ("output of 8 bytes", lambda: _kernels.matmul(PRIME, bytearray(8), WORDS, WORDS, 2, 0, 16, False)),
         ("first_byte 8", lambda: _kernels.matmul(PRIME, bytearray(32), WORDS, WORDS, 2, 8, 16, False)),
         ("output of 8 bytes", lambda: _kernels.multiply_transposed(bytearray(8), WORDS, WORDS)),
-        ("do not match shape", lambda: _kernels.run_gates(bytearray(0), 2**32, 2**32, bytes(16))),
+        ("do not match shape", lambda: _kernels.run_gates(bytearray(0), 2**32, 2**32, bytes(16), bytearray(8))),
         ("do not match block_count", lambda: _kernels.pack_lanes(bytearray(1), LANES, 1, 2, 0, 1)),
         ("unknown or not supported", lambda: _kernels.select_instruction_set("mmx")),
     ],
@@ -51,7 +51,7 @@ def test_invalid_arguments(message, function):
         function()
 
 
-@pytest.mark.parametrize("gate", [(3, 0, 0, 0), (2, 0, 0, 0), (-1, 0, 0, 0), (0, 2, 0, 0), (0, 0, -1, 0), (1, 0, 0, 2)])
+@pytest.mark.parametrize("gate", [(4, 0, 0, 0), (2, 0, 0, 0), (-1, 0, 0, 0), (0, 2, 0, 0), (0, 0, -1, 0), (1, 0, 0, 2)])
 def test_invalid_gate_leaves_wires_unchanged(gate):
     wires = BYTES.copy()
     with pytest.raises(ValueError, match="gate 1 "):

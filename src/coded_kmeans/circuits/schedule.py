@@ -5,8 +5,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from coded_kmeans.circuits.builder import FIRST_INPUT, CircuitBuilder, Wire, Word
-from coded_kmeans.fields.binary import MULTIPLY_GATE, ROTATE_GATE, XOR_GATE
+from coded_kmeans.circuits.builder import FIRST_INPUT, ONE, CircuitBuilder, Wire, Word
+from coded_kmeans.fields.binary import CHECKSUM_GATE, MULTIPLY_GATE, ROTATE_GATE, XOR_GATE
 from coded_kmeans.fields.field import Array
 
 
@@ -16,6 +16,10 @@ class Layer:
     """(opcode, destination, left, right) rows. They leave product `i` of the layer in row `product_start + i`."""
     destinations: Array
     """The rows that receive the products after their degree is reduced. Empty in the last layer."""
+    verified_rows: Array
+    """The rows that the layer reads from earlier layers. Its first gates take their checksums."""
+    saved_rows: Array
+    """The rows that are new in this layer and outlive it. Its last gates take their checksums."""
 
 
 @dataclass(frozen=True)
@@ -85,6 +89,23 @@ class _Scheduler:
                 self.gates.append((XOR_GATE, destination, destination, row))
                 self.free_rows.append(row)
 
+    def build_layer(self, new_rows: set[int], result_rows: set[int], products: Word) -> Layer:
+        """End a layer that began with fresh values in `new_rows`, and after which `result_rows` are read."""
+        verified_rows = set()
+        for opcode, destination, left, right in self.gates:
+            verified_rows |= {left, ONE if opcode == ROTATE_GATE else right} - new_rows
+            new_rows.add(destination)
+        verified, saved = (
+            sorted(verified_rows | result_rows - new_rows),
+            sorted(row for row in new_rows.difference(self.free_rows) if row >= 0),
+        )
+        before, after = ([(CHECKSUM_GATE, 0, row, 0) for row in rows] for rows in (verified, saved))
+        gates, self.gates = np.array(before + self.gates + after, np.int32).reshape(-1, 4), []
+        self.rows |= {wire: self.allocate_row() for wire in products}
+        return Layer(
+            gates, *(np.array(rows, np.intp) for rows in ([self.rows[wire] for wire in products], verified, saved))
+        )
+
 
 def compile_circuit(builder: CircuitBuilder, outputs: Word) -> Circuit:
     """Schedule the gates that `outputs` depend on."""
@@ -98,16 +119,15 @@ def compile_circuit(builder: CircuitBuilder, outputs: Word) -> Circuit:
     for wire in outputs:
         ready_outputs[builder.depths[wire]].append(wire)
 
-    layers = []
+    layers: list[Layer] = []
     for layer_outputs, layer_products in zip(ready_outputs, products, strict=True):
-        scheduler.gates = []
         for wire in layer_outputs:
             scheduler.compute_wire(wire)
         for index, wire in enumerate(layer_products):
             scheduler.compute_product(wire, ~index)  # Negative until `product_start` is known.
-        scheduler.rows |= {wire: scheduler.allocate_row() for wire in layer_products}
-        destinations = np.array([scheduler.rows[wire] for wire in layer_products], np.intp)
-        layers.append(Layer(np.array(scheduler.gates, np.int32).reshape(-1, 4), destinations))
+        new_rows = set(layers[-1].destinations.tolist() if layers else range(builder.inputs.stop))
+        result_rows = {scheduler.rows[wire] for wire in outputs} if len(layers) == depth else set()
+        layers.append(scheduler.build_layer(new_rows, result_rows, layer_products))
     for layer in layers:
         is_product = layer.gates < 0
         layer.gates[is_product] = scheduler.row_count + ~layer.gates[is_product]

@@ -47,14 +47,17 @@ class LagrangeCode:
     def _build_parity_checks(self, points: Points, count: int) -> Array:
         """Return `count` rows that annihilate the values at `points` of all degrees below `len(points) - count`.
 
-        Row `j` is `weight_i * point_i**j`, with the barycentric weights, none of which is zero.
+        Row `j` is `weight_i * point_i**j`, with the barycentric weights, none of which is zero. They are computed
+        from the points alone: a corrupted table must not give a wrong interpolation and a check that agrees with it.
         """
-        indexes = np.array(points, np.intp)
-        checks = np.empty((count, len(points)), self.field.dtype)
+        field, values = self.field, np.array(points, self.field.dtype)
+        checks = np.empty((count, len(points)), field.dtype)
         if count:
-            checks[0] = self.field.product(self._inverse_differences[indexes][:, indexes], axis=1)
+            differences = field.subtract(values, values[:, None])
+            np.fill_diagonal(differences, 1)
+            checks[0] = field.invert(field.product(differences, axis=0))
         for power in range(1, count):
-            checks[power] = self.field.multiply(checks[power - 1], indexes.astype(self.field.dtype))
+            checks[power] = field.multiply(checks[power - 1], values)
         return checks
 
     @functools.cached_property

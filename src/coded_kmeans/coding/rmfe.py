@@ -30,11 +30,11 @@ EMBED, EXTRACT = _build_tables()
 ONES = int(EMBED[15])
 REEMBED = EMBED[EXTRACT]
 """Maps a product of embedded nibbles to the embedding of their AND."""
-_LANE_BITS = np.unpackbits(
-    EXTRACT[BINARY_FIELD.multiply(np.arange(256, dtype=np.uint8), ONES)][:, None], axis=1, bitorder="little"
-)[:, :LANE_COUNT].copy()
+_EXTRACT_EMBEDDED = EXTRACT[BINARY_FIELD.multiply(np.arange(256, dtype=np.uint8), ONES)]
 
 
 def extract_lanes(embedded: Array) -> Array:
     """Return the bits of embedded nibbles, with a new last axis for the lanes."""
-    return np.take(_LANE_BITS, embedded, axis=0)
+    # A table that outlived the call could be corrupted for good. `apply_linear_map` checks its own table.
+    nibbles = BINARY_FIELD.apply_linear_map(_EXTRACT_EMBEDDED, np.arange(256, dtype=np.uint8))
+    return np.take(np.unpackbits(nibbles[:, None], axis=1, count=LANE_COUNT, bitorder="little"), embedded, axis=0)

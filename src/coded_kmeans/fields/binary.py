@@ -12,6 +12,7 @@ from coded_kmeans.fields.random import RandomStream
 XOR_GATE = _kernels.XOR_GATE
 MULTIPLY_GATE = _kernels.MULTIPLY_GATE
 ROTATE_GATE = _kernels.ROTATE_GATE
+CHECKSUM_GATE = _kernels.CHECKSUM_GATE
 ROTATION_PERIOD = _kernels.ROTATION_PERIOD
 
 
@@ -43,18 +44,21 @@ class BinaryField(Field):
         _kernels.apply_linear_map(output, self._convert_operand(table), values)
         return output
 
-    def run_gates(self, wires: Array, gates: Array) -> None:
+    def run_gates(self, wires: Array, gates: Array) -> Array:
         """Execute the int32 instructions (opcode, destination, left, right) in order, in place, on rows of `wires`.
 
         `destination` may equal an operand. An invalid gate raises ValueError before any gate runs.
         ROTATE_GATE rotates each ROTATION_PERIOD columns by `right`, which is below twice the period, and adds row 1 to
         an element each time it wraps. It needs a whole number of periods.
+        Return one word per gate: for a CHECKSUM_GATE, which writes nothing, the sum of the 64-bit words of row `left`.
         """
         if wires.dtype != self.dtype or wires.ndim != 2 or not wires.flags.c_contiguous:
             raise ValueError(f"wires is {wires.dtype} {wires.shape}, expected a C-contiguous 2-D uint8 array")
         if gates.dtype != np.int32 or gates.shape[1:] != (4,):
             raise ValueError(f"gates is {gates.dtype} {gates.shape}, expected int32 (count, 4)")
-        _kernels.run_gates(wires, wires.shape[0], wires.shape[1], np.ascontiguousarray(gates))
+        checksums = np.zeros(len(gates), np.uint64)
+        _kernels.run_gates(wires, wires.shape[0], wires.shape[1], np.ascontiguousarray(gates), checksums)
+        return checksums
 
     @cached_property
     def _inverses(self) -> Array:

@@ -10,7 +10,12 @@ from typing import TypeAlias
 
 from coded_kmeans.api.objects import ObjectKind
 from coded_kmeans.api.tasks import AssignTask, RepairTask, Task, TransferTask, UpdateTask, ValidateTask
+from coded_kmeans.circuits.library import build_conversion_circuit, build_division_circuit
+from coded_kmeans.circuits.tournament import build_argmin_circuit
+from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.coding.lagrange import get_code
+from coded_kmeans.coding.rotation_code import get_rotation_code
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.assignment import assign_labels
@@ -95,6 +100,19 @@ def _add_validation(program: Program, task: ValidateTask) -> dict[str, Sharing]:
     validate_rows(rows, layout, task.row_counts)
     widths = [layout.get_format("rows", block_count).shape[1] for block_count in block_counts]
     return dict(zip(task.outputs, _split_columns(rows, widths), strict=True))
+
+
+def clear_caches() -> None:
+    """Forget all cached matrices, codes and circuits. One with a flipped bit would fail every later attempt too."""
+    for cached in (
+        get_code,
+        get_conversion_code,
+        get_rotation_code,
+        build_conversion_circuit,
+        build_argmin_circuit,
+        build_division_circuit,
+    ):
+        cached.cache_clear()
 
 
 def build_program(group: GroupParameters, task: Task, format_name: Callable[[ObjectKind], str] = str) -> Program:

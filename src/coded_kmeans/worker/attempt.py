@@ -22,7 +22,7 @@ from coded_kmeans.mpc.runtime.messages import Report
 from coded_kmeans.mpc.runtime.session import Payload, ProtocolError, Session
 from coded_kmeans.net.diagnostics import describe_exception
 from coded_kmeans.net.mesh import Mesh
-from coded_kmeans.planning.programs import build_program
+from coded_kmeans.planning.programs import build_program, clear_caches
 from coded_kmeans.worker.pair_keys import PairKeys
 from coded_kmeans.worker.shares import ShareStore
 
@@ -187,6 +187,7 @@ class WorkerAttempt:
             error = errors.exceptions[0]
             logger.error("attempt %s failed: %s", self.plan.attempt_id.hex(), describe_exception(error))
             if isinstance(error, ProtocolError):
+                clear_caches()
                 self._notify(Failed(self.plan.attempt_id, str(error), True, error.suspect_position))
                 self.end()
             elif isinstance(error, InvalidUploadError):

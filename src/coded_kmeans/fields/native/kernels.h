@@ -23,7 +23,7 @@ typedef unsigned __int128 wide_word;
 
 enum field { BINARY_FIELD, PRIME_FIELD, FIELD_COUNT };
 enum operation { ADD, SUBTRACT, MULTIPLY, OPERATION_COUNT };
-enum opcode { XOR_GATE, MULTIPLY_GATE, ROTATE_GATE, OPCODE_COUNT };
+enum opcode { XOR_GATE, MULTIPLY_GATE, ROTATE_GATE, CHECKSUM_GATE, OPCODE_COUNT };
 enum { ROTATION_PERIOD = 256, COMPLEMENT_ROW = 1 };
 
 struct gate {
@@ -51,7 +51,7 @@ struct instruction_set {
                                 const uint8_t *const *right, size_t right_count, size_t row_size);
     void (*transpose_bits)(uint8_t *output, const uint8_t *values, size_t size);
     void (*apply_linear_map)(uint8_t *output, const uint8_t *table, const uint8_t *values, size_t size);
-    void (*run_gates)(uint8_t *wires, size_t width, const struct gate *gates, size_t gate_count);
+    void (*run_gates)(uint8_t *wires, size_t width, const struct gate *gates, size_t gate_count, uint64_t *checksums);
     void (*pack_lanes)(uint8_t *output, const uint8_t *values, size_t width, size_t first_bit, size_t bit_count);
 };
 

@@ -209,11 +209,13 @@ METHOD(apply_linear_map) {
 
 METHOD(run_gates) {
     Py_ssize_t row_count, width;
-    BUFFER(wires); BUFFER(encoded);
-    if (!PyArg_ParseTuple(arguments, "w*nny*", &wires, &row_count, &width, &encoded)) return NULL;
+    BUFFER(wires); BUFFER(encoded); BUFFER(checksums);
+    if (!PyArg_ParseTuple(arguments, "w*nny*w*", &wires, &row_count, &width, &encoded, &checksums)) return NULL;
     REQUIRE(is_product(wires.len, row_count, width, 1), "wires of %zd bytes do not match shape (%zd, %zd)", wires.len,
             row_count, width);
     REQUIRE(encoded.len % sizeof(struct gate) == 0, "gates has %zd bytes, expected a multiple of 16", encoded.len);
+    REQUIRE(2 * checksums.len == encoded.len && (uintptr_t)checksums.buf % sizeof(uint64_t) == 0,
+            "checksums has %zd bytes, expected one aligned word per gate", checksums.len);
     /* The copy is aligned, and no other thread can modify it after validation. */
     struct gate *gates = PyMem_Malloc(encoded.len);
     if (!gates) return PyErr_NoMemory();
@@ -226,7 +228,7 @@ METHOD(run_gates) {
         if (is_rotation && (width % ROTATION_PERIOD || gate->right >= 2 * ROTATION_PERIOD)) break;
     }
     if (valid_count == gate_count)
-        RUN_KERNEL((double)gate_count * width, kernels->run_gates(wires.buf, width, gates, gate_count));
+        RUN_KERNEL((double)gate_count * width, kernels->run_gates(wires.buf, width, gates, gate_count, checksums.buf));
     PyMem_Free(gates);
     REQUIRE(valid_count == gate_count,
             "gate %zu has an unknown opcode, an invalid rotation or a row index outside [0, %zd)", valid_count,
@@ -295,7 +297,7 @@ PyMODINIT_FUNC PyInit__kernels(void) {
                    PyModule_AddIntMacro(module, ADD) || PyModule_AddIntMacro(module, SUBTRACT) ||
                    PyModule_AddIntMacro(module, MULTIPLY) || PyModule_AddIntMacro(module, XOR_GATE) ||
                    PyModule_AddIntMacro(module, MULTIPLY_GATE) || PyModule_AddIntMacro(module, ROTATE_GATE) ||
-                   PyModule_AddIntMacro(module, ROTATION_PERIOD)))
+                   PyModule_AddIntMacro(module, CHECKSUM_GATE) || PyModule_AddIntMacro(module, ROTATION_PERIOD)))
         Py_CLEAR(module);
     return module;
 }

@@ -49,12 +49,27 @@ KERNEL void rotate_periods(uint8_t *output, const uint8_t *values, const uint8_t
     }
 }
 
-KERNEL void run_gates(uint8_t *wires, size_t width, const struct gate *gates, size_t gate_count) {
+KERNEL uint64_t add_row_words(const uint8_t *values, size_t size) {
+    uint64_t total = 0, word;
+    size_t offset = 0;
+    for (; offset + sizeof word <= size; offset += sizeof word) {
+        memcpy(&word, values + offset, sizeof word);
+        total += word;
+    }
+    for (; offset < size; offset++) total += (uint64_t)values[offset] << 8 * (offset % sizeof word);
+    return total;
+}
+
+KERNEL void run_gates(uint8_t *wires, size_t width, const struct gate *gates, size_t gate_count, uint64_t *checksums) {
     for (size_t offset = 0; offset < width; offset += GATE_BLOCK_SIZE) {
         size_t size = MIN(width - offset, GATE_BLOCK_SIZE);
         for (const struct gate *gate = gates; gate < gates + gate_count; gate++) {
             uint8_t *destination = wires + gate->destination * width + offset;
             const uint8_t *left = wires + gate->left * width + offset;
+            if (gate->opcode == CHECKSUM_GATE) {
+                checksums[gate - gates] += add_row_words(left, size);
+                continue;
+            }
             if (gate->opcode == ROTATE_GATE) {
                 rotate_periods(destination, left, wires + COMPLEMENT_ROW * width + offset, gate->right, size);
                 continue;

@@ -2,6 +2,9 @@
 
 A wire is a row of GF(2**8) polynomials, whose slots each embed four bits. XOR gates are local. All product gates of
 one depth are multiplied locally and share one reshare, in which the kings map each product back to an embedding.
+
+A bit that flips in a waiting wire would put a share of the gate's other factor into the kings' syndromes (leak). Each
+wire therefore keeps a checksum from the layer that makes it, and every layer that reads it checks that before sending.
 """
 
 import functools
@@ -28,7 +31,9 @@ def get_depth_price(group: GroupParameters, unit_count: int) -> float:
     return 2.0 ** (int(HOP_PRICE_BYTES / gate_bytes_per_hop).bit_length() - 1)
 
 
-def _run_layer(circuit: Circuit, index: int, values: Array, wires: Array | None) -> list[Array | None]:
+def _run_layer(
+    session: Session, circuit: Circuit, checksums: Array, index: int, values: Array, wires: Array | None
+) -> list[Array | None]:
     """Store the inputs or the previous layer's products. Return this layer's products or the outputs, and the wires."""
     layer = circuit.layers[index]
     if wires is None:
@@ -37,7 +42,10 @@ def _run_layer(circuit: Circuit, index: int, values: Array, wires: Array | None)
         wires[FIRST_INPUT : FIRST_INPUT + circuit.input_count].reshape(values.shape)[...] = values
     else:
         wires[circuit.layers[index - 1].destinations] = values
-    BINARY_FIELD.run_gates(wires, layer.gates)
+    gate_checksums = BINARY_FIELD.run_gates(wires, layer.gates)
+    if not np.array_equal(gate_checksums[: len(layer.verified_rows)], checksums[layer.verified_rows]):
+        raise session.create_self_check_error("a wire")
+    checksums[layer.saved_rows] = gate_checksums[len(layer.gates) - len(layer.saved_rows) :]
     if index == circuit.depth:
         return [np.take(wires, circuit.outputs, axis=0), wires]
     return [wires[circuit.product_start :][: len(layer.destinations)], wires]
@@ -49,7 +57,7 @@ def evaluate_circuit(circuit: Circuit, inputs: Sharing) -> Sharing:
     The leading axes of `inputs`, in C order, are the input wires. Every slot must be an embedding of four bits.
     """
     program, width = inputs.program, inputs.shape[-1]
-    degree = program.group.degree
+    degree, checksums = program.group.degree, np.zeros(circuit.row_count, np.uint64)
     if (inputs.field, inputs.size) != (BINARY_FIELD, circuit.input_count * width) or inputs.degree > degree:
         raise ValueError(f"inputs has shape {inputs.shape}, expected {circuit.input_count} binary wires of degree D")
 
@@ -57,7 +65,9 @@ def evaluate_circuit(circuit: Circuit, inputs: Sharing) -> Sharing:
         index: int, session: Session, _: Step, values: Array, wires: Array | None = None
     ) -> list[Array | None]:
         byte_count = values.nbytes + len(circuit.layers[index].gates) * width // 8
-        return await session.channel.compute(functools.partial(_run_layer, circuit, index, values, wires), byte_count)
+        return await session.channel.compute(
+            functools.partial(_run_layer, session, circuit, checksums, index, values, wires), byte_count
+        )
 
     state = [inputs]
     for index, layer in enumerate(circuit.layers):

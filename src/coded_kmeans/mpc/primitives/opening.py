@@ -42,6 +42,8 @@ def compress(values: Sharing) -> Sharing:
 def _broadcast(values: Sharing, inspect: Callable[[Session, Codeword, Array], None], answer_count: int = 0) -> None:
     """Have each holder of `values` send its shares to its whole group, and pass the answers to `inspect`."""
     group = values.program.group
+    if values.degree > group.degree:
+        raise ValueError(f"an opening of degree {values.degree} would reveal the high coefficients of a product")
 
     async def run(session: Session, step: Step, shares: Array | None) -> list[Array | None]:
         if shares is not None:
@@ -96,7 +98,9 @@ def verify_shares(arrays: Sequence[Sharing], masks: Sharing | None = None, answe
     nothing else (leak). Each worker compares its own shares of those with the first `D + 1 + E` answers, or with
     `answer_count`. With Q, any two workers that pass have shares of the same polynomials, whoever encoded them.
     """
-    field = arrays[0].field
+    field, degree = arrays[0].field, arrays[0].program.group.degree
+    if masks is not None and (masks.degree, masks.shape) != (degree, (count_combinations(field),)):
+        raise ValueError(f"masks has degree {masks.degree} and shape {masks.shape}: use sample_check_masks")
     flat = concatenate([values.reshape(values.size) for values in arrays]) if len(arrays) > 1 else arrays[0]
 
     def compare_shares(session: Session, codeword: Codeword, shares: Array) -> None:

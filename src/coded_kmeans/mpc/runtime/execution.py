@@ -3,7 +3,8 @@
 Receivers' syndromes protect the result from a wrong share, but not privacy from a wrong factor: an error `e` in one
 factor puts `e` times this worker's share of the other into a syndrome (leak). So every product is computed twice, and
 its factors must still have the checksums that they had when they were made. The same holds for every local function
-on the way to a factor, back to the disk or to the last message, and for the results.
+on the way to a factor, back to the disk or to the last message, and for the results. Boolean circuits have checksums of
+their own, and are not repeated.
 """
 
 import functools
