@@ -1,7 +1,6 @@
 """The state machine of an attempt, driven directly by events."""
 
 import pytest
-from coded_kmeans.mpc.runtime.messages import DEAL_STEP
 
 from coded_kmeans.api.control import BACKLOG_REASON, Decided, Failed, Finished, Plan, Reported
 from coded_kmeans.api.tasks import RepairTask, TransferTask, ValidateTask
@@ -16,8 +15,7 @@ from coded_kmeans.coordinator.scheduling.attempt_state import (
     Success,
     Tick,
 )
-from coded_kmeans.mpc.runtime.messages import encode_mask
-from coded_kmeans.mpc.runtime.messages import DealReport
+from coded_kmeans.mpc.runtime.messages import DEAL_STEP, DealReport, encode_mask
 
 GROUP = GroupParameters(6, 1, 1, 2)
 ATTEMPT_ID = bytes(16)

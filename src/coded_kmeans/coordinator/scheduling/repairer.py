@@ -107,7 +107,7 @@ class GroupRepairer:
         return RepairTask(first.format.field is BINARY_FIELD, element_counts, targets, first.surplus_count)
 
     def _find_senders(self, task: RepairTask, group: GroupParameters) -> tuple[set[int], set[int]]:
-        """Return the usable workers that hold every object, and apart from them the suspects, if those can be spared."""
+        """Return the usable workers that hold every object, divided into senders and suspects that can be spared."""
         context = self._context
         senders = {
             index
