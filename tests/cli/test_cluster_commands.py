@@ -3,12 +3,16 @@
 import os
 import signal
 from contextlib import suppress
+from unittest import mock
 
 import numpy as np
 import pytest
 
+from coded_kmeans.api.cluster_requests import ClusterStatus
 from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, load_config
+from coded_kmeans.cli.output.cluster_status import print_cluster_status
 from coded_kmeans.client.sync_client import Client
+from coded_kmeans.client.transfer.share_writer import ShareWriter
 from coded_kmeans.cluster.launcher import LocalCluster
 from coded_kmeans.cluster.readiness import wait_until_ready
 from coded_kmeans.errors import UnavailableError
@@ -92,6 +96,36 @@ def test_download_announces_a_withheld_center_and_verifies_the_other_labels(runn
     np.testing.assert_array_equal(np.load(runner.directory / "out/centers.npy"), [[1, 1], [101, 101], [np.nan] * 2])
 
 
+def test_unfinished_and_duplicate_uploads(runner, rows, cluster, monkeypatch):
+    runner.run_command("cluster", "up", "cluster", "--detach")
+    runner.run_command("job", "create", "job.toml", *ADMIN)
+    monkeypatch.setattr(ShareWriter, "store_encoding", mock.AsyncMock(side_effect=UnavailableError("interrupted")))
+    with Client(cluster.directory / "profiles/a.toml") as client, pytest.raises(UnavailableError, match="interrupted"):
+        client.upload("latest", rows["a"], name="partial")
+    expected = [{"name": "partial", "row_count": 150, "state": "storing"}]
+    assert runner.read_json("uploads", "latest", "--unfinished", *HOLDER_A) == expected
+    assert "a: partial, 150 rows, storing" in runner.run_command("job", "status", "latest", *ADMIN)
+    assert runner.read_json("job", "status", "latest", *HOLDER_B)["unfinished_uploads"] == []
+    runner.run_command("withdraw", "latest", "partial", *HOLDER_A)
+    assert runner.read_json("uploads", "latest", "--unfinished", *HOLDER_A) == []
+
+    runner.run_command("upload", "latest", "a.npy", *HOLDER_A)
+    arguments = ("upload", "latest", "a.npy", "--name", "copy", *HOLDER_A)
+    assert "--allow-duplicate" in runner.read_error(*arguments)
+    runner.run_command(*arguments, "--allow-duplicate")
+    assert [upload["name"] for upload in runner.read_json("uploads", "latest", *HOLDER_A)] == ["a.npy", "copy"]
+
+
+def test_status_names_faulty_workers_and_wrong_clocks(cluster, monkeypatch, capsys):
+    faults = {"suspect_workers": (1,), "excluded_workers": (2,), "clock_skew_seconds": {"coordinator 0": 25200.0}}
+    status = ClusterStatus(((0, 1, 2, 3),), (4,), (0, 1, 2), (0, 1, 2), **faults)
+    monkeypatch.setattr(Client, "get_cluster_status", lambda _: status)
+    print_cluster_status(cluster.directory / "profiles/admin.toml", None, as_json=False)
+    lines = [" ".join(line.split()) for line in capsys.readouterr().out.splitlines()]
+    assert lines[0].endswith("SUSPECTS EXCLUDED") and lines[1] == "0 4 3 3 3 1 2"
+    assert "coordinator 0 25200" in lines
+
+
 def test_up_restarts_a_killed_worker_and_ignores_a_paused_one(runner, cluster):
     runner.run_command("cluster", "up", "cluster", "--detach")
     status = runner.read_json("cluster", "status", "cluster")
@@ -102,6 +136,7 @@ def test_up_restarts_a_killed_worker_and_ignores_a_paused_one(runner, cluster):
     wait_until(lambda: get_worker_states(runner) == ["stopped", "paused", "running", "running", "running"])
     runner.run_command("cluster", "up", "cluster", "--detach")
     assert get_worker_states(runner) == ["running", "paused", "running", "running", "running"]
+    assert "Readmitted worker 2" in runner.run_command("cluster", "readmit-worker", 2, *ADMIN)
     assert "remaining spare workers: 0" in runner.run_command("cluster", "replace-worker", 1, *ADMIN)
     runner.run_command("cluster", "down", "cluster")
     assert runner.run_command("cluster", "status", "cluster").count("stopped") == 6
