@@ -46,7 +46,7 @@ def test_suspect_discards_only_with_enough_copies_and_one_at_a_time(
         if other_suspect:
             await context.suspects.write_record(other_suspect, SuspectRecord("suspect"), {})
         handler, failure = FaultHandler(context, 0, {}), Failure("inconsistent", "", reports={1: SUSPECT, 2: SUSPECT})
-        policy = handler.create_policy(is_validated=True)
+        policy = handler.create_policy(GROUP)
         for expected_suspicion in (False, True):
             await handler.handle_failure(policy, failure, [], (), GROUP, ["centers", "rows"])
             assert (SUSPECT in context.suspects.suspect_workers) == expected_suspicion

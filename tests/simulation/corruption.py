@@ -129,12 +129,17 @@ class CorruptionInjector(FaultInjector):
         return self._flip_once("computed")
 
     def corrupt_stored_shares(self, index=None):
-        """Change a worker's row shares under valid checksums. Only the positions that may lose data are chosen."""
+        """Change a worker's row shares under valid checksums. Only the positions that may lose data are chosen.
+
+        Each object has a copy on every member. Of Q copies, S down and one wrong, too few may remain for a repair.
+        """
         index = self._random.choice(self._choose_lossy_indexes()) if index is None else index
         objects = self._cluster.disks[index].objects
         self._cluster.corrupted_workers.add(index)
+        members = next(members for members in self._cluster.read_groups() if index in members)
         for name, data in list(objects.items()):
-            if data and parse_object_name(name)[1] == "rows":
+            is_complete = all(self._cluster.disks[member].objects.get(name) for member in members)
+            if is_complete and parse_object_name(name)[1] == "rows":
                 objects[name] = bytes(self._flip_bit(data))
         yield index
 

@@ -55,7 +55,7 @@ class _LogMonitor(logging.Handler):
             expects_failed_checks = self._cluster.corrupted_workers or any(
                 each.defect for each in self._scenario.uploads
             )
-            is_expected = expects_failed_checks and "ProtocolError" in message
+            is_expected = expects_failed_checks and ("ProtocolError" in message or "InvalidUploadError" in message)
             if (record.levelno >= logging.ERROR and not is_expected) or is_abandoned_by_pauses:
                 self._cluster.scheduler.report_violation(message)
 

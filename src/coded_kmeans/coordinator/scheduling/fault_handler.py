@@ -26,8 +26,10 @@ class FaultHandler:
         self._discard_lock = asyncio.Lock()
         self._earlier_omissions: list[int] = []
 
-    def create_policy(self, is_validated: bool) -> RetryPolicy:
-        return RetryPolicy(is_validated, self._earlier_omissions)
+    def create_policy(self, group: GroupParameters, is_validation: bool = False) -> RetryPolicy:
+        """Shares with E = 0 count as unvalidated, because release 0.1.0 may have stored them."""
+        has_surplus = group.surplus_count > 0
+        return RetryPolicy(has_surplus and not is_validation, self._earlier_omissions, has_surplus or is_validation)
 
     def record_success(self, policy: RetryPolicy, omitted: Collection[int]) -> None:
         if omitted and policy.is_validated:
@@ -56,13 +58,19 @@ class FaultHandler:
         suspects.inconsistency_counts[self._group_index] += failure.kind == "inconsistent"
         with contextlib.suppress(UnavailableError):
             match verdict:
-                case Restore(index) if await suspects.write_record(index, SuspectRecord("suspect"), self._fence):
-                    logger.warning("worker %d is a suspect: its shares failed the checks in several attempts", index)
+                case Restore(index) if index in suspects.suspect_workers or await self._record_suspect(index):
                     if await self._discard_inputs(index, group, inputs):
                         policy.record_restoration(index)
                 case Exclude(index) if await suspects.write_record(index, SuspectRecord("excluded"), self._fence):
                     logger.warning("worker %d is excluded: its shares stayed wrong after their repair", index)
         return verdict
+
+    async def _record_suspect(self, worker_index: int) -> bool:
+        if is_recorded := await self._context.suspects.write_record(
+            worker_index, SuspectRecord("suspect"), self._fence
+        ):
+            logger.warning("worker %d is a suspect: its shares failed the checks in several attempts", worker_index)
+        return is_recorded
 
     async def _discard_inputs(self, worker_index: int, group: GroupParameters, inputs: Collection[str]) -> bool:
         """Return whether the worker now lacks `inputs`. Repair must be able to restore them from the other copies."""

@@ -2,11 +2,12 @@
 
 import asyncio
 import logging
+from collections.abc import Sequence
 
 from coded_kmeans.api.requests import TaskKind
 from coded_kmeans.api.tasks import TransferTask
 from coded_kmeans.coordinator.context import Context, Stall
-from coded_kmeans.coordinator.scheduling.attempt import BLOCKED_SECONDS, Attempt
+from coded_kmeans.coordinator.scheduling.attempt import BLOCKED_SECONDS, MISSED_HEARTBEAT_SECONDS, Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure, Success
 from coded_kmeans.coordinator.scheduling.fault_handler import FaultHandler
 from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
@@ -165,7 +166,7 @@ class GroupDriver:
     async def _run_task(self, ready: ReadyTask) -> None:
         """Start attempts until one succeeds. The scheduler cancels this once the task has a result."""
         context, key, is_validation = self._context, ready.key, ready.key.kind == "validate"
-        policy = self._faults.create_policy(is_validated=not is_validation and ready.group.surplus_count > 0)
+        policy = self._faults.create_policy(ready.group, is_validation)
         started_at = context.clock.get_local_time()
         try:
             while not is_validation or self._has_quorums(ready):
@@ -203,7 +204,10 @@ class GroupDriver:
         """Normally such a worker deals, and joins after its repair. But it may be faulty, or never get the inputs."""
         if ready.key.kind != "validate" and not policy.inconsistent_count:
             return set()
-        return set(self._context.get_members(self._group_index)) - {*slack.workers, policy.tested_worker}
+        members: Sequence[int] = self._context.get_members(self._group_index)
+        if not policy.inconsistent_count:  # A paused worker receives its staged shares from the client when it resumes.
+            members = self._context.registry.get_responsive_workers(members, MISSED_HEARTBEAT_SECONDS)
+        return set(members) - {*slack.workers, policy.tested_worker}
 
     def _create_attempt(self, ready: ReadyTask, policy: RetryPolicy, omitted: set[int]) -> Attempt:
         context, key = self._context, ready.key

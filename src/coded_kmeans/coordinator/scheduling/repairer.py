@@ -117,13 +117,18 @@ class GroupRepairer:
         suspects = senders & context.suspects.suspect_workers
         return (senders - suspects, suspects) if len(senders - suspects) >= group.decoding_count else (senders, set())
 
-    def _get_slack(self, task: RepairTask, policy: RetryPolicy, sender_margin: int) -> Slack:
+    def _get_slack(self, task: RepairTask, policy: RetryPolicy, senders: set[int], needed_count: int) -> Slack:
         """An attempt needs a quorum of dealers, enough senders, and one target. That target changes with each retry."""
         context, group_index = self._context, self._group_index
         target = context.get_members(group_index)[task.targets[policy.failure_count % len(task.targets)]]
+        margin, kept = context.get_quorum_margin(group_index), {target}
+        if len(senders) > needed_count:
+            margin = min(margin, len(senders) - needed_count)
+        else:
+            kept |= senders
         return Slack(
-            [index for index in context.list_usable_workers(group_index) if index != target],
-            min(context.get_quorum_margin(group_index), sender_margin),
+            [index for index in context.list_usable_workers(group_index) if index not in kept],
+            margin,
             context.list_dispensable_workers(group_index),
         )
 
@@ -132,9 +137,9 @@ class GroupRepairer:
         context, members = self._context, self._context.get_members(self._group_index)
         group, is_validated = context.cluster.get_group(task.surplus_count), task.surplus_count > 0
         if policy is None or policy.is_validated != is_validated:
-            policy = self._faults.create_policy(is_validated)
+            policy = self._faults.create_policy(group)
         senders, ignored_senders = self._find_senders(task, group)
-        slacks = [self._get_slack(task, policy, len(senders) - group.decoding_count)]
+        slacks = [self._get_slack(task, policy, senders, group.decoding_count)]
         omitted = policy.choose_omitted(slacks)
         attempt = Attempt(
             context.registry,
