@@ -4,11 +4,10 @@ All parties run in one process: the figures are counted payload bytes and CPU ti
 Run `OPENBLAS_NUM_THREADS=1 python -m experiments.compare_alternatives`.
 """
 
+from coded_kmeans.api.tasks import UpdateTask
 from coded_kmeans.client.synthetic import SyntheticData
-from coded_kmeans.lloyd.assignment import AssignmentPass
-from coded_kmeans.lloyd.update import CenterUpdate
-from coded_kmeans.mpc.preprocessing import Preprocessing
-from experiments.consortium import BLOCK_COUNT, CLUSTER_COUNT, FEATURE_COUNT, GROUP, PARAMETERS, predict_row_cost
+from coded_kmeans.planning.programs import build_program
+from experiments.consortium import CLUSTER_COUNT, FEATURE_COUNT, GROUP, PARAMETERS, predict_pass_cost
 from experiments.measurement import Meter, generate_holder_rows, verify_iterations
 from experiments.online_holders import run_online_holders
 from experiments.secfc import run_secfc
@@ -17,10 +16,10 @@ ROW_COUNT, HOLDER_COUNT, ITERATION_COUNT = 300_000, 40, 4
 
 
 def main() -> None:
-    row_bytes, hop_count = predict_row_cost(lambda setup: AssignmentPass(setup, PARAMETERS, BLOCK_COUNT, True))
+    row_bytes, hop_count = predict_pass_cost()
     print(f"product, predicted: {row_bytes:.0f} bytes per row-pass in {hop_count} hops")
-    CenterUpdate(preprocessing := Preprocessing(GROUP), PARAMETERS, row_count=600_000_000)
-    print(f"product, predicted: {preprocessing.predict_cost().sent_bytes * GROUP.size} bytes per center update")
+    update = build_program(GROUP, UpdateTask(PARAMETERS, 600_000_000, ("",), "", None, minimum_release_size=2))
+    print(f"product, predicted: {update.predict_cost().sent_bytes * GROUP.size} bytes per center update")
     row_pass_count = ROW_COUNT * (ITERATION_COUNT + 1)
     for seed in range(3):
         data = SyntheticData(seed, ROW_COUNT, HOLDER_COUNT, FEATURE_COUNT, CLUSTER_COUNT)

@@ -7,25 +7,20 @@ leaves hold over F_p only, so they serve the conversion to binary and not the co
 Run `python -m experiments.conversion_code_search`.
 """
 
-import contextlib
 import functools
 import itertools
 import random
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import TypeVar
-from unittest import mock
 
 import numpy as np
 
-from coded_kmeans.circuits import library
-from coded_kmeans.coding.conversion_code import MAXIMUM_ROTATION_COUNT, ConversionCode
+from coded_kmeans.coding.conversion_code import MAXIMUM_INSTANCE_COUNT, ConversionCode
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
-from coded_kmeans.mpc import coordinates
-from coded_kmeans.mpc.runtime import arbiter
-from experiments.consortium import CLUSTER_COUNT, GROUP, predict_row_cost, reserve_conversion
+from experiments.consortium import CLUSTER_COUNT, GROUP, add_conversion, predict_row_cost
 
 Term = TypeVar("Term")
 Pair = tuple[int, int]
@@ -206,21 +201,10 @@ class NetworkCode(ConversionCode):
         self.length, self.distance, self.generator = network.length, 1 << group.guard_bits, network.build_generator()
         self.pivots = self.generator.argmax(axis=1).tolist()
         self.free_coordinates = [index for index in range(self.length) if index not in self.pivots]
-        self.rotation_count = min(group.quorum // len(self.free_coordinates), MAXIMUM_ROTATION_COUNT)
+        self.instance_count = min(group.quorum // len(self.free_coordinates), MAXIMUM_INSTANCE_COUNT)
 
     def apply(self, coordinates: Sequence[Term], add: Callable[[Term, Term], Term]) -> list[Term]:
         return self._network.apply(coordinates, add)
-
-
-@contextlib.contextmanager
-def substitute_code(code: ConversionCode) -> Iterator[None]:
-    """Make the product's conversions use `code`. Only the conversion to binary is valid with distance-4 leaves."""
-    with contextlib.ExitStack() as stack:
-        for module in (arbiter, coordinates, library):
-            stack.enter_context(mock.patch.object(module, "get_conversion_code", return_value=code))
-        library.build_conversion_circuit.cache_clear()
-        stack.callback(library.build_conversion_circuit.cache_clear)
-        yield
 
 
 def print_predictions() -> None:
@@ -236,11 +220,11 @@ def print_predictions() -> None:
         "search, 135": search_network(135, 16, search_leaves(100)),
     }
     for name, network in networks.items():
-        with substitute_code(code := NetworkCode(GROUP, network)):
-            row_bytes, hop_count = predict_row_cost(functools.partial(reserve_conversion, value_count=CLUSTER_COUNT))
+        code = NetworkCode(GROUP, network)
+        row_bytes, hop_count = predict_row_cost(functools.partial(add_conversion, value_count=CLUSTER_COUNT, code=code))
         print(
             f"{name}: {len(network.outputs)} outputs, {len(network.additions)} additions, "
-            f"cost {network.output_cost:.3f}, {code.rotation_count} rotations, "
+            f"cost {network.output_cost:.3f}, {code.instance_count} instances, "
             f"conversion {row_bytes:.0f} bytes per row in {hop_count} hops"
         )
 

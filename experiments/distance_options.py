@@ -12,48 +12,59 @@ import numpy as np
 
 from coded_kmeans.circuits.library import build_argmin_circuit
 from coded_kmeans.coding.group import LANE_COUNT
+from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import RandomStream
-from coded_kmeans.lloyd.assignment import AssignmentPass, Summation
-from coded_kmeans.mpc.evaluator import CircuitEvaluation
-from coded_kmeans.mpc.preprocessing import Preprocessing
-from coded_kmeans.mpc.reshare import Reshare
+from coded_kmeans.lloyd.assignment import sum_clusters
+from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
+from coded_kmeans.mpc.primitives.reshare import reshare
+from coded_kmeans.mpc.runtime.program import Program
 from experiments.consortium import (
     BLOCK_COUNT,
     CLUSTER_COUNT,
     FEATURE_COUNT,
     GROUP,
     PARAMETERS,
+    add_conversion,
+    declare_input,
+    predict_pass_cost,
     predict_row_cost,
-    reserve_conversion,
 )
 from experiments.secfc import compute_coded_distances
 
 TIMED_COLUMN_COUNT = 4096
 
 
-def _reserve_argmin(preprocessing: Preprocessing, bit_count: int) -> None:
-    CircuitEvaluation(preprocessing, build_argmin_circuit(CLUSTER_COUNT, bit_count), BLOCK_COUNT)
+def _add_argmin(program: Program, bit_count: int) -> None:
+    scores = declare_input(program, CLUSTER_COUNT, bit_count, BLOCK_COUNT, field=BINARY_FIELD)
+    evaluate_circuit(build_argmin_circuit(CLUSTER_COUNT, bit_count), scores)
+
+
+def _add_reshare(program: Program, count: int) -> None:
+    reshare(declare_input(program, count))
+
+
+def _add_summation(program: Program) -> None:
+    rows = declare_input(program, FEATURE_COUNT + 1, BLOCK_COUNT * LANE_COUNT)
+    sum_clusters(rows, declare_input(program, PARAMETERS.label_bits, BLOCK_COUNT, field=BINARY_FIELD), PARAMETERS)
 
 
 def print_predictions() -> None:
     bits, score_count = PARAMETERS.score_bits, CLUSTER_COUNT * BLOCK_COUNT * LANE_COUNT
-    reshare = partial(Reshare, field=PRIME_FIELD)
-    operations: dict[str, Callable[[Preprocessing], object]] = {
-        "assignment pass": partial(AssignmentPass, parameters=PARAMETERS, block_count=BLOCK_COUNT, needs_totals=True),
-        "reshare the norms": partial(reshare, count=CLUSTER_COUNT),
-        "reshare the scores": partial(reshare, count=score_count),
-        "reshare every squared difference": partial(reshare, count=score_count * FEATURE_COUNT),
-        "convert k scores": partial(reserve_conversion, value_count=CLUSTER_COUNT),
-        "convert k - 1 values": partial(reserve_conversion, value_count=CLUSTER_COUNT - 1),
-        "convert k - 1 differences": partial(reserve_conversion, value_count=CLUSTER_COUNT - 1, bit_count=bits + 1),
-        "argmin of scores": partial(_reserve_argmin, bit_count=bits),
-        "argmin of differences": partial(_reserve_argmin, bit_count=bits + 1),
-        "summation": partial(Summation, parameters=PARAMETERS, block_count=BLOCK_COUNT),
+    operations: dict[str, Callable[[Program], object]] = {
+        "reshare the norms": partial(_add_reshare, count=CLUSTER_COUNT),
+        "reshare the scores": partial(_add_reshare, count=score_count),
+        "reshare every squared difference": partial(_add_reshare, count=score_count * FEATURE_COUNT),
+        "convert k scores": partial(add_conversion, value_count=CLUSTER_COUNT),
+        "convert k - 1 values": partial(add_conversion, value_count=CLUSTER_COUNT - 1),
+        "convert k - 1 differences": partial(add_conversion, value_count=CLUSTER_COUNT - 1, bit_count=bits + 1),
+        "argmin of scores": partial(_add_argmin, bit_count=bits),
+        "argmin of differences": partial(_add_argmin, bit_count=bits + 1),
+        "summation": _add_summation,
     }
-    for name, reserve_operation in operations.items():
-        row_bytes, hop_count = predict_row_cost(reserve_operation)
+    costs = {name: predict_row_cost(add_operations) for name, add_operations in operations.items()}
+    for name, (row_bytes, hop_count) in {"assignment pass": predict_pass_cost(), **costs}.items():
         print(f"{name}: {row_bytes:.3f} bytes per row, {hop_count - 1} hops after the deal")
 
 

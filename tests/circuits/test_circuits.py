@@ -78,17 +78,19 @@ def test_argmin_of_scores_that_are_equal_or_differ_in_few_bits(score_count, scor
     check_argmin(generator.integers(2**score_bits, size=500) ^ flips, score_bits)
 
 
-def check_division(numerators, divisors, fallbacks, bit_count, quotient_bits, minimum_divisor=1):
-    circuit = build_division_circuit(bit_count, quotient_bits, minimum_divisor)
-    (quotients,) = evaluate_circuit(circuit, [numerators, divisors, fallbacks], bit_count, quotient_bits)
-    expected = np.where(divisors >= minimum_divisor, numerators // np.maximum(divisors, 1), fallbacks)
-    np.testing.assert_array_equal(quotients, expected)
+def check_division(numerators, divisors, fallbacks, bit_count, quotient_bits, minimum_divisor=1, flag_divisor=4):
+    """The flag is the bit above the quotient's."""
+    circuit = build_division_circuit(bit_count, quotient_bits, minimum_divisor, flag_divisor)
+    (results,) = evaluate_circuit(circuit, [numerators, divisors, fallbacks], bit_count, quotient_bits + 1)
+    expected = numerators // np.maximum(divisors, 1) + ((divisors < flag_divisor) << quotient_bits)
+    np.testing.assert_array_equal(results, np.where(divisors >= minimum_divisor, expected, fallbacks))
 
 
 @pytest.mark.parametrize("minimum_divisor", [*range(1, 18), 32, 2**40])
 def test_division_of_all_small_operands(minimum_divisor):
-    operands = [(n, d, f) for d, f in itertools.product(range(16), range(8)) for n in range(max(d << 3, 1))]
-    check_division(*np.array(operands).T, bit_count=7, quotient_bits=3, minimum_divisor=minimum_divisor)
+    operands = [(n, d, f) for d, f in itertools.product(range(16), range(16)) for n in range(max(d << 3, 1))]
+    for flag_divisor in (2, 7, 15, 16, 2**40):
+        check_division(*np.array(operands).T, 7, 3, minimum_divisor, flag_divisor)
 
 
 @settings(max_examples=25, deadline=None)
@@ -109,7 +111,7 @@ def test_conversion_circuit_multiplies_by_the_generator(group, bit_count):
     code, total_bits = get_conversion_code(group, is_prime=True), bit_count + group.guard_bits
     coordinates = np.random.default_rng(0).integers(2**total_bits, size=(code.length, 200))
     coordinates[:, 0], coordinates[:, 1] = 0, 2**total_bits - 1
-    sums = evaluate_circuit(build_conversion_circuit(group, bit_count), coordinates, total_bits, bit_count)
+    sums = evaluate_circuit(build_conversion_circuit(code, bit_count), coordinates, total_bits, bit_count)
     np.testing.assert_array_equal(sums, code.generator @ coordinates % 2**total_bits >> group.guard_bits)
 
 

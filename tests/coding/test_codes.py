@@ -10,7 +10,7 @@ from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.random import RandomStream
 from tests.support.sharing import FIELDS, SEEDS, draw_groups, sample_elements
 
-CONSORTIUM_GROUP = GroupParameters(150, 15, 15)
+CONSORTIUM_GROUP = GroupParameters(150, 15, 15, 2)
 parametrize_fields = pytest.mark.parametrize("field", FIELDS, ids=lambda field: field.name)
 
 
@@ -28,7 +28,7 @@ def choose_positions(generator, group, count):
 def test_consortium_parameters():
     group, group_count = choose_groups(300, 15, 15)
     assert (group, group_count) == (CONSORTIUM_GROUP, 2)
-    assert (group.quorum, group.degree, group.slot_count, group.stripe_count) == (135, 67, 53, 120)
+    assert (group.quorum, group.degree, group.slot_count, group.stripe_count) == (135, 66, 52, 118)
 
 
 @pytest.mark.parametrize(
@@ -53,8 +53,8 @@ def test_chosen_groups_satisfy_the_constraints(arguments):
 @given(group=draw_groups(30), seed=SEEDS)
 def test_interpolation_and_stripe_decoding_match_horner_evaluation(field, group, seed):
     code, generator = get_code(field, group), np.random.default_rng(seed)
-    coefficients = sample_elements(field, generator, group.quorum, 3)
-    quorum, targets = choose_positions(generator, group, group.quorum), code.worker_points + code.slot_points
+    coefficients = sample_elements(field, generator, group.product_degree + 1, 3)
+    quorum, targets = choose_positions(generator, group, len(coefficients)), code.worker_points + code.slot_points
     values = evaluate_horner(field, coefficients, quorum)
     np.testing.assert_array_equal(code.evaluate(quorum, targets, values), evaluate_horner(field, coefficients, targets))
     stripes = field.matmul(code.get_stripe_decoder(quorum), values)
@@ -73,8 +73,8 @@ def test_sharings_and_their_products_decode_from_any_subset(field, group, seed):
     with pytest.raises(ValueError, match="shares"):
         code.decode(shares, group.degree + 1)
     products = field.multiply(left, right)
-    shares = {position: products[position] for position in choose_positions(generator, group, group.quorum)}
-    np.testing.assert_array_equal(code.decode(shares, group.quorum - 1), field.multiply(*secrets))
+    shares = {position: products[position] for position in choose_positions(generator, group, group.product_degree + 1)}
+    np.testing.assert_array_equal(code.decode(shares, group.product_degree), field.multiply(*secrets))
 
 
 @parametrize_fields
@@ -85,7 +85,7 @@ def test_one_wrong_share_is_detected_by_one_surplus_share_and_located_by_two(fie
     shares = code.encode(np.ones((group.slot_count, 4), field.dtype), RandomStream())[: group.degree + 3]
     assert code.is_consistent(dict(enumerate(shares)), group.degree)
     shares[wrong_position, 2] ^= 1
-    assert code.is_consistent(dict(enumerate(shares)), group.degree, slice(0, 2))
+    assert code.is_consistent(dict(enumerate(shares[:, :2].copy())), group.degree)
     assert code.locate_error(dict(enumerate(shares)), group.degree) == wrong_position
     fewer_shares = {position: share for position, share in enumerate(shares) if position != 1}
     assert not code.is_consistent(fewer_shares, group.degree)

@@ -68,7 +68,7 @@ def test_every_group_has_enough_owners(is_prime):
         code = get_conversion_code(group, is_prime)
         assert code.distance == 2**group.guard_bits > group.privacy_threshold
         assert code.length <= group.quorum
-        assert 0 < code.rotation_count * len(code.free_coordinates) <= group.quorum
+        assert 0 < code.instance_count * len(code.free_coordinates) <= group.quorum
 
 
 @pytest.mark.parametrize("field", [PRIME_FIELD, BINARY_FIELD], ids=lambda field: field.name)
@@ -117,4 +117,4 @@ def test_distance_proof_fails_for_the_wrong_field_and_for_a_changed_entry():
 @pytest.mark.parametrize(("is_prime", "row_count"), [(False, 64), (True, 62)])
 def test_consortium_code_shape(is_prime, row_count):
     code = get_conversion_code(CONSORTIUM_GROUP, is_prime)
-    assert (code.generator.shape, code.rotation_count) == ((row_count, 128), 2)
+    assert (code.generator.shape, code.instance_count) == ((row_count, 128), 2)

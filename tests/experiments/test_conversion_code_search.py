@@ -10,7 +10,6 @@ from experiments.conversion_code_search import (
     build_halving_network,
     search_leaves,
     search_network,
-    substitute_code,
 )
 from tests.mpc.test_conversion import check_binary_conversion
 from tests.support.protocol import Network
@@ -38,7 +37,7 @@ def test_leaf_has_distance_4_over_the_prime_field_only(length):
 def test_recommended_network():
     network = build_halving_network(128, 16, search_leaves(1), dropped_length=32)
     code = NetworkCode(GROUP, network)
-    assert (len(set(code.pivots)), len(network.additions), code.rotation_count) == (62, 325, 2)
+    assert (len(set(code.pivots)), len(network.additions), code.instance_count) == (62, 325, 2)
     assert set(code.generator.ravel()) == {0, 1}
     assert set(code.generator.sum(axis=1)) == {16}
     build_parity_checks(code)
@@ -47,5 +46,4 @@ def test_recommended_network():
 
 def test_conversion_to_binary_with_a_leaf():
     group = GroupParameters(18, 3, 2)
-    with substitute_code(NetworkCode(group, search_leaves(1)[16])):
-        check_binary_conversion(Network(group))
+    check_binary_conversion(Network(group), code=NetworkCode(group, search_leaves(1)[16]))

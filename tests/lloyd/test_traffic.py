@@ -1,22 +1,24 @@
 """The predicted cost of an attempt, and the messages that a worker skips while it catches up."""
 
 import asyncio
+from dataclasses import replace
 from functools import partial
 
 import numpy as np
 import pytest
 
+from coded_kmeans.api.tasks import AssignTask, UpdateTask
 from coded_kmeans.circuits.library import build_argmin_circuit
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
-from coded_kmeans.lloyd.assignment import AssignmentPass
+from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.parameters import JobParameters
-from coded_kmeans.lloyd.update import CenterUpdate
-from coded_kmeans.mpc.evaluator import CircuitEvaluation
-from coded_kmeans.mpc.preprocessing import Preprocessing
-from coded_kmeans.mpc.stripes import FROM_KINGS, TO_KINGS
-from tests.support.protocol import Network, bind_operation
+from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
+from coded_kmeans.mpc.primitives.stripes import FROM_KINGS, TO_KINGS
+from coded_kmeans.planning.programs import build_program
+from coded_kmeans.planning.sizing import predict_batch_cost
+from tests.support.protocol import Network, bind_function
 from tests.support.randomness import IdealRandomness
 from tests.support.sharing import embed_bits, open_shares, share_secrets
 
@@ -34,32 +36,37 @@ def create_parameters(cluster_count, feature_count, precision_bits):
     )
 
 
-def predict_cost(group, build_program):
-    preprocessing = Preprocessing(group)
-    build_program(preprocessing)
-    return preprocessing.predict_cost()
+def store_inputs(network, **inputs):
+    network.objects = {name: dict(enumerate(map(bytes, shares))) for name, shares in inputs.items()}
 
 
-def bind_pass(group, block_count):
-    generator = np.random.default_rng(0)
+def prepare_pass(network, block_count):
+    """Store the inputs in `network`, and return the builder of the program."""
+    group, generator = network.group, np.random.default_rng(0)
     rows = generator.integers(256, size=(group.slot_count, 3, block_count * LANE_COUNT))
     rows[:, -1] = 1
     centers = np.tile(generator.integers(256, size=(5, 2)), (group.slot_count, 1, 1))
-    inputs = [share_secrets(PRIME_FIELD, group, group.degree, secrets, generator) for secrets in (rows, centers)]
-    build = partial(AssignmentPass, parameters=create_parameters(5, 2, 8), block_count=block_count, needs_totals=True)
-    return bind_operation(build, *inputs)
+    rows, centers = (share_secrets(PRIME_FIELD, group, group.degree, secrets, generator) for secrets in (rows, centers))
+    store_inputs(network, rows=rows, centers=centers)
+    task = AssignTask(create_parameters(5, 2, 8), ("rows",), block_count, "centers", True, True)
+    return partial(build_program, task=task)
 
 
-def bind_update(group):
-    totals, centers = np.ones((group.size, 8, 5), np.uint64), np.ones((group.size, 8, 4), np.uint64)
-    return bind_operation(partial(CenterUpdate, parameters=create_parameters(8, 4, 8), row_count=8), totals, centers)
+def prepare_update(network):
+    size = network.group.size
+    store_inputs(network, totals=np.ones((size, 8, 5), np.uint64), centers=np.ones((size, 8, 4), np.uint64))
+    return partial(build_program, task=UpdateTask(create_parameters(8, 4, 8), 8, ("totals",), "centers", None, 2))
 
 
-@pytest.mark.parametrize("group", [GROUP, GroupParameters(24, 3, 3)], ids=["n9", "n24"])
-@pytest.mark.parametrize("bind_program", [partial(bind_pass, block_count=200), bind_update], ids=["pass", "update"])
-def test_predicted_cost_matches_the_messages(group, bind_program):
-    network, cost = Network(group), predict_cost(group, bind_program(group))
-    network.run(bind_program(group))
+@pytest.mark.parametrize("group", [GROUP, GroupParameters(24, 3, 3, 2)], ids=["n9-E0", "n24-E2"])
+@pytest.mark.parametrize(
+    "prepare_task", [partial(prepare_pass, block_count=200), prepare_update], ids=["pass", "update"]
+)
+def test_predicted_cost_matches_the_messages(group, prepare_task):
+    network = Network(group)
+    build_task_program = prepare_task(network)
+    cost = build_task_program(group).predict_cost()
+    network.run(build_task_program)
     sizes = [len(message.payload) for message in network.messages if message.sender != message.receiver]
     assert sum(sizes) == pytest.approx(group.size * cost.sent_bytes, rel=0.03)
     assert max(sizes) <= cost.largest_message_bytes
@@ -67,28 +74,29 @@ def test_predicted_cost_matches_the_messages(group, bind_program):
 
 
 def test_predicted_cost_of_the_main_job():
-    group, block_count = GroupParameters(150, 15, 15), 2**15
-    build = partial(
-        AssignmentPass, parameters=create_parameters(64, 32, 16), block_count=block_count, needs_totals=True
-    )
-    cost = predict_cost(group, build)
-    assert cost.hop_count <= 250
-    assert group.size * cost.sent_bytes / (block_count * group.block_row_count) <= 46_000
+    row_bytes, block_count = {}, 2**15
+    for surplus_count in (0, 2):
+        group = GroupParameters(150, 15, 15, surplus_count)
+        cost = predict_batch_cost(ShareLayout(group, create_parameters(64, 32, 16)), block_count)
+        row_bytes[surplus_count] = group.size * cost.sent_bytes / (block_count * group.block_row_count)
+        assert cost.hop_count <= 250
+    assert row_bytes[0] < row_bytes[2] <= min(1.05 * row_bytes[0], 46_000)
 
 
-def run_with_late_worker(build_program, late_position):
+def run_with_late_worker(network, build_prompt_program, late_position):
     """Return the results and the messages after the deal. Every call uses the same randomness."""
 
-    def build_delayed_program(preprocessing):
-        program = build_program(preprocessing)
+    def build_delayed_program(group):
+        program = build_prompt_program(group)
+        first_operation = program.operations[0]
 
-        async def run_delayed(session):
+        async def run_delayed(session, step):
             await asyncio.sleep(DELAY_SECONDS * (session.position == late_position))
-            return await program(session)
+            return await first_operation.run(session, step)
 
-        return run_delayed
+        program.operations[0] = replace(first_operation, run=run_delayed)
+        return program
 
-    network = Network(GROUP)
     with IdealRandomness().patch_streams(0, network.positions):
         results = network.run(build_delayed_program)
     return results, [message for message in network.messages if message.stage != "deal"]
@@ -103,9 +111,9 @@ def test_late_worker_skips_messages_and_obtains_identical_shares(late_position):
     generator, circuit = np.random.default_rng(0), build_argmin_circuit(8, 6)
     secrets = embed_bits(generator.integers(2, size=(GROUP.slot_count, circuit.input_count, 20, LANE_COUNT)))
     inputs = share_secrets(BINARY_FIELD, GROUP, GROUP.degree, secrets, generator)
-    build_program = bind_operation(partial(CircuitEvaluation, circuit=circuit, width=20), inputs)
-    expected_results, all_messages = run_with_late_worker(build_program, None)
-    results, messages = run_with_late_worker(build_program, late_position)
+    build_evaluation = bind_function(partial(evaluate_circuit, circuit), inputs)
+    expected_results, all_messages = run_with_late_worker(Network(GROUP), build_evaluation, None)
+    results, messages = run_with_late_worker(Network(GROUP), build_evaluation, late_position)
     np.testing.assert_equal(results, expected_results)
     for hop in (TO_KINGS, FROM_KINGS):
         assert count_messages(messages, late_position, hop) < count_messages(all_messages, late_position, hop) / 2
@@ -114,8 +122,11 @@ def test_late_worker_skips_messages_and_obtains_identical_shares(late_position):
 @pytest.mark.parametrize("late_position", [0, 8])
 def test_late_worker_obtains_consistent_shares_of_a_pass(late_position):
     """Other workers own the pivots than without the delay, so the polynomials differ and only the secrets are equal."""
-    runs = [run_with_late_worker(bind_pass(GROUP, 4), position)[0] for position in (late_position, None)]
+    networks = {position: Network(GROUP) for position in (late_position, None)}
+    runs = [
+        run_with_late_worker(network, prepare_pass(network, 4), position)[0] for position, network in networks.items()
+    ]
     assert len(runs[0]) == GROUP.size
-    for index, field in enumerate([BINARY_FIELD, PRIME_FIELD]):
-        actual, expected = (open_shares(field, GROUP, {key: run[key][index] for key in run}) for run in runs)
+    for name, field in [("labels", BINARY_FIELD), ("totals", PRIME_FIELD)]:
+        actual, expected = (open_shares(field, GROUP, {key: run[key][name] for key in run}) for run in runs)
         np.testing.assert_array_equal(actual, expected)

@@ -5,16 +5,9 @@ from hypothesis import given, settings, strategies
 
 from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.mpc.preprocessing import DEAL_STEP
+from coded_kmeans.mpc.conversion.pivot_agreement import NO_OWNER, PivotAssignment, PivotReport, Roles
 from coded_kmeans.mpc.runtime.arbiter import Arbiter
-from coded_kmeans.mpc.runtime.messages import (
-    NO_OWNER,
-    DealReport,
-    PivotAssignment,
-    PivotReport,
-    build_mask,
-    encode_mask,
-)
+from coded_kmeans.mpc.runtime.messages import DEAL_STEP, DealReport, build_mask, encode_mask
 from tests.support.sharing import SEEDS, draw_groups
 
 GROUP = GroupParameters(7, 2, 2)
@@ -47,28 +40,29 @@ def test_deal_is_decided_once():
 
 @settings(max_examples=200, deadline=None)
 @given(group=draw_groups(24, min_fault_threshold=1), is_prime=strategies.booleans(), seed=SEEDS)
-def test_no_worker_ever_has_two_roles_in_a_rotation(group, is_prime, seed):
+def test_no_worker_ever_has_two_roles_in_an_instance(group, is_prime, seed):
     """One owner of each round stays silent, so its pivots are reassigned until no eligible worker remains."""
     arbiter, code, generator = Arbiter(group), get_conversion_code(group, is_prime), random.Random(seed)
     positions, all_positions = list(range(group.size)), build_mask(range(group.size))
     report_dealers(arbiter, positions, generator.sample(positions, group.quorum))
     (deal,) = arbiter.decide(0, all_positions)
-    roles = [list(code.get_free_owners(deal.dealers, rotation)) for rotation in range(code.rotation_count)]
-    heard_owners = []
+    roles = Roles(code.instance_count, len(code.pivots), len(code.free_coordinates))
+    role_holders = [list(roles.get_free_owners(deal.dealers, instance)) for instance in range(code.instance_count)]
+    received_deals = []
     for now in range(4 * group.size):
         for position in generator.sample(positions, group.size):
-            arbiter.record_report(position, PivotReport(PIVOT_STEP, is_prime, tuple(heard_owners)))
+            arbiter.record_report(position, PivotReport(PIVOT_STEP, roles, tuple(received_deals)))
         decisions = arbiter.decide(10 * now, all_positions)
         if decisions and not isinstance(decisions[0], PivotAssignment):
             break
         for assignment in decisions:
             owners = {pivot: owner for pivot, owner in enumerate(assignment.owners) if owner != NO_OWNER}
             for pivot, owner in owners.items():
-                roles[pivot // len(code.pivots)].append(owner)
+                role_holders[pivot // len(code.pivots)].append(owner)
             silent_owner = generator.choice(list(owners.values()))
-            heard_owners.append(encode_mask(build_mask(set(owners.values()) - {silent_owner})))
-    assert len(heard_owners) >= 2
-    assert all(len(set(owners)) == len(owners) for owners in roles)
+            received_deals.append(encode_mask(build_mask(set(owners.values()) - {silent_owner})))
+    assert len(received_deals) >= 2
+    assert all(len(set(owners)) == len(owners) for owners in role_holders)
 
 
 @pytest.mark.parametrize(("privacy_threshold", "expected"), [(1, (6,)), (2, (6, 1))])
@@ -77,5 +71,5 @@ def test_at_most_t_positions_are_late_and_unresponsive_ones_come_first(privacy_t
     report_dealers(arbiter, range(7), range(7))
     arbiter.decide(0, responsive)
     for position in (0, 2, 3, 4, 5, 6):
-        arbiter.record_report(position, PivotReport(PIVOT_STEP, True, ()))
+        arbiter.record_report(position, PivotReport(PIVOT_STEP, Roles(1, 1, 3), ()))
     assert [assignment.late_positions for assignment in arbiter.decide(0, responsive)] == [expected]

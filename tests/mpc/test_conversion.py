@@ -8,22 +8,23 @@ from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_BITS, PRIME_FIELD
 from coded_kmeans.fields.random import RandomStream
-from coded_kmeans.mpc.conversion import BinaryConversion, PrimeConversion
-from coded_kmeans.mpc.runtime.messages import PivotAssignment, PivotDecision
-from tests.support.protocol import ALL_FAULTS, Faults, Network, stop_first_pivot_owners
+from coded_kmeans.mpc.conversion.pivot_agreement import PivotAssignment, PivotDecision
+from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
+from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
+from tests.support.protocol import ALL_FAULTS, Faults, Input, Network, stop_first_pivot_owners
 from tests.support.sharing import SEEDS, draw_groups, embed_bits, extract_bits, open_shares, share_secrets
 
 UNIT_COUNTS = strategies.integers(1, 60)
 
 
-def check_binary_conversion(network, bit_count=9, unit_count=40, seed=0):
+def check_binary_conversion(network, bit_count=9, unit_count=40, seed=0, code=None):
     group, generator = network.group, np.random.default_rng(seed)
     maximum = 2**bit_count - 2
     values = generator.integers(maximum + 1, size=(group.slot_count, unit_count, LANE_COUNT), dtype=np.uint64)
     values[..., 0], values[..., 1] = 0, maximum
     values[:, ::2, 2] = 2 ** (bit_count - 1) - 1
-    shares = share_secrets(PRIME_FIELD, group, group.quorum - 1, values, generator)
-    outputs = network.run_operation(partial(BinaryConversion, unit_count=unit_count, bit_count=bit_count), shares)
+    shares = Input(share_secrets(PRIME_FIELD, group, group.product_degree, values, generator), group.product_degree)
+    outputs = network.run_function(partial(convert_to_binary, bit_count=bit_count, code=code), shares)
     bits = extract_bits(open_shares(BINARY_FIELD, group, outputs)).astype(np.uint64)
     np.testing.assert_array_equal(sum(bits[:, index] << index for index in range(bit_count)), values)
 
@@ -33,8 +34,8 @@ def check_prime_conversion(network, unit_count=40, seed=0):
     bits = generator.integers(2, size=(group.slot_count, unit_count, LANE_COUNT))
     bits[:, ::3] = generator.integers(2)
     shares = share_secrets(BINARY_FIELD, group, group.degree, embed_bits(bits), generator)
-    outputs = network.run_operation(partial(PrimeConversion, unit_count=unit_count), shares)
-    np.testing.assert_array_equal(open_shares(PRIME_FIELD, group, outputs), bits)
+    outputs = network.run_function(convert_to_prime, shares)
+    np.testing.assert_array_equal(open_shares(PRIME_FIELD, group, outputs), bits.reshape(group.slot_count, -1))
 
 
 @settings(max_examples=30, deadline=None)
@@ -66,7 +67,7 @@ def test_conversions_with_extreme_coordinates(monkeypatch, random_byte, bit_coun
 
 @pytest.mark.parametrize("check_conversion", [check_binary_conversion, check_prime_conversion])
 def test_conversion_with_a_code_of_length_32(check_conversion):
-    check_conversion(Network(GroupParameters(36, 7, 3), faults=Faults(stopped_positions=frozenset({0, 9, 35}))))
+    check_conversion(Network(GroupParameters(36, 7, 3, 2), faults=Faults(stopped_positions=frozenset({0, 9, 35}))))
 
 
 @pytest.mark.parametrize("check_conversion", [check_binary_conversion, check_prime_conversion])

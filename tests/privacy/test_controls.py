@@ -1,5 +1,6 @@
 """Negative controls: each breaks one condition of the privacy argument, and the rank test must report a leak."""
 
+import copy
 import itertools
 import os
 from functools import partial
@@ -15,19 +16,19 @@ from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import SEED_BYTES, RandomStream
 from coded_kmeans.lloyd.layout import encode_rows
-from coded_kmeans.mpc import coordinates, dealing
-from coded_kmeans.mpc.preprocessing import Preprocessing
-from coded_kmeans.mpc.runtime import arbiter
-from coded_kmeans.mpc.runtime.messages import PivotAssignment
+from coded_kmeans.mpc.conversion.pivot_agreement import PivotAgreement, PivotAssignment
+from coded_kmeans.mpc.runtime import dealing
+from coded_kmeans.mpc.runtime.pads import ExtractedPadPool
 from tests.support import scenarios
 from tests.support.audit import RankTest, Recorder
-from tests.support.protocol import NO_FAULTS, Faults, Network
+from tests.support.protocol import NO_FAULTS, Faults, Network, bind_coroutine
 from tests.support.randomness import IdealRandomness
 from tests.support.sharing import FIELDS
 
 GROUP = GroupParameters(6, 2, 1)
 PACKED_GROUP = GroupParameters(8, 2, 1)
 SINGLE_COLLUDER_GROUP = GroupParameters(6, 1, 1)
+SURPLUS_GROUP = GroupParameters(8, 2, 1, 2)
 parametrize_fields = pytest.mark.parametrize("field", FIELDS, ids=lambda field: field.name)
 parametrize_pad_kinds = pytest.mark.parametrize(
     ("is_transfer", "coalition"), [(False, (4, 5)), (True, (4, 5, 8, 9))], ids=["self_dealt", "extracted"]
@@ -42,14 +43,16 @@ def test_one_colluder_too_many_in_an_upload():
 
 
 @parametrize_fields
-def test_one_colluder_too_many_in_a_reshare(field):
-    group, coalition = GroupParameters(4, 1, 0), (0, 2)
+@pytest.mark.parametrize("group", [GroupParameters(4, 1, 0), GroupParameters(5, 1, 0, 2)], ids=["E0", "E2"])
+def test_one_colluder_too_many_in_a_reshare(field, group):
+    coalition = (0, 2)
     assert RankTest(scenarios.create_reshare_scenario(field, group, coalition), coalition).measure_leak(field) > 0
 
 
-def test_one_colluder_too_many_in_a_receiving_group():
-    coalition = (0, 1, 7, 8, 9)
-    assert RankTest(scenarios.create_transfer_scenario(GROUP, coalition), coalition).measure_leak(PRIME_FIELD) > 0
+@pytest.mark.parametrize("group", [GROUP, SURPLUS_GROUP], ids=["E0", "E2"])
+def test_one_colluder_too_many_in_a_receiving_group(group):
+    coalition = (0, 1, *range(group.size + 1, group.size + 4))
+    assert RankTest(scenarios.create_transfer_scenario(group, coalition), coalition).measure_leak(PRIME_FIELD) > 0
 
 
 def test_one_colluder_too_many_in_a_repair():
@@ -113,7 +116,7 @@ def test_seeded_streams(create_seed, seed_receivers, reuses_stream, expected_dim
     """Worker 2 receives two masked values. It learns both if it gets the seed, and one if they share a stream."""
 
     def run_scenario(recorder, variant):
-        async def send_masked_values(session):
+        async def send_masked_values(session, _):
             if session.position == 0:
                 seed = create_seed()
                 session.channel.send(b"seed", [(receiver, seed) for receiver in seed_receivers], "")
@@ -122,47 +125,47 @@ def test_seeded_streams(create_seed, seed_receivers, reuses_stream, expected_dim
                     mask = PRIME_FIELD.sample(RandomStream(seed) if reuses_stream else stream, 1)
                     session.channel.send(b"value", [(2, PRIME_FIELD.add(mask, value).tobytes())], "")
 
-        recorder.run_attempt(Network(GROUP), lambda _: send_masked_values)
+        recorder.run_attempt(Network(GROUP), bind_coroutine(send_masked_values))
 
     assert RankTest(run_scenario, (2,)).measure_leak(PRIME_FIELD) == expected_dimensions
 
 
-# The remaining controls replace parts of the implementation.
+class ExponentIndexedPadPool(ExtractedPadPool):
+    """Computes `pad_e = sum_i point_e**i * dealt_i`."""
+
+    def __init__(self, code, degree):
+        super().__init__(copy.copy(code), degree)
+        self.code.vandermonde = code.vandermonde[: code.group.quorum].T
 
 
 @parametrize_fields
-def test_dealers_index_the_exponents(monkeypatch, field):
-    code = get_code(field, GROUP)
-    scenario = scenarios.create_pad_scenario(
-        field, GROUP, (0, 1), GROUP.degree, Faults(stopped_positions=frozenset({5}))
-    )
-    assert RankTest(scenario, (0, 1)).measure_leak(field) == 0
-    monkeypatch.setattr(code, "vandermonde", code.vandermonde[: GROUP.quorum].T)
-    assert RankTest(scenario, (0, 1)).measure_leak(field) > 0
+def test_dealers_index_the_exponents(field):
+    def measure_leak(pool_type):
+        faults, reservations = Faults(stopped_positions=frozenset({5})), [(pool_type, GROUP.stripe_count)]
+        scenario = scenarios.create_pad_scenario(field, GROUP, (0, 1), GROUP.degree, faults, reservations)
+        return RankTest(scenario, (0, 1)).measure_leak(field)
+
+    assert measure_leak(ExtractedPadPool) == 0 < measure_leak(ExponentIndexedPadPool)
 
 
-def test_repair_pads_of_lower_degree(monkeypatch):
-    reserve_pads = Preprocessing.reserve_pads
+def test_repair_pads_of_lower_degree():
+    class LowerDegreePadPool(ExtractedPadPool):
+        def __init__(self, code, degree):
+            super().__init__(code, degree - 1)
 
-    def reserve_lower_degree(preprocessing, pool_type, field, degree, width):
-        return reserve_pads(preprocessing, pool_type, field, degree - 1, width)
-
-    monkeypatch.setattr(Preprocessing, "reserve_pads", reserve_lower_degree)
-    scenario = scenarios.create_repair_scenario(PRIME_FIELD, PACKED_GROUP, (3, 4), targets=(5,))
+    scenario = scenarios.create_repair_scenario(PRIME_FIELD, PACKED_GROUP, (3, 4), (5,), pool_type=LowerDegreePadPool)
     assert RankTest(scenario, (3, 4)).measure_leak(PRIME_FIELD) > 0
 
 
 @parametrize_fields
 def test_failed_pivot_goes_to_a_worker_with_another_role(monkeypatch, field):
-    assign_pivots = arbiter._PivotAgreement._assign_pivots
+    list_eligible_workers = PivotAgreement.list_eligible_workers
     colluder = scenarios.list_pivot_owners(field, SINGLE_COLLUDER_GROUP)[0][1]
 
-    def assign_to_colluder(agreement, pivots, workers, *arguments):
-        if agreement.missing_owners:
-            agreement._role_holders, workers = [0] * len(agreement._role_holders), [colluder]
-        return assign_pivots(agreement, pivots, workers, *arguments)
+    def list_only_the_colluder(agreement, instance, round_index, workers):
+        return [colluder] if round_index else list_eligible_workers(agreement, instance, round_index, workers)
 
-    monkeypatch.setattr(arbiter._PivotAgreement, "_assign_pivots", assign_to_colluder)
+    monkeypatch.setattr(PivotAgreement, "list_eligible_workers", list_only_the_colluder)
     options = {"source_field": field, "group": SINGLE_COLLUDER_GROUP, "coalition": (colluder,), "reassigns_pivot": True}
     assert RankTest(partial(scenarios.run_conversion, **options), (colluder,)).measure_field_leak(field) > 0
 
@@ -171,11 +174,11 @@ def test_failed_pivot_goes_to_a_worker_with_another_role(monkeypatch, field):
 def test_coordinates_are_dealt_without_randomness(monkeypatch, source_field, target_field):
     deal = dealing.DealRound.deal
 
-    def deal_with_public_seeds(deal_round, code, part, secrets=None):
-        if secrets is None or code.field is not target_field:
-            return deal(deal_round, code, part, secrets)
-        with mock.patch.object(deal_round._session.channel, "create_seed", return_value=bytes(SEED_BYTES)):
-            return deal(deal_round, code, part, secrets)
+    def deal_with_public_seeds(deal_round, part, secrets=None):
+        if secrets is None or part.field is not target_field:
+            return deal(deal_round, part, secrets)
+        with mock.patch.object(deal_round.session.channel, "create_seed", return_value=bytes(SEED_BYTES)):
+            return deal(deal_round, part, secrets)
 
     scenario = partial(scenarios.run_conversion, source_field=source_field, group=SINGLE_COLLUDER_GROUP, coalition=(3,))
     assert RankTest(scenario, (3,)).measure_target_field_leak(target_field) == 0
@@ -193,10 +196,10 @@ def test_all_seeds_expand_to_one_stream(monkeypatch):
     assert RankTest(scenario, (4, 5)).measure_leak(PRIME_FIELD) > 0
 
 
-def decode_binary_pivots(group, variant, key):
+def decode_binary_pivots(group, code, variant, key):
     """Return what the owners in a conversion to F_p decode, as pivots[pivot, :]."""
     recorder = Recorder(IdealRandomness(key))
-    network = scenarios.run_conversion(recorder, variant, BINARY_FIELD, group, (), coordinate_units=4)
+    network = scenarios.run_conversion(recorder, variant, BINARY_FIELD, group, (), coordinate_units=4, code=code)
     (owners,) = [decision.owners for decision in network.decisions if isinstance(decision, PivotAssignment)]
     openings = [each for each in network.messages if each.stage == "convert to prime" and each.tag[-1] == 0]
     columns = {}
@@ -207,12 +210,12 @@ def decode_binary_pivots(group, variant, key):
     return [next(columns[owner]).ravel() for owner in owners]
 
 
-def test_conversion_to_prime_with_the_code_for_the_prime_field(monkeypatch):
+def test_conversion_to_prime_with_the_code_for_the_prime_field():
     """Two owners find a function of the inputs. The group must have 16 workers, too many for a `RankTest`."""
     group = GroupParameters(16, 2, 0)
 
-    def list_leaking_pairs():
-        first, resampled, other_inputs = (decode_binary_pivots(group, *case) for case in [(0, 0), (0, 1), (1, 0)])
+    def list_leaking_pairs(code):
+        first, resampled, other_inputs = (decode_binary_pivots(group, code, *case) for case in [(0, 0), (0, 1), (1, 0)])
         return [
             (left, right)
             for left, right in itertools.combinations(range(len(first)), 2)
@@ -220,7 +223,5 @@ def test_conversion_to_prime_with_the_code_for_the_prime_field(monkeypatch):
             and not np.array_equal(first[left] ^ first[right], other_inputs[left] ^ other_inputs[right])
         ]
 
-    assert list_leaking_pairs() == []
-    for module in (arbiter, coordinates, scenarios):
-        monkeypatch.setattr(module, "get_conversion_code", lambda group, _: get_conversion_code(group, is_prime=True))
-    assert list_leaking_pairs()
+    assert list_leaking_pairs(None) == []
+    assert list_leaking_pairs(get_conversion_code(group, is_prime=True))

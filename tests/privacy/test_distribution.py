@@ -87,7 +87,7 @@ def test_zeroed_pads_are_detected_in_the_nonlinear_stages():
     assert {"argmin", "division"} <= find_distinguishable_stages(record_samples(50, is_zeroed=True), (2, 3))
 
 
-@pytest.mark.parametrize("group", [GroupParameters(3, 1, 0), GroupParameters(9, 2, 2)], ids=["S0", "S2"])
+@pytest.mark.parametrize("group", [GroupParameters(3, 1, 0), GroupParameters(9, 2, 2, 2)], ids=["S0-E0", "S2-E2"])
 def test_traffic_and_the_coordinators_view_depend_on_neither_data_nor_randomness(group):
     def record_metadata(data_set_index):
         recorder, networks = record_iteration(data_set_index, 0, group, ALL_FAULTS)

@@ -10,7 +10,7 @@ from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.layout import encode_centers, encode_rows
-from coded_kmeans.mpc.runtime.messages import NO_OWNER
+from coded_kmeans.mpc.conversion.pivot_agreement import NO_OWNER
 from tests.support import scenarios
 from tests.support.audit import RankTest
 from tests.support.protocol import Faults
@@ -19,6 +19,7 @@ from tests.support.sharing import FIELDS
 GROUP = GroupParameters(6, 2, 1)
 PACKED_GROUP = GroupParameters(8, 2, 1)
 SINGLE_COLLUDER_GROUP = GroupParameters(6, 1, 1)
+SURPLUS_GROUP = GroupParameters(8, 2, 1, 2)
 ALL_COALITIONS = list(itertools.combinations(range(GROUP.size), GROUP.privacy_threshold))
 parametrize_fields = pytest.mark.parametrize("field", FIELDS, ids=lambda field: field.name)
 
@@ -38,10 +39,15 @@ def test_uploaded_shares(coalition):
 
 
 @parametrize_fields
-@pytest.mark.parametrize("degree", [PACKED_GROUP.degree, PACKED_GROUP.quorum - 1])
-@pytest.mark.parametrize(("coalition", "stopped_position"), [((0, 1), 7), ((0, 7), 3)], ids=str)
-def test_extracted_pads_are_uniform_even_if_colluders_dealt(field, degree, coalition, stopped_position):
-    scenario = scenarios.create_pad_scenario(field, PACKED_GROUP, coalition, degree, stop_workers(stopped_position))
+@pytest.mark.parametrize("is_product", [False, True], ids=["stored", "product"])
+@pytest.mark.parametrize(
+    ("group", "coalition", "stopped_position"),
+    [(PACKED_GROUP, (0, 1), 7), (PACKED_GROUP, (0, 7), 3), (SURPLUS_GROUP, (0, 7), 3)],
+    ids=["E0-first", "E0-last", "E2"],
+)
+def test_extracted_pads_are_uniform_even_if_colluders_dealt(field, is_product, group, coalition, stopped_position):
+    degree = group.product_degree if is_product else group.degree
+    scenario = scenarios.create_pad_scenario(field, group, coalition, degree, stop_workers(stopped_position))
     assert RankTest(scenario, coalition).measure_leak(field) == 0
 
 
@@ -51,13 +57,18 @@ def test_prime_reshare(coalition):
     assert RankTest(scenario, coalition).measure_leak(PRIME_FIELD) == 0
 
 
+@pytest.mark.parametrize("group", [PACKED_GROUP, SURPLUS_GROUP], ids=["E0", "E2"])
 @pytest.mark.parametrize("coalition", [(0, 1), (2, 7)], ids=str)
-def test_consecutive_prime_reshares_with_a_stopped_worker(coalition):
-    scenario = scenarios.create_reshare_scenario(PRIME_FIELD, PACKED_GROUP, coalition, stop_workers(4), reshare_count=3)
+def test_consecutive_prime_reshares_with_a_stopped_worker(group, coalition):
+    scenario = scenarios.create_reshare_scenario(PRIME_FIELD, group, coalition, stop_workers(4), reshare_count=3)
     assert RankTest(scenario, coalition).measure_leak(PRIME_FIELD) == 0
 
 
-@pytest.mark.parametrize(("group", "coalition"), [(GROUP, (0, 3)), (SINGLE_COLLUDER_GROUP, (5,))], ids=["T2", "T1"])
+@pytest.mark.parametrize(
+    ("group", "coalition"),
+    [(GROUP, (0, 3)), (SINGLE_COLLUDER_GROUP, (5,)), (GroupParameters(5, 1, 0, 2), (4,))],
+    ids=["T2", "T1", "E2"],
+)
 def test_binary_reshare(group, coalition):
     scenario = scenarios.create_reshare_scenario(BINARY_FIELD, group, coalition)
     assert RankTest(scenario, coalition).measure_leak(BINARY_FIELD) == 0
@@ -77,6 +88,12 @@ def test_transfer_with_colluders_in_the_sending_and_both_receiving_groups(coalit
     assert RankTest(scenarios.create_transfer_scenario(GROUP, coalition), coalition).measure_leak(PRIME_FIELD) == 0
 
 
+def test_transfer_with_surplus_answers():
+    coalition = (2, 7, 10, 15, 16, 21)
+    scenario = scenarios.create_transfer_scenario(SURPLUS_GROUP, coalition)
+    assert RankTest(scenario, coalition).measure_leak(PRIME_FIELD) == 0
+
+
 @pytest.mark.parametrize(
     ("field", "group", "coalition", "targets"),
     [
@@ -84,6 +101,8 @@ def test_transfer_with_colluders_in_the_sending_and_both_receiving_groups(coalit
         (PRIME_FIELD, PACKED_GROUP, (3, 4), (5,)),
         (PRIME_FIELD, GroupParameters(9, 2, 2), (0, 8), (4, 8)),
         (PRIME_FIELD, GroupParameters(9, 2, 2), (0, 4), (0, 4)),
+        (PRIME_FIELD, SURPLUS_GROUP, (3, 5), (5,)),
+        (BINARY_FIELD, GroupParameters(6, 1, 1, 2), (2,), (0,)),
         (BINARY_FIELD, SINGLE_COLLUDER_GROUP, (2,), (0,)),
         (BINARY_FIELD, SINGLE_COLLUDER_GROUP, (2,), (2,)),
     ],
@@ -109,7 +128,9 @@ def test_conversion_from_field(field, coalition):
 
 
 @parametrize_fields
-@pytest.mark.parametrize("group", [SINGLE_COLLUDER_GROUP, GroupParameters(10, 3, 1)], ids=["T1", "T3"])
+@pytest.mark.parametrize(
+    "group", [SINGLE_COLLUDER_GROUP, GroupParameters(10, 3, 1), GroupParameters(6, 1, 1, 2)], ids=["T1", "T3", "E2"]
+)
 def test_conversion_with_a_reassigned_pivot(field, group):
     """The coalition has the new owner of pivot 0 and, if T allows, its former owner and the owner of pivot 1."""
     first, second = scenarios.list_pivot_owners(field, group)
@@ -117,9 +138,10 @@ def test_conversion_with_a_reassigned_pivot(field, group):
     check_conversion(field, group, (second[0], first[0], first[1])[: group.privacy_threshold], reassigns_pivot=True)
 
 
+@pytest.mark.parametrize("group", [PACKED_GROUP, SURPLUS_GROUP], ids=["E0", "E2"])
 @pytest.mark.parametrize("coalition", [(0, 1), (3, 7)], ids=str)
-def test_count_opening(coalition):
-    scenario = scenarios.create_count_scenario(PACKED_GROUP, coalition, is_reshared=True)
+def test_count_opening(group, coalition):
+    scenario = scenarios.create_count_scenario(group, coalition, is_reshared=True)
     assert RankTest(scenario, coalition).measure_field_leak(PRIME_FIELD) == 0
 
 

@@ -11,13 +11,12 @@ from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import SEED_BYTES
-from coded_kmeans.lloyd.assignment import AssignmentPass
-from coded_kmeans.mpc import pads
-from coded_kmeans.mpc.dealing import DealRound, Part
+from coded_kmeans.mpc.runtime import pads
+from coded_kmeans.mpc.runtime.dealing import DealRound, Part
 from coded_kmeans.worker.pair_keys import PairKeys
 from tests.support import scenarios
 from tests.support.audit import RankTest, record_execution
-from tests.support.protocol import Network, bind_operation
+from tests.support.protocol import Network, bind_coroutine
 from tests.support.sharing import FIELDS, sample_elements
 
 GROUP = GroupParameters(6, 2, 1)
@@ -47,8 +46,8 @@ def list_misused_seeds():
 
     def run_scenario(recorder, variant):
         rows, centers = np.zeros((group.size, 2, 4 * block_count), np.uint64), np.zeros((group.size, 2, 1), np.uint64)
-        build = partial(AssignmentPass, parameters=scenarios.PARAMETERS, block_count=block_count, needs_totals=True)
-        recorder.run_attempt(Network(group), bind_operation(build, rows, centers))
+        runner = scenarios.create_task_runner(recorder, group)
+        runner.run_pass((runner.store_shares(rows),), runner.store_shares(centers))
 
     execution, seed_links = record_execution(run_scenario), defaultdict(list)
     seed_owners = execution.randomness.seed_owners
@@ -59,10 +58,11 @@ def list_misused_seeds():
     # Every part of the deal, and the pivots of both conversions.
     deal_tags = {message.tag for message in execution.messages.values() if message.stage == "deal"}
     seed_tags = {message.tag for messages in seed_links.values() for message in messages}
-    assert len(deal_tags) == 6
+    assert len(deal_tags) == 8
     assert deal_tags <= seed_tags
     assert len(seed_tags - deal_tags) == 2
-    assert seed_links.keys() == seed_owners.keys()
+    # The other seeds are public: two challenges for the check of each result.
+    assert [seed_owners[seed] for seed in seed_owners.keys() - seed_links.keys()] == [set(range(group.size))] * 4
     return [
         seed
         for seed, (message, *other_messages) in seed_links.items()
@@ -83,30 +83,29 @@ def test_repeated_seeds_are_found(monkeypatch, plant_defect):
 @pytest.mark.parametrize("field", FIELDS, ids=lambda field: field.name)
 @pytest.mark.parametrize("byte_count", [SEED_BYTES - 8, SEED_BYTES, SEED_BYTES + 8])
 @pytest.mark.parametrize("late_positions", [(), (5,), (4, 0)], ids=str)
-@pytest.mark.parametrize(
-    ("degree", "has_secrets"), [(GROUP.degree, True), (GROUP.degree, False), (GROUP.quorum - 1, False)]
-)
-def test_dealt_shares_have_the_full_degree(field, byte_count, late_positions, degree, has_secrets):
+@pytest.mark.parametrize("group", [GROUP, GroupParameters(8, 2, 1, 2)], ids=["E0", "E2"])
+@pytest.mark.parametrize(("is_product", "has_secrets"), [(False, True), (False, False), (True, False)])
+def test_dealt_shares_have_the_full_degree(field, byte_count, late_positions, group, is_product, has_secrets):
     """Messages to late positions are dropped, so those derive their seeds."""
-    code, seed_count = get_code(field, GROUP), GROUP.privacy_threshold if has_secrets else degree + 1
-    part = Part(field, byte_count // field.dtype.itemsize, seed_count)
-    secrets = sample_elements(field, np.random.default_rng(0), GROUP.slot_count, part.element_count)
+    code, degree, results = get_code(field, group), group.product_degree if is_product else group.degree, {}
+    part = Part(field, byte_count // field.dtype.itemsize, degree, has_secrets)
+    secrets = sample_elements(field, np.random.default_rng(0), group.slot_count, part.element_count)
 
-    async def run_deal(session):
-        step = session.begin_step(1)
+    async def run_deal(session, step):
         deal_round = DealRound(session, step, late_positions)
-        dealing = deal_round.deal(code, part, secrets if has_secrets else None)
-        assert len(dealing.shares) == seed_count
-        assert set(late_positions) <= dealing.shares.keys()
+        dealing = deal_round.deal(part, secrets if has_secrets else None)
+        assert len(dealing.seeded_positions) == (group.privacy_threshold if has_secrets else degree + 1)
+        assert set(late_positions) <= set(dealing.seeded_positions)
         for receiver, message in enumerate(dealing.messages):
-            assert message.nbytes == (SEED_BYTES if receiver in dealing.shares else byte_count)
+            assert message.nbytes == (SEED_BYTES if receiver in dealing.seeded_positions else byte_count)
         session.send(step, 0, enumerate(dealing.messages))
         readers = await deal_round.receive_shares(0, dict.fromkeys(code.worker_points, part))
-        return [np.concatenate([reader.read(1), reader.read()]) for reader in readers.values()]
+        results[session.position] = [np.concatenate([reader.read(1), reader.read()]) for reader in readers.values()]
 
-    network = Network(GROUP)
+    network = Network(group)
     network.intercept_message = lambda message: None if message.receiver in late_positions else message.payload
-    results = network.run(lambda _: run_deal)
+    network.run(bind_coroutine(run_deal))
+    assert len(results) == group.size
     for dealer in code.worker_points:
         shares = {position: result[dealer] for position, result in results.items()}
         assert code.is_consistent(shares, degree)
@@ -140,21 +139,13 @@ def test_two_fields_leak_only_if_they_share_seeds(monkeypatch):
 )
 def test_two_pad_pools_leak_only_if_they_share_seeds(monkeypatch, pool_types):
     """Every worker publishes its inputs plus its shares of the pads of both pools."""
-    group, coalition, width = SMALL_GROUP, (3,), 5
-    degree = group.quorum - 1
-
-    def run_scenario(recorder, variant):
-        shares = scenarios.create_inputs(PRIME_FIELD, group, coalition, degree, 6 * width, variant)
-
-        def build_program(preprocessing):
-            take_pads = [preprocessing.reserve_pads(kind, PRIME_FIELD, degree, width) for kind in pool_types * 3]
-            return partial(scenarios.publish_masked_shares, PRIME_FIELD, coalition, shares, take_pads)
-
-        recorder.run_attempt(Network(group), build_program)
-
-    assert RankTest(run_scenario, coalition).measure_leak(PRIME_FIELD) == 0
+    reservations = [(pool_type, 5) for pool_type in pool_types * 3]
+    scenario = scenarios.create_pad_scenario(
+        PRIME_FIELD, SMALL_GROUP, (3,), SMALL_GROUP.product_degree, reservations=reservations
+    )
+    assert RankTest(scenario, (3,)).measure_leak(PRIME_FIELD) == 0
     share_seeds_between_dealings(monkeypatch)
-    assert RankTest(run_scenario, coalition).measure_leak(PRIME_FIELD) > 0
+    assert RankTest(scenario, (3,)).measure_leak(PRIME_FIELD) > 0
 
 
 def test_conversion_leaks_only_if_two_receivers_share_a_seed(monkeypatch):

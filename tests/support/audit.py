@@ -23,6 +23,7 @@ from tests.support.randomness import CLIENT, IdealRandomness
 CONFIRMATION_COUNTS = {PRIME_FIELD: 8, BINARY_FIELD: 40}
 """Consecutive samples that must lie in a span. Over F_2, one lies in an incomplete span with probability <= 1/2."""
 PROBE_COUNT = 3
+"""Executions that find the messages which a read affects. One suffices for a read of a whole word or more."""
 FIELD_SAMPLE_COUNT = 12
 
 
@@ -49,13 +50,14 @@ class Recorder:
         finally:
             for message in network.messages:
                 sender, receiver = workers[message.sender], workers[message.receiver]
-                self._add_message(index, replace(message, sender=sender, receiver=receiver))
+                is_renamed = (sender, receiver) != (message.sender, message.receiver)
+                self._add_message(index, replace(message, sender=sender, receiver=receiver) if is_renamed else message)
 
     def record_shares(self, shares):
         """Record stored `shares`, indexed by worker, as messages from a client."""
         index = next(self._attempt_indexes)
         for worker in range(len(shares)):
-            self._add_message(index, Message(CLIENT, worker, b"", "stored", 0, shares[worker].tobytes()))
+            self._add_message(index, Message(CLIENT, worker, b"", "stored", 0, bytes(shares[worker])))
 
     def upload_shares(self, encode, *arguments):
         """Record and return the shares of a client's `encode(*arguments)`."""
@@ -103,7 +105,8 @@ class RankTest:
     def _find_changed_messages(self, intervals, changes_inputs=False):
         """Return no keys for `intervals` that hold a seed: seeds stay fixed, and their streams are resampled."""
         keys, baseline = set(), self._baseline
-        for probe_index in range(1, 1 + PROBE_COUNT):
+        is_word = not changes_inputs and intervals[0].stop - intervals[0].start >= 8
+        for probe_index in range(1, 2 if is_word else 1 + PROBE_COUNT):
             execution = self._execute(intervals, probe_index * changes_inputs)
             if not changes_inputs and execution.randomness.stream_ids != baseline.randomness.stream_ids:
                 return set()

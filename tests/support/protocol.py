@@ -4,7 +4,7 @@ import asyncio
 import contextvars
 import random
 import selectors
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from types import SimpleNamespace
 from typing import NamedTuple
 
@@ -27,10 +27,8 @@ LATE_DELIVERY_SECONDS = 0.3
 TIMEOUT_SECONDS = 600.0
 OPERATION_STAGE = "operation"
 """The stage of a program's operations, until it names one of its own."""
-LOSS_TOLERANT_STAGES = frozenset(
-    [OPERATION_STAGE, "scores", "adders", "argmin", "one-hot", "sums", "count check", "division", "exchange"]
-    + ["release", "result check", "degree check", "verdict"]
-)
+LOSS_TOLERANT_STAGES = {OPERATION_STAGE, "scores", "adders", "argmin", "one-hot", "sums", "count check", "division"}
+LOSS_TOLERANT_STAGES |= {"exchange", "release", "result check", "degree check", "verdict"}
 """Stages without an agreement. In the others a worker needs every agreed deal, so a dropped message arrives late."""
 
 CURRENT_POSITION = contextvars.ContextVar("CURRENT_POSITION", default=None)
@@ -118,8 +116,8 @@ class Network:
 
     `intercept_message(message)` returns the payload to deliver, or None to drop it. `on_decision(decision)` runs before
     a decision is broadcast. `should_suspend(message)` suspends the sender's output from that message on, and the
-    attempt ends once every worker has finished or is suspended. `run_kernel(position, kernel)` runs a local computation.
-    `objects[name][position]` is a stored share.
+    attempt ends once every worker has finished or is suspended. `run_kernel(position, kernel)` runs a local
+    computation. `objects[name][position]` is a stored share.
     """
 
     def __init__(self, group, seed=0, faults=NO_FAULTS, group_count=1):
@@ -138,7 +136,7 @@ class Network:
         self._arbiter = Arbiter(group)
         self._sessions, self._contexts, self._results = {}, {}, {}
         self._suspended_positions = set()
-        self._paused_callbacks = {}
+        self._due_callbacks, self._paused_callbacks = {}, {}
         self._dropped_senders = {}
         self._control_times = {}
 
@@ -169,13 +167,13 @@ class Network:
             return
         for _ in range(1 + (self._random.random() < self.faults.duplicate_probability)):
             delay = self._choose_delay() + LATE_DELIVERY_SECONDS * is_dropped
-            self._schedule(delay, message.receiver, self._deliver_message, replace(message, payload=payload))
+            self._schedule(delay, message.receiver, self._deliver_message, message, payload)
 
     def send_report(self, position, report):
         if position not in self.stopped_positions:
             self.reports.append((position, report))
             delay = self._choose_ordered_delay("report", position)
-            self._loop.call_later(delay, self._arbiter.record_report, position, report)
+            self._call_later(delay, self._arbiter.record_report, position, report)
 
     def _choose_dropped_senders(self, message):
         key = message.tag, message.receiver
@@ -185,7 +183,7 @@ class Network:
         return self._dropped_senders[key]
 
     def _choose_delay(self):
-        return TICK_SECONDS * self._random.randint(1, 1 + self.faults.max_delay_ticks)
+        return TICK_SECONDS * (1 + int(self._random.random() * (1 + self.faults.max_delay_ticks)))
 
     def _choose_ordered_delay(self, *connection):
         """A connection to the coordinator delivers in order."""
@@ -195,7 +193,19 @@ class Network:
         return time - now
 
     def _schedule(self, delay, position, *callback):
-        self._loop.call_later(delay, self._dispatch, position, *callback)
+        self._call_later(delay, self._dispatch, position, *callback)
+
+    def _call_later(self, delay, function, *arguments):
+        """Callbacks of one time share a timer: a timer for each message would cost more than the protocol itself."""
+        time = self._loop.time() + delay
+        if time not in self._due_callbacks:
+            self._due_callbacks[time] = []
+            self._loop.call_at(time, self._run_due_callbacks, time)
+        self._due_callbacks[time].append((function, arguments))
+
+    def _run_due_callbacks(self, time):
+        for function, arguments in self._due_callbacks.pop(time):
+            function(*arguments)
 
     def _dispatch(self, position, *callback):
         if position in self._paused_callbacks:
@@ -203,8 +213,8 @@ class Network:
         elif position not in self.stopped_positions:
             self._contexts[position].run(*callback)
 
-    def _deliver_message(self, message):
-        self._sessions[message.receiver].add_message(message.sender, message.tag, message.payload)
+    def _deliver_message(self, message, payload):
+        self._sessions[message.receiver].add_message(message.sender, message.tag, payload)
 
     def _deliver_keys(self, dealer):
         def deliver_key(receiver, header, key, _):

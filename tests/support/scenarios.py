@@ -7,22 +7,24 @@ import numpy as np
 
 from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import LANE_COUNT
-from coded_kmeans.coding.rmfe import EMBED, REEMBED
+from coded_kmeans.coding.rmfe import EMBED
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
-from coded_kmeans.lloyd.assignment import AssignmentPass
 from coded_kmeans.lloyd.parameters import JobParameters
-from coded_kmeans.lloyd.update import CenterUpdate
-from coded_kmeans.mpc.conversion import BinaryConversion, PrimeConversion
-from coded_kmeans.mpc.pads import ExtractedPadPool
-from coded_kmeans.mpc.repair import Repair
-from coded_kmeans.mpc.reshare import Reshare
-from coded_kmeans.mpc.runtime.messages import PivotAssignment
+from coded_kmeans.lloyd.update import check_row_count
+from coded_kmeans.mpc.conversion.pivot_agreement import PivotAssignment
+from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
+from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
+from coded_kmeans.mpc.primitives.evaluator import reembed_slots
+from coded_kmeans.mpc.primitives.repair import repair_shares
+from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum, transfer
+from coded_kmeans.mpc.runtime.pads import ExtractedPadPool
 from coded_kmeans.mpc.runtime.session import ProtocolError
 from tests.support.audit import Recorder
-from tests.support.protocol import NO_FAULTS, Network, bind_operation, build_transfer
+from tests.support.protocol import NO_FAULTS, Input, Network, bind_coroutine, bind_function
 from tests.support.randomness import IdealRandomness
 from tests.support.sharing import interpolate_shares, sample_elements
+from tests.support.tasks import TaskRunner
 
 PARAMETERS = JobParameters(
     cluster_count=2,
@@ -48,30 +50,35 @@ def count_stripe_values(field, group, stripe_words):
     return group.stripe_count * stripe_words * 8 // field.dtype.itemsize
 
 
-async def publish_masked_shares(field, coalition, shares, take_pads, session):
-    pads = np.concatenate([pad for take in take_pads for pad in take().shares])
-    masked = field.add(shares[session.position], pads)
-    session.channel.send(b"published", [(worker, masked.tobytes()) for worker in coalition], "published")
+def create_pad_scenario(field, group, coalition, degree, faults=NO_FAULTS, reservations=None):
+    """Every worker publishes its inputs plus its shares of the pads of `reservations`, which are (pool type, width).
 
+    By default these are all the extracted pads that T dealt columns give.
+    """
+    reservations = reservations or [(ExtractedPadPool, 1), (ExtractedPadPool, group.stripe_count - 1)]
+    count = group.privacy_threshold * sum(width for _, width in reservations)
 
-def create_pad_scenario(field, group, coalition, degree, faults=NO_FAULTS):
-    """Every worker publishes its input plus its share of one pad, for all pads that T dealt columns give."""
-    count = group.privacy_threshold * group.stripe_count
+    def reserve_pads(program):
+        return [program.deal.reserve_pads(pool_type, field, degree, width) for pool_type, width in reservations]
 
     def run_scenario(recorder, variant):
         shares = create_inputs(field, group, coalition, degree, count, variant)
 
-        def build_program(preprocessing):
-            widths = 1, group.stripe_count - 1
-            take_pads = [preprocessing.reserve_pads(ExtractedPadPool, field, degree, width) for width in widths]
-            return partial(publish_masked_shares, field, coalition, shares, take_pads)
+        async def publish_masked_shares(session, step, *pad_sources):
+            pads = np.concatenate([pad for take_pads in pad_sources for pad in take_pads().shares])
+            session.send(step, 0, [(worker, field.add(shares[session.position], pads)) for worker in coalition])
 
-        recorder.run_attempt(Network(group, faults=faults), build_program)
+        recorder.run_attempt(Network(group, faults=faults), bind_coroutine(publish_masked_shares, reserve_pads))
 
     return run_scenario
 
 
-def create_reshare_sequence_scenario(group, coalition, reshares, faults=NO_FAULTS, excluded_dealer=None):
+def reshare_product(values, **options):
+    """Reshare with the slot map that a product in the field of `values` needs."""
+    return reshare(values, reembed_slots, **options) if values.field is BINARY_FIELD else reshare(values, **options)
+
+
+def create_reshare_sequence_scenario(group, coalition, reshares, faults=NO_FAULTS, excluded_dealer=None, **options):
     """Consecutive reshares, one per (field, stripe_words). The whole input polynomials are secret.
 
     The deal of `excluded_dealer` is dropped, but it takes part in all later steps.
@@ -81,33 +88,26 @@ def create_reshare_sequence_scenario(group, coalition, reshares, faults=NO_FAULT
     def drop_excluded_deal(message):
         return None if (message.stage, message.sender) == ("deal", excluded_dealer) else message.payload
 
+    def run_reshares(*sharings):
+        for values in sharings:
+            reshare_product(values, **options)
+
     def run_scenario(recorder, variant):
+        degree = group.product_degree
         inputs = [
-            create_inputs(field, group, coalition, group.quorum - 1, count, input_variant)
+            Input(create_inputs(field, group, coalition, degree, count, input_variant), degree)
             for input_variant, (field, count) in enumerate(counts, variant * len(reshares))
         ]
-
-        def build_program(preprocessing):
-            operations = [
-                Reshare(preprocessing, field, count, REEMBED.take if field is BINARY_FIELD else np.array)
-                for field, count in counts
-            ]
-
-            async def run_reshares(session):
-                for operation, shares in zip(operations, inputs, strict=True):
-                    await operation.run(session, shares[session.position])
-
-            return run_reshares
-
         network = Network(group, faults=faults)
         network.intercept_message = drop_excluded_deal
-        recorder.run_attempt(network, build_program)
+        recorder.run_attempt(network, bind_function(run_reshares, *inputs))
 
     return run_scenario
 
 
-def create_reshare_scenario(field, group, coalition, faults=NO_FAULTS, reshare_count=1, stripe_words=1):
-    return create_reshare_sequence_scenario(group, coalition, [(field, stripe_words)] * reshare_count, faults=faults)
+def create_reshare_scenario(field, group, coalition, faults=NO_FAULTS, reshare_count=1, stripe_words=1, **options):
+    reshares = [(field, stripe_words)] * reshare_count
+    return create_reshare_sequence_scenario(group, coalition, reshares, faults, **options)
 
 
 def create_two_attempt_scenario(
@@ -115,20 +115,19 @@ def create_two_attempt_scenario(
 ):
     """Two reshares. A transfer uses extracted pads, and a reshare within the group uses self-dealt pads."""
     count = 2 * group.stripe_count
-    build_reshare = partial(Reshare, field=PRIME_FIELD, count=count)
 
     def run_scenario(recorder, variant):
         for index, faults in enumerate(attempt_faults):
             input_variant = 2 * variant + index * changes_inputs
-            shares = create_inputs(PRIME_FIELD, group, coalition, group.quorum - 1, count, input_variant)
+            shares = create_inputs(PRIME_FIELD, group, coalition, group.product_degree, count, input_variant)
             network = Network(group, faults=faults, group_count=1 + is_transfer)
-            build = partial(build_transfer, shares=shares) if is_transfer else bind_operation(build_reshare, shares)
+            build = bind_function(transfer if is_transfer else reshare, Input(shares, group.product_degree))
             recorder.run_attempt(network, build, randomness_scope=randomness_scope)
 
     return run_scenario
 
 
-def create_transfer_scenario(group, coalition, randomness_scope=None, stripe_words=1, faults=NO_FAULTS):
+def create_transfer_scenario(group, coalition, randomness_scope=None, stripe_words=1, faults=NO_FAULTS, **options):
     """Group 0 sends the same shares to group 1 and to group 2. Group `g` is workers `g n` to `(g + 1) n - 1`."""
     count = count_stripe_values(PRIME_FIELD, group, stripe_words)
 
@@ -137,19 +136,21 @@ def create_transfer_scenario(group, coalition, randomness_scope=None, stripe_wor
         for start in (group.size, 2 * group.size):
             workers = [*range(group.size), *range(start, start + group.size)]
             network = Network(group, faults=faults, group_count=2)
-            recorder.run_attempt(network, partial(build_transfer, shares=shares), workers, randomness_scope)
+            recorder.run_attempt(
+                network, bind_function(partial(transfer, **options), shares), workers, randomness_scope
+            )
 
     return run_scenario
 
 
-def create_repair_scenario(field, group, coalition, targets, stripe_words=1, faults=NO_FAULTS):
+def create_repair_scenario(field, group, coalition, targets, stripe_words=1, faults=NO_FAULTS, **options):
     count = count_stripe_values(field, group, stripe_words)
 
     def run_scenario(recorder, variant):
         shares = create_inputs(field, group, coalition, group.degree, count, variant)
         remaining = [None if position in targets else share for position, share in enumerate(shares)]
-        build_repair = partial(Repair, field=field, count=count, targets=targets)
-        recorder.run_attempt(Network(group, faults=faults), bind_operation(build_repair, remaining))
+        repair = partial(repair_shares, targets=targets, **options)
+        recorder.run_attempt(Network(group, faults=faults), bind_function(repair, remaining))
 
     return run_scenario
 
@@ -165,28 +166,36 @@ def drop_deals_of_first_pivot_owner(network):
 
 
 def run_conversion(
-    recorder, variant, source_field, group, coalition, reassigns_pivot=False, coordinate_units=1, faults=NO_FAULTS
+    recorder,
+    variant,
+    source_field,
+    group,
+    coalition,
+    reassigns_pivot=False,
+    coordinate_units=1,
+    faults=NO_FAULTS,
+    code=None,
 ):
     """Run a conversion up to its pivot decision and return the network. Later steps are reshares."""
-    code = get_conversion_code(group, source_field is PRIME_FIELD)
-    unit_count, generator = (
-        code.rotation_count * len(code.pivots) * coordinate_units,
+    code, generator = (
+        code or get_conversion_code(group, source_field is PRIME_FIELD),
         np.random.default_rng([2, variant]),
     )
+    unit_count = code.instance_count * len(code.pivots) * coordinate_units
     if source_field is PRIME_FIELD:
-        shares = create_inputs(PRIME_FIELD, group, coalition, group.quorum - 1, unit_count * LANE_COUNT, variant)
-        shares = shares.reshape(group.size, unit_count, LANE_COUNT)
-        build_conversion = partial(BinaryConversion, unit_count=unit_count, bit_count=1)
+        shares = create_inputs(PRIME_FIELD, group, coalition, group.product_degree, unit_count * LANE_COUNT, variant)
+        shares = Input(shares.reshape(group.size, unit_count, LANE_COUNT), group.product_degree)
+        convert = partial(convert_to_binary, bit_count=1, code=code)
     else:
         secrets = EMBED[generator.integers(16, size=(group.slot_count, unit_count))]
         secrets = secrets if len(coalition) <= group.privacy_threshold else None
         shares = create_inputs(BINARY_FIELD, group, coalition, group.degree, unit_count, variant, secrets)
-        build_conversion = partial(PrimeConversion, unit_count=unit_count)
+        convert = partial(convert_to_prime, code=code)
     network = Network(group, faults=faults)
     network.should_suspend = lambda message: message.conversion_count > 0
     if reassigns_pivot:
         drop_deals_of_first_pivot_owner(network)
-    recorder.run_attempt(network, bind_operation(build_conversion, shares))
+    recorder.run_attempt(network, bind_function(convert, shares))
     return network
 
 
@@ -197,49 +206,38 @@ def list_pivot_owners(source_field, group):
 
 
 def create_count_scenario(group, coalition, is_reshared):
-    """Counts are products of degree Q - 1 whose slots add up to the public row count. Ends after the count check."""
-    row_count = 100
+    """Counts are products whose slots add up to the public row count. Unless reshared, they claim degree D."""
+    row_count, degree = 100, group.product_degree
 
-    def sum_slots(slots):
-        return np.broadcast_to(PRIME_FIELD.sum(slots, axis=0), slots.shape)
+    def check_counts(counts):
+        check_row_count(reshare_slot_sum(counts) if is_reshared else counts, row_count)
 
     def run_scenario(recorder, variant):
-        slot_count = group.slot_count
+        slot_count, network = group.slot_count, Network(group)
         counts = np.random.default_rng([2, variant]).multinomial(row_count, [0.5 / slot_count] * 2 * slot_count)
-        totals = create_inputs(PRIME_FIELD, group, coalition, group.quorum - 1, 4, variant, counts.repeat(2))
-
-        def build_program(preprocessing):
-            reshare = Reshare(preprocessing, PRIME_FIELD, 4, sum_slots)
-            update = CenterUpdate(preprocessing, PARAMETERS, row_count)
-
-            async def run_update(session):
-                shares = totals[session.position].reshape(2, 2)
-                shares = await reshare.run(session, shares) if is_reshared else shares
-                await update.run(session, shares, np.zeros((2, 1), np.uint64))
-
-            return run_update
-
-        network = Network(group)
-        network.should_suspend = lambda message: message.stage == "open to binary"
+        shares = create_inputs(PRIME_FIELD, group, coalition, degree, 2, variant, counts)
         with contextlib.nullcontext() if is_reshared else contextlib.suppress(ProtocolError):
-            recorder.run_attempt(network, build_program)
+            recorder.run_attempt(network, bind_function(check_counts, Input(shares, degree) if is_reshared else shares))
         assert any(message.stage == "count check" for message in network.messages)
 
     return run_scenario
 
 
+def create_task_runner(recorder, group, faults=NO_FAULTS, parameters=PARAMETERS):
+    runner = TaskRunner(group, parameters, faults=faults)
+    runner.run_attempt = recorder.run_attempt
+    return runner
+
+
 def run_iteration(recorder, group, rows, centers, faults=NO_FAULTS):
     """Run an assignment pass on one block of rows and an update, record their outputs, and return both networks."""
-    networks = [Network(group, faults=faults) for _ in range(2)]
-    rows, centers = rows.reshape(group.size, 2, LANE_COUNT), centers.reshape(group.size, 2, 1)
-    build_pass = partial(AssignmentPass, parameters=PARAMETERS, block_count=1, needs_totals=True)
-    results = recorder.run_attempt(networks[0], bind_operation(build_pass, rows, centers))
-    labels, totals = zip(*results.values(), strict=True)
-    build_update = partial(CenterUpdate, parameters=PARAMETERS, row_count=group.block_row_count)
-    next_centers = recorder.run_attempt(networks[1], bind_operation(build_update, totals, centers))
-    for shares in (labels, totals, next_centers):
-        recorder.record_shares(shares)
-    return networks
+    runner = create_task_runner(recorder, group, faults)
+    rows, centers = runner.store_shares(rows), runner.store_shares(centers)
+    outputs = runner.run_pass((rows,), centers)
+    outputs |= runner.run_update(outputs["totals"], centers, None, group.block_row_count)
+    for name in outputs.values():
+        recorder.record_shares(runner.objects[name])
+    return runner.networks
 
 
 def create_iteration_scenario(group, coalition):

@@ -20,14 +20,15 @@ PLAN = Plan(
     pass_index=0,
     group_index=0,
     fence=1,
+    surplus_count=0,
     workers=(7, 5, 6),
     incarnations=(b"a" * 8, b"b" * 8, b"c" * 8),
-    task=RepairTask(False, {}, ()),
+    task=RepairTask(False, {}, (), 0),
 )
 
 
 def format_tag(step_index=0, hop=0):
-    return Step(bytes(DIGEST_BYTES) + step_index.to_bytes(4), "").get_tag(hop)
+    return Step(step_index, bytes(DIGEST_BYTES) + step_index.to_bytes(4), "").get_tag(hop)
 
 
 def change_incarnation(plan, position, number):

@@ -1,0 +1,146 @@
+"""Rank tests of the linear steps at n = 150, T = S = 15 and E = 2. Each execution is also its own negative control."""
+
+from functools import partial
+
+import numpy as np
+import pytest
+
+from coded_kmeans.coding.conversion_code import get_conversion_code
+from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
+from coded_kmeans.coding.lagrange import get_code
+from coded_kmeans.coding.rmfe import EMBED
+from coded_kmeans.fields.binary import BINARY_FIELD
+from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.mpc.conversion.pivot_agreement import PivotAssignment, PivotReport, Roles
+from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
+from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
+from coded_kmeans.mpc.primitives.repair import repair_shares
+from coded_kmeans.mpc.primitives.reshare import transfer
+from coded_kmeans.mpc.primitives.stripes import FROM_KINGS, TO_KINGS
+from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.mpc.runtime.pads import ExtractedPadPool
+from tests.support.column_audit import INPUT_COLUMN_COUNT, ColumnAudit
+from tests.support.protocol import Input, bind_coroutine, bind_function
+from tests.support.scenarios import reshare_product
+from tests.support.sharing import FIELDS, sample_elements
+
+GROUP = GroupParameters(150, 15, 15, 2)
+COALITION = (3, 14, 15, 22, 31, 47, 64, 77, 96, 110, 127, 128, 134, 135, 149)
+"""Two anchors of each hop of a reshare, other agreed dealers, and two workers that are no agreed dealers."""
+OTHER_WORKER = 140
+SPARE_COLUMN_COUNT = 3 * INPUT_COLUMN_COUNT
+"""Beyond the dimension of the randomness: a margin, the columns that confirm its span, and the inputs."""
+parametrize_fields = pytest.mark.parametrize("field", FIELDS, ids=lambda field: field.name)
+
+
+def check_threshold(audit, hop, colluders=COALITION, other_worker=OTHER_WORKER):
+    """One more worker learns from `hop`, but not if the last colluder, which has no other role, leaves for it."""
+    assert len(colluders) == GROUP.privacy_threshold
+    assert audit.measure_leak((*colluders[:-1], other_worker), hop) == 0
+    assert audit.measure_leak((*colluders, other_worker), hop) > 0
+
+
+def create_striped_inputs(audit):
+    """Return an Input `u(worker) * w[stripe]`, where `w[stripe]` are the high coefficients of a second polynomial."""
+    across_workers, across_kings = audit.directions = [audit.create_polynomial(GROUP.product_degree) for _ in range(2)]
+    points = tuple(range(GROUP.product_degree + 1))
+    stripes = audit.field.matmul(get_code(audit.field, GROUP).get_stripe_decoder(points), across_kings[points, None])
+    factors = np.unpackbits(stripes, axis=1) if audit.field is BINARY_FIELD else stripes
+    return Input(audit.create_inputs(across_workers, factors[:, None]), GROUP.product_degree)
+
+
+@parametrize_fields
+def test_reshare(field):
+    column_size = 8 // field.dtype.itemsize
+    audit = ColumnAudit(field, GROUP, COALITION, 4 * 13 * column_size + SPARE_COLUMN_COUNT, column_size)
+    audit.run(bind_function(reshare_product, create_striped_inputs(audit)))
+    for hop in (TO_KINGS, FROM_KINGS):
+        assert len(audit.list_messages(COALITION, hop)) == 13 * 135
+        check_threshold(audit, hop)
+    assert audit.measure_leak() == 0
+
+
+def test_transfer():
+    receivers = tuple(GROUP.size + position for position in (0, 1, *range(20, 150, 10)))
+    audit = ColumnAudit(PRIME_FIELD, GROUP, COALITION + receivers, 4 * 15 + SPARE_COLUMN_COUNT, group_count=2)
+    audit.run(bind_function(transfer, create_striped_inputs(audit)))
+    assert audit.measure_leak() == 0
+    check_threshold(audit, TO_KINGS)
+    check_threshold(audit, FROM_KINGS, receivers, GROUP.size + 75)
+
+
+def choose_line(audit, degree):
+    """Deal the multiples of one polynomial by all elements of the field, and return it."""
+    polynomial = audit.create_polynomial(degree)
+    audit.directions = [audit.field.multiply(polynomial, 1 << bit) for bit in range(8 // audit.field.dtype.itemsize)]
+    return polynomial
+
+
+@parametrize_fields
+def test_repair(field):
+    targets = (*COALITION[:5], *range(50, 60))
+    audit = ColumnAudit(field, GROUP, COALITION, 16 * 8 // field.dtype.itemsize + SPARE_COLUMN_COUNT)
+    factors = sample_elements(field, audit.generator, GROUP.stripe_count, INPUT_COLUMN_COUNT, 1)
+    shares = audit.create_inputs(choose_line(audit, GROUP.degree), factors)
+    remaining = [None if position in targets else share for position, share in enumerate(shares)]
+    audit.run(bind_function(partial(repair_shares, targets=targets), remaining))
+    assert audit.measure_leak() == 0
+    check_threshold(audit, TO_KINGS)
+
+
+@parametrize_fields
+@pytest.mark.parametrize(("dealer_count", "is_leak"), [(15, False), (18, True)], ids=["T", "T+E+1"])
+def test_extracted_pads_of_one_dealt_column_are_independent(field, dealer_count, is_leak):
+    """They serve different columns of a transfer or repair, which its own test takes to be independent."""
+    coalition = tuple(range(0, GROUP.quorum, 7))[:dealer_count]
+    width_factor = (GROUP.stripe_count * 8 // field.dtype.itemsize + SPARE_COLUMN_COUNT) // 15 + 1
+    audit = ColumnAudit(field, GROUP, coalition, 15 * width_factor)
+    factors = sample_elements(field, audit.generator, GROUP.stripe_count, INPUT_COLUMN_COUNT, 1)
+    shares = audit.create_inputs(choose_line(audit, GROUP.degree), factors)
+
+    def reserve_pads(program):
+        return [program.deal.reserve_pads(ExtractedPadPool, field, GROUP.degree, GROUP.stripe_count * width_factor)]
+
+    async def publish_masked_shares(session, step, take_pads):
+        if session.position in (1, OTHER_WORKER):
+            session.send(
+                step, 0, [(0, field.add(shares[session.position].ravel(), np.concatenate(take_pads().shares)))]
+            )
+
+    audit.run(bind_coroutine(publish_masked_shares, reserve_pads))
+    assert (audit.measure_leak((0,)) > 0) == is_leak
+
+
+def predict_pivot_assignment(code):
+    """Return the assignment if all workers reach the conversion in the order of their positions."""
+    report = PivotReport(0, Roles(code.instance_count, len(code.pivots), len(code.free_coordinates)), ())
+    agreement = report.create_agreement(GROUP, range(GROUP.quorum))
+    for position in range(GROUP.size):
+        agreement.record_report(position, report)
+    return agreement.decide(0, build_mask(range(GROUP.size)))
+
+
+@parametrize_fields
+def test_opening_of_a_conversion(field):
+    """The colluders own 15 of the 16 coordinates that add up to one value, the worst case for the code."""
+    code = get_conversion_code(GROUP, field is PRIME_FIELD)
+    pivot_owners = predict_pivot_assignment(code).owners
+    owners = dict(zip(code.free_coordinates, range(GROUP.quorum), strict=False))
+    owners |= dict(zip(code.pivots, pivot_owners, strict=False))
+    row = code.generator[code.generator[:, code.pivots].sum(axis=1).argmax()]
+    *coalition, other_worker = (owners[index] for index in owners if row[index])
+    audit = ColumnAudit(field, GROUP, coalition, 2 * 16 + SPARE_COLUMN_COUNT)
+    factors = audit.sample_factors(len(pivot_owners), INPUT_COLUMN_COUNT, 1)
+    if field is PRIME_FIELD:
+        shares = audit.create_inputs(choose_line(audit, GROUP.product_degree), factors)
+        inputs = Input(shares.reshape(GROUP.size, -1, LANE_COUNT), GROUP.product_degree)
+        convert = partial(convert_to_binary, bit_count=1, code=code)
+    else:
+        audit.secret_direction = sample_elements(field, audit.generator, GROUP.slot_count)
+        inputs = audit.create_inputs(audit.create_polynomial(GROUP.degree, EMBED[audit.secret_direction]), factors)
+        convert = convert_to_prime
+    audit.network.should_suspend = lambda message: message.conversion_count > 0
+    audit.run(bind_function(convert, inputs))
+    assert [each.owners for each in audit.network.decisions if isinstance(each, PivotAssignment)] == [pivot_owners]
+    assert audit.measure_leak() == 0
+    check_threshold(audit, 0, coalition, other_worker)
