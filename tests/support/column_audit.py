@@ -80,7 +80,8 @@ class ColumnAudit:
             shares, create_seed = self._choose_shares(deal_round.session.position, part, secrets), channel.create_seed
 
             def record_seed(receiver, tag):
-                assert (seed := create_seed(receiver, tag)) not in self._streams
+                seed = create_seed(receiver, tag)
+                assert seed not in self._streams
                 self._streams[seed] = shares[receiver].view(np.uint8)
                 return seed
 
