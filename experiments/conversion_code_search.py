@@ -203,7 +203,9 @@ class NetworkCode(ConversionCode):
         self.free_coordinates = [index for index in range(self.length) if index not in self.pivots]
         self.instance_count = min(group.quorum // len(self.free_coordinates), MAXIMUM_INSTANCE_COUNT)
 
-    def apply(self, coordinates: Sequence[Term], add: Callable[[Term, Term], Term]) -> list[Term]:
+    def apply(
+        self, coordinates: Sequence[Term], add: Callable[[Term, Term], Term], rotate: object = None
+    ) -> list[Term]:
         return self._network.apply(coordinates, add)
 
 

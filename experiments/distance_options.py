@@ -10,14 +10,14 @@ from functools import partial
 
 import numpy as np
 
-from coded_kmeans.circuits.library import build_argmin_circuit
+from coded_kmeans.circuits.tournament import build_argmin_circuit, plan_tournament
 from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import RandomStream
-from coded_kmeans.lloyd.assignment import sum_clusters
-from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
+from coded_kmeans.lloyd.sums import sum_clusters
+from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit, get_depth_price
 from coded_kmeans.mpc.primitives.reshare import reshare
 from coded_kmeans.mpc.runtime.program import Program
 from experiments.consortium import (
@@ -38,7 +38,8 @@ TIMED_COLUMN_COUNT = 4096
 
 def _add_argmin(program: Program, bit_count: int) -> None:
     scores = declare_input(program, CLUSTER_COUNT, bit_count, BLOCK_COUNT, field=BINARY_FIELD)
-    evaluate_circuit(build_argmin_circuit(CLUSTER_COUNT, bit_count), scores)
+    rounds = plan_tournament(CLUSTER_COUNT, bit_count, get_depth_price(GROUP, BLOCK_COUNT))
+    evaluate_circuit(build_argmin_circuit(CLUSTER_COUNT, bit_count, rounds), scores)
 
 
 def _add_reshare(program: Program, count: int) -> None:

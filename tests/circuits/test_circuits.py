@@ -8,8 +8,9 @@ from hypothesis import given, settings, strategies
 
 from coded_kmeans.circuits.arithmetic import compare_words, subtract_words
 from coded_kmeans.circuits.builder import FIRST_INPUT, ONE, ZERO, CircuitBuilder
-from coded_kmeans.circuits.library import build_argmin_circuit, build_conversion_circuit, build_division_circuit
+from coded_kmeans.circuits.library import build_conversion_circuit, build_division_circuit
 from coded_kmeans.circuits.schedule import compile_circuit
+from coded_kmeans.circuits.tournament import build_argmin_circuit, plan_tournament
 from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.fields.binary import BINARY_FIELD
@@ -60,9 +61,10 @@ def test_comparison_and_subtraction_of_words_that_differ_at_every_pair_of_positi
 
 
 def check_argmin(scores, score_bits):
-    circuit = build_argmin_circuit(len(scores), score_bits)
-    (labels,) = evaluate_circuit(circuit, scores, score_bits, (len(scores) - 1).bit_length())
-    np.testing.assert_array_equal(labels, np.argmin(scores, axis=0))
+    for depth_price in (0, 32, 2**20):
+        circuit = build_argmin_circuit(len(scores), score_bits, plan_tournament(len(scores), score_bits, depth_price))
+        (labels,) = evaluate_circuit(circuit, scores, score_bits, (len(scores) - 1).bit_length())
+        np.testing.assert_array_equal(labels, np.argmin(scores, axis=0))
 
 
 @pytest.mark.parametrize("score_count", range(2, 8))

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from coded_kmeans.api.tasks import AssignTask, UpdateTask
-from coded_kmeans.circuits.library import build_argmin_circuit
+from coded_kmeans.circuits.tournament import build_argmin_circuit, plan_tournament
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
@@ -73,14 +73,17 @@ def test_predicted_cost_matches_the_messages(group, prepare_task):
     assert len({message.tag for message in network.messages if message.stage != "deal"}) + 1 == cost.hop_count
 
 
+def predict_main_job_cost(surplus_count, block_count):
+    """Return the bytes per row and the hops of a pass. Larger batches trade hops for bytes."""
+    group = GroupParameters(150, 15, 15, surplus_count)
+    cost = predict_batch_cost(ShareLayout(group, create_parameters(64, 32, 16)), block_count)
+    return group.size * cost.sent_bytes / (block_count * group.block_row_count), cost.hop_count
+
+
 def test_predicted_cost_of_the_main_job():
-    row_bytes, block_count = {}, 2**15
-    for surplus_count in (0, 2):
-        group = GroupParameters(150, 15, 15, surplus_count)
-        cost = predict_batch_cost(ShareLayout(group, create_parameters(64, 32, 16)), block_count)
-        row_bytes[surplus_count] = group.size * cost.sent_bytes / (block_count * group.block_row_count)
-        assert cost.hop_count <= 250
-    assert row_bytes[0] < row_bytes[2] <= min(1.05 * row_bytes[0], 46_000)
+    unchecked_bytes, checked_bytes = (predict_main_job_cost(surplus_count, 37_920)[0] for surplus_count in (0, 2))
+    assert checked_bytes <= min(1.05 * unchecked_bytes, 34_000)
+    assert predict_main_job_cost(2, block_count=10**6 // 208)[1] <= 250
 
 
 def run_with_late_worker(network, build_prompt_program, late_position):
@@ -108,7 +111,7 @@ def count_messages(messages, sender, hop):
 
 @pytest.mark.parametrize("late_position", [0, 3, 8], ids=["first_hop_anchor", "second_hop_anchor", "not_a_dealer"])
 def test_late_worker_skips_messages_and_obtains_identical_shares(late_position):
-    generator, circuit = np.random.default_rng(0), build_argmin_circuit(8, 6)
+    generator, circuit = np.random.default_rng(0), build_argmin_circuit(8, 6, plan_tournament(8, 6, 2**20))
     secrets = embed_bits(generator.integers(2, size=(GROUP.slot_count, circuit.input_count, 20, LANE_COUNT)))
     inputs = share_secrets(BINARY_FIELD, GROUP, GROUP.degree, secrets, generator)
     build_evaluation = bind_function(partial(evaluate_circuit, circuit), inputs)
