@@ -148,6 +148,8 @@ class WorkerAttempt:
             self._kernel_count -= 1
 
     async def read_object(self, name: str, is_required: bool) -> Payload | None:
+        if self.session.position in self.plan.ignored_senders:
+            return None
         return await (self._store.wait_and_read if is_required else self._store.read)(name)
 
     async def _store_output(self, name: str, output: Output) -> None:

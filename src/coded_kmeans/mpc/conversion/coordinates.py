@@ -34,7 +34,7 @@ SOURCE_PART, TARGET_PART = 0, 1
 
 @dataclass(frozen=True)
 class Direction:
-    """What distinguishes the two conversions. A unit is one GF(2**8) polynomial's worth of values."""
+    """What distinguishes the conversions. A unit becomes `target_unit_size` polynomials of the target field."""
 
     source_degree: int
     """Of the free coordinates. Owners see whole polynomials, so it must not be below the values' degree (leak)."""
@@ -101,13 +101,8 @@ class _CoordinateExchange:
         return self._direction.translate(secrets.reshape(len(secrets), -1, self._source_size)).reshape(len(secrets), -1)
 
     def _deal_translation(self, deal_round: DealRound, secrets: Array, verify_source: Callable[[], None]) -> Dealing:
-        """Return a verified target dealing of the coordinates in secrets[slot, :], which `verify_source` checks."""
-        dealing = deal_round.deal(
-            self._get_target_part(secrets.shape[1] // self._source_size), self._translate(secrets)
-        )
-        verify_source()  # Only now, so that it also covers a corruption of `secrets` just before their translation.
-        deal_round.verify(dealing, self._translate(secrets))
-        return dealing
+        part = self._get_target_part(secrets.shape[1] // self._source_size)
+        return deal_round.deal_translation(part, secrets, self._translate, verify_source)
 
     def _generate_free_coordinate(self, deal_round: DealRound) -> list[Dealing]:
         if sample_secrets := self._direction.sample_secrets:
@@ -211,5 +206,6 @@ def exchange_coordinates(values: Sharing, code: ConversionCode, direction: Direc
     """Return degree-D coordinates[coordinate, instance, :] in the target field, for values[unit, :].
 
     In the source field, `code` maps them to the values, arranged as (row, instance, :) and padded with zeros.
+    `code` must have a distance above T over that field (leak), and `values` at most the direction's source degree.
     """
     return _CoordinateExchange(values, code, direction).coordinates

@@ -14,7 +14,7 @@ from typing import ClassVar
 import msgspec
 
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.mpc.runtime.arbiter import Holdings
+from coded_kmeans.mpc.runtime.arbiter import ReceiptTable
 from coded_kmeans.mpc.runtime.messages import Decision, Report, build_mask, decode_mask, iterate_mask
 
 NO_OWNER = -1
@@ -38,7 +38,7 @@ class PivotReport(Report, frozen=True):
 
     roles: Roles
     owners: tuple[bytes, ...]
-    """For each round, the mask of the pivot owners whose deal the worker holds."""
+    """For each round, the bitmask of the pivot owners whose deal the worker holds."""
 
     def create_agreement(self, group: GroupParameters, dealers: Sequence[int]) -> "PivotAgreement":
         return PivotAgreement(group, self.step, self.roles, dealers)
@@ -60,14 +60,14 @@ class PivotDecision(Decision, frozen=True):
 
 
 class PivotAgreement:
-    """Implements `Agreement`."""
+    """The `Agreement` of one conversion. `dealers` are those of the deal, who own the free coordinates."""
 
     def __init__(self, group: GroupParameters, step: int, roles: Roles, dealers: Sequence[int]) -> None:
         self._group, self._step, self._row_count = group, step, roles.pivot_count
         instances = range(roles.instance_count)
         self._role_holders = [build_mask(roles.get_free_owners(dealers, instance)) for instance in instances]
         self._reported: dict[int, list[int]] = {}  # Ordered by the time of the latest report.
-        self._holdings = Holdings[tuple[int, int]](group.quorum)
+        self._receipts = ReceiptTable[tuple[int, int]](group.quorum)
         self._candidates: list[list[tuple[int, int]]] = [[] for _ in range(roles.instance_count * roles.pivot_count)]
         self._round_count = 0
         self._assigned_at = 0.0
@@ -77,7 +77,7 @@ class PivotAgreement:
         previous, owners = self._reported.pop(position, []), [decode_mask(mask) for mask in report.owners]
         for round_index, mask in enumerate(owners):
             for owner in iterate_mask(mask & ~previous[round_index] if round_index < len(previous) else mask):
-                self._holdings.masks[round_index, owner] |= 1 << position
+                self._receipts.masks[round_index, owner] |= 1 << position
         self._reported[position] = owners
 
     def list_eligible_workers(self, instance: int, round_index: int, workers: list[int]) -> list[int]:
@@ -115,17 +115,17 @@ class PivotAgreement:
         if not self._round_count:
             return self._assign_pivots(range(len(self._candidates)), workers, now, responsive)
         best = [
-            max(candidates, key=lambda deal: (self._holdings.count_holders(deal, responsive), deal))
+            max(candidates, key=lambda deal: (self._receipts.count_holders(deal, responsive), deal))
             for candidates in self._candidates
         ]
-        held = set(self._holdings.select_common(dict.fromkeys(best), responsive))
+        held = set(self._receipts.select_common(dict.fromkeys(best), responsive))
         failed = [pivot for pivot, deal in enumerate(best) if deal not in held]
         if not failed:
             return PivotDecision(self._step, tuple(round_index for round_index, _ in best))
         missing_owners = {best[pivot][1] for pivot in failed}
         if len(missing_owners) > self._group.fault_threshold:
             return None
-        if self._reassign_at is None:  # Allow the last owners as long again as the others took.
+        if self._reassign_at is None:  # The timeout is twice the time that the other owners took.
             self._reassign_at = now + max(now - self._assigned_at, MINIMUM_REASSIGNMENT_SECONDS)
         if now < self._reassign_at:
             return None

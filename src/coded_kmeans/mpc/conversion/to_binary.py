@@ -44,11 +44,14 @@ def compute_offsets(code: ConversionCode, bit_count: int) -> Array:
 
 
 def convert_to_binary(values: Sharing, bit_count: int, code: ConversionCode | None = None) -> Sharing:
-    """Return degree-D bits[bit, unit], least significant first, of F_p values[unit, lane] of any degree.
+    """Return degree-D bits[bit, unit], lowest first, of F_p values[unit, lane] of at most the product degree.
 
-    The result is exact for values below `2**bit_count - 1`. The conversion is private for all values.
+    The result is exact for values below `2**bit_count - 1`. The conversion is private for all values, if `code` has
+    a distance above T over F_p (leak). By default `choose_code` picks it.
     """
     program, group = values.program, values.program.group
+    if bit_count + group.guard_bits > PRIME_BITS:
+        raise ValueError(f"bit_count {bit_count} and {group.guard_bits} guard bits exceed the {PRIME_BITS}-bit field")
     code = code or choose_code(group, len(values), bit_count)
     word_bits, scale = bit_count + group.guard_bits, 1 << PRIME_BITS - bit_count
     offsets = compute_offsets(code, bit_count)

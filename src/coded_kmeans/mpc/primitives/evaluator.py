@@ -55,6 +55,7 @@ def evaluate_circuit(circuit: Circuit, inputs: Sharing) -> Sharing:
     """Return outputs[wire, unit] of `circuit` on every lane and slot of inputs[..., unit]. Both have degree D.
 
     The leading axes of `inputs`, in C order, are the input wires. Every slot must be an embedding of four bits.
+    Workers see only reshares. An output is an XOR of inputs and reshared wires, and so is not a fresh sharing.
     """
     program, width = inputs.program, inputs.shape[-1]
     degree, checksums = program.group.degree, np.zeros(circuit.row_count, np.uint64)

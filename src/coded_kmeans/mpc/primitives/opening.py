@@ -1,4 +1,4 @@
-"""Openings: the only operations after which workers know a value.
+"""Openings: the only operations after which workers know a value that is not masked by randomness.
 
 A test of many polynomials first compresses them to a few random linear combinations. What is then opened is either
 public anyway, or has its own mask (leak).
@@ -19,7 +19,10 @@ from coded_kmeans.mpc.runtime.program import Sharing, concatenate, pad_rows
 from coded_kmeans.mpc.runtime.session import Session, Step
 
 COMPRESSED_BYTES = 8
-"""One F_p element or eight of GF(2**8). A nonzero array compresses to zero with probability at most 2**-56."""
+"""One F_p element or eight of GF(2**8). A nonzero array compresses to zero with probability at most 2**-56.
+
+The challenge follows from the plan, so the array must have been fixed before the attempt was planned.
+"""
 COMPRESSION_ROW_COUNT = 64
 
 
@@ -31,7 +34,8 @@ def count_combinations(field: Field) -> int:
 def compress(values: Sharing) -> Sharing:
     """Return combinations[index] of all polynomials of `values`, with public random coefficients and the same degree.
 
-    A coefficient is the product of one for its row and one for its column, which keeps the challenge small.
+    A coefficient is the product of one for its row and one for its column, which keeps the challenge small. The
+    combinations depend on the data, so they must be masked before they are opened.
     """
     program, field, count = values.program, values.field, count_combinations(values.field)
     rows = pad_rows(values, max(-(-values.size // COMPRESSION_ROW_COUNT), 1), row_count=1)
@@ -74,7 +78,7 @@ def open_and_compare(values: Sharing, expected: int, create_error: Callable[[], 
 
 
 def require_zero(arrays: Sequence[Sharing], create_error: Callable[[], Exception]) -> None:
-    """Raise `create_error()` unless all slots of `arrays`, which have one field and any degree, are zero.
+    """Raise `create_error()` unless all slots of `arrays`, which have one field, are zero.
 
     Only that verdict is revealed. Each slot of their combinations is multiplied by its own secret random matrix (leak),
     and the slots are added, so the opened elements are either zero or uniform. A wrong verdict has probability 2**-55.
@@ -87,16 +91,16 @@ def require_zero(arrays: Sequence[Sharing], create_error: Callable[[], Exception
 
 
 def sample_check_masks(values: Sharing) -> Sharing:
-    """Return masks for one call of `verify_shares` in the field of `values`."""
+    """Return uniform degree-D masks[index] in the field of `values`, for one call of `verify_shares`."""
     return sample_polynomials(values.program, values.field, count_combinations(values.field))
 
 
 def verify_shares(arrays: Sequence[Sharing], masks: Sharing | None = None, answer_count: int = 0) -> None:
-    """Raise ProtocolError on each worker whose shares of the degree-D `arrays` do not agree with the others'.
+    """Raise ProtocolError on a worker whose shares of the degree-D `arrays`, or whose answers, are inconsistent.
 
     The group opens combinations of the polynomials plus `masks`, which are uniform polynomials of degree D that serve
     nothing else (leak). Each worker compares its own shares of those with the first `D + 1 + E` answers, or with
-    `answer_count`. With Q, any two workers that pass have shares of the same polynomials, whoever encoded them.
+    `answer_count`. If that is Q, any two workers that pass have shares of the same polynomials, whoever encoded them.
     """
     field, degree = arrays[0].field, arrays[0].program.group.degree
     if masks is not None and (masks.degree, masks.shape) != (degree, (count_combinations(field),)):

@@ -16,6 +16,7 @@ from coded_kmeans.mpc.runtime.session import Session, Step
 def repair_shares(values: Sharing, targets: Points, pool_type: type[PadPool] = ExtractedPadPool) -> Sharing:
     """Return the same polynomials as the degree-D `values`, with shares also at the positions `targets`.
 
+    At least `D + 1 + E` workers must hold shares of `values`. A target may be a colluder: it learns its own shares.
     Kings see whole polynomials, so the pads must be uniform over all polynomials of degree D (leak).
     """
     exchange = StripeExchange(values, values.program.group.degree, pool_type, bit_transposed=False)

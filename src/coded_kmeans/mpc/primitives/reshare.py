@@ -82,7 +82,7 @@ class _DegreeReduction:
 
 
 def reshare(values: Sharing, slot_map: SlotMap = _keep_slots, pool_type: type[PadPool] = SelfDealtPadPool) -> Sharing:
-    """Return a fresh degree-D sharing of `slot_map` of the slots of `values`, which may have any shape and degree."""
+    """Return a fresh degree-D sharing of `slot_map` of the slots of `values`, in the same shape."""
     slots = range(values.program.group.slot_count)
     return _DegreeReduction(values, slot_map, [slots], pool_type, is_transfer=False).outputs[0]
 
@@ -98,15 +98,15 @@ def reshare_in_parts(
 
 
 def reshare_slot_sum(values: Sharing) -> Sharing:
-    """Return a fresh degree-D sharing that holds, in every slot, the sum of the slots of `values`."""
+    """Return a fresh degree-D sharing of the same shape that holds, in every slot, the sum of the slots of `values`."""
     return reshare(values, functools.partial(_add_slots, values.field))
 
 
 def transfer(values: Sharing, pool_type: type[PadPool] = ExtractedPadPool) -> Sharing:
-    """Return a fresh degree-D sharing of `values` in the receiving group. T workers of each group may collude.
+    """Return a fresh degree-D sharing of `values`, in the same shape, that only the receiving group holds.
 
-    Self-dealt pads would tell the sending group T shares of the receiving one, and so would pads that serve a second
-    receiving group (leak).
+    T workers of each group may collude. Self-dealt pads would tell the sending group T shares of the receiving one,
+    and so would pads that are also used for a second receiving group (leak).
     """
     slots = range(values.program.group.slot_count)
     return _DegreeReduction(values, _keep_slots, [slots], pool_type, is_transfer=True).outputs[0]

@@ -40,9 +40,9 @@ class StripeExchange:
         return self._values.program.deal.reserve_pads(self._pool_type, self.code.field, self.degree, self.width)
 
     async def send_to_kings(self, session: Session, step: Step, pads: Pads, shares: Array) -> None:
-        """Send each king its combination of this worker's `shares` and pads.
+        """Send each king `width` combinations of the stripes of this worker's `shares` and of its pads.
 
-        A king that has answered needs nothing more, so a worker that is catching up sends very little.
+        A king that has answered needs nothing more, so a worker that is behind sends very little.
         """
         answered = session.inboxes[step.get_tag(FROM_KINGS)].messages
         kings = {king: row for row, king in enumerate(pads.receivers) if king not in answered}
@@ -55,7 +55,7 @@ class StripeExchange:
         session.send(step, TO_KINGS, zip(kings, await self.compute(session, encode_stripes), strict=True))
 
     async def receive_as_king(self, session: Session, step: Step, pads: Pads) -> Codeword:
-        """Return shares of this king's uniform polynomials. An anchor has dealt them itself."""
+        """Return shares of this king's `width` uniform polynomials. An anchor has dealt them itself."""
         if pads.own_inbox:
             return Codeword(self.code, self.degree, pads.own_inbox, step.stage)
         return await receive_codeword(session, step, TO_KINGS, self.code, self.degree)

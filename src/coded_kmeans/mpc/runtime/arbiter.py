@@ -26,7 +26,7 @@ from coded_kmeans.mpc.runtime.messages import (
 Item = TypeVar("Item", bound=Hashable)
 
 
-class Holdings(Generic[Item]):
+class ReceiptTable(Generic[Item]):
     """Which workers hold each dealt item."""
 
     def __init__(self, quorum: int) -> None:
@@ -34,7 +34,7 @@ class Holdings(Generic[Item]):
         self._quorum = quorum
 
     def count_holders(self, item: Item, responsive: int) -> int:
-        """Return how many positions in the mask `responsive` hold `item`."""
+        """Return how many positions in the bitmask `responsive` hold `item`."""
         return (self.masks[item] & responsive).bit_count()
 
     def select_common(self, items: Iterable[Item], responsive: int) -> list[Item]:
@@ -53,7 +53,7 @@ class Arbiter:
     def __init__(self, group: GroupParameters) -> None:
         self._group = group
         self._received_deals = [0] * group.size
-        self._deals = Holdings[int](group.quorum)
+        self._deals = ReceiptTable[int](group.quorum)
         self._dealers: tuple[int, ...] = ()
         self._agreements: dict[int, Agreement] = {}
         self._decided_steps: set[int] = set()
@@ -73,7 +73,7 @@ class Arbiter:
         self._agreements[report.step].record_report(position, report)
 
     def decide(self, now: float, responsive: int) -> list[Decision]:
-        """Return the new decisions. Only the positions in the mask `responsive` count towards a quorum."""
+        """Return the new decisions. Only the positions in the bitmask `responsive` count towards a quorum."""
         decisions: list[Decision] = []
         if not self._dealers:
             dealers = self._deals.select_common(range(self._group.size), responsive)[: self._group.quorum]
@@ -88,7 +88,7 @@ class Arbiter:
         return decisions
 
     def find_failing_links(self, responsive: int) -> list[tuple[int, int]]:
-        """Return the (sender, receiver) positions whose missing messages hold up the deal."""
+        """Return the (sender, receiver) positions whose missing messages block the deal."""
         if self._dealers:
             return []
         return [

@@ -2,7 +2,8 @@
 
 The answers in one inbox are values of polynomials of a known degree. A decoder waits for `degree + 1 + E` of them, and
 computes the syndromes as further rows of the matrix product that decodes them. With E = 2 it detects any two wrong
-answers. It never corrects, because half of all double errors look like a single one.
+answers. More, as from a faulty dealer, pass one receiver with probability 2**-16 in GF(2**8) and 2**-122 in F_p; the
+receivers have different quorums. A decoder never corrects, because half of all double errors look like a single one.
 
 A group with E < 2 also checks answers that arrive while its next PENDING_CHECK_COUNT inboxes are decoded.
 """
@@ -37,7 +38,10 @@ class Codeword:
         return tuple(position % self.code.group.size for position in self.answers)
 
     def decode(self, get_decoder: Callable[[Points], Array]) -> Array:
-        """Return `get_decoder(points) @ answers` for `degree + 1` of the answers, if all answers are consistent."""
+        """Return result[row, column]: `get_decoder(points) @ answers` for the first `degree + 1` answers.
+
+        If any answer is inconsistent, raise ProtocolError with the position that the syndromes point at.
+        """
         points, field = self.points, self.code.field
         decoder = get_decoder(points[: self.degree + 1])
         checks = self.code.get_parity_checks(points, len(points) - self.degree - 1)

@@ -37,7 +37,7 @@ class Deal:
         return self._pools[key].reserve(width)
 
     def reserve_contribution(self, generate: Generator, parts: list[Part]) -> Contribution:
-        """Have every worker deal `parts` by calling `generate`."""
+        """Have every worker deal `parts` by `generate`, which must verify them. Only Q agreed deals are kept."""
         self._contributions.append(Contribution(generate, parts))
         return self._contributions[-1]
 

@@ -2,8 +2,8 @@
 
 A dealer may choose `degree + 1` shares of a uniform polynomial, and T shares of a sharing of secrets. Those receivers
 get a 32-byte seed, and the others get their shares. A seed is derived from the message's tag and a key that dealer and
-receiver exchanged earlier, so it serves one receiver and one purpose (leak). The dealer sends it all the same, as its
-sign of life. A receiver that was paused can derive it without the dealer, who may be paused by then.
+receiver exchanged earlier, so it serves one receiver and one purpose (leak). The dealer sends it all the same, so that
+the receiver can report the deal. A receiver that was paused can derive it without the dealer, who may be paused too.
 
 No receiver can check a dealing by itself, so the dealer does, before it sends.
 """
@@ -22,7 +22,7 @@ from coded_kmeans.mpc.runtime.cost import Hop
 from coded_kmeans.mpc.runtime.session import Payload, Session, Step
 
 SELF_CHECK_COUNTS = {"prime": 2, "binary": 5}
-"""Syndromes per column in a worker's check of its own work. Random errors pass with probability at most 2**-40."""
+"""The most syndromes per column in a worker's check of its own work. Random errors pass that many with 2**-40."""
 
 
 class Part(NamedTuple):
@@ -50,7 +50,7 @@ class Part(NamedTuple):
 
 
 class ShareReader:
-    """Hands out the shares in a dealer's message, each once. A seed is expanded only as far as it is read."""
+    """Returns the shares in a dealer's message, each once. A seed is expanded only as far as it is read."""
 
     def __init__(self, part: Part, message: Payload, is_seed: bool) -> None:
         self._field, self._remaining_count = part.field, part.element_count
@@ -100,6 +100,8 @@ class DealRound:
 
     def __init__(self, session: Session, step: Step, late_positions: Points, first_hop: int = 0) -> None:
         """At most T `late_positions` get a seed from every dealer. The other seeds go to the dealer's successors."""
+        if len(late_positions) > session.group.privacy_threshold:
+            raise ValueError(f"late_positions has {len(late_positions)} entries, expected at most T")
         self.session, self._step, self._late_positions = session, step, late_positions
         self._ring = [position for position in range(session.group.size) if position not in late_positions]
         self._next_hop = first_hop
@@ -134,6 +136,19 @@ class DealRound:
         """Raise ProtocolError unless the messages give polynomials of the right degree, with secrets[slot, column]."""
         code = get_code(dealing.part.field, self.session.group)
         verify_polynomials(self.session, code, dealing.part.degree, dealing.read_shares(code.worker_points), secrets)
+
+    def deal_translation(
+        self, part: Part, secrets: Array, translate: Callable[[Array], Array], verify_secrets: Callable[[], None]
+    ) -> Dealing:
+        """Return a verified dealing of `translate(secrets)`, for secrets that this worker holds in another form too.
+
+        No syndrome can catch a consistent sharing of a wrong value. So `verify_secrets` compares `secrets` with that
+        other form after their translation, and a second translation is compared with the outgoing messages.
+        """
+        dealing = self.deal(part, translate(secrets))
+        verify_secrets()
+        self.verify(dealing, translate(secrets))
+        return dealing
 
     async def receive_shares(self, hop: int, parts: dict[int, Part]) -> dict[int, ShareReader]:
         """Return this worker's shares from the agreed dealers, which are the keys of `parts`."""

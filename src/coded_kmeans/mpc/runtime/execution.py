@@ -1,10 +1,10 @@
-"""One worker's execution of a program: the deal, and then each operation in turn. Dead shares are freed at once.
+"""One worker's execution of a program: the deal, then each operation in turn. Shares are freed after their last use.
 
 Receivers' syndromes protect the result from a wrong share, but not privacy from a wrong factor: an error `e` in one
 factor puts `e` times this worker's share of the other into a syndrome (leak). So every product is computed twice, and
 its factors must still have the checksums that they had when they were made. The same holds for every local function
 on the way to a factor, back to the disk or to the last message, and for the results. Boolean circuits have checksums of
-their own, and are not repeated.
+their own, and are not repeated. A worker whose error escapes this, as in the decoding of a message, counts towards T.
 """
 
 import functools

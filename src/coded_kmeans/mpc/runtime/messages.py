@@ -3,7 +3,7 @@
 An operation that needs all workers to make the same choice defines a `Report`, a `Decision` and an `Agreement`, and
 lists the first two in mpc/agreements.py. The runtime knows only these base classes, and the agreement on the deal.
 
-A mask is a set of positions: an integer in memory, and little-endian bytes in a message.
+A bitmask is a set of positions: an integer in memory, and little-endian bytes in a message.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
@@ -28,10 +28,10 @@ class Agreement(Protocol):
     """The arbiter's state for one step."""
 
     def record_report(self, position: int, report: Any) -> None:
-        """Take note of a report of the type that created this agreement."""
+        """Record a report of the type that created this agreement."""
 
     def decide(self, now: float, responsive: int) -> Decision | None:
-        """Return the next decision, if there is one. Only the positions in the mask `responsive` count."""
+        """Return the next decision, if there is one. Only the positions in the bitmask `responsive` count."""
 
 
 class Report(msgspec.Struct, frozen=True, tag=True):
@@ -46,7 +46,7 @@ class Report(msgspec.Struct, frozen=True, tag=True):
 
 class DealReport(Report, frozen=True):
     dealers: bytes
-    """The mask of the dealers from whom the worker has received every part."""
+    """The bitmask of the dealers from whom the worker has received every part."""
 
 
 class DealDecision(Decision, frozen=True):
@@ -55,7 +55,7 @@ class DealDecision(Decision, frozen=True):
 
 
 def build_mask(positions: Iterable[int]) -> int:
-    """Return the mask in which exactly the bits `positions` are set."""
+    """Return the bitmask in which exactly the bits `positions` are set."""
     return sum(1 << position for position in set(positions))
 
 

@@ -1,7 +1,7 @@
 """Pads: T uniform polynomials per column of a hop. Each fixes what one worker, its anchor, receives in that hop.
 
 What any T receivers get in a hop is then uniform, whatever the data. A pool collects the widths of its hops while the
-program is built, deals for all of them at once, and hands each hop its own columns. Every pad is used once (leak).
+program is built, deals for all of them at once, and gives each hop its own columns. Every pad is used once (leak).
 """
 
 import functools
@@ -46,7 +46,7 @@ class PadPool(ABC):
         return [dealing]
 
     def reserve(self, width: int) -> Callable[[], Pads]:
-        """Return a function that hands out the pads of one hop: once, and in the order of reservation."""
+        """Return a function that returns the T x `width` pads of one hop: once, and in the order of reservation."""
         index = len(self._widths)
         self._widths.append(width)
         self.contribution.parts = [Part(self.code.field, self.allocate_columns(width), self._degree)]
@@ -59,12 +59,12 @@ class PadPool(ABC):
         return next(self._pads)
 
     def prepare(self, position: int) -> None:
-        """Take over the agreed deal."""
+        """Start to use the shares of the agreed deal."""
         self._pads = iter(self.build_pads(self.contribution.take_shares(0), position))
 
     @abstractmethod
     def allocate_columns(self, width: int) -> int:
-        """Make room for another hop, and return the number of polynomials that each worker must deal."""
+        """Add the columns of another hop, and return the number of polynomials that each worker must deal."""
 
     @abstractmethod
     def build_pads(self, dealt: dict[int, ShareReader], position: int) -> Iterable[Pads]:

@@ -34,7 +34,10 @@ OperationKind: TypeAlias = Literal["effect", "function", "product"]
 
 @dataclass(frozen=True, eq=False)
 class Sharing:
-    """An array of polynomials over `field` of at most `degree`. Operators append local operations to `program`."""
+    """An array of polynomials over `field` of at most `degree`. Operators append local operations to `program`.
+
+    They broadcast and index as in numpy. A sum has the higher of its operands' degrees, and a product their sum.
+    """
 
     program: "Program"
     field: Field
@@ -92,6 +95,7 @@ class Sharing:
         return self._combine(self.field.multiply, other, is_product=True)
 
     def __matmul__(self, other: "Sharing") -> "Sharing":
+        """Return the matrix product, slot by slot. As with `*`, it must be reshared before anybody sees it."""
         return compute(self.field.matmul, self, other, shape=(len(self), other.shape[1]), is_product=True)
 
 
@@ -160,7 +164,8 @@ class Program:
 def compute(kernel: Callable[..., Array], *inputs: Sharing, shape: Shape, is_product: bool = False) -> Sharing:
     """Return `kernel` of each worker's shares of `inputs`, which have one field.
 
-    `kernel` must be affine, or with `is_product` bilinear in two inputs, and must not modify its arguments.
+    `kernel` must be affine, or with `is_product` bilinear in two inputs, and must not modify its arguments. The
+    result has the highest degree of `inputs`, or the sum of the two highest.
     """
     if len({each.field for each in inputs}) > 1:
         raise ValueError("the inputs of a local operation must have one field")
