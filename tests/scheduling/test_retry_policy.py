@@ -8,6 +8,8 @@ import pytest
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure
 from coded_kmeans.coordinator.scheduling.retry_policy import (
     GIVE_UP_COUNTS,
+    RETEST_COUNT,
+    SUSPECT_COUNT,
     Exclude,
     GiveUp,
     Restore,
@@ -191,6 +193,16 @@ def test_suspect_is_not_excluded_while_a_worker_that_the_group_could_spare_was_n
         if verdict:
             policy.record_restoration(VICTIM)
     pytest.fail("no attempt omitted the suspect")
+
+
+def test_suspect_without_inputs_is_released_when_no_other_worker_can_be_omitted():
+    """Exactly a quorum of other workers holds the inputs, so the attempt that omits the suspect is the only remedy."""
+    policy, slacks = RetryPolicy(True), [Slack(range(QUORUM), 0, range(SIZE))]
+    for _ in range(SUSPECT_COUNT + RETEST_COUNT):
+        if policy.record_failure(Failure("inconsistent", "", reports={VICTIM: VICTIM}), slacks, ()):
+            policy.record_restoration(VICTIM)
+            assert policy.tested_worker == VICTIM
+    assert policy.tested_worker is None
 
 
 def test_two_unlocated_faults_are_omitted_together():
