@@ -58,6 +58,11 @@ A wrong guess: a read-ahead thread for the splitter gained nothing (354 ms witho
 blocks did (354, 291 and 335 ms at 1, 2 and 4 MiB). Blocks with backslash escapes, or with both quoted fields and literal
 quotes, still take the regular expression; whole files of that kind were not timed.
 
+These series warm the process first, which hid a loss. On the 512 MiB file of `benchmarks/readers.py` in a cold process,
+the last column's version took 1.35 to 1.44 s against 1.00 to 1.18 s, with 84,000 page faults against 23,000. Reading
+each block up to a line end saves one copy. Five alternating runs then took 1.17 s (1.14 to 1.27) against 1.23 s (1.18 to
+1.30), with 5% more CPU time and 159 MiB against 143 MiB. Computing the masks in slices of 512 KiB gained nothing.
+
 The Parquet reader's path is unchanged. Single cold reads varied from 32 to 341 ms in both versions, and one series had
 medians of 149 ms before and 321 ms after. Medians of 11 warm reads in 5 processes were 29 to 49 ms for both.
 

@@ -55,7 +55,10 @@ class RecordSplitter:
     def read_blocks(self, file: BinaryIO) -> Iterator[Block]:
         """Raise RecordError if the record after the last yielded block is malformed."""
         pending = b""
-        while (data := pending + file.read(BLOCK_BYTES)) and len(pending) <= MAXIMUM_RECORD_BYTES:
+        while len(pending) <= MAXIMUM_RECORD_BYTES:
+            # If `data` ends with a line, the slices below copy nothing.
+            if not (data := b"".join([pending, file.read(BLOCK_BYTES), file.readline(BLOCK_BYTES // 16)])):
+                return
             is_at_end = len(data) == len(pending)
             if is_at_end and not data.endswith(b"\n"):
                 data += b"\n"

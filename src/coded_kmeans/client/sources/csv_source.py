@@ -1,6 +1,7 @@
 """Streaming access to the rows of a UTF-8 CSV file with a header line. Blocks of records are parsed in parallel."""
 
 import csv
+import io
 import os
 import re
 from collections import deque
@@ -56,7 +57,7 @@ class CsvSource(TableSource):
         try:
             # OSFile prevents pyarrow from interpreting the path as the URI of a remote file system.
             with pa.OSFile(os.fsencode(self.name)) as file, pa.input_stream(file, self._compression) as stream:
-                yield stream
+                yield io.BufferedReader(stream)
         except (OSError, pa.ArrowException) as error:
             cause = os.strerror(error.errno) if isinstance(error, OSError) and error.errno else error
             raise InvalidInputError(f"{self.name}: cannot read the file: {cause}") from error
