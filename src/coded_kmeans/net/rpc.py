@@ -73,10 +73,10 @@ class RpcClient:
         header = _encode_header(request_id, request, payload)
         future = self._responses[request_id] = asyncio.get_running_loop().create_future()
         try:
-            self._connection.send(header, payload, request_id)
+            self._connection.send(header, payload, header[: ENVELOPE.size])
             response = await future
         except asyncio.CancelledError:
-            self._connection.discard(request_id)
+            self._connection.discard(header[: ENVELOPE.size])
             raise
         finally:
             del self._responses[request_id]
