@@ -50,6 +50,7 @@ def test_seeds_cover_every_fault_phase_and_rotation_period():
 def test_seeds_cover_every_upload_defect():
     defects = {upload.defect for seed in INVALID_UPLOAD_SEEDS for upload in draw_scenario(seed).uploads}
     assert defects == {None, *UPLOAD_DEFECTS}
+    assert any(fault.phase == "validation" for seed in INVALID_UPLOAD_SEEDS for fault in draw_scenario(seed).faults)
 
 
 def test_trace_depends_only_on_seed():
@@ -107,6 +108,10 @@ def ignore_withdrawals(monkeypatch):
     monkeypatch.setattr("coded_kmeans.coordinator.handlers.requests.withdraw_upload", mock.AsyncMock())
 
 
+def ignore_verdicts(monkeypatch):
+    monkeypatch.setattr("coded_kmeans.lloyd.validation.open_and_compare", lambda *_: None)
+
+
 def seal_during_validation(monkeypatch):
     seal_record = lifecycle._seal_record
 
@@ -132,10 +137,11 @@ def leak_attempts(monkeypatch):
         (keep_leases_of_partitioned_coordinator, "timeout in step 'run the job'"),
         (leak_attempts, r"keeps \[Plan"),
         (ignore_withdrawals, "has a manifest after its withdrawal"),
+        (ignore_verdicts, "acknowledged with its defect"),
         (seal_during_validation, "sealed during a validation"),
     ],
 )
 def test_planted_bug_is_detected(monkeypatch, plant_bug, expected_pattern):
     plant_bug(monkeypatch)
-    seeds = SEEDS[::-1] if plant_bug is ignore_withdrawals else SEEDS
+    seeds = {ignore_withdrawals: SEEDS[::-1], ignore_verdicts: INVALID_UPLOAD_SEEDS}.get(plant_bug, SEEDS)
     assert any(re.search(expected_pattern, violation) for seed in seeds for violation in run_seed(seed).violations)
