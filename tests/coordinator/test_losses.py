@@ -56,6 +56,7 @@ def test_unreachable_shares_pause_a_job_and_lost_shares_fail_it():
         cluster.start_processes()
         with pytest.raises(CodedKMeansError, match="the initial centers, upload 'rows' of holder a, upload 'rows' of"):
             cluster.admin.wait_for_job(job_id, timeout_seconds=TIMEOUT_SECONDS)
+        cluster.admin.cancel_job(job_id)  # The job has already stopped, and keeps its reason.
         assert cluster.admin.get_status(job_id).state == "failed"
 
         cluster.kill_processes("workers", 1, 2, 3)

@@ -109,7 +109,7 @@ def ignore_withdrawals(monkeypatch):
 
 
 def ignore_verdicts(monkeypatch):
-    monkeypatch.setattr("coded_kmeans.lloyd.validation.open_and_compare", lambda *_: None)
+    monkeypatch.setattr("coded_kmeans.lloyd.validation.require_zero", lambda *_: None)
 
 
 def seal_during_validation(monkeypatch):

@@ -21,7 +21,7 @@ from coded_kmeans.coordinator.state.catalog import (
     Generation,
     encode_records,
 )
-from coded_kmeans.coordinator.state.leases import LEASE_SECONDS
+from coded_kmeans.coordinator.state.leases import LEASE_SECONDS, SKEW_PREFIX
 from coded_kmeans.errors import InvalidInputError, RefusedError, UnavailableError
 from coded_kmeans.metadata.interface import MetadataStore
 from coded_kmeans.storage.files import write_private_file
@@ -43,7 +43,8 @@ class Snapshot(msgspec.Struct, frozen=True):
 
 
 def _is_snapshot_key(key: str) -> bool:
-    return key not in (VERSION_KEY, GENERATION_KEY) and not key.startswith((LEASE_PREFIX, COORDINATOR_PREFIX))
+    is_leased = key.startswith((LEASE_PREFIX, COORDINATOR_PREFIX, SKEW_PREFIX))
+    return key not in (VERSION_KEY, GENERATION_KEY) and not is_leased
 
 
 async def create_snapshot(store: MetadataStore, cluster_id: str) -> Snapshot:

@@ -192,7 +192,7 @@ async def _apply_action(context: Context, job: JobRecord, action: str) -> JobRec
             return _change_state(job, "cancelled", ended_at=context.get_time())
         case "retry", "failed" | "cancelled" if is_sealed:
             return _change_state(job, "running", ended_at=None)
-        case ("cancel", "cancelled") | ("retry", "running" | "succeeded"):
+        case ("cancel", "cancelled" | "failed") | ("retry", "running" | "succeeded"):
             return job
     detail = "" if is_sealed or job.state == "open" else " and was never sealed"
     raise RefusedError(f"cannot {action} job {job.job_id}: its state is {job.state}{detail}")
