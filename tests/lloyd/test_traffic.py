@@ -16,6 +16,7 @@ from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
 from coded_kmeans.mpc.primitives.stripes import FROM_KINGS, TO_KINGS
+from coded_kmeans.mpc.runtime.session import HOP_BYTES
 from coded_kmeans.planning.programs import build_program
 from coded_kmeans.planning.sizing import predict_batch_cost
 from tests.support.protocol import Network, bind_function
@@ -105,8 +106,14 @@ def run_with_late_worker(network, build_prompt_program, late_position):
     return results, [message for message in network.messages if message.stage != "deal"]
 
 
-def count_messages(messages, sender, hop):
-    return sum(message.sender == sender and message.tag[-1] == hop for message in messages)
+def list_steps(messages, hop, **position):
+    """Return the step of each message of `hop` between two workers, of which the `sender` or `receiver` is given."""
+    ((role, expected),) = position.items()
+    return [
+        message.tag[:-HOP_BYTES]
+        for message in messages
+        if (message.tag[-1], getattr(message, role)) == (hop, expected) and message.sender != message.receiver
+    ]
 
 
 @pytest.mark.parametrize("late_position", [0, 3, 8], ids=["first_hop_anchor", "second_hop_anchor", "not_a_dealer"])
@@ -118,8 +125,14 @@ def test_late_worker_skips_messages_and_obtains_identical_shares(late_position):
     expected_results, all_messages = run_with_late_worker(Network(GROUP), build_evaluation, None)
     results, messages = run_with_late_worker(Network(GROUP), build_evaluation, late_position)
     np.testing.assert_equal(results, expected_results)
-    for hop in (TO_KINGS, FROM_KINGS):
-        assert count_messages(messages, late_position, hop) < count_messages(all_messages, late_position, hop) / 2
+    # A second-hop anchor gets no answers, so only in those steps it cannot know that the kings have finished.
+    answered_steps = set(list_steps(messages, FROM_KINGS, receiver=late_position))
+    assert answered_steps and answered_steps <= set(list_steps(all_messages, TO_KINGS, sender=late_position))
+    assert answered_steps.isdisjoint(list_steps(messages, TO_KINGS, sender=late_position))
+    late_count, prompt_count = (
+        len(list_steps(each, FROM_KINGS, sender=late_position)) for each in (messages, all_messages)
+    )
+    assert late_count < prompt_count / 2
 
 
 @pytest.mark.parametrize("late_position", [0, 8])

@@ -16,12 +16,14 @@ from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import SEED_BYTES, RandomStream
 from coded_kmeans.lloyd.layout import encode_rows
+from coded_kmeans.mpc.conversion import to_binary
 from coded_kmeans.mpc.conversion.pivot_agreement import PivotAgreement, PivotAssignment
 from coded_kmeans.mpc.runtime import dealing
 from coded_kmeans.mpc.runtime.pads import ExtractedPadPool
+from coded_kmeans.mpc.runtime.session import ProtocolError
 from tests.support import scenarios
 from tests.support.audit import RankTest, Recorder
-from tests.support.protocol import NO_FAULTS, Faults, Network, bind_coroutine
+from tests.support.protocol import NO_FAULTS, Faults, Input, Network, bind_coroutine, bind_function
 from tests.support.randomness import IdealRandomness
 from tests.support.sharing import FIELDS
 
@@ -194,6 +196,41 @@ def test_all_seeds_expand_to_one_stream(monkeypatch):
     monkeypatch.setattr(dealing, "RandomStream", ConstantSeedStream)
     scenario = scenarios.create_reshare_scenario(PRIME_FIELD, GROUP, (4, 5), stripe_words=5)
     assert RankTest(scenario, (4, 5)).measure_leak(PRIME_FIELD) > 0
+
+
+def test_free_coordinates_of_a_lower_degree_than_the_values(monkeypatch):
+    """The conversion refuses them, unless the values claim a degree that they exceed."""
+    group, coalition = GroupParameters(4, 1, 0), (3,)
+    direction_type = to_binary.Direction
+    monkeypatch.setattr(to_binary, "Direction", lambda degree, *others: direction_type(degree - 1, *others))
+
+    def run_scenario(recorder, variant, claimed_degree=group.product_degree - 1):
+        shares = scenarios.create_inputs(PRIME_FIELD, group, coalition, group.product_degree, 48, variant)
+        convert = partial(to_binary.convert_to_binary, bit_count=1)
+        with pytest.raises(ProtocolError, match="inconsistent"):
+            recorder.run_attempt(
+                Network(group), bind_function(convert, Input(shares.reshape(group.size, -1, 4), claimed_degree))
+            )
+
+    assert RankTest(run_scenario, coalition).measure_field_leak(PRIME_FIELD) > 0
+    with pytest.raises(ValueError, match="cannot mask"):
+        run_scenario(Recorder(IdealRandomness()), 0, group.product_degree)
+
+
+@pytest.mark.parametrize("takes_pads", [True, False], ids=["pads", "dealt_shares"])
+def test_dealt_randomness_cannot_be_taken_twice(takes_pads):
+    def reserve_randomness(program):
+        part = dealing.Part(PRIME_FIELD, 1, GROUP.degree)
+        contribution = program.deal.reserve_contribution(lambda deal_round: [deal_round.deal(part)], [part])
+        take_pads = program.deal.reserve_pads(ExtractedPadPool, PRIME_FIELD, GROUP.degree, 1)
+        return [take_pads if takes_pads else partial(contribution.take_shares, 0)]
+
+    async def take_twice(session, _, take_randomness):
+        assert take_randomness()
+        with pytest.raises(RuntimeError):
+            take_randomness()
+
+    assert len(Network(GROUP).run(bind_coroutine(take_twice, reserve_randomness))) == GROUP.size
 
 
 def decode_binary_pivots(group, code, variant, key):

@@ -1,4 +1,4 @@
-"""A whole iteration, nonlinear steps included, on two very different data sets. All randomness is seeded."""
+"""A whole iteration and a validation, nonlinear steps included, on two very different data sets. All is seeded."""
 
 import math
 from collections import defaultdict
@@ -12,9 +12,10 @@ from coded_kmeans.lloyd.layout import encode_centers, encode_rows
 from tests.support.audit import Recorder, classify_messages
 from tests.support.protocol import ALL_FAULTS, NO_FAULTS
 from tests.support.randomness import IdealRandomness
-from tests.support.scenarios import run_iteration
+from tests.support.scenarios import run_iteration, run_validation
 
 GROUP = GroupParameters(5, 2, 0)
+VALIDATION_GROUP = GroupParameters(3, 1, 0)
 SAMPLE_COUNT = 150
 FALSE_ALARM_PROBABILITY = 1e-7
 DATA_SETS = [(0, (0, 0)), (3, (1, 2))]
@@ -29,12 +30,21 @@ def record_iteration(data_set_index, key, group=GROUP, faults=NO_FAULTS, is_zero
     return recorder, run_iteration(recorder, group, rows, centers, faults)
 
 
-def record_samples(sample_count, is_zeroed=False):
+def record_validation(data_set_index, key, group=VALIDATION_GROUP, faults=NO_FAULTS, is_zeroed=False):
+    recorder, row_count = (
+        Recorder(IdealRandomness((data_set_index, key), is_zeroed=is_zeroed)),
+        group.block_row_count - 1,
+    )
+    rows = recorder.upload_shares(encode_rows, np.full((row_count, 1), DATA_SETS[data_set_index][0], np.uint64), group)
+    return recorder, run_validation(recorder, group, rows, row_count, faults)
+
+
+def record_samples(sample_count, is_zeroed=False, record=record_iteration):
     """Return the executions of the first data set, followed by those of the second."""
-    return [record_iteration(index, key, is_zeroed=is_zeroed)[0] for index in range(2) for key in range(sample_count)]
+    return [record(index, key, is_zeroed=is_zeroed)[0] for index in range(2) for key in range(sample_count)]
 
 
-def list_observations(executions, coalition):
+def list_observations(executions, coalition, group):
     """Yield (stage, bytes[execution, :]) for each received message and each interpolation of several of them.
 
     The interpolations are what a king, an owner, or the coalition with its pooled shares would decode.
@@ -49,7 +59,7 @@ def list_observations(executions, coalition):
             polynomials[*context, "to", message.receiver][message.sender] = values
     for (_, _, stage, field, *_), shares in polynomials.items():
         if len(shares) > 1:
-            slots = get_code(field, GROUP).decode(shares, len(shares) - 1)
+            slots = get_code(field, group).decode(shares, len(shares) - 1)
             yield from ((stage, slot.view(np.uint8).reshape(len(executions), -1)) for slot in slots)
 
 
@@ -61,10 +71,10 @@ def compute_largest_distance(statistics):
     return np.abs(differences * is_step).max() / (len(order) // 2)
 
 
-def find_distinguishable_stages(executions, coalition):
+def find_distinguishable_stages(executions, coalition, group=GROUP):
     """Compare every bit, and the number of set bits and of zero bytes, of every observation."""
     distances, statistic_count = defaultdict(float), 0
-    for stage, observed in list_observations(executions, coalition):
+    for stage, observed in list_observations(executions, coalition, group):
         bits = np.unpackbits(observed, axis=1)
         counts = np.column_stack([bits.sum(axis=1, dtype=int), (observed == 0).sum(axis=1)])
         first, second = (half.mean(axis=0) for half in np.split(bits, 2))
@@ -87,10 +97,22 @@ def test_zeroed_pads_are_detected_in_the_nonlinear_stages():
     assert {"argmin", "division"} <= find_distinguishable_stages(record_samples(50, is_zeroed=True), (2, 3))
 
 
+def test_validation_distinguishes_valid_data_sets_only_with_zeroed_pads():
+    def find_stages(sample_count, is_zeroed):
+        executions = record_samples(sample_count, is_zeroed, record_validation)
+        return set().union(
+            *(find_distinguishable_stages(executions, (worker,), VALIDATION_GROUP) for worker in range(3))
+        )
+
+    assert find_stages(100, is_zeroed=False) == set()
+    assert "open to binary" in find_stages(40, is_zeroed=True)
+
+
+@pytest.mark.parametrize("record", [record_iteration, record_validation])
 @pytest.mark.parametrize("group", [GroupParameters(3, 1, 0), GroupParameters(9, 2, 2, 2)], ids=["S0-E0", "S2-E2"])
-def test_traffic_and_the_coordinators_view_depend_on_neither_data_nor_randomness(group):
+def test_traffic_and_the_coordinators_view_depend_on_neither_data_nor_randomness(group, record):
     def record_metadata(data_set_index):
-        recorder, networks = record_iteration(data_set_index, 0, group, ALL_FAULTS)
+        recorder, networks = record(data_set_index, 0, group, ALL_FAULTS)
         assert recorder.randomness.seed_owners
         traffic = [(key, message.stage, len(message.payload)) for key, message in recorder.messages.items()]
         return traffic, [(network.reports, network.decisions) for network in networks]

@@ -11,17 +11,16 @@ from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.coding.rmfe import EMBED
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
-from coded_kmeans.mpc.conversion.pivot_agreement import PivotAssignment, PivotReport, Roles
+from coded_kmeans.lloyd.sums import list_slot_parts
 from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
 from coded_kmeans.mpc.primitives.repair import repair_shares
-from coded_kmeans.mpc.primitives.reshare import transfer
+from coded_kmeans.mpc.primitives.reshare import reshare_in_parts, reshare_slot_sum, transfer
 from coded_kmeans.mpc.primitives.stripes import FROM_KINGS, TO_KINGS
-from coded_kmeans.mpc.runtime.messages import build_mask
-from coded_kmeans.mpc.runtime.pads import ExtractedPadPool
-from tests.support.column_audit import INPUT_COLUMN_COUNT, ColumnAudit
+from coded_kmeans.mpc.runtime.pads import ExtractedPadPool, SelfDealtPadPool
+from tests.support.column_audit import INPUT_COLUMN_COUNT, ColumnAudit, predict_owners
 from tests.support.protocol import Input, bind_coroutine, bind_function
-from tests.support.scenarios import reshare_product
+from tests.support.scenarios import SharedSecondHopPadPool, reshare_product
 from tests.support.sharing import FIELDS, sample_elements
 
 GROUP = GroupParameters(150, 15, 15, 2)
@@ -49,15 +48,29 @@ def create_striped_inputs(audit):
     return Input(audit.create_inputs(across_workers, factors[:, None]), GROUP.product_degree)
 
 
-@parametrize_fields
-def test_reshare(field):
+@pytest.mark.parametrize(
+    ("field", "function"),
+    [(PRIME_FIELD, reshare_product), (PRIME_FIELD, reshare_slot_sum), (BINARY_FIELD, reshare_product)],
+    ids=["prime", "slot_sum", "binary"],
+)
+def test_reshare(field, function):
     column_size = 8 // field.dtype.itemsize
     audit = ColumnAudit(field, GROUP, COALITION, 4 * 13 * column_size + SPARE_COLUMN_COUNT, column_size)
-    audit.run(bind_function(reshare_product, create_striped_inputs(audit)))
+    audit.run(bind_function(function, create_striped_inputs(audit)))
     for hop in (TO_KINGS, FROM_KINGS):
         assert len(audit.list_messages(COALITION, hop)) == 13 * 135
         check_threshold(audit, hop)
     assert audit.measure_leak() == 0
+
+
+@pytest.mark.parametrize("pool_type", [SelfDealtPadPool, SharedSecondHopPadPool])
+def test_reshare_in_parts_leaks_only_if_the_parts_share_their_pads(pool_type):
+    audit, parts = ColumnAudit(PRIME_FIELD, GROUP, COALITION, 8 * 15 + SPARE_COLUMN_COUNT), list_slot_parts(GROUP)
+    audit.run(bind_function(partial(reshare_in_parts, parts=parts, pool_type=pool_type), create_striped_inputs(audit)))
+    assert len(parts) == 3
+    for hop in range(1 + len(parts)):
+        check_threshold(audit, hop)
+    assert (audit.measure_leak() == 0) == (pool_type is SelfDealtPadPool)
 
 
 def test_transfer():
@@ -111,26 +124,14 @@ def test_extracted_pads_of_one_dealt_column_are_independent(field, dealer_count,
     assert (audit.measure_leak((0,)) > 0) == is_leak
 
 
-def predict_pivot_assignment(code):
-    """Return the assignment if all workers reach the conversion in the order of their positions."""
-    report = PivotReport(0, Roles(code.instance_count, len(code.pivots), len(code.free_coordinates)), ())
-    agreement = report.create_agreement(GROUP, range(GROUP.quorum))
-    for position in range(GROUP.size):
-        agreement.record_report(position, report)
-    return agreement.decide(0, build_mask(range(GROUP.size)))
-
-
 @parametrize_fields
 def test_opening_of_a_conversion(field):
     """The colluders own 15 of the 16 coordinates that add up to one value, the worst case for the code."""
     code = get_conversion_code(GROUP, field is PRIME_FIELD)
-    pivot_owners = predict_pivot_assignment(code).owners
-    owners = dict(zip(code.free_coordinates, range(GROUP.quorum), strict=False))
-    owners |= dict(zip(code.pivots, pivot_owners, strict=False))
-    row = code.generator[code.generator[:, code.pivots].sum(axis=1).argmax()]
-    *coalition, other_worker = (owners[index] for index in owners if row[index])
+    row, owners = code.generator[code.generator[:, code.pivots].sum(axis=1).argmax()], predict_owners(GROUP, code)
+    *coalition, other_worker = (int(owners[0, index]) for index in code.free_coordinates + code.pivots if row[index])
     audit = ColumnAudit(field, GROUP, coalition, 2 * 16 + SPARE_COLUMN_COUNT)
-    factors = audit.sample_factors(len(pivot_owners), INPUT_COLUMN_COUNT, 1)
+    factors = audit.sample_factors(code.instance_count * len(code.pivots), INPUT_COLUMN_COUNT, 1)
     if field is PRIME_FIELD:
         shares = audit.create_inputs(choose_line(audit, GROUP.product_degree), factors)
         inputs = Input(shares.reshape(GROUP.size, -1, LANE_COUNT), GROUP.product_degree)
@@ -139,8 +140,6 @@ def test_opening_of_a_conversion(field):
         audit.secret_direction = sample_elements(field, audit.generator, GROUP.slot_count)
         inputs = audit.create_inputs(audit.create_polynomial(GROUP.degree, EMBED[audit.secret_direction]), factors)
         convert = convert_to_prime
-    audit.network.should_suspend = lambda message: message.conversion_count > 0
-    audit.run(bind_function(convert, inputs))
-    assert [each.owners for each in audit.network.decisions if isinstance(each, PivotAssignment)] == [pivot_owners]
+    audit.run_opening(bind_function(convert, inputs), code)
     assert audit.measure_leak() == 0
     check_threshold(audit, 0, coalition, other_worker)

@@ -59,6 +59,12 @@ class Recorder:
         for worker in range(len(shares)):
             self._add_message(index, Message(CLIENT, worker, b"", "stored", 0, bytes(shares[worker])))
 
+    def record_download(self, shares, holder):
+        """Record `shares`, indexed by worker, as their messages to `holder`, which may be in a coalition."""
+        index = next(self._attempt_indexes)
+        for worker, share in enumerate(shares):
+            self._add_message(index, Message(worker, holder, b"", "download", 0, bytes(share)))
+
     def upload_shares(self, encode, *arguments):
         """Record and return the shares of a client's `encode(*arguments)`."""
         with self.randomness.patch_streams(next(self._attempt_indexes)):

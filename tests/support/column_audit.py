@@ -15,13 +15,27 @@ import numpy as np
 
 from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.fields.random import RandomStream
+from coded_kmeans.mpc.conversion.pivot_agreement import PivotReport, Roles
 from coded_kmeans.mpc.runtime.dealing import DealRound
+from coded_kmeans.mpc.runtime.messages import build_mask
 from tests.support.echelon import create_basis
 from tests.support.protocol import CURRENT_POSITION, Network
 from tests.support.sharing import interpolate_shares
 
 INPUT_COLUMN_COUNT = 16
 """The last columns of an execution. All others have zero inputs."""
+
+
+def predict_owners(group, code):
+    """Return owners[instance, coordinate], if all workers deal and reach the conversion in the order of positions."""
+    roles, dealers = Roles(code.instance_count, len(code.pivots), len(code.free_coordinates)), range(group.quorum)
+    agreement = PivotReport(0, roles, ()).create_agreement(group, dealers)
+    for position in range(group.size):
+        agreement.record_report(position, PivotReport(0, roles, ()))
+    owners = np.empty((code.instance_count, code.length), int)
+    owners[:, code.pivots] = np.reshape(agreement.decide(0, build_mask(range(group.size))).owners, (len(owners), -1))
+    owners[:, code.free_coordinates] = [roles.get_free_owners(dealers, instance) for instance in range(len(owners))]
+    return owners
 
 
 class ColumnAudit:
@@ -98,6 +112,14 @@ class ColumnAudit:
         ):
             return self.network.run(build_program)
 
+    def run_opening(self, build_program, code):
+        """Run a conversion up to its pivot decision, with the owners of `predict_owners`. Later steps are reshares."""
+        self.network.should_suspend = lambda message: message.conversion_count > 0
+        self.run(build_program)
+        deal, assignment = self.network.decisions[:2]
+        assert deal.dealers == tuple(range(self.group.quorum))
+        assert list(assignment.owners) == predict_owners(self.group, code)[:, code.pivots].ravel().tolist()
+
     def list_messages(self, receivers, hop=None):
         """Return what `receivers` get from others: everything, or one `hop` of the operations."""
         return [
@@ -107,12 +129,15 @@ class ColumnAudit:
             if hop is None or (message.stage != "deal" and message.tag[-1] == hop)
         ]
 
+    def read_message(self, message):
+        """Return the bytes of the payload, or those that it is the seed of."""
+        return self._streams.get(message.payload, np.frombuffer(message.payload, np.uint8))
+
     def measure_leak(self, receivers=None, hop=None):
         """Return the dimensions that the input columns add to the view of `receivers`, by default the coalition."""
         parts, shape = [], (-1, self.column_count, self.column_size)
         for message in self.list_messages(set(receivers or self.coalition), hop):
-            content = self._streams.get(message.payload, np.frombuffer(message.payload, np.uint8))
-            if content.any():
+            if (content := self.read_message(message)).any():
                 assert message.stage != "deal", "a dealing of the directions must be zero at the coalition"
                 parts.append(content.view(self.field.dtype).reshape(shape))
         columns, basis = np.concatenate(parts).swapaxes(0, 1), create_basis(self.field)

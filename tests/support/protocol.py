@@ -18,7 +18,7 @@ from coded_kmeans.mpc.runtime.arbiter import Arbiter
 from coded_kmeans.mpc.runtime.execution import run_program
 from coded_kmeans.mpc.runtime.messages import build_mask
 from coded_kmeans.mpc.runtime.program import Program, Sharing
-from coded_kmeans.mpc.runtime.session import Session
+from coded_kmeans.mpc.runtime.session import ProtocolError, Session
 from coded_kmeans.worker.pair_keys import PairKeys
 
 TICK_SECONDS = 0.001
@@ -117,7 +117,8 @@ class Network:
     `intercept_message(message)` returns the payload to deliver, or None to drop it. `on_decision(decision)` runs before
     a decision is broadcast. `should_suspend(message)` suspends the sender's output from that message on, and the
     attempt ends once every worker has finished or is suspended. `run_kernel(position, kernel)` runs a local
-    computation. `objects[name][position]` is a stored share.
+    computation. `objects[name][position]` is a stored share. If `on_error(position, error)` is set, a ProtocolError
+    stops only its worker, and the attempt ends when no quorum is left.
     """
 
     def __init__(self, group, seed=0, faults=NO_FAULTS, group_count=1):
@@ -131,6 +132,7 @@ class Network:
         self.on_decision = lambda decision: None
         self.should_suspend = lambda message: False
         self.run_kernel = lambda position, kernel: kernel()
+        self.on_error = None
         self.objects = {}
         self._random = random.Random(seed)
         self._arbiter = Arbiter(group)
@@ -254,12 +256,26 @@ class Network:
         outputs = await run_program(build_program(self.group), session, self.faults.late_positions)
         self._results[session.position] = {name: output.shares for name, output in outputs.items()}
 
+    async def _report_errors(self, coroutine):
+        try:
+            await coroutine
+        except ProtocolError as error:
+            self.on_error(position := CURRENT_POSITION.get(), error)
+            self.stopped_positions.add(position)
+
     def _list_pending_positions(self):
+        if self.on_error and len(self.stopped_positions) > self.group.fault_threshold:
+            return []
         return sorted(set(self.positions).difference(self.stopped_positions, self._suspended_positions, self._results))
 
     async def _run_attempt(self, build_program):
         self._loop = asyncio.get_running_loop()
-        async with asyncio.TaskGroup() as tasks:
+        async with asyncio.TaskGroup() as task_group:
+
+            def create_task(coroutine, **options):
+                return task_group.create_task(self._report_errors(coroutine) if self.on_error else coroutine, **options)
+
+            tasks = SimpleNamespace(create_task=create_task)
             for position in self.positions:
                 if position not in self.stopped_positions:
                     context = self._contexts[position] = contextvars.copy_context()

@@ -2,6 +2,7 @@
 
 import contextlib
 from functools import partial
+from unittest import mock
 
 import numpy as np
 
@@ -10,6 +11,7 @@ from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.coding.rmfe import EMBED
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.lloyd import validation
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.update import check_row_count
 from coded_kmeans.mpc.conversion.pivot_agreement import PivotAssignment
@@ -18,7 +20,7 @@ from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
 from coded_kmeans.mpc.primitives.evaluator import reembed_slots
 from coded_kmeans.mpc.primitives.repair import repair_shares
 from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum, transfer
-from coded_kmeans.mpc.runtime.pads import ExtractedPadPool
+from coded_kmeans.mpc.runtime.pads import ExtractedPadPool, SelfDealtPadPool
 from coded_kmeans.mpc.runtime.session import ProtocolError
 from tests.support.audit import Recorder
 from tests.support.protocol import NO_FAULTS, Input, Network, bind_coroutine, bind_function
@@ -34,6 +36,14 @@ PARAMETERS = JobParameters(
     upper_bounds=(3.0,),
     minimum_cluster_size=2,
 )
+
+
+class SharedSecondHopPadPool(SelfDealtPadPool):
+    """A defect for one reshare in parts: all second hops use the pads of the first."""
+
+    def build_pads(self, dealt, position):
+        first_hop, *second_hops = super().build_pads(dealt, position)
+        return [first_hop, *[second_hops[0]] * len(second_hops)]
 
 
 def create_inputs(field, group, coalition, degree, count, variant, secrets=None):
@@ -251,3 +261,11 @@ def create_iteration_scenario(group, coalition):
         run_iteration(recorder, group, row_shares, center_shares)
 
     return run_scenario
+
+
+def run_validation(recorder, group, shares, row_count, faults=NO_FAULTS):
+    """Validate one valid segment, and return the networks. Four subset sums take the path of 44, in smaller views."""
+    runner = create_task_runner(recorder, group, faults)
+    with mock.patch.object(validation, "SUBSET_SUM_COUNT", LANE_COUNT):
+        assert runner.run_validation([runner.store_shares(shares)], [row_count])
+    return runner.networks

@@ -1,0 +1,101 @@
+"""A flipped bit in one factor of a product must not put a share of the other factor into anybody's syndromes.
+
+With that share of an honest worker, T colluders would hold T + 1 shares. The control disables the checksums.
+"""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from coded_kmeans.circuits.builder import CircuitBuilder
+from coded_kmeans.circuits.schedule import compile_circuit
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.coding.rmfe import EMBED
+from coded_kmeans.fields.binary import BINARY_FIELD
+from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
+from coded_kmeans.mpc.primitives.reshare import reshare
+from coded_kmeans.mpc.runtime import execution
+from tests.support import scenarios
+from tests.support.audit import RankTest
+from tests.support.protocol import Network, bind_function
+
+GROUP = GroupParameters(6, 1, 1, 2)
+COALITION, FAULTY_POSITION = (4,), 3
+"""The colluder is a king in every first hop here, and no anchor."""
+
+
+def flip_input(program, operation, input_index):
+    """Make the faulty worker add one to each element of an input of `operation`, while that waits in memory."""
+    sharing = operation.inputs[input_index]
+
+    async def flip_bits(session, _, shares):
+        if session.position == FAULTY_POSITION:
+            shares[...] = sharing.field.add(shares, 1)
+        return []
+
+    program.add_operation(flip_bits, [sharing], [])
+    index = next(index for index, each in enumerate(program.operations) if each is operation)
+    program.operations.insert(index, program.operations.pop())
+
+
+def measure_fault_leak(field, function):
+    """Return the leak, and the errors of all workers, which go on until they find one themselves."""
+    errors = set()
+
+    def run_scenario(recorder, variant):
+        secrets = EMBED[np.random.default_rng([2, variant]).integers(16, size=3)] if field is BINARY_FIELD else None
+        shares = scenarios.create_inputs(field, GROUP, COALITION, GROUP.degree, 3, variant, secrets)
+        network = Network(GROUP)
+        network.on_error = lambda position, error: errors.add((position, str(error), error.suspect_position))
+        recorder.run_attempt(network, bind_function(function, shares[..., None]))
+
+    return RankTest(run_scenario, COALITION).measure_leak(field), errors
+
+
+def check_leak_is_prevented(leak, errors):
+    assert leak == 0
+    ((position, message, suspect_position),) = errors
+    assert position == suspect_position == FAULTY_POSITION
+    assert "own check" in message
+
+
+def check_leak_and_reports(leak, errors):
+    """The syndromes depend on the data, so the reports must not: they are the same for all variants."""
+    assert leak > 0
+    assert {(message, suspect_position) for _, message, suspect_position in errors} == {
+        ("the answers are inconsistent in stage 'operation'", FAULTY_POSITION)
+    }
+
+
+@pytest.mark.parametrize("distance", [1, 2], ids=["factor", "input_of_a_factor"])
+def test_flipped_factor_leaks_only_without_checksums(monkeypatch, distance):
+    def multiply_with_a_fault(values):
+        right, left = values[1], values[0] + 1
+        product = (left + 1) * right
+        flip_input(values.program, values.program.operations[-distance], 0)
+        return reshare(product)
+
+    check_leak_is_prevented(*measure_fault_leak(PRIME_FIELD, multiply_with_a_fault))
+    monkeypatch.setattr(execution, "compute_checksum", lambda data: 0)
+    check_leak_and_reports(*measure_fault_leak(PRIME_FIELD, multiply_with_a_fault))
+
+
+def test_flipped_wire_leaks_only_without_checksums():
+    """The third input waits for the product of the first two."""
+    builder = CircuitBuilder(3)
+    first, second, third = builder.inputs
+    circuit = compile_circuit(builder, [builder.add_and(builder.add_and(first, second), third)])
+
+    def evaluate_with_a_fault(values):
+        outputs = evaluate_circuit(circuit, values)
+        _, second_layer, _ = (operation for operation in values.program.operations if len(operation.outputs) == 2)
+        flip_input(values.program, second_layer, 1)
+        return outputs
+
+    check_leak_is_prevented(*measure_fault_leak(BINARY_FIELD, evaluate_with_a_fault))
+    circuit = replace(
+        circuit, layers=[replace(layer, verified_rows=layer.verified_rows[:0]) for layer in circuit.layers]
+    )
+    check_leak_and_reports(*measure_fault_leak(BINARY_FIELD, evaluate_with_a_fault))
