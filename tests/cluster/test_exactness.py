@@ -4,12 +4,15 @@ import os
 import signal
 from collections import Counter
 from contextlib import ExitStack, contextmanager
+from dataclasses import replace
 
+import msgspec
 import numpy as np
 import pytest
 
 from coded_kmeans import Client
 from coded_kmeans.cluster.temporary import start_temporary_cluster
+from coded_kmeans.lloyd.reference import Reference
 from tests.support.lloyd_cases import EDGE_CASES, create_digits_case, create_random_case, create_slow_convergence_case
 
 HOLDERS = ("a", "b", "c")
@@ -55,7 +58,16 @@ def pause_workers(cluster, worker_indexes):
 
 
 def check_case(cluster, case):
-    """Run `case`, compare every holder's download of every iteration with the reference, and return the tasks."""
+    """Run `case` and return its tasks. If it withholds a center, run it again with all released, to compare those."""
+    tasks, has_withheld_centers = check_job(cluster, case)
+    if has_withheld_centers:
+        parameters = msgspec.structs.replace(case.job.parameters, minimum_release_size=1)
+        assert not check_job(cluster, replace(case, job=replace(case.job, parameters=parameters)))[1]
+    return tasks
+
+
+def check_job(cluster, case):
+    """Compare every download of every iteration with the reference. Return the tasks, and whether any withheld."""
     with ExitStack() as stack:
         admin, *holders = (
             stack.enter_context(Client(cluster.directory / "profiles" / f"{name}.toml")) for name in ("admin", *HOLDERS)
@@ -65,14 +77,18 @@ def check_case(cluster, case):
             holder.upload(job_id, rows)
         admin.seal_job(job_id)
         admin.wait_for_job(job_id, timeout_seconds=JOB_TIMEOUT_SECONDS)
-        for iteration, (quantized_centers, centers, labels) in enumerate(case.compute_expected_iterations(), 1):
-            for holder, expected_labels in zip(holders, labels, strict=True):
-                result = holder.download(job_id, iteration=iteration)
+        reference = Reference(case.job.parameters, case.job.initial_centers, holder_count=len(holders))
+        has_withheld_centers = False
+        for iteration in range(1, case.job.parameters.iteration_count + 1):
+            reference.run_iteration(case.holder_rows)
+            has_withheld_centers |= reference.is_withheld.any()
+            for holder, rows in zip(holders, case.holder_rows, strict=True):
+                result, message = holder.download(job_id, iteration=iteration), f"iteration {iteration}"
                 assert result.iteration == iteration
-                np.testing.assert_array_equal(result.quantized_centers, quantized_centers, f"iteration {iteration}")
-                np.testing.assert_array_equal(result.cluster_centers_, centers, f"iteration {iteration}")
-                np.testing.assert_array_equal(result.labels_, expected_labels, f"iteration {iteration}")
-        return admin.list_tasks(job_id)
+                np.testing.assert_array_equal(result.quantized_centers, reference.released_quantized_centers, message)
+                np.testing.assert_array_equal(result.cluster_centers_, reference.released_centers, message)
+                np.testing.assert_array_equal(result.labels_, reference.assign(rows), message)
+        return admin.list_tasks(job_id), has_withheld_centers
 
 
 @pytest.mark.parametrize("name", EDGE_CASES)
