@@ -13,8 +13,11 @@ from tests.simulation.scenario import FIRST_CORRUPTION_SEED, Fault, draw_scenari
 
 SEEDS = range(FIRST_CORRUPTION_SEED, FIRST_CORRUPTION_SEED + 32)
 
+REGRESSION_SEEDS = (100039, 100041, 100055, 100127, 100159)
+"""A dealer's victim was excluded, or a suspect held up the repairs that the job needed."""
 
-@pytest.mark.parametrize("seed", SEEDS)
+
+@pytest.mark.parametrize("seed", [*SEEDS, *REGRESSION_SEEDS])
 def test_schedule_with_corruption_keeps_promises(seed):
     violations = run_seed(seed).violations
     assert not violations, f"{violations[0]}\nreplay: python -m tests.simulation --seeds {seed} --verbose"

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
@@ -30,8 +31,8 @@ BACKGROUND_BYTES_PER_SECOND = 16 * 2**20
 MAXIMUM_REPAIR_BYTES = 32 * 2**20
 MAXIMUM_REPAIR_OBJECTS = 256
 FAILED_TARGET_DELAY_SECONDS = 5.0
-INCONSISTENT_OBJECT_DELAY_SECONDS = 60.0
-"""Unvalidated shares that no quorum can repair must not hold up the other repairs."""
+GIVE_UP_DELAY_SECONDS = 60.0
+"""Unvalidated shares that no quorum could repair are tried again after this time."""
 
 logger = logging.getLogger(__name__)
 
@@ -47,7 +48,8 @@ class GroupRepairer:
         self._needed: Counter[str] = Counter()
         self._blocking: Counter[str] = Counter()
         self._retry_times: dict[int, float] = {}
-        self._object_retry_times: dict[str, float] = {}
+        self._failure_times: dict[str, float] = {}
+        """When each object's repair last failed its checks with no remedy left, for example on a faulty target."""
 
     @contextmanager
     def prioritize(self, names: Iterable[str], is_blocking: bool) -> Iterator[None]:
@@ -74,13 +76,17 @@ class GroupRepairer:
         missing_since.clear()
         missing_since.update(missing)
         due = [name for name, since in missing.items() if name in self._blocking or now - since >= delay]
-        due.sort(key=lambda name: (name not in self._blocking, locations[name].bit_count()))
+        due.sort(
+            key=lambda name: (self._failure_times.get(name, 0), name not in self._blocking, locations[name].bit_count())
+        )
 
         chosen: dict[str, LiveObject] = {}
         senders, byte_count = responsive, 0
         byte_limit = min(MAXIMUM_REPAIR_BYTES, context.cluster.worker_memory_budget_bytes // 32)
         for name in due:
-            if not (live_object := self._get_live_object(name)) or self._object_retry_times.get(name, 0) > now:
+            if not (live_object := self._get_live_object(name)):
+                continue
+            if not live_object.surplus_count and now < self._failure_times.get(name, -math.inf) + GIVE_UP_DELAY_SECONDS:
                 continue
             needed_count = context.cluster.get_group(live_object.surplus_count).decoding_count
             if locations[name].bit_count() < needed_count:
@@ -160,14 +166,19 @@ class GroupRepairer:
             retry_time = self._loop.time() + FAILED_TARGET_DELAY_SECONDS
             self._retry_times |= dict.fromkeys(attempt.list_workers(attempt.state.failed), retry_time)
         if isinstance(outcome, Success):
+            for name in task.element_counts:
+                self._failure_times.pop(name, None)
             self._faults.record_success(policy, omitted)
             await self._faults.clear_suspects(policy.restored_workers.keys() - omitted)
             return None
         logger.warning("repair abandoned: %s", outcome.reason)
-        if await self._faults.handle_failure(policy, outcome, slacks, omitted, group, task.element_counts) == GiveUp():
-            now = self._loop.time()
-            self._object_retry_times = {name: time for name, time in self._object_retry_times.items() if time > now}
-            self._object_retry_times |= dict.fromkeys(task.element_counts, now + INCONSISTENT_OBJECT_DELAY_SECONDS)
+        verdict = await self._faults.handle_failure(policy, outcome, slacks, omitted, group, task.element_counts)
+        if verdict == GiveUp() or (is_validated and outcome.kind == "inconsistent" and not policy.is_sweeping):
+            self._failure_times = {
+                name: time for name, time in self._failure_times.items() if self._get_live_object(name)
+            }
+            self._failure_times |= dict.fromkeys(task.element_counts, self._loop.time())
+        if verdict == GiveUp():
             return None
         await asyncio.sleep(policy.delay_seconds)
         return policy

@@ -86,7 +86,7 @@ class RetryPolicy:
         self.timeout_factor, self.delay_seconds = 1, 0.0
         self.failure_count = self.inconsistent_count = 0
         self._delay_count = self._sweep_count = self._naming_attempt_count = 0
-        self._is_sweeping = True
+        self.is_sweeping = True
         self._swept_workers: set[int] = set()
         self._omission_counts: Counter[int] = Counter()
         self._scores: Counter[int] = Counter()
@@ -114,7 +114,7 @@ class RetryPolicy:
             is_pending = self._naming_counts[index] < SUSPECT_COUNT and index in self._last_named_workers
         else:
             is_retesting = index in self._last_named_workers and not self._has_failed_retest(index)
-            is_pending = is_retesting or self._is_sweeping
+            is_pending = is_retesting or self.is_sweeping
         return index if is_pending else None
 
     def _has_failed_retest(self, worker_index: int) -> bool:
@@ -163,8 +163,8 @@ class RetryPolicy:
         if failure.kind == "stalled":
             self.timeout_factor = min(2 * self.timeout_factor, MAXIMUM_TIMEOUT_FACTOR)
         has_margin = any(slack.margin > 0 for slack in slacks)
-        self._is_sweeping = has_margin and self._sweep_count < CROSS_CHECK_COUNT
-        if failure.kind == "inconsistent" and self._is_sweeping:
+        self.is_sweeping = has_margin and self._sweep_count < CROSS_CHECK_COUNT
+        if failure.kind == "inconsistent" and self.is_sweeping:
             self.delay_seconds = 0.0
         else:
             self.delay_seconds = min(self._delay_count * RETRY_DELAY_SECONDS, MAXIMUM_DELAY_SECONDS)
