@@ -18,13 +18,13 @@ not times.
 3. **Blame a worker without which attempts succeed.** Not built. It would name faulty dealers and receivers too, but a
    series of transient faults, each followed by a success, blames whoever happened to be omitted.
 4. **Option 1 with a cross-check (chosen).** Further attempts omit as many other workers as the quorum allows, in turn,
-   and keep the suspect. It is excluded only if it is still named after everybody else has been omitted once. The same
+   and keep the suspect. It is excluded only if it is still named after everybody else has been omitted twice. The same
    sweep finds a working quorum when nobody is named, as in groups with E < 2.
 
 | Permanent fault | 0 down | 8 down | 14 down | 15 down | Excluded |
 |---|---|---|---|---|---|
 | Wrong stored share | 3 | 3 | 3 | 3 | Nobody; the share is repaired |
-| Faulty sender | 14 | 25 | 139 | paused after 5 | The sender |
+| Faulty sender | 24 | 46 | 274 | paused after 5 | The sender |
 | Dealer with one victim | 9 | 13 | 67 | paused after 5 | Nobody; with 15 down, **the victim** |
 | Dealer with random victims | 9 | 14 | 105 | keeps retrying | Nobody |
 | Faulty receiver | 3 | 3 | 4 | keeps retrying | Nobody |
@@ -34,11 +34,30 @@ The last four depend on the faulty worker's index, here 77. The group remembers 
 task tries half of it first. After five more tasks, the second attempt omitted only the faulty worker. The coordinator
 logs that set.
 
+## What the simulation found in the first version
+
+The model passed at once. The simulation, with 3 to 10 flips in a job of a few seconds, did not.
+
+| Seeds | Fault | Cause | Change |
+|---|---|---|---|
+| 100005 and 4 more | The job hung for ever. | A worker that had just paused still counted as responsive, so a retry omitted a running one. The stall timeout does not run without a quorum. | An attempt that needs an omitted worker is abandoned after 8 s, and the next one omits fewer. |
+| 100055 | A dealer's victim was excluded. | Inferred from the log: a transient fault hit the one attempt without the dealer. | Two sweeps in place of one: 24 attempts in place of 14. |
+| 100039 | The same. | A repair had no sender to spare, which counted as a finished sweep. | The cross-check is waived only if S workers are down. |
+| 100041 | Deadlock. | Worker 3 had discarded its inputs, their repair used worker 6's wrong share, and worker 6 could not discard before worker 3 was restored. | Repairs ignore a suspect's shares. Lowering the number of copies that must remain was tried first; it did not help, and was reverted. |
+| 100127, 100159 | Deadlock. | A repair could not omit the suspect, or its only target was the faulty worker and it stayed first in the queue. | Workers that do not send can be omitted, and a repair that keeps failing goes last. |
+| 100059, 100063 | A valid upload was rejected. | Five attempts in a row failed. | At least 10 attempts, and two sweeps. |
+| 100145 | The job paused. | An object had Q copies, one down and one wrong. The other 3 are too few for a checked repair at n = 6. | None: that is S + 1 lost copies. The fault now changes only objects that every member holds. |
+
+Two more came from other tests. With E = 0 the sweep omitted the only further answer, and inconsistent rows got a stored
+result. And one flipped bit in one worker's copy of a validation's verdict rejected a valid upload; three workers must
+now report it.
+
 ## Limits
 
 - With S workers down nothing can be omitted, so there is no cross-check. A worker named in five attempts is then
   excluded on the reports alone, and a dealer with one fixed victim gets that victim excluded. That is S + 1 faults.
 - A faulty worker that no report names is never excluded. It costs each task one failed attempt.
+- The task waits while its suspect is cross-checked. With 14 of 15 down that takes 274 attempts.
 - A dealer's victim can be a suspect, and have its inputs repaired, until the sweep omits the dealer.
 - Evidence is per task, so a worker that fails only some attempts costs time and is not excluded.
 - An exclusion has no copy on the workers. After a loss of the metadata the worker is found again.
@@ -46,9 +65,9 @@ logs that set.
 ## Unvalidated inputs
 
 A holder can cause any report about a staged upload, or about a job of release 0.1.0. Such reports blame nobody, and no
-copy is discarded, because the other copies may be the wrong ones. The task is given up after a sweep: 13, 16, 16 and 5
-attempts with 0, 8, 14 and 15 down. Jobs with E = 0 are all treated like that. Other jobs never fail on a failed check:
-they report `paused`, and keep retrying.
+copy is discarded, because the other copies may be the wrong ones. A validation is given up after 23, 24, 24 and 10
+attempts with 0, 8, 14 and 15 down. Jobs with E = 0 all count as unvalidated. They get no sweep, and fail after three
+attempts that point at nobody. Other jobs never fail on a failed check: they report `paused`, and keep retrying.
 
 ## The same policy for repairs, and two older faults
 
