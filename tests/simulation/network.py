@@ -1,6 +1,7 @@
 """An in-memory `Network` with the failure modes of TCP. Hosts are named `<role>-<name>`."""
 
 import asyncio
+import bisect
 from collections import Counter, deque
 
 from coded_kmeans.errors import UnavailableError
@@ -107,15 +108,17 @@ class SimulatedConnection:
             self._on_frame, self._on_close = on_frame, on_close
             self.loop.call_soon(self._read_frames)
 
-    def send(self, header, payload=b"", key=None):
+    def send(self, header, payload=b"", key=None, priority=0):
         if not self.is_closed:
-            self._queue.append((header, bytes(payload), key))
+            bisect.insort(self._queue, (header, bytes(payload), key, priority), key=lambda frame: frame[3])
             self.queued_bytes += len(header) + len(payload)
             self._write_frames()
 
-    def discard(self, key):
-        self._queue = deque(frame for frame in self._queue if frame[2] != key)
-        self.queued_bytes = sum(len(header) + len(payload) for header, payload, _ in self._queue)
+    def discard(self, key_prefix):
+        previous_bytes = self.queued_bytes
+        self._queue = deque(frame for frame in self._queue if not (frame[2] or b"").startswith(key_prefix))
+        self.queued_bytes = sum(len(header) + len(payload) for header, payload, *_ in self._queue)
+        return previous_bytes - self.queued_bytes
 
     def close(self):
         if not self.is_closed:
@@ -149,7 +152,7 @@ class SimulatedConnection:
     def _write_frames(self):
         fabric = self._fabric
         while self._queue and self.unacknowledged_bytes < fabric.socket_buffer_bytes:
-            header, payload, _ = self._queue.popleft()
+            header, payload, *_ = self._queue.popleft()
             self.queued_bytes -= len(header) + len(payload)
             self.unacknowledged_bytes += len(header) + len(payload)
             self._transmit((header, payload))
@@ -223,6 +226,10 @@ class SimulatedNetwork:
     def __init__(self, fabric, loop, identity):
         self.fabric, self.loop, self.identity = fabric, loop, identity
         self.peer_certificates = PeerCertificates()
+
+    def send_hop(self, header, messages, key, priority):
+        for connection, payload in messages:
+            connection.send(header, payload, key, priority)
 
     async def listen(self, address, on_connection):
         self.fabric.listeners[address] = listener = _Listener(self, address, on_connection)

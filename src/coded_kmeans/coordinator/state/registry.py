@@ -3,7 +3,7 @@
 import asyncio
 import functools
 import math
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -39,7 +39,7 @@ class WorkerLink:
     objects: set[str] = field(default_factory=set)
     record_reads: dict[str, asyncio.Future[bytes]] = field(default_factory=dict)
 
-    def send(self, message: CoordinatorMessage | bytes, payload: Buffer = b"", key: Hashable = None) -> None:
+    def send(self, message: CoordinatorMessage | bytes, payload: Buffer = b"", key: bytes | None = None) -> None:
         """`message` may be encoded already."""
         if self.connection.queued_bytes > MAXIMUM_BACKLOG_BYTES:
             self.connection.close()
