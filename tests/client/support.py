@@ -24,7 +24,7 @@ from coded_kmeans.api.upload_requests import (
     UploadReceipt,
     UploadSettings,
 )
-from coded_kmeans.api.worker_requests import ReadCenters, StoreShare, WorkerRequest
+from coded_kmeans.api.worker_requests import ReadCenters, ReadLabels, StoreShare, WorkerRequest
 from coded_kmeans.client.connections.session import CONFIRMED_SETTINGS
 from coded_kmeans.cluster.directory import initialize_cluster
 from coded_kmeans.coding.lagrange import get_code
@@ -84,6 +84,7 @@ class MockService:
         )
         self.quantized_centers = quantize_rows(self.job.initial_centers, self.job.parameters, "centers")
         self.center_shares = encode_centers(self.quantized_centers, self.cluster.group)
+        self.label_shares, self.uploads = None, {}
         self.responsive_workers = self.groups[0]
         self.status_overrides = {}
         """Fields of ClusterStatus."""
@@ -154,6 +155,8 @@ class MockService:
                 return response, b""
             if isinstance(request, ReadCenters):
                 return Done(), self.center_shares[index].tobytes()
+            if isinstance(request, ReadLabels):
+                return Done(), self.label_shares[index].tobytes()
             if isinstance(request, StoreShare):
                 self.shares.setdefault(request.encoding_id, {})[index] = bytes(payload)
             return self.create_response(request), b""
@@ -183,7 +186,7 @@ class MockService:
                 return UploadReceipt("a", request.upload.name, request.upload.row_count)
             case requests.LocateResult():
                 return requests.ResultLocation(
-                    1, self.job.parameters, self.groups, {}, surplus_count=self.status.surplus_count
+                    1, self.job.parameters, self.groups, self.uploads, surplus_count=self.status.surplus_count
                 )
         return Done()
 

@@ -10,9 +10,12 @@ import pytest
 
 from coded_kmeans import UnavailableError
 from coded_kmeans.api.messages import Done
+from coded_kmeans.api.requests import Segment
 from coded_kmeans.client.transfer import share_reader
 from coded_kmeans.coding.lagrange import get_code
+from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.fields.random import RandomStream
 from coded_kmeans.lloyd.layout import ShareLayout, encode_centers
 from tests.client.support import JOB_ID, MockService, pause_servers
 
@@ -78,6 +81,20 @@ def test_one_wrong_share_is_excluded_while_s_workers_are_down(tmp_path, surplus_
     service.center_shares[wrong_index, column] ^= np.uint64(1 << bit)
     pause_servers(service, "worker", (9, 10, 11))
     assert_correct_download(service)
+
+
+@pytest.mark.parametrize("surplus_count", [0, 2])
+@pytest.mark.parametrize(("wrong_index", "column"), [(0, 0), (3, 1234), (8, -1)])
+def test_one_wrong_label_share_is_excluded_while_s_workers_are_down(tmp_path, surplus_count, wrong_index, column):
+    service = create_service(tmp_path, surplus_count)
+    layout, row_count = ShareLayout(service.group, service.job.parameters), 1000 * service.group.block_row_count
+    secrets = BINARY_FIELD.sample(RandomStream(), service.group.slot_count, 1000 * layout.parameters.label_bits)
+    service.label_shares = get_code(BINARY_FIELD, service.group).encode(secrets, RandomStream())
+    service.uploads = {"rows": (Segment("segment", 0, row_count),)}
+    expected_labels = layout.decode_labels(dict(enumerate(service.label_shares)))
+    service.label_shares[wrong_index, column] ^= 1
+    pause_servers(service, "worker", (9, 10, 11))
+    np.testing.assert_array_equal(assert_correct_download(service).labels_, expected_labels)
 
 
 def test_job_without_surplus_waits_for_two_surplus_shares(tmp_path, monkeypatch):
