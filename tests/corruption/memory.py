@@ -1,0 +1,241 @@
+"""Corrupts the memory of one worker of the in-memory network, at any line of the production code.
+
+A tracer stops at a chosen line and flips bits of an array that the worker can reach from there: a local variable of
+any frame, a received message, a cached matrix or a module's table. All workers share one process, so the flipped bits
+are present only while the faulty worker runs, and that worker has its own Lagrange codes.
+"""
+
+import asyncio
+import contextlib
+import ctypes
+import functools
+import sys
+import weakref
+from collections import Counter
+from pathlib import Path
+from typing import NamedTuple
+from unittest import mock
+
+import numpy as np
+
+import coded_kmeans
+from coded_kmeans.coding.lagrange import LagrangeCode, get_code
+from coded_kmeans.fields.field import Field
+from coded_kmeans.mpc.runtime.program import Operation, Program, Sharing
+from coded_kmeans.mpc.runtime.session import Session, Step
+from coded_kmeans.planning.programs import clear_caches
+from tests.support.protocol import CURRENT_POSITION
+
+SOURCE_DIRECTORY = str(Path(coded_kmeans.__file__).parent)
+PATTERNS = ("bit", "random burst", "zero burst")
+BURST_BYTES = 64
+"""One cache line."""
+SEARCH_DEPTH = 4
+TABLE_BUILDERS = ("LagrangeCode._", "LagrangeCode.vandermonde")
+ROLES = {
+    "_store_output": "writer",
+    "_serve_as_owner": "pivot owner",
+    "_generate_free_coordinate": "free-coordinate dealer",
+    "generate": "pad dealer",
+    "_serve_as_king": "king",
+    "serve_as_king": "king",
+    "send_to_kings": "source",
+    "receive_from_kings": "receiver",
+    "_exchange_pivots": "pivot source or receiver",
+    "_run_layer": "gates",
+    "_broadcast": "opener",
+}
+"""By the name of a function on the stack. Any other code has the role "local"."""
+
+
+class Site(NamedTuple):
+    """A line of the production code, as one worker executes it."""
+
+    stage: str
+    role: str
+    function_name: str
+    line: int
+
+
+def list_source_frames(frame):
+    frames = []
+    while frame:
+        if frame.f_code.co_filename.startswith(SOURCE_DIRECTORY):
+            frames.append(frame)
+        frame = frame.f_back
+    return frames
+
+
+def find_role(frames):
+    for frame in frames:
+        if role := ROLES.get(frame.f_code.co_name) or ROLES.get(frame.f_code.co_qualname.partition(".")[0]):
+            variables = frame.f_locals
+            pads = variables.get("input_pads")
+            return "anchor" if variables.get("own_inbox") or (pads and pads.own_inbox) else role
+    return "local"
+
+
+def find_arrays(value, path, depth=SEARCH_DEPTH):
+    """Return (attribute path, array) for the nonempty arrays in `value`. A buffer of bytes counts as an array."""
+    if isinstance(value, bytes | bytearray | memoryview):
+        value = np.frombuffer(value, np.uint8) if memoryview(value).c_contiguous else None
+    if isinstance(value, np.ndarray):
+        return [(path, value)] if value.nbytes else []
+    if not depth or isinstance(value, Field | Program | Sharing | Operation | Session | Step | type):
+        return []
+    if isinstance(value, dict | list | tuple):
+        children = [(child, path) for child in (value.values() if isinstance(value, dict) else value)]
+    elif type(value).__module__.startswith("coded_kmeans"):
+        children = [(child, f"{path}.{name}") for name, child in getattr(value, "__dict__", {}).items()]
+    else:
+        return []
+    return [found for child, child_path in children for found in find_arrays(child, child_path, depth - 1)]
+
+
+def list_variables(frame, result=None):
+    """Return the arrays of each local variable of `frame`, of the module's tables that it names, and of `result`."""
+    tables = {name: frame.f_globals.get(name) for name in frame.f_code.co_names}
+    values = {name: table for name, table in tables.items() if isinstance(table, np.ndarray)} | frame.f_locals
+    # A wrong tag is a lost message, which only stalls an attempt.
+    values |= {"<result>": None if frame.f_code.co_name == "get_tag" else result, "tag": None}
+    return {name: arrays for name, value in values.items() if (arrays := find_arrays(value, name))}
+
+
+def choose_error(data, pattern, generator):
+    """Return the offset into the bytes `data`, and the bytes to XOR there. At least one bit changes."""
+    offset = generator.randrange(len(data))
+    if pattern == "bit":
+        return offset, bytes([1 << generator.randrange(8)])
+    offset -= offset % BURST_BYTES
+    original = bytes(data[offset : offset + BURST_BYTES])
+    error = original if pattern == "zero burst" else generator.randbytes(len(original))
+    return offset, error if any(error) else b"\xff" * len(original)
+
+
+class Flip:
+    """An error in the memory of `array`. It lasts as long as that memory is allocated."""
+
+    def __init__(self, array, pattern, generator):
+        owner = array
+        while isinstance(owner.base, np.ndarray):
+            owner = owner.base
+        self._owner = weakref.ref(owner) if owner.base is None else lambda: owner
+        self._is_owned = owner.base is None
+        # An error covers consecutive bytes, so in a strided view it stays within one element.
+        index = np.unravel_index(generator.randrange(array.size), array.shape)
+        start = array.ctypes.data + sum(int(each) * stride for each, stride in zip(index, array.strides, strict=True))
+        start, size = (array.ctypes.data, array.nbytes) if array.flags.forc else (start, array.itemsize)
+        offset, self._error = choose_error(ctypes.string_at(start, size), pattern, generator)
+        self._address = start + offset
+
+    @property
+    def is_persistent(self):
+        """After an attempt and a garbage collection: whether the error is in a table or cache that outlives it."""
+        return self._is_owned and self._owner() is not None
+
+    def toggle(self):
+        if self._owner() is not None:
+            data = ctypes.string_at(self._address, len(self._error))
+            ctypes.memmove(self._address, bytes(a ^ b for a, b in zip(data, self._error, strict=True)), len(data))
+
+
+class FaultyMemory:
+    """The memory of the worker at `position`. `get_stage()` returns that worker's stage."""
+
+    def __init__(self, position):
+        self.position, self.get_stage = position, lambda: ""
+        self.flip = self.tracer = self.target = None
+        self.is_building_table = False
+        self.get_own_code = functools.cache(LagrangeCode)
+
+    @property
+    def has_persistent_error(self):
+        """After an attempt: whether the error may be in a table or a cache, or in something that one was built from."""
+        return self.is_building_table or bool(self.flip and self.flip.is_persistent)
+
+    def clear_caches(self):
+        self.get_own_code.cache_clear()
+        clear_caches()
+
+    @contextlib.contextmanager
+    def isolate_worker(self):
+        run_handle = asyncio.Handle._run
+
+        def run_callback(handle):
+            if handle._context.get(CURRENT_POSITION) != self.position:
+                return run_handle(handle)
+            previous_tracer = sys.gettrace()
+            self._toggle_flip()
+            sys.settrace(self.tracer)
+            try:
+                return run_handle(handle)
+            finally:
+                sys.settrace(previous_tracer)
+                self._toggle_flip()
+
+        def select_code(field, group):
+            return (self.get_own_code if CURRENT_POSITION.get() == self.position else get_code)(field, group)
+
+        with contextlib.ExitStack() as patches:
+            patches.enter_context(mock.patch.object(asyncio.Handle, "_run", run_callback))
+            for name, module in list(sys.modules.items()):
+                if name.startswith("coded_kmeans.") and vars(module).get("get_code") is get_code:
+                    patches.enter_context(mock.patch.object(module, "get_code", select_code))
+            yield
+
+    def _toggle_flip(self):
+        if self.flip:
+            self.flip.toggle()
+
+    def _trace_sites(self, is_traced, on_site):
+        def trace_call(frame, *_):
+            if not is_traced(frame.f_code) or not (stage := self.get_stage()):
+                return None
+            role = find_role(list_source_frames(frame))
+
+            def trace_line(frame, event, result):
+                if event != "exception" and self.tracer:
+                    line = frame.f_lineno if event == "line" else -frame.f_lineno
+                    on_site(Site(stage, role, frame.f_code.co_qualname, line), frame, result)
+                return trace_line
+
+            return trace_line
+
+        self.tracer = trace_call
+
+    def count_sites(self):
+        """Return a counter of the sites that the worker will execute. A negative line is a return from that line."""
+        counts, has_arrays = Counter(), {}
+
+        def count_site(site, frame, result):
+            if (key := (frame.f_code, site.line)) not in has_arrays:
+                has_arrays[key] = bool(list_variables(frame, result))
+            if has_arrays[key]:
+                counts[site] += 1
+
+        self._trace_sites(lambda code: code.co_filename.startswith(SOURCE_DIRECTORY), count_site)
+        return counts
+
+    def schedule_flip(self, site, occurrence, pattern, generator, variable=None):
+        """Corrupt `variable`, or any array, when the worker executes `site` for the time with index `occurrence`."""
+        counts = Counter()
+
+        def corrupt_array(current_site, frame, result):
+            counts[current_site] += 1
+            if current_site != site or counts[site] <= occurrence:
+                return
+            frames = list_source_frames(frame)
+            chosen = frame if variable or generator.random() < 0.75 else generator.choice(frames)
+            variables = list_variables(chosen, result if chosen is frame else None)
+            if names := [name for name in variables if variable in (None, name)]:
+                path, array = generator.choice(variables[generator.choice(names)])
+                self.flip = Flip(array, pattern, generator)
+                self.flip.toggle()
+                self.is_building_table = any(each.f_code.co_qualname.startswith(TABLE_BUILDERS) for each in frames)
+                self.target = f"{path} of {chosen.f_code.co_qualname}"
+                self.tracer = None
+
+        self._trace_sites(
+            lambda code: code.co_qualname == site.function_name and code.co_filename.startswith(SOURCE_DIRECTORY),
+            corrupt_array,
+        )
