@@ -9,6 +9,7 @@ from pathlib import Path
 
 from coded_kmeans.api.frames import ATTEMPT_ID_BYTES
 from coded_kmeans.api.requests import Segment
+from coded_kmeans.api.tasks import ValidateTask
 from coded_kmeans.client.transfer import share_writer
 from coded_kmeans.coding.lagrange import LagrangeCode
 from coded_kmeans.coordinator.handlers import uploads
@@ -19,6 +20,7 @@ from coded_kmeans.coordinator.state.staging import Staging
 from coded_kmeans.lloyd import update
 from coded_kmeans.mpc.runtime.session import DIGEST_BYTES
 from coded_kmeans.net.mesh import Mesh
+from coded_kmeans.planning import programs
 from coded_kmeans.worker.attempt import WorkerAttempt
 from coded_kmeans.worker.router import FrameRouter
 from coded_kmeans.worker.shares import ShareStore
@@ -64,7 +66,10 @@ def replay_frames(set_attribute):
 
 
 def ignore_tags(set_attribute):
-    """Bug: a frame's attempt id and digest are ignored, and so are inconsistent surplus answers and row counts."""
+    """Bug: a frame's attempt id and digest are ignored, and so are inconsistent answers, results and row counts.
+
+    Validations keep their digests. They would otherwise refuse every upload, and no job would have a result.
+    """
 
     @wrap_attribute(set_attribute, FrameRouter, "route_frame")
     def route_frame(original, router, worker_index, header, payload):
@@ -82,9 +87,11 @@ def ignore_tags(set_attribute):
             step = begin_step(index)
             return step._replace(prefix=bytes(DIGEST_BYTES) + step.prefix[DIGEST_BYTES:])
 
-        attempt.session.begin_step = begin_step_without_digest
+        if not isinstance(attempt.plan.task, ValidateTask):
+            attempt.session.begin_step = begin_step_without_digest
 
     wrap_attribute(set_attribute, LagrangeCode, "_build_parity_checks")(lambda original, *each: original(*each) * 0)
+    wrap_attribute(set_attribute, programs, "verify_shares")(lambda *_: None)
     wrap_attribute(set_attribute, update, "open_and_compare")(lambda *_: None)
 
 
