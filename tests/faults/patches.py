@@ -13,9 +13,10 @@ from coded_kmeans.api.tasks import ValidateTask
 from coded_kmeans.client.transfer import share_writer
 from coded_kmeans.coding.lagrange import LagrangeCode
 from coded_kmeans.coordinator.handlers import uploads
+from coded_kmeans.coordinator.maintenance import validation
+from coded_kmeans.coordinator.maintenance.jobs import JobMaintenance
 from coded_kmeans.coordinator.service import Coordinator
-from coded_kmeans.coordinator.state import storage_checks, validation
-from coded_kmeans.coordinator.state.maintenance import JobMaintenance
+from coded_kmeans.coordinator.state import storage_checks
 from coded_kmeans.coordinator.state.staging import Staging
 from coded_kmeans.lloyd import update
 from coded_kmeans.mpc.runtime.session import DIGEST_BYTES

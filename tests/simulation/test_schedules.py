@@ -85,7 +85,7 @@ def ignore_attempt_tags(monkeypatch):
 
 def acknowledge_before_quorum(monkeypatch):
     commit_before_storage(monkeypatch)
-    monkeypatch.setattr("coded_kmeans.coordinator.state.validation._is_on_quorum", lambda *_: True)
+    monkeypatch.setattr("coded_kmeans.coordinator.maintenance.validation._is_on_quorum", lambda *_: True)
 
 
 def commit_before_storage(monkeypatch):

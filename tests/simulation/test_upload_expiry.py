@@ -7,7 +7,7 @@ from dataclasses import replace
 from coded_kmeans.api.objects import format_staged_prefix
 from coded_kmeans.api.records import JobRecord
 from coded_kmeans.client.async_client import AsyncClient
-from coded_kmeans.coordinator.state import maintenance
+from coded_kmeans.coordinator.maintenance import jobs
 from coded_kmeans.coordinator.state.catalog import JOB_PREFIX, format_data_prefix
 from coded_kmeans.coordinator.state.staging import Staging
 from tests.simulation.runner import run_scenario
@@ -64,14 +64,14 @@ def run_with_absent_holder(seal_seconds, last_state, can_read_shares):
 
 
 def test_abandoned_upload_expires_while_the_job_is_open(monkeypatch):
-    monkeypatch.setattr(maintenance, "IDLE_TIMEOUT_SECONDS", TIMEOUT_SECONDS)
+    monkeypatch.setattr(jobs, "IDLE_TIMEOUT_SECONDS", TIMEOUT_SECONDS)
     seconds, _, job_after_deletion = run_with_absent_holder(2 * TIMEOUT_SECONDS, "storing", can_read_shares=True)
     assert TIMEOUT_SECONDS <= seconds < TIMEOUT_SECONDS + 5
     assert job_after_deletion.accepts_uploads
 
 
 def test_closed_job_waits_a_limited_time_for_shares_that_nobody_stores_again(monkeypatch):
-    monkeypatch.setattr(maintenance, "BLOCKED_TIMEOUT_SECONDS", TIMEOUT_SECONDS)
+    monkeypatch.setattr(jobs, "BLOCKED_TIMEOUT_SECONDS", TIMEOUT_SECONDS)
     seconds, job, *_ = run_with_absent_holder(3.0, "validating", can_read_shares=False)
     assert seconds >= TIMEOUT_SECONDS
     assert job.is_closed

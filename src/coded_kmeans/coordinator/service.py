@@ -11,6 +11,7 @@ from coded_kmeans.api.requests import CoordinatorRequest
 from coded_kmeans.coordinator import samples
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.handlers.requests import RequestHandler
+from coded_kmeans.coordinator.maintenance.jobs import JobMaintenance
 from coded_kmeans.coordinator.recovery.reconciliation import Recovery
 from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
 from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
@@ -19,7 +20,6 @@ from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.catalog import Catalog
 from coded_kmeans.coordinator.state.clock import ClusterClock
 from coded_kmeans.coordinator.state.leases import RENEWAL_SECONDS, LeaseKeeper
-from coded_kmeans.coordinator.state.maintenance import JobMaintenance
 from coded_kmeans.coordinator.state.registry import WorkerRegistry
 from coded_kmeans.coordinator.state.suspects import SuspectTable
 from coded_kmeans.coordinator.state.view import POLL_SECONDS, MetadataView

@@ -10,12 +10,12 @@ from collections import Counter
 from coded_kmeans.api.control import DeleteObjects
 from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.maintenance.losses import find_lost_objects
+from coded_kmeans.coordinator.maintenance.validation import acknowledge_upload, list_blocked_validations
 from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.catalog import TaskResult
-from coded_kmeans.coordinator.state.losses import find_lost_objects
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.staging import discard_staging, parse_staging_id
-from coded_kmeans.coordinator.state.validation import acknowledge_upload, list_blocked_validations
 
 SCAN_SECONDS = 1.0
 MAXIMUM_DELETIONS = 10_000
