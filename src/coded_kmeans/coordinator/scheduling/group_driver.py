@@ -2,12 +2,11 @@
 
 import asyncio
 import logging
-from collections.abc import Sequence
 
 from coded_kmeans.api.requests import TaskKind
 from coded_kmeans.api.tasks import TransferTask
 from coded_kmeans.coordinator.context import Context, Stall
-from coded_kmeans.coordinator.scheduling.attempt import BLOCKED_SECONDS, MISSED_HEARTBEAT_SECONDS, Attempt
+from coded_kmeans.coordinator.scheduling.attempt import BLOCKED_SECONDS, Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure, Success
 from coded_kmeans.coordinator.scheduling.fault_handler import FaultHandler
 from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
@@ -173,7 +172,7 @@ class GroupDriver:
                 await self._wait_for_quorum(ready)
                 slacks = self._get_slacks(ready)
                 chosen = policy.choose_omitted(slacks)
-                omitted = chosen | self._list_omitted_without_inputs(ready, policy, slacks[0])
+                omitted = chosen | self._list_omitted_without_inputs(policy, slacks[0])
                 attempt = self._create_attempt(ready, policy, omitted)
                 if isinstance(outcome := await self._run_attempt(ready, attempt, policy), Success):
                     self._faults.record_success(policy, chosen)
@@ -200,14 +199,11 @@ class GroupDriver:
         finally:
             context.stalls.pop(key, None)
 
-    def _list_omitted_without_inputs(self, ready: ReadyTask, policy: RetryPolicy, slack: Slack) -> set[int]:
-        """Normally such a worker deals, and joins after its repair. But it may be faulty, or never get the inputs."""
-        if ready.key.kind != "validate" and not policy.inconsistent_count:
+    def _list_omitted_without_inputs(self, policy: RetryPolicy, slack: Slack) -> set[int]:
+        """Such a worker deals, and joins when a repair or the holder delivers its inputs. It may be the faulty one."""
+        if not policy.inconsistent_count:
             return set()
-        members: Sequence[int] = self._context.get_members(self._group_index)
-        if not policy.inconsistent_count:  # A paused worker receives its staged shares from the client when it resumes.
-            members = self._context.registry.get_responsive_workers(members, MISSED_HEARTBEAT_SECONDS)
-        return set(members) - {*slack.workers, policy.tested_worker}
+        return set(self._context.get_members(self._group_index)) - {*slack.workers, policy.tested_worker}
 
     def _create_attempt(self, ready: ReadyTask, policy: RetryPolicy, omitted: set[int]) -> Attempt:
         context, key = self._context, ready.key
