@@ -59,7 +59,9 @@ class FaultHandler:
         with contextlib.suppress(UnavailableError):
             match verdict:
                 case Restore(index) if index in suspects.suspect_workers or await self._record_suspect(index):
-                    if await self._discard_inputs(index, group, inputs):
+                    # If one of only just enough other copies is wrong too, no repair is possible until workers return.
+                    minimum_count = group.decoding_count + (not policy.is_strongly_suspected(index))
+                    if await self._discard_inputs(index, group.quorum, minimum_count, inputs):
                         policy.record_restoration(index)
                 case Exclude(index) if await suspects.write_record(index, SuspectRecord("excluded"), self._fence):
                     logger.warning("worker %d is excluded: its shares stayed wrong after their repair", index)
@@ -72,7 +74,9 @@ class FaultHandler:
             logger.warning("worker %d is a suspect: its shares failed the checks in several attempts", worker_index)
         return is_recorded
 
-    async def _discard_inputs(self, worker_index: int, group: GroupParameters, inputs: Collection[str]) -> bool:
+    async def _discard_inputs(
+        self, worker_index: int, quorum: int, minimum_count: int, inputs: Collection[str]
+    ) -> bool:
         """Return whether the worker now lacks `inputs`. Repair must be able to restore them from the other copies."""
         context, registry = self._context, self._context.registry
         async with self._discard_lock:
@@ -83,7 +87,7 @@ class FaultHandler:
             other_suspects = others & build_mask(context.suspects.suspect_workers)
             names = sorted(link.objects.intersection(inputs))
             # A quorum of copies remains, or one less with S workers down. Repair makes missing ones first.
-            needed_count = max(group.quorum - (others.bit_count() < group.quorum), group.decoding_count)
+            needed_count = max(quorum - (others.bit_count() < quorum), minimum_count)
             for name in names:
                 copies = registry.location_masks[name] & others
                 if other_suspects & ~copies or copies.bit_count() < needed_count:

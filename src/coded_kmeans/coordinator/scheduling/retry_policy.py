@@ -151,6 +151,9 @@ class RetryPolicy:
         # After a stall, part of the margin is left for workers that pause during the attempt.
         return list(dict.fromkeys(order))[: math.ceil(slack.margin / self.timeout_factor)]
 
+    def is_strongly_suspected(self, worker_index: int) -> bool:
+        return self._naming_counts[worker_index] >= 2 * SUSPECT_COUNT
+
     def record_restoration(self, worker_index: int) -> None:
         self.restored_workers[worker_index] = self._naming_counts[worker_index]
 
