@@ -1,4 +1,4 @@
-# Every target creates .venv on first use. It needs Python 3.11 or later and a C compiler.
+# Every target creates .venv on first use. It needs Python 3.11 or later, a C compiler and the OpenSSL 3 headers.
 PYTHON ?= python3
 # One pytest worker per 4 cores, because the cluster tests start many processes each.
 TEST_WORKER_COUNT ?= $(shell cores=$$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN); echo $$((cores < 4 ? 1 : cores / 4)))
@@ -7,7 +7,7 @@ PYTEST_ARGUMENTS ?=
 BIN := .venv/bin
 PIP_INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check
 DEPENDENCIES_STAMP := .venv/dependencies.stamp
-# Outside .venv, because the native module is built in the source tree.
+# Outside .venv, because the native modules are built in the source tree.
 PACKAGE_STAMP := build/package.stamp
 
 .PHONY: install demo test lint

@@ -56,8 +56,7 @@ class Worker:
     async def run_hop(self, rows):
         self.hop_index += 1
         header = HEADER.pack(self.hop_index)
-        for peer_index, row in zip(self.peer_indexes, rows, strict=True):
-            self.mesh.send(peer_index, header, row.data, self.hop_index)
+        self.mesh.send_hop(header, zip(self.peer_indexes, (row.data for row in rows), strict=True), header)
         await self.is_hop_complete[self.hop_index].wait()
         del self.is_hop_complete[self.hop_index]
         return self.payloads.pop(self.hop_index)

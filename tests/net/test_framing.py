@@ -1,67 +1,184 @@
-import itertools
-import weakref
+"""The native frame parser and I/O threads, against Python's `ssl` as an independent peer."""
 
+import asyncio
+import contextlib
+import os
+import socket
+import subprocess
+import sys
+import threading
+
+import numpy as np
+import psutil
 import pytest
-from hypothesis import given, settings
+from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
-from coded_kmeans.errors import InvalidInputError
-from coded_kmeans.net.framing import FRAME_PREFIX, FrameParser, encode_frame, get_frame_size
+from coded_kmeans.net import connection
+from coded_kmeans.net.framing import FRAME_PREFIX, encode_frame
+from coded_kmeans.net.handshake import PREAMBLE, PREAMBLE_MAGIC, PROTOCOL_VERSION
 from coded_kmeans.net.interface import MAXIMUM_HEADER_BYTES
+from coded_kmeans.net.tls import create_ssl_context, parse_address
 
-PAYLOAD_LIMIT = 300
-frame_lists = st.lists(st.tuples(st.binary(max_size=40), st.binary(max_size=PAYLOAD_LIMIT)), max_size=8)
-chunk_size_lists = st.lists(st.integers(1, 500), min_size=1, max_size=8)
+PAYLOAD_LIMIT = 5000
+EXIT_UNDER_LOAD = """
+import asyncio, sys
+from coded_kmeans.net.interface import Identity
+from coded_kmeans.net.tls import TlsNetwork
+
+async def send_frames():
+    network = TlsNetwork(*sys.argv[2:])
+    await network.listen(sys.argv[1], lambda peer: peer.start(peer.send, lambda: None))
+    client = await network.connect(sys.argv[1], Identity("worker", "0"))
+    client.start(lambda *_: None, lambda: None)
+    client.send(b"", bytes(200_000_000))
+
+loop = asyncio.new_event_loop()
+loop.run_until_complete(send_frames())
+"""
+payloads = st.binary(max_size=40) | st.integers(4090, PAYLOAD_LIMIT).map(
+    lambda size: np.random.default_rng(size).bytes(size)
+)
+fragments = (
+    st.builds(encode_frame, st.binary(max_size=40), payloads)
+    | st.builds(FRAME_PREFIX.pack, st.integers(0, 9), st.integers(0, 2 * PAYLOAD_LIMIT))
+    | st.binary(max_size=9)
+)
 
 
-def parse_stream(stream, chunk_sizes=(2**30,)):
+@pytest.fixture(autouse=True)
+def lower_payload_limit(monkeypatch):
+    monkeypatch.setattr(connection, "MAXIMUM_CLIENT_PAYLOAD_BYTES", PAYLOAD_LIMIT)
+
+
+def list_complete_frames(stream):
     frames = []
-    parser = FrameParser(PAYLOAD_LIMIT, lambda *frame: frames.append(frame))
-    for chunk_size in itertools.cycle(chunk_sizes):
-        assert 0 < len(parser.buffer) <= MAXIMUM_HEADER_BYTES
-        if not stream:
+    while len(stream) >= FRAME_PREFIX.size:
+        (header_bytes, payload_bytes), body = FRAME_PREFIX.unpack_from(stream), stream[FRAME_PREFIX.size :]
+        if payload_bytes > PAYLOAD_LIMIT or len(body) < header_bytes + payload_bytes:
             break
-        byte_count = min(chunk_size, len(stream), len(parser.buffer))
-        parser.buffer[:byte_count], stream = stream[:byte_count], stream[byte_count:]
-        parser.advance(byte_count)
+        frames.append((body[:header_bytes], body[header_bytes : header_bytes + payload_bytes]))
+        stream = body[header_bytes + payload_bytes :]
     return frames
 
 
-@settings(deadline=None)
-@given(frame_lists, chunk_size_lists, st.integers(0, 3000))
-def test_any_stream_prefix_yields_exactly_its_complete_frames(frames, chunk_sizes, stream_length):
-    stream = b"".join(encode_frame(*frame) for frame in frames)
-    end_offsets = itertools.accumulate(get_frame_size(*frame) for frame in frames)
-    expected = [frame for frame, end_offset in zip(frames, end_offsets, strict=True) if end_offset <= stream_length]
-    assert parse_stream(stream[:stream_length], chunk_sizes) == expected
+async def connect_blocking_client(harness):
+    """Return a blocking TLS socket after the handshake, and the server's connection, which is not started."""
+    address, accepted = await harness.start_server()
+    context = create_ssl_context(*harness.issue_certificate("holder", "1"))
+    context.check_hostname = False
+
+    def connect():
+        client = context.wrap_socket(socket.create_connection(parse_address(address), timeout=60))
+        harness.resources.append(client)
+        client.sendall(PREAMBLE.pack(PREAMBLE_MAGIC, PROTOCOL_VERSION))
+        client.recv(PREAMBLE.size)
+        return client
+
+    return await asyncio.to_thread(connect), await accepted.get()
 
 
-@settings(deadline=None, max_examples=500)
-@given(st.lists(st.binary(max_size=9) | st.builds(FRAME_PREFIX.pack, st.integers(0, 9), st.integers(0, 400))))
-def test_arbitrary_bytes_are_parsed_losslessly_or_rejected(fragments):
+def receive_stream(harness, write_stream):
+    """Return the frames that the server delivers until its connection closes."""
+    frames = []
+
+    def write_and_shut_down(client):
+        with contextlib.suppress(OSError):
+            write_stream(client)
+            client.shutdown(socket.SHUT_WR)
+
+    @harness.run_test
+    async def _():
+        client, server = await connect_blocking_client(harness)
+        server = harness.start_endpoint(server)
+        await asyncio.to_thread(write_and_shut_down, client)
+        await harness.wait_until(lambda: server.close_count)
+        frames.extend(server.frames)
+
+    return frames
+
+
+@settings(deadline=None, max_examples=60, suppress_health_check=[HealthCheck.function_scoped_fixture])
+@given(st.lists(fragments, max_size=12), st.integers(1, 12) | st.integers(1, 20_000))
+def test_any_stream_yields_exactly_its_complete_and_valid_frames(harness, fragments, record_bytes):
     stream = b"".join(fragments)
-    try:
-        frames = parse_stream(stream, [3, 50])
-    except InvalidInputError:
-        return
-    assert stream.startswith(b"".join(encode_frame(*frame) for frame in frames))
+
+    def write_records(client):
+        for offset in range(0, len(stream), record_bytes):
+            client.sendall(stream[offset : offset + record_bytes])
+
+    assert receive_stream(harness, write_records) == list_complete_frames(stream)
 
 
 @pytest.mark.parametrize("lengths", [(MAXIMUM_HEADER_BYTES + 1, 0), (0, PAYLOAD_LIMIT + 1), (2**32 - 1, 2**32 - 1)])
-def test_oversized_frame_is_rejected_from_its_prefix(lengths):
-    with pytest.raises(InvalidInputError, match=f"header_bytes={lengths[0]} and payload_bytes={lengths[1]}"):
-        parse_stream(FRAME_PREFIX.pack(*lengths))
+def test_oversized_frame_is_rejected_from_its_prefix(harness, caplog, lengths):
+    assert receive_stream(harness, lambda client: client.sendall(FRAME_PREFIX.pack(*lengths))) == []
+    assert f"header_bytes={lengths[0]} and payload_bytes={lengths[1]}" in caplog.text
 
 
-def test_frame_at_the_limits_is_accepted():
+def test_frame_at_the_limits_is_accepted(harness):
     frame = (bytes(MAXIMUM_HEADER_BYTES), bytes(PAYLOAD_LIMIT))
-    assert parse_stream(encode_frame(*frame)) == [frame]
+    assert receive_stream(harness, lambda client: client.sendall(encode_frame(*frame))) == [frame]
 
 
-def test_truncated_frame_is_freed_without_the_cycle_collector():
-    parser = FrameParser(PAYLOAD_LIMIT, print)
-    parser.buffer[:] = FRAME_PREFIX.pack(0, PAYLOAD_LIMIT)
-    parser.advance(FRAME_PREFIX.size)
-    buffer_reference = weakref.ref(parser.buffer)
-    del parser
-    assert buffer_reference() is None
+@pytest.mark.parametrize("record_header", [b"\x17\x03\x03\x00\x40", b"\x17\x03\x03\xff\xff", b"\x16\x03\x03\x00\x00"])
+def test_invalid_tls_record_closes_the_connection(harness, caplog, record_header):
+    def write_invalid_record(client):
+        client.sendall(encode_frame(b"valid", b"") + FRAME_PREFIX.pack(0, 100))
+        os.write(client.fileno(), record_header + bytes(range(200)))
+
+    assert receive_stream(harness, write_invalid_record) == [(b"valid", b"")]
+    assert "TLS error" in caplog.text
+
+
+def test_payloads_are_aligned_and_outlive_their_connection(harness):
+    @harness.run_test
+    async def _():
+        client, server = await harness.connect_pair()
+        client, received = harness.start_endpoint(client).connection, []
+        server.start(lambda _, payload: received.append(np.frombuffer(payload, np.uint64)), lambda: None)
+        for header_bytes in range(17):
+            client.send(bytes(header_bytes), np.arange(100 * header_bytes, dtype=np.uint64).tobytes())
+        await harness.wait_until(lambda: len(received) == 17)
+        client.close()
+        server.close()
+        assert all(values.flags.aligned and np.array_equal(values, np.arange(len(values))) for values in received)
+
+
+def test_reading_stops_while_the_event_loop_is_blocked(harness, monkeypatch):
+    monkeypatch.setattr(connection, "MAXIMUM_UNDELIVERED_BYTES", 2**20)
+    frame, frame_count = encode_frame(bytes(2**20), b""), 64
+
+    @harness.run_test
+    async def _():
+        client, server = await connect_blocking_client(harness)
+        server = harness.start_endpoint(server)
+        sender = threading.Thread(target=client.sendall, args=[frame * frame_count])
+        sender.start()
+        sender.join(1)
+        assert sender.is_alive()
+        await harness.wait_until(lambda: len(server.frames) == frame_count)
+        sender.join()
+
+
+def test_io_threads_end_with_the_last_connection(harness):
+    def list_thread_ids():
+        return {thread.id for thread in psutil.Process().threads()}
+
+    @harness.run_test
+    async def _():
+        connections, previous_ids = await harness.connect_pair(), list_thread_ids()
+        for each in connections:
+            harness.start_endpoint(each)
+        io_thread_ids = list_thread_ids() - previous_ids
+        assert len(io_thread_ids) == connection.IO_THREAD_COUNT
+        connections[0].close()
+        await harness.wait_until(lambda: io_thread_ids.isdisjoint(list_thread_ids()))
+
+
+def test_process_exits_cleanly_while_io_threads_are_busy(harness):
+    @harness.run_test
+    async def _():
+        arguments = [harness.reserve_address(), *harness.issue_certificate("worker", "0")]
+        result = subprocess.run([sys.executable, "-c", EXIT_UNDER_LOAD, *arguments], capture_output=True, timeout=60)
+        assert (result.returncode, result.stderr) == (0, b"")

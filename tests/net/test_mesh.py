@@ -7,18 +7,27 @@ from coded_kmeans.net import mesh
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.mesh import Mesh
 
+MAXIMUM_COMMITTED_BYTES = 288 * 2**10 + 100_008
+"""What can no longer be discarded: one chunk of ciphertext, and the rest of a frame."""
+
 
 class Worker:
     def __init__(self, harness, index, addresses):
         self.frames = []
         self.accepted = []
+        self.is_reading = True
         self.address = addresses[index]
         self.network = harness.create_network("worker", str(index))
         self.mesh = Mesh(self.network, index, addresses, lambda *frame: self.frames.append(frame))
 
     def accept_connection(self, connection):
         self.accepted.append(connection)
-        self.mesh.accept(connection)
+        if self.is_reading:
+            self.mesh.accept(connection)
+
+    def resume_reading(self):
+        for connection in self.accepted:
+            self.mesh.accept(connection)
 
     def close(self):
         self.listener.close()
@@ -37,6 +46,37 @@ async def start_workers(harness, count):
     return addresses, [await start_worker(harness, index, addresses) for index in range(count)]
 
 
+async def start_stalled_receivers(harness, count):
+    """Return workers that do not read yet, and a sender that is connected to them."""
+    _, (*receivers, sender) = await start_workers(harness, count + 1)
+    for receiver in receivers:
+        receiver.is_reading = False
+    sender.mesh.maintain(range(count))
+    await harness.wait_until(lambda: len(sender.mesh.get_connected_peers()) == count)
+    await harness.wait_until(lambda: all(receiver.accepted for receiver in receivers))
+    return receivers, sender
+
+
+def test_hop_is_discarded_by_peer_and_key_prefix_and_sent_by_priority(harness):
+    @harness.run_test
+    async def _():
+        receivers, sender = await start_stalled_receivers(harness, 2)
+        sender.mesh.send_hop(b"bulk", [(index, bytes(20_000_000)) for index in range(2)])
+        for header, priority in [(b"c1", 3), (b"b1", 2), (b"a1", 1), (b"b2", 2), (b"a2", 1), (b"c2", 3), (b"d1", 0)]:
+            sender.mesh.send_hop(header, [(index, bytes([index])) for index in range(3)], header, priority)
+        sender.mesh.discard(b"b1", [1, 2])
+        sender.mesh.discard(b"d")
+        sender.mesh.discard(b"a1-longer-than-the-key")
+        for receiver in receivers:
+            receiver.resume_reading()
+        await harness.wait_until(lambda: all(each.frames and each.frames[-1][1] == b"c2" for each in receivers))
+        assert [header for _, header, _ in receivers[0].frames] == b"bulk a1 a2 b1 b2 c1 c2".split()
+        assert [header for _, header, _ in receivers[1].frames] == b"bulk a1 a2 b2 c1 c2".split()
+        for index, worker in enumerate([*receivers, sender]):
+            assert worker.frames[-1][2] == bytes([index])
+        assert len(sender.frames) == 7
+
+
 def test_all_to_all_uses_one_connection_per_pair(harness, monkeypatch):
     monkeypatch.setattr(mesh, "FALLBACK_DIAL_DELAY_SECONDS", 30.0)
 
@@ -47,7 +87,7 @@ def test_all_to_all_uses_one_connection_per_pair(harness, monkeypatch):
             worker.mesh.maintain(range(5))
             for receiver_index in range(5):
                 payload = bytearray([sender_index, receiver_index])
-                worker.mesh.send(receiver_index, b"header", memoryview(payload), "key")
+                worker.mesh.send(receiver_index, b"header", memoryview(payload), b"key")
                 payload.clear()
         await harness.wait_until(lambda: all(len(worker.frames) == 5 for worker in workers))
         for index, worker in enumerate(workers):
@@ -77,15 +117,14 @@ def test_frames_wait_for_a_late_peer_unless_discarded(harness, caplog):
 def test_sent_bytes_excludes_frames_discarded_from_a_connection(harness):
     @harness.run_test
     async def _():
-        _, (receiver, sender) = await start_workers(harness, 2)
-        sender.mesh.maintain([0])
-        await harness.wait_until(sender.mesh.get_connected_peers)
+        (receiver,), sender = await start_stalled_receivers(harness, 1)
         for _ in range(100):
-            sender.mesh.send(0, b"", bytes(100_000), "key")
+            sender.mesh.send(0, b"", bytes(100_000), b"key")
         assert sender.mesh.list_queued_bytes()[0] > 50 * 100_000
-        sender.mesh.discard("key")
-        assert sender.mesh.list_queued_bytes()[0] <= 100_000 + 1000
+        sender.mesh.discard(b"key")
+        assert sender.mesh.list_queued_bytes()[0] <= MAXIMUM_COMMITTED_BYTES
         sender.mesh.send(0, b"last", b"", None)
+        receiver.resume_reading()
         await harness.wait_until(lambda: (1, b"last", b"") in receiver.frames)
         assert len(receiver.frames) < 50
         assert sender.mesh.sent_bytes == sum(8 + len(header) + len(payload) for _, header, payload in receiver.frames)
@@ -107,7 +146,7 @@ def test_connection_is_replaced_before_its_key_limit_without_losing_a_frame(harn
             for _ in range(100):
                 headers.append(len(headers).to_bytes(4))
                 for index in sender_indexes:
-                    workers[index].mesh.send(1 - index, headers[-1], bytes(100_000))
+                    workers[index].mesh.send(1 - index, headers[-1], bytes(100_000), priority=len(headers) % 3)
             await harness.wait_until(
                 lambda: all(len(workers[1 - i].frames) > len(headers) - 90 for i in sender_indexes)
             )
@@ -132,7 +171,8 @@ def test_connection_that_cannot_be_replaced_stays_in_use_until_its_key_limit(har
             sender.mesh.send(0, b"", bytes(1000))
             await harness.wait_until(lambda count=frame_count: len(receiver.frames) == count)
         sender.mesh.send(0, b"", bytes(1000))
-        assert sender.mesh.get_connected_peers() == []
+        await harness.wait_until(lambda: not sender.mesh.get_connected_peers())
+        assert len(receiver.frames) == 10
 
 
 @pytest.mark.parametrize("restarted_index", [0, 1])

@@ -21,7 +21,7 @@ from coded_kmeans.errors import (
     UnavailableError,
 )
 from coded_kmeans.net import connection, handshake, tls
-from coded_kmeans.net.connection import CHUNK_BYTES, MAXIMUM_CLIENT_PAYLOAD_BYTES
+from coded_kmeans.net.connection import MAXIMUM_CLIENT_PAYLOAD_BYTES
 from coded_kmeans.net.framing import FRAME_PREFIX, encode_frame
 from coded_kmeans.net.handshake import PREAMBLE, PREAMBLE_MAGIC, PROTOCOL_VERSION
 from coded_kmeans.net.interface import MAXIMUM_PAYLOAD_BYTES, Identity
@@ -30,6 +30,7 @@ from coded_kmeans.net.tls import TlsNetwork, create_ssl_context, parse_address
 
 SERVER = Identity("worker", "0")
 TCP_REPAIR = 19
+CHUNK_BYTES = 256 * 2**10
 VALID_PREAMBLE = PREAMBLE.pack(PREAMBLE_MAGIC, PROTOCOL_VERSION)
 ECHO_SERVER = """
 import asyncio, sys
@@ -75,7 +76,7 @@ def test_frames_arrive_in_order_in_both_directions(harness):
             server.connection.send(header, bytearray(payload))
         await harness.wait_until(lambda: len(client.frames) == len(server.frames) == len(frames))
         assert client.frames == server.frames == frames
-        assert client.connection.queued_bytes == 0
+        await harness.wait_until(lambda: client.connection.queued_bytes == 0)
 
 
 def test_frames_read_with_the_preamble_are_delivered(harness):
@@ -135,14 +136,14 @@ def test_paused_peer_stays_connected_and_its_frames_can_be_discarded(harness, mo
             connect_task = asyncio.create_task(network.connect(address, SERVER))
             matrix = np.ones((100, 200_000), np.uint8)
             for index in range(100):
-                client.connection.send(bytes([index]), matrix[index].data, key=index % 2)
+                client.connection.send(bytes([index]), matrix[index].data, key=bytes([index % 2, index]))
             matrix[:] = 0
             matrix_reference = weakref.ref(matrix)
             del matrix
             assert matrix_reference() is None
             await asyncio.sleep(3)
             assert client.connection.queued_bytes > 18_000_000
-            client.connection.discard(0)
+            client.connection.discard(bytes([0]))
             assert 9_000_000 < client.connection.queued_bytes < 10_400_000
             process.send_signal(signal.SIGCONT)
             await harness.wait_until(lambda: client.frames and client.frames[-1][0] == bytes([99]))

@@ -7,13 +7,13 @@ client finishes before the server has verified it, so that answer is also the pr
 import asyncio
 import contextlib
 import socket
-import ssl
 import struct
 from collections.abc import Callable
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from coded_kmeans.errors import PermissionDeniedError, RefusedError, UnavailableError
-from coded_kmeans.net.connection import TlsConnection, TlsSession
+from coded_kmeans.net._transport import AlertError, CertificateError, Context, Stream
+from coded_kmeans.net.connection import TlsConnection
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import PeerCertificate, PeerCertificates
 
@@ -29,22 +29,26 @@ _RECEIVE_BYTES = 4096
 T = TypeVar("T")
 
 
+class _Session(NamedTuple):
+    tcp_socket: socket.socket
+    stream: Stream
+    is_server: bool
+
+
 async def establish_connection(
     tcp_socket: socket.socket,
-    context: ssl.SSLContext,
+    context: Context,
     address: str,
     expected_peer: Identity | None,
     certificates: PeerCertificates,
 ) -> TlsConnection:
     """Run the handshake with `address`, as the server if `expected_peer` is None. Close `tcp_socket` on failure."""
-    incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
-    ssl_object = context.wrap_bio(incoming, outgoing, server_side=expected_peer is None)
-    session = TlsSession(tcp_socket, ssl_object, incoming, outgoing)
+    stream = Stream(context, expected_peer is None)
+    session = _Session(tcp_socket, stream, is_server=expected_peer is None)
     with contextlib.ExitStack() as cleanup:
         cleanup.callback(tcp_socket.close)
         try:
-            await _run_operation(session, ssl_object.do_handshake)
-            certificate = PeerCertificate.parse(ssl_object.getpeercert(), address)
+            certificate = PeerCertificate.parse(await _run_operation(session, stream.continue_handshake), address)
             peer = certificate.identity
             if peer.role == "monitor":
                 raise PermissionDeniedError(f"the certificate of {address} is valid only for monitoring endpoints")
@@ -60,41 +64,39 @@ async def establish_connection(
         except OSError as error:
             # Deliver the TLS alert, so that the peer can report the cause.
             with contextlib.suppress(OSError):
-                tcp_socket.send(outgoing.read())
+                tcp_socket.send(stream.take_ciphertext())
             raise _translate_error(error, address) from error
         cleanup.pop_all()
-    connection = TlsConnection(session, peer)
+    connection = TlsConnection(tcp_socket, stream, peer)
     certificates.add_connection(connection, certificate)
     return connection
 
 
 def _translate_error(error: OSError, address: str) -> Exception:
-    if isinstance(error, ssl.SSLCertVerificationError):
+    if isinstance(error, CertificateError):
+        return PermissionDeniedError(f"the certificate of {address} is not valid under this cluster's CA: {error}")
+    if isinstance(error, AlertError):
         return PermissionDeniedError(
-            f"the certificate of {address} is not valid under this cluster's CA: {error.verify_message}"
-        )
-    if isinstance(error, ssl.SSLError) and "_ALERT_" in (error.reason or ""):
-        return PermissionDeniedError(
-            f"{address} rejected the TLS handshake ({error.reason}); "
+            f"{address} rejected the TLS handshake ({error}); "
             "both certificates must be valid and issued by the same cluster's CA"
         )
     return UnavailableError(f"TLS handshake with {address} failed: {error}")
 
 
-async def _exchange_preambles(session: TlsSession, address: str, is_peer_revoked: bool) -> None:
+async def _exchange_preambles(session: _Session, address: str, is_peer_revoked: bool) -> None:
     own_preamble = PREAMBLE.pack(REVOKED_MAGIC if is_peer_revoked else PREAMBLE_MAGIC, PROTOCOL_VERSION)
-    if not session.ssl_object.server_side:
-        session.ssl_object.write(own_preamble)
+    if not session.is_server:
+        session.stream.write_plaintext(own_preamble)
         if is_peer_revoked:  # The server closes the connection without an answer.
             await _flush_output(session)
             return
-    peer_preamble = await _run_operation(session, lambda: session.ssl_object.read(PREAMBLE.size))
+    peer_preamble = await _run_operation(session, lambda: session.stream.read_plaintext(PREAMBLE.size))
     if peer_preamble.startswith(REVOKED_MAGIC):
         raise PermissionDeniedError(f"{address} refused the connection: this process's certificate is revoked")
     if len(peer_preamble) != PREAMBLE.size or not peer_preamble.startswith(PREAMBLE_MAGIC):
         raise RefusedError(f"{address} does not use the coded-kmeans protocol")
-    if session.ssl_object.server_side:
-        session.ssl_object.write(own_preamble)
+    if session.is_server:
+        session.stream.write_plaintext(own_preamble)
         await _flush_output(session)
     _, peer_version = PREAMBLE.unpack(peer_preamble)
     if peer_version != PROTOCOL_VERSION:
@@ -105,13 +107,9 @@ async def _exchange_preambles(session: TlsSession, address: str, is_peer_revoked
         )
 
 
-async def _run_operation(session: TlsSession, operation: Callable[[], T]) -> T:
+async def _run_operation(session: _Session, operation: Callable[[], T | None]) -> T:
     """Repeat a TLS operation, exchanging ciphertext with the peer, until it has enough input."""
-    while True:
-        try:
-            return operation()
-        except ssl.SSLWantReadError:
-            pass
+    while (result := operation()) is None:
         await _flush_output(session)
         await _wait_until_readable(session.tcp_socket, HANDSHAKE_TIMEOUT_SECONDS)
         # Read even after the timeout: it also expires if this process was paused and the peer has answered.
@@ -121,12 +119,13 @@ async def _run_operation(session: TlsSession, operation: Callable[[], T]) -> T:
             raise TimeoutError(f"no response within {HANDSHAKE_TIMEOUT_SECONDS:g} seconds") from None
         if not ciphertext:
             raise ConnectionResetError("connection closed by the peer")
-        session.incoming.write(ciphertext)
+        session.stream.add_ciphertext(ciphertext)
+    return result
 
 
-async def _flush_output(session: TlsSession) -> None:
-    if session.outgoing.pending:
-        await asyncio.get_running_loop().sock_sendall(session.tcp_socket, session.outgoing.read())
+async def _flush_output(session: _Session) -> None:
+    if ciphertext := session.stream.take_ciphertext():
+        await asyncio.get_running_loop().sock_sendall(session.tcp_socket, ciphertext)
 
 
 async def _wait_until_readable(tcp_socket: socket.socket, timeout_seconds: float) -> None:

@@ -1,6 +1,6 @@
 """The network interface that the roles use. `tls.py` implements it on sockets."""
 
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Sequence
 from typing import Protocol, TypeAlias
 
 from coded_kmeans.net.identity import Identity as Identity
@@ -17,7 +17,7 @@ MAXIMUM_CONNECTION_BYTES = 2**38
 
 
 class Connection(Protocol):
-    """An authenticated, ordered stream of frames. A frame is a header and a payload."""
+    """An authenticated stream of frames, ordered within each priority. A frame is a header and a payload."""
 
     @property
     def peer(self) -> Identity: ...
@@ -35,11 +35,14 @@ class Connection(Protocol):
         `on_close` is called exactly once, whichever side closed, and never from inside `send`.
         """
 
-    def send(self, header: bytes, payload: Buffer = b"", key: Hashable = None) -> None:
-        """Send or queue a frame without blocking. Keeps no reference to `payload`; does nothing once closed."""
+    def send(self, header: bytes, payload: Buffer = b"", key: bytes | None = None, priority: int = 0) -> None:
+        """Send or queue a frame without blocking. Copies `payload`; does nothing once closed.
 
-    def discard(self, key: Hashable) -> None:
-        """Drop the frames that were sent with `key` and are still queued."""
+        The frame overtakes the queued frames whose `priority` is a larger number.
+        """
+
+    def discard(self, key_prefix: bytes) -> int:
+        """Drop the queued frames whose key starts with the non-empty `key_prefix`, and return their size."""
 
     def close(self) -> None:
         """Close at once, dropping queued frames."""
@@ -63,3 +66,8 @@ class Network(Protocol):
 
         Raise PermissionDeniedError if the certificate is revoked or is not that of `expected_peer`.
         """
+
+    def send_hop(
+        self, header: bytes, messages: Sequence[tuple[Connection, Buffer]], key: bytes | None, priority: int
+    ) -> None:
+        """Do `Connection.send` for each started connection and payload, at a lower cost per frame."""

@@ -2,9 +2,9 @@
 
 A pair of workers normally shares one connection. If it has several, frames are received on all of them and sent
 on the newest, because an older one may lead to a process that no longer exists. Frames are ordered only within a
-connection, and those given to a connection that breaks may be lost.
+connection and a priority, and those given to a connection that breaks may be lost.
 
-Python's `ssl` cannot update a TLS key, so the worker that dialed a connection replaces it long before
+A connection keeps its TLS keys, so the worker that dialed it replaces it long before
 MAXIMUM_CONNECTION_BYTES, without losing a frame. It dials a new one and then sends DRAIN_REQUEST on the old one.
 The peer answers DRAIN_RESPONSE. Neither side sends data after its marker, so when the response arrives, all frames
 of both directions have been delivered and the old connection is closed.
@@ -15,8 +15,9 @@ This module also runs on a simulated `Network`, so it is deterministic and uses 
 import asyncio
 import functools
 import logging
-from collections.abc import Callable, Hashable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.net.framing import get_frame_size
@@ -32,6 +33,8 @@ REPLACEMENT_BYTES = MAXIMUM_CONNECTION_BYTES // 2
 """A connection is replaced after frames of this total size, in both directions together."""
 DRAIN_REQUEST, DRAIN_RESPONSE = b"drain?", b"drained"
 """Reserved headers."""
+DRAIN_PRIORITY = 2**63 - 1
+"""A marker must not overtake any frame."""
 
 logger = logging.getLogger(__name__)
 
@@ -49,7 +52,17 @@ class _Link:
 
     def send_drain_marker(self, marker: bytes) -> None:
         self.is_draining = True
-        self.connection.send(marker)
+        self.connection.send(marker, priority=DRAIN_PRIORITY)
+
+
+class _PendingFrame(NamedTuple):
+    header: bytes
+    payload: bytes
+    key: bytes | None
+    priority: int
+
+    def has_key_prefix(self, key_prefix: bytes) -> bool:
+        return self.key is not None and self.key.startswith(key_prefix)
 
 
 @dataclass(slots=True)
@@ -57,8 +70,9 @@ class _Peer:
     index: int
     links: list[_Link] = field(default_factory=list)
     """Oldest first."""
-    pending_frames: list[tuple[bytes, bytes, Hashable]] = field(default_factory=list)
-    """Header, payload and key of the frames that wait for a connection."""
+    pending_frames: list[_PendingFrame] = field(default_factory=list)
+    """The frames that wait for a connection."""
+    pending_bytes: int = 0
     is_maintained: bool = False
     dial_task: asyncio.Task[None] | None = None
     next_dial_time: float = float("-inf")
@@ -122,37 +136,49 @@ class Mesh:
                 peer.is_maintained = True
                 self._start_dialing(peer)
 
-    def send(self, peer_index: int, header: bytes, payload: Buffer = b"", key: Hashable = None) -> None:
-        """Send a frame without blocking. Until the peer is connected, a copy is queued; `discard` removes it."""
+    def send(
+        self, peer_index: int, header: bytes, payload: Buffer = b"", key: bytes | None = None, priority: int = 0
+    ) -> None:
+        self.send_hop(header, [(peer_index, payload)], key, priority)
+
+    def send_hop(
+        self, header: bytes, messages: Iterable[tuple[int, Buffer]], key: bytes | None = None, priority: int = 0
+    ) -> None:
+        """Send a copy of each payload to its peer index, as `Connection.send` does. It waits for a connection."""
         if self._is_closed:
             return
-        if peer_index == self._own_index:
-            self._on_frame(peer_index, header, bytes(payload))
-            return
-        peer = self._get_peer(peer_index)
-        link = peer.get_link()
-        if link is None:
-            peer.pending_frames.append((header, bytes(payload), key))
-            self._start_dialing(peer)
-        else:
-            self.sent_bytes += self._count_frame(peer, link, header, payload)
-            link.connection.send(header, payload, key)
+        frames, own_payloads, overhead_bytes = [], [], get_frame_size(header, b"")
+        for peer_index, payload in messages:
+            if peer_index == self._own_index:
+                own_payloads.append(payload)
+                continue
+            peer = self._get_peer(peer_index)
+            if link := peer.get_link():
+                frames.append((link.connection, payload))
+                frame_bytes = overhead_bytes + len(payload)
+                self.sent_bytes += frame_bytes
+                self._count_frame(peer, link, frame_bytes)
+            else:
+                peer.pending_frames.append(_PendingFrame(header, bytes(payload), key, priority))
+                peer.pending_bytes += len(payload)
+                self._start_dialing(peer)
+        self._network.send_hop(header, frames, key, priority)
+        for payload in own_payloads:
+            self._on_frame(self._own_index, header, bytes(payload))
 
-    def discard(self, key: Hashable) -> None:
-        """Drop the frames that were sent with `key` and are still queued, for all peers."""
-        for peer in self._peers.values():
+    def discard(self, key_prefix: bytes, peer_indexes: Iterable[int] | None = None) -> None:
+        """Drop the queued frames whose key starts with `key_prefix`, for `peer_indexes` or else for all peers."""
+        for peer in self._peers.values() if peer_indexes is None else filter(None, map(self._peers.get, peer_indexes)):
             if peer.pending_frames:
-                peer.pending_frames = [frame for frame in peer.pending_frames if frame[2] != key]
+                peer.pending_frames = [each for each in peer.pending_frames if not each.has_key_prefix(key_prefix)]
+                peer.pending_bytes = sum(len(frame.payload) for frame in peer.pending_frames)
             for link in peer.links:
-                if queued_bytes := link.connection.queued_bytes:
-                    link.connection.discard(key)
-                    self.sent_bytes -= queued_bytes - link.connection.queued_bytes
+                self.sent_bytes -= link.connection.discard(key_prefix)
 
     def list_queued_bytes(self) -> list[int]:
         """Return the size of the unsent frames of each peer."""
         return [
-            sum(link.connection.queued_bytes for link in peer.links)
-            + sum(len(payload) for _, payload, _ in peer.pending_frames)
+            sum(link.connection.queued_bytes for link in peer.links) + peer.pending_bytes
             for peer in self._peers.values()
         ]
 
@@ -186,8 +212,8 @@ class Mesh:
         for old_link in peer.links:
             if old_link.needs_replacement:
                 old_link.send_drain_marker(DRAIN_REQUEST)
-        frames, peer.pending_frames = peer.pending_frames, []
-        for frame in frames:
+        frames, peer.pending_frames, peer.pending_bytes = peer.pending_frames, [], 0
+        for frame in sorted(frames, key=lambda frame: frame.priority):
             self.send(peer.index, *frame)
         if not any(other.needs_connection for other in self._peers.values()):
             self._on_connected()
@@ -202,16 +228,14 @@ class Mesh:
         elif header == DRAIN_RESPONSE:
             link.connection.close()
         else:
-            self._count_frame(peer, link, header, payload)
+            self._count_frame(peer, link, get_frame_size(header, payload))
             self._on_frame(peer.index, header, payload)
 
-    def _count_frame(self, peer: _Peer, link: _Link, header: bytes, payload: Buffer) -> int:
-        """Return the frame's size, and start to replace `link` if that is due."""
-        frame_bytes = get_frame_size(header, payload)
+    def _count_frame(self, peer: _Peer, link: _Link, frame_bytes: int) -> None:
+        """Start to replace `link` if that is due."""
         link.frame_bytes += frame_bytes
-        if link.needs_replacement:
+        if link.frame_bytes >= REPLACEMENT_BYTES and link.needs_replacement:
             self._start_dialing(peer)
-        return frame_bytes
 
     def _start_dialing(self, peer: _Peer) -> None:
         if not self._is_closed and (peer.dial_task is None or peer.dial_task.done()) and peer.needs_dial:

@@ -3,15 +3,18 @@
 import asyncio
 import contextlib
 import logging
+import os
 import socket
 import ssl
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError, UnavailableError
+from coded_kmeans.net._transport import Context
+from coded_kmeans.net.connection import TlsConnection, send_hop
 from coded_kmeans.net.handshake import establish_connection
-from coded_kmeans.net.interface import Connection, Identity, Listener
+from coded_kmeans.net.interface import Buffer, Connection, Identity, Listener
 from coded_kmeans.net.peer_certificates import PeerCertificates
 
 LISTEN_BACKLOG = 4096
@@ -40,7 +43,7 @@ logger = logging.getLogger(__name__)
 def create_ssl_context(
     ca_certificate: Path, certificate: Path, private_key: Path, *, server_side: bool = False
 ) -> ssl.SSLContext:
-    """Create a mutual TLS 1.3 context that trusts only `ca_certificate`. A client context checks host names."""
+    """Create a mutual TLS 1.3 context for HTTPS that trusts only `ca_certificate`. A client checks host names."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if server_side else ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.verify_mode = ssl.CERT_REQUIRED
@@ -48,15 +51,21 @@ def create_ssl_context(
     context.options |= ssl.OP_NO_TICKET
     if server_side:
         context.num_tickets = 0
-    try:
+    with _translate_load_error(ca_certificate, certificate, private_key):
         context.load_verify_locations(ca_certificate)
         context.load_cert_chain(certificate, private_key)
+    return context
+
+
+@contextlib.contextmanager
+def _translate_load_error(ca_certificate: Path, certificate: Path, private_key: Path) -> Iterator[None]:
+    try:
+        yield
     except OSError as error:
         raise InvalidInputError(
             f"cannot load ca_certificate={ca_certificate}, certificate={certificate} "
             f"and private_key={private_key}: {error}"
         ) from error
-    return context
 
 
 def parse_address(address: str) -> tuple[str, int]:
@@ -71,9 +80,8 @@ class TlsNetwork:
     """Implements `Network`. Peers are authenticated by the subject of their certificate, not by host name."""
 
     def __init__(self, ca_certificate: Path, certificate: Path, private_key: Path) -> None:
-        self._server_context = create_ssl_context(ca_certificate, certificate, private_key, server_side=True)
-        self._client_context = create_ssl_context(ca_certificate, certificate, private_key)
-        self._client_context.check_hostname = False
+        with _translate_load_error(ca_certificate, certificate, private_key):
+            self._context = Context(os.fsencode(ca_certificate), os.fsencode(certificate), os.fsencode(private_key))
         self.peer_certificates = PeerCertificates()
 
     async def listen(self, address: str, on_connection: Callable[[Connection], None]) -> Listener:
@@ -82,7 +90,7 @@ class TlsNetwork:
             server_socket = socket.create_server(socket_address, family=family, backlog=LISTEN_BACKLOG)
         except OSError as error:
             raise CodedKMeansError(f"cannot listen on {address}: {error}") from error
-        return _TlsListener(server_socket, self._server_context, self.peer_certificates, on_connection)
+        return _TlsListener(server_socket, self._context, self.peer_certificates, on_connection)
 
     async def connect(self, address: str, expected_peer: Identity) -> Connection:
         try:
@@ -92,16 +100,19 @@ class TlsNetwork:
             raise UnavailableError(
                 f"cannot connect to {expected_peer.role} {expected_peer.name} at {address}: {reason}"
             ) from error
-        return await establish_connection(
-            tcp_socket, self._client_context, address, expected_peer, self.peer_certificates
-        )
+        return await establish_connection(tcp_socket, self._context, address, expected_peer, self.peer_certificates)
+
+    def send_hop(
+        self, header: bytes, messages: Sequence[tuple[Connection, Buffer]], key: bytes | None, priority: int
+    ) -> None:
+        send_hop(header, cast("Sequence[tuple[TlsConnection, Buffer]]", messages), key, priority)
 
 
 class _TlsListener:
     def __init__(
         self,
         server_socket: socket.socket,
-        context: ssl.SSLContext,
+        context: Context,
         certificates: PeerCertificates,
         on_connection: Callable[[Connection], None],
     ) -> None:
