@@ -16,7 +16,9 @@ from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sources.scanned_rows import count_upload_rows
 from coded_kmeans.client.sources.source_files import check_column_names, open_sources
 from coded_kmeans.errors import InvalidInputError
+from coded_kmeans.evaluation.comparison import read_chunks
 from coded_kmeans.evaluation.progress import ProgressDisplay
+from coded_kmeans.lloyd.quantization import check_rows
 from coded_kmeans.storage.files import open_atomic_file
 
 LABEL_DTYPE = np.dtype("<i4")
@@ -59,7 +61,7 @@ def load_inputs(
     with show_progress("Validating the input files") as progress:
         for labels_path, path in data_paths_by_labels_path.items():
             sources = open_sources(path, job.parameters.feature_names)
-            inputs.append(HolderInput(str(path), sources, count_upload_rows(sources, job.parameters), labels_path))
+            inputs.append(HolderInput(str(path), sources, _count_valid_rows(job, sources), labels_path))
             progress.update(len(inputs), len(data_paths))
     check_column_names([source for each in inputs for source in each.sources], job.parameters.feature_names)
     return job, inputs
@@ -85,6 +87,16 @@ def save_results(
     with replace_result_files(output_directory, parameters, parameters.iteration_count, centers, quantized_centers):
         for holder_input, chunks in zip(inputs, label_chunks, strict=True):
             _save_labels(holder_input, chunks)
+
+
+def _count_valid_rows(job: JobSpec, sources: Sequence[RowSource]) -> int:
+    """One file without clipping can break only the rules for values, whose check needs no quantization."""
+    row_count = 0
+    if len(sources) == 1 and not job.parameters.clip:
+        for chunk in read_chunks(job, *sources):
+            check_rows(chunk, job.parameters, sources[0].name, row_count)
+            row_count += len(chunk)
+    return row_count or count_upload_rows(sources, job.parameters)
 
 
 def _save_labels(holder_input: HolderInput, chunks: Iterable[NDArray[Any]]) -> None:
