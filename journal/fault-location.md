@@ -47,6 +47,7 @@ The model passed at once. The simulation, with 3 to 10 flips in a job of a few s
 | 100127, 100159 | Deadlock. | A repair could not omit the suspect, or its only target was the faulty worker and it stayed first in the queue. | Workers that do not send can be omitted, and a repair that keeps failing goes last. |
 | 100059, 100063 | A valid upload was rejected. | Five attempts in a row failed. | At least 10 attempts, and two sweeps. |
 | 100305 | The job paused. | With S down at n = 6, two transient faults made a healthy worker discard its copy. One of the 4 left was wrong. | Leaving only `D + 1 + E` copies takes four namings. That makes it rarer, not impossible; checking the other copies before the discard would, and was not built. |
+| 100465 | The job paused. | With S down, one wrong stored element reached only one king, so nobody was named. | With S down, a worker that one receiver points at in four attempts has its inputs restored. Exclusion still needs several receivers. |
 | 100145 | The job paused. | An object had Q copies, one down and one wrong. The other 3 are too few for a checked repair at n = 6. | None: that is S + 1 lost copies. The fault now changes only objects that every member holds. |
 
 Two more came from other tests. With E = 0 the sweep omitted the only further answer, and inconsistent rows got a stored

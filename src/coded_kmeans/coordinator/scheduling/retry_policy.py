@@ -92,6 +92,7 @@ class RetryPolicy:
         self._scores: Counter[int] = Counter()
         """How often any report pointed at each worker, or it was the only one to report."""
         self._located_workers: dict[int, None] = {}
+        self._location_counts: Counter[int] = Counter()
         self._naming_counts: Counter[int] = Counter()
         self._last_named_workers: list[int] = []
         self.restored_workers: dict[int, int] = {}
@@ -152,7 +153,7 @@ class RetryPolicy:
         return list(dict.fromkeys(order))[: math.ceil(slack.margin / self.timeout_factor)]
 
     def is_strongly_suspected(self, worker_index: int) -> bool:
-        return self._naming_counts[worker_index] >= 2 * SUSPECT_COUNT
+        return self._location_counts[worker_index] >= 2 * SUSPECT_COUNT
 
     def record_restoration(self, worker_index: int) -> None:
         self.restored_workers[worker_index] = self._naming_counts[worker_index]
@@ -191,6 +192,7 @@ class RetryPolicy:
         self._omission_counts.update(omitted)
         located = sorted({index for index in failure.reports.values() if index is not None})
         self._unlocated_count += not located
+        self._location_counts.update(located)
         self._located_workers |= dict.fromkeys(located)
         self._last_named_workers = failure.named_workers
         self._scores.update([*located, *failure.named_workers, *(failure.reports if len(failure.reports) == 1 else ())])
@@ -208,4 +210,10 @@ class RetryPolicy:
                 self._naming_counts.clear()
                 self._naming_attempt_count = 0
                 return Exclude(index)
+        if not dispensable_workers:
+            # One wrong stored element may reach a single king, and nobody can be omitted. This excludes no worker.
+            for index, count in self._location_counts.most_common(1):
+                is_dominant = self.is_strongly_suspected(index) and 2 * count > self.inconsistent_count
+                if is_dominant and index not in self.restored_workers:
+                    return Restore(index)
         return None
