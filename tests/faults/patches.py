@@ -56,14 +56,14 @@ def replay_frames(set_attribute):
     """Send each frame twice, after the latest frame of an earlier attempt that has the same step, hop and size."""
     earlier_frames = {}
 
-    @wrap_attribute(set_attribute, Mesh, "send")
-    def send(original, mesh, peer_index, header, payload=b"", key=None):
-        signature = peer_index, header[ATTEMPT_ID_BYTES + DIGEST_BYTES :], len(payload)
-        if earlier_frame := earlier_frames.get(signature):
-            original(mesh, peer_index, *earlier_frame, key)
-        earlier_frames[signature] = header, bytes(payload)
-        for _ in range(2):
-            original(mesh, peer_index, header, payload, key)
+    @wrap_attribute(set_attribute, Mesh, "send_hop")
+    def send_hop(original, mesh, header, messages, key=None, priority=0):
+        for peer_index, payload in messages:
+            signature = peer_index, header[ATTEMPT_ID_BYTES + DIGEST_BYTES :], len(payload)
+            if earlier_frame := earlier_frames.get(signature):
+                original(mesh, earlier_frame[0], [(peer_index, earlier_frame[1])], key, priority)
+            earlier_frames[signature] = header, bytes(payload)
+            original(mesh, header, [(peer_index, payload)] * 2, key, priority)
 
 
 def ignore_tags(set_attribute):

@@ -43,7 +43,7 @@ def test_objects_survive_reopening_and_are_aligned(store, directory, byte_count,
 
 
 def test_list_and_delete(store, directory):
-    names = ["a-b/x", "a/x", "a/y", "b/" + "z" * 80]
+    names = ["a-b/x", "a/x", "a/y", "b/" + "z" * 128]
     for name in reversed(names):
         store.write(name, b"data")
     assert store.list_names() == names
@@ -58,7 +58,9 @@ def test_files_are_private(store, directory):
     assert {path.stat().st_mode & 0o077 for path in [directory, *directory.rglob("*")]} == {0}
 
 
-@pytest.mark.parametrize("name", ["", "a", "a/", "/a", "a/b/c", "../a", "a/..", "A/b", "a/b\n", "a/é", "a/" + "b" * 81])
+@pytest.mark.parametrize(
+    "name", ["", "a", "a/", "/a", "a/b/c", "../a", "a/..", "A/b", "a/b\n", "a/é", "a/" + "b" * 129]
+)
 def test_invalid_names_are_refused(store, name):
     for operation in (store.read, lambda name: store.write(name, b""), lambda name: store.delete([name])):
         with pytest.raises(InvalidInputError, match="object name"):

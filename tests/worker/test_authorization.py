@@ -350,9 +350,9 @@ def test_malformed_frames_are_refused_in_bounded_memory(cluster, server, kind):
     async def send_stream(stream):
         """Return the connection and a queue of its response headers, where None means that it closed."""
         connection, events = await cluster.connect(HOLDER_A, server), asyncio.Queue()
+        connection._stream.write_plaintext(stream)  # `send` would add a valid frame prefix.
+        await asyncio.get_running_loop().sock_sendall(connection._socket, connection._stream.take_ciphertext())
         connection.start(lambda header, _: events.put_nowait(header), lambda: events.put_nowait(None))
-        connection._plaintext = stream  # `send` would add a valid frame prefix.
-        connection._write_frames()
         return connection, events
 
     async def send_streams():
