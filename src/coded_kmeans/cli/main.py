@@ -11,7 +11,7 @@ from typing import NoReturn
 
 import typer
 
-from coded_kmeans.cli.commands import certificates, cluster, holder, job, local, metadata, plan, synthetic
+from coded_kmeans.cli.commands import certificates, cluster, holder, job, local, metadata, network, plan, synthetic
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 
 PROGRAM_NAME = "coded-kmeans"
@@ -29,6 +29,7 @@ app.add_typer(local.app)
 app.add_typer(plan.app)
 app.add_typer(holder.app)
 app.add_typer(cluster.process_app)
+cluster.app.add_typer(network.app)
 app.add_typer(cluster.app, name="cluster")
 app.add_typer(certificates.app, name="certificate")
 app.add_typer(certificates.holder_app, name="holder")
