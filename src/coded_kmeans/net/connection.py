@@ -7,7 +7,6 @@ import asyncio
 import atexit
 import itertools
 import logging
-import os
 import socket
 import weakref
 from collections.abc import Callable, Sequence
@@ -25,7 +24,7 @@ from coded_kmeans.net.interface import (
 
 MAXIMUM_CLIENT_PAYLOAD_BYTES = 32 * 2**20
 """The payload limit for frames from holders and administrators."""
-IO_THREAD_COUNT = int(os.environ.get("XTHREADS", 2))
+IO_THREAD_COUNT = 2
 MAXIMUM_UNDELIVERED_BYTES = 16 * 2**20
 """The I/O threads pause while more than this waits for the event loop."""
 

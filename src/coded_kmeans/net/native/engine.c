@@ -6,11 +6,13 @@
 #define _GNU_SOURCE
 #include <errno.h>
 #include <openssl/err.h>
+#include <poll.h>
 #include <signal.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/param.h>
 #include <unistd.h>
 
 #include "transport.h"
@@ -20,6 +22,9 @@
 #define EVENT_OVERHEAD_BYTES 256
 /* A thread posts its events after each batch of epoll results, or earlier at this size. */
 #define POST_THRESHOLD_BYTES (1024 * 1024)
+#define POLL_DELAY_NANOSECONDS_PER_STREAM 0L
+#define MIN_POLL_DELAY_NANOSECONDS 100000
+#define MAX_POLL_DELAY_NANOSECONDS 1000000
 
 static size_t count_event_bytes(const struct event_queue *events) {
     size_t byte_count = 0;
@@ -100,6 +105,7 @@ static size_t serve_stream(struct stream *stream, uint32_t readiness, struct eve
         ((readiness & ~EPOLLOUT && !read_stream(stream, scratch, &new_events)) ||
          (readiness & EPOLLOUT && !flush_stream(stream, scratch))))
         end_stream(stream, &new_events);
+    if (stream->ssl && (stream->inbound_frame || stream->interest & EPOLLOUT)) stream->thread->has_backlog = true;
     pthread_mutex_unlock(&stream->lock);
     size_t byte_count = count_event_bytes(&new_events);
     STAILQ_CONCAT(events, &new_events);
@@ -131,6 +137,14 @@ static bool handle_wakeup(struct io_thread *thread, struct event_queue *events) 
     return is_running;
 }
 
+/* Frames from many peers arrive one by one, and each would wake this thread and then the event loop. A short delay
+ * collects them into batches. It grows with the number of streams, as a hop's duration does. A sender ends it. */
+static void delay_polling(struct io_thread *thread) {
+    long nanoseconds = MIN(thread->engine->open_stream_count * POLL_DELAY_NANOSECONDS_PER_STREAM, MAX_POLL_DELAY_NANOSECONDS);
+    if (nanoseconds < MIN_POLL_DELAY_NANOSECONDS) return;
+    ppoll(&(struct pollfd){.fd = thread->wakeup, .events = POLLIN}, 1, &(struct timespec){.tv_nsec = nanoseconds}, NULL);
+}
+
 static void *run_thread(void *argument) {
     struct io_thread *thread = argument;
     struct event_queue events = STAILQ_HEAD_INITIALIZER(events);
@@ -139,6 +153,7 @@ static void *run_thread(void *argument) {
         wait_for_capacity(thread->engine);
         int result_count = epoll_wait(thread->epoll, results, EPOLL_BATCH_SIZE, -1); /* -1 after SIGCONT. */
         bool is_woken = false;
+        thread->has_backlog = false;
         size_t byte_count = 0;
         for (int index = 0; index < result_count; index++) {
             struct stream *stream = results[index].data.ptr;
@@ -153,6 +168,7 @@ static void *run_thread(void *argument) {
         post_events(thread->engine, &events);
         if (is_woken) is_running = handle_wakeup(thread, &events);
         post_events(thread->engine, &events);
+        if (is_running && !thread->has_backlog) delay_polling(thread);
     }
     return NULL;
 }
@@ -236,6 +252,7 @@ void destroy_engine(struct engine *engine) {
 /* The caller keeps `socket` open until `close_stream` has returned. */
 bool attach_stream(struct engine *engine, struct stream *stream, int socket, uint64_t id, struct stream_limits limits) {
     if (!(stream->end_event = create_event(id, ERROR_BYTES, 0)) || !replace_output_bio(stream)) return false;
+    engine->open_stream_count++;
     stream->id = id;
     stream->socket = socket;
     stream->limits = limits;
@@ -324,6 +341,7 @@ void close_stream(struct stream *stream) {
         free_stream(stream);
         return;
     }
+    thread->engine->open_stream_count--;
     discard_frames(stream, "", 0);
     pthread_mutex_lock(&thread->engine->lock);
     STAILQ_INSERT_TAIL(&thread->closed_streams, stream, closed_link);

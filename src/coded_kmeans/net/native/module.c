@@ -79,8 +79,6 @@ static PyObject *create_context_object(PyTypeObject *type, PyObject *arguments, 
     SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, NULL);
     SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
     SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
-    if (getenv("XRELEASE")) SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
-    if (getenv("XSUITE")) SSL_CTX_set_ciphersuites(context, getenv("XSUITE"));
     return (PyObject *)self;
 }
 

@@ -88,6 +88,7 @@ struct io_thread {
     pthread_t handle;
     int epoll, wakeup;
     struct scratch *scratch;
+    bool has_backlog; /* Whether a stream that it has just served is in the middle of a frame. */
     /* Guarded by `engine.lock`. A closed stream is freed by its thread, whose epoll results may still point to it. */
     struct stream_list scheduled_streams, closed_streams;
     bool is_notified;
@@ -97,7 +98,8 @@ struct engine {
     int notification; /* An eventfd that is readable while there are events. */
     int thread_count;
     struct io_thread threads[MAX_THREAD_COUNT];
-    unsigned attached_stream_count;
+    unsigned attached_stream_count; /* Including the closed ones. */
+    atomic_uint open_stream_count;
     struct scratch *caller_scratch;
     size_t max_event_bytes;
 
