@@ -119,7 +119,7 @@ def inject_error(scenario, cell, target, seed, variable=None, retries=True):
         location = f"{memory.target}, at {site.function_name}:{site.line}"
     is_persistent, is_retry_exact = memory.has_persistent_error, None
     if retries and (is_persistent or not generator.randrange(RETRY_PERIOD)):
-        if any(each.position == position and each.error_type is ProtocolError for each in attempt.failures):
+        if attempt.failures:
             memory.clear_caches()  # As `WorkerAttempt` does.
         retry = scenario.run_attempt(memory)
         is_retry_exact = scenario.is_exact(retry) and scenario.is_complete(retry)

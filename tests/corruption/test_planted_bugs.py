@@ -99,14 +99,14 @@ BUGS = {
         has_sent_wrong_message,
     ),
     "repeated product": Bug(
-        _Execution.run_operation,
-        {"[*repeated, *inputs]": "[*outputs, *inputs]"},
+        _Execution._run_kernels,
+        {"operation.kernel(*inputs) if self._is_repeated(operation) else ()": "()"},
         Injections("assign", "local", "Field.matmul", stage="scores"),
         has_sent_wrong_message,
     ),
     "checksums of the factors": Bug(
-        _Execution.run_operation,
-        {"[*repeated, *inputs]": "repeated", "[*operation.outputs, *operation.inputs]": "operation.outputs"},
+        _Execution._finish_operation,
+        {"for each in operation.inputs)": "for each in ())"},
         Injections("assign", "local", "multiply_transposed", "right", "sums"),
         has_sent_wrong_message,
     ),
@@ -135,7 +135,7 @@ BUGS = {
     "result check of a repair": Bug(programs._add_repair, {"verify_shares([values])": "pass"}, REPAIRED_SHARES),
     "stored result": Bug(
         WorkerAttempt._store_output,
-        {"compute_checksum(data) != output.checksum": "False"},
+        {"compute_checksum(data) == output.checksum": "True"},
         Injections("transfer", "writer in the receiving group", "_store_output", "output"),
     ),
 }

@@ -58,5 +58,8 @@ def test_triple_products_in_the_main_group():
 
 
 def test_triple_products_are_chosen_only_where_they_send_less():
-    assert [prefers_triple_products(MAIN_GROUP, count) for count in (2, 16, 37, 64, 256)] == [False] * 2 + [True] * 3
-    assert not prefers_triple_products(GroupParameters(12, 3, 3, 2), 64)
+    assert [prefers_triple_products(MAIN_GROUP, count, 33, 10**5) for count in (2, 16, 37, 64, 256)] == [False] * 2 + [
+        True
+    ] * 3
+    assert not prefers_triple_products(GroupParameters(12, 3, 3, 2), 64, 33, 10**5)
+    assert not prefers_triple_products(MAIN_GROUP, 64, 130, 200)

@@ -38,6 +38,8 @@ class Plan(Message, frozen=True, kw_only=True):
     """E of the shares that `task` reads."""
     late_positions: tuple[int, ...] = ()
     """At most T members that are silent or behind. They get all their dealt shares as seeds."""
+    follows_failure: bool = False
+    """An earlier attempt of the task failed a check, perhaps because of a corrupted cache."""
     ignored_senders: tuple[int, ...] = ()
     """Positions that take part in a repair as if they lacked its objects, because their shares may be wrong."""
 

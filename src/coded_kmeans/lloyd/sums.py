@@ -51,8 +51,8 @@ def _count_digit_values(cluster_count: int) -> tuple[int, int]:
     return low_count, -(-cluster_count // low_count)
 
 
-def prefers_triple_products(group: GroupParameters, cluster_count: int) -> bool:
-    """Return whether triple products send less than one one-hot vector. A reshare counts as two hops' worth."""
+def prefers_triple_products(group: GroupParameters, cluster_count: int, column_count: int, row_count: int) -> bool:
+    """Return whether triple products send less for rows[`column_count`, `row_count`]. A reshare counts as 2 hops."""
     part_count, value_counts = len(list_slot_parts(group)), _count_digit_values(cluster_count)
 
     def count_products(value_count: int) -> int:
@@ -63,7 +63,8 @@ def prefers_triple_products(group: GroupParameters, cluster_count: int) -> bool:
     digit_costs = [
         2 * count_products(1 << (count - 1).bit_length() - 1) + (1 + part_count) * (count - 1) for count in value_counts
     ]
-    return sum(digit_costs) < 2 * count_products(cluster_count)
+    total_cost = 2 * part_count * cluster_count * column_count
+    return sum(digit_costs) * row_count + total_cost < 2 * count_products(cluster_count) * row_count
 
 
 def sum_triple_products(rows: Sharing, bits: Sharing, cluster_count: int) -> Sharing:
@@ -99,7 +100,7 @@ def sum_clusters(rows: Sharing, labels: Sharing, parameters: JobParameters) -> S
         return reshare_slot_sum(rows.sum(axis=1)[None])
     bits = convert_to_prime(labels)
     program.stage = "one-hot"
-    if prefers_triple_products(program.group, cluster_count):
+    if prefers_triple_products(program.group, cluster_count, *rows.shape):
         return reshare_slot_sum(sum_triple_products(rows, bits, cluster_count))
     one_hot = expand_one_hot(bits, cluster_count)
     program.stage = "sums"

@@ -29,7 +29,7 @@ from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
 from coded_kmeans.mpc.primitives.opening import require_zero, verify_shares
 from coded_kmeans.mpc.primitives.sources import encode_public, sample_challenge
-from coded_kmeans.mpc.runtime.program import Sharing, compute, pad_rows
+from coded_kmeans.mpc.runtime.program import Sharing, compute, concatenate, pad_rows
 
 SUBSET_SUM_COUNT = 44
 MAXIMUM_SET_BITS = 14
@@ -51,13 +51,11 @@ def _list_pattern_errors(rows: Sharing, layout: ShareLayout, row_counts: Sequenc
     return [rows[-1, ~is_last_block] - 1, last_blocks[-1] + padding - 1, last_blocks[:-1] * padding]
 
 
-def _compute_sum_errors(sets: Sharing, bit_count: int) -> Sharing:
-    """Return a sharing that is zero exactly if random subset sums of sets[set, :] are below `2**bit_count`."""
+def _compute_subset_sums(sets: Sharing) -> Sharing:
+    """Return sums[unit, lane] of random subsets of each of sets[set, :], plus the size of a set."""
     subsets = sample_challenge(sets.program, PRIME_FIELD, SUBSET_SUM_COUNT, sets.shape[1], is_bit=True)
-    shape = len(sets), SUBSET_SUM_COUNT
-    sums = compute(PRIME_FIELD.multiply_transposed, sets, subsets, shape=shape, is_product=True) + sets.shape[1]
-    bits = convert_to_prime(convert_to_binary(sums.reshape(-1, LANE_COUNT), bit_count))
-    return recompose_bits(bits) - sums.reshape(-1)
+    sums = compute(PRIME_FIELD.multiply_transposed, sets, subsets, shape=(len(sets), SUBSET_SUM_COUNT), is_product=True)
+    return (sums + sets.shape[1]).reshape(-1, LANE_COUNT)
 
 
 def validate_rows(rows: Sharing, layout: ShareLayout, row_counts: Sequence[int]) -> None:
@@ -73,12 +71,14 @@ def validate_rows(rows: Sharing, layout: ShareLayout, row_counts: Sequence[int])
     set_bits = min((values.size - 1).bit_length(), MAXIMUM_SET_BITS)
     bit_count = precision_bits + 1 + set_bits
     errors = _list_pattern_errors(rows, layout, row_counts)
-    errors.append(_compute_sum_errors(pad_rows(values, 1 << set_bits), bit_count))
+    sums = _compute_subset_sums(pad_rows(values, 1 << set_bits))
+    bits = convert_to_binary(concatenate([sums, values]), bit_count)
+    errors.append(recompose_bits(convert_to_prime(bits[:, : len(sums)])) - sums.reshape(-1))
     range_text = f"outside the range of precision_bits {precision_bits}"
     program.stage = "verdict"
     require_zero(
         errors, functools.partial(InvalidUploadError, f"a weight or a padding row is wrong, or a value is {range_text}")
     )
-    upper_bits = convert_to_binary(values, bit_count)[precision_bits:]
-    program.stage = "verdict"
-    require_zero([upper_bits], functools.partial(InvalidUploadError, f"a value is {range_text}"))
+    require_zero(
+        [bits[precision_bits:, len(sums) :]], functools.partial(InvalidUploadError, f"a value is {range_text}")
+    )

@@ -4,6 +4,7 @@ import asyncio
 import errno
 import functools
 import hashlib
+import itertools
 import logging
 from collections import defaultdict
 from collections.abc import Callable, Iterable
@@ -33,6 +34,8 @@ THREAD_THRESHOLD_BYTES = 256 * 1024
 MINIMUM_REPORT_DELAY_SECONDS = 0.01
 
 logger = logging.getLogger(__name__)
+_priorities = itertools.count(1)
+"""A connection sends pair keys first, and then the frames of the oldest attempt."""
 
 
 class WorkerAttempt:
@@ -51,7 +54,7 @@ class WorkerAttempt:
     ) -> None:
         self.plan = plan
         self._mesh, self._store, self._notify, self._stages = mesh, store, notify, stages
-        self._keys = keys
+        self._keys, self._priority = keys, next(_priorities)
         keys.send_keys(mesh, plan, position, group.size)
         self._positions = {worker: index for index, worker in enumerate(plan.workers) if plan.incarnations[index]}
         self._loop = asyncio.get_running_loop()
@@ -98,13 +101,13 @@ class WorkerAttempt:
             inbox.close()
 
     def send(self, tag: bytes, messages: Iterable[tuple[int, Payload]], stage: str) -> None:
-        plan, byte_count = self.plan, 0
-        header = format_header(plan.attempt_id, tag)
-        for position, payload in messages:
-            if self._is_active and plan.incarnations[position]:
-                self._mesh.send(plan.workers[position], header, payload, plan.attempt_id)
-                byte_count += len(payload) * (position != self.session.position)
-        self._get_stage_metrics(stage).sent_bytes += byte_count
+        plan, header = self.plan, format_header(self.plan.attempt_id, tag)
+        if self._is_active:
+            workers, incarnations, own_index = plan.workers, plan.incarnations, plan.workers[self.session.position]
+            frames = [(workers[position], payload) for position, payload in messages if incarnations[position]]
+            self._mesh.send_hop(header, frames, header, self._priority)
+            byte_count = sum([len(payload) for worker_index, payload in frames if worker_index != own_index])
+            self._get_stage_metrics(stage).sent_bytes += byte_count
 
     def create_seed(self, receiver: int, tag: bytes) -> bytes:
         return self._keys.create_seed(self.plan, self.session.position, receiver, tag)
@@ -154,16 +157,24 @@ class WorkerAttempt:
 
     async def _store_output(self, name: str, output: Output) -> None:
         """Write the shares, and read them back: a corruption after their check must not count towards a quorum."""
-        await self._store.write(name, output.shares.tobytes())
-        if (data := await self._store.read(name)) is None:
+
+        def is_intact(data: Payload) -> bool:
+            return compute_checksum(data) == output.checksum
+
+        if not is_intact(data := output.shares.tobytes()):  # A cancellation would end the attempt after the write.
+            raise self.session.create_self_check_error("a result")
+        await self._store.write(name, data)
+        if (stored := await self._store.read(name)) is None:
             raise OSError(errno.EIO, "it could not be read back")
-        if compute_checksum(data) != output.checksum:
+        if not is_intact(stored):
             await self._store.delete([name])
             raise self.session.create_self_check_error("a stored result")
 
     async def _run_program(self) -> None:
         session, plan = self.session, self.plan
         session.enter_stage("prepare")
+        if plan.follows_failure:
+            clear_caches()
         format_name = functools.partial(format_object_name, plan.job_id, suffix=plan.attempt_id.hex())
         program = await self.compute(
             lambda: build_program(session.group, plan.task, format_name), THREAD_THRESHOLD_BYTES
@@ -189,13 +200,13 @@ class WorkerAttempt:
             error = errors.exceptions[0]
             logger.error("attempt %s failed: %s", self.plan.attempt_id.hex(), describe_exception(error))
             if isinstance(error, ProtocolError):
-                clear_caches()
                 self._notify(Failed(self.plan.attempt_id, str(error), True, error.suspect_position))
                 self.end()
             elif isinstance(error, InvalidUploadError):
                 self._notify(Failed(self.plan.attempt_id, str(error), is_invalid_upload=True))
                 self.end()
             else:
+                clear_caches()
                 self.abandon(f"{type(error).__name__}; see the worker's log")
         finally:
             self._end_stage()

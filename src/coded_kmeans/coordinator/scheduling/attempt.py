@@ -46,6 +46,7 @@ class Attempt:
         omitted_workers: Collection[int] = (),
         ignored_senders: Collection[int] = (),
         timeout_factor: float = 1.0,
+        follows_failure: bool = False,
     ) -> None:
         self._registry, self._group, self._loop = registry, group, asyncio.get_running_loop()
         self._links = {
@@ -69,6 +70,7 @@ class Attempt:
             task=task,
             surplus_count=group.surplus_count,
             late_positions=self._find_late_positions(),
+            follows_failure=follows_failure,
             ignored_senders=tuple(iterate_mask(self._get_positions(ignored_senders))),
         )
         self._changed, self._started_at = ChangeSignal(), self._loop.time()

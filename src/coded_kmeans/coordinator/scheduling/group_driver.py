@@ -218,6 +218,7 @@ class GroupDriver:
             pass_index=key.pass_index,
             omitted_workers=omitted | context.suspects.excluded_workers,
             timeout_factor=policy.timeout_factor,
+            follows_failure=policy.inconsistent_count > 0,
         )
 
     async def _run_attempt(self, ready: ReadyTask, attempt: Attempt, policy: RetryPolicy) -> Success | Failure:

@@ -157,6 +157,7 @@ class GroupRepairer:
             omitted_workers=omitted | context.suspects.excluded_workers,
             ignored_senders=ignored_senders,
             timeout_factor=policy.timeout_factor,
+            follows_failure=policy.inconsistent_count > 0,
         )
         try:
             outcome = await attempt.run()

@@ -22,6 +22,7 @@ from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.fields.field import Array, Field, split_rows
 from coded_kmeans.fields.random import RandomStream
 from coded_kmeans.mpc.conversion.pivot_agreement import NO_OWNER, PivotAssignment, PivotDecision, PivotReport, Roles
+from coded_kmeans.mpc.primitives.opening import verify_shares
 from coded_kmeans.mpc.runtime.codeword import receive_codeword
 from coded_kmeans.mpc.runtime.cost import Hop
 from coded_kmeans.mpc.runtime.dealing import Dealing, DealRound, Part, verify_polynomials
@@ -40,6 +41,8 @@ class Direction:
     """Of the free coordinates. Owners see whole polynomials, so it must not be below the values' degree (leak)."""
     target_field: Field
     target_unit_size: int
+    target_row_count: int
+    """The rows into which `translate` arranges a coordinate."""
     sample_secrets: Callable[[int, RandomStream], Array] | None
     """Returns secrets[slot, :] of a random free coordinate. None: its polynomials are uniform."""
     translate: Callable[[Array], Array]
@@ -88,7 +91,11 @@ class _CoordinateExchange:
         owner_fraction = pivot_count / most_pivots / group.size
         opening = Hop(owner_fraction * (group.size - 1), most_pivots * self._source_part.byte_count)
         receiver_count, message_bytes = self._get_target_part(most_pivots).list_hops(group)[0]
-        shape = code.length, code.instance_count, self._target_size
+        shape = (
+            code.length,
+            direction.target_row_count,
+            code.instance_count * self._target_size // direction.target_row_count,
+        )
         self.coordinates = Sharing(program, direction.target_field, group.degree, shape)
         hops = [opening, Hop(owner_fraction * receiver_count, message_bytes)]
         program.add_operation(self._exchange_coordinates, [pivots], [self.coordinates], hops)
@@ -191,21 +198,26 @@ class _CoordinateExchange:
         def assemble_coordinates() -> Array:
             free_targets = self._free.take_shares(TARGET_PART)
             coordinates = np.empty(self.coordinates.shape, self.coordinates.field.dtype)
+            by_instance = coordinates.reshape(*coordinates.shape[:2], code.instance_count, -1).swapaxes(1, 2)
             for instance in range(code.instance_count):
                 owners = self._roles.get_free_owners(self._deal.dealers, instance)
                 for index, owner in zip(code.free_coordinates, owners, strict=True):
-                    coordinates[index, instance] = free_targets[owner].read()
+                    by_instance[index, instance] = free_targets[owner].read().reshape(by_instance.shape[2:])
                 for row, index in enumerate(code.pivots):
-                    coordinates[index, instance] = pivots[instance * len(code.pivots) + row]
+                    by_instance[index, instance] = pivots[instance * len(code.pivots) + row].reshape(
+                        by_instance.shape[2:]
+                    )
             return coordinates
 
         return [await session.channel.compute(assemble_coordinates, self._byte_count // 8)]
 
 
 def exchange_coordinates(values: Sharing, code: ConversionCode, direction: Direction) -> Sharing:
-    """Return degree-D coordinates[coordinate, instance, :] in the target field, for values[unit, :].
+    """Return degree-D coordinates[coordinate, target row, instance * :] in the target field, for values[unit, :].
 
     In the source field, `code` maps them to the values, arranged as (row, instance, :) and padded with zeros.
     `code` must have a distance above T over that field (leak), and `values` at most the direction's source degree.
     """
-    return _CoordinateExchange(values, code, direction).coordinates
+    coordinates = _CoordinateExchange(values, code, direction).coordinates
+    verify_shares([coordinates])  # No receiver can check a dealing, and a wrong share would become a factor (leak).
+    return coordinates

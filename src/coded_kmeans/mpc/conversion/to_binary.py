@@ -65,19 +65,12 @@ def convert_to_binary(values: Sharing, bit_count: int, code: ConversionCode | No
         nibbles = pack_lanes(secrets.reshape(*secrets.shape[:2], -1, LANE_COUNT), PRIME_BITS - word_bits, word_bits)
         return BINARY_FIELD.apply_linear_map(EMBED, nibbles)
 
-    def arrange_words(coordinates: Array) -> Array:
-        return (
-            coordinates.reshape(*coordinates.shape[:2], word_bits, -1)
-            .swapaxes(1, 2)
-            .reshape(code.length, word_bits, -1)
-        )
-
     def arrange_bits(sums: Array) -> Array:
         return sums.reshape(len(code.pivots), bit_count, -1).swapaxes(0, 1).reshape(bit_count, -1)[:, : len(values)]
 
     program.stage = "open to binary"
-    direction = Direction(group.product_degree, BINARY_FIELD, word_bits, None, translate, scale_row)
+    direction = Direction(group.product_degree, BINARY_FIELD, word_bits, word_bits, None, translate, scale_row)
     coordinates = exchange_coordinates(values, code, direction)
     program.stage = "adders"
-    sums = evaluate_circuit(build_conversion_circuit(code, bit_count), rearrange(arrange_words, coordinates))
+    sums = evaluate_circuit(build_conversion_circuit(code, bit_count), coordinates)
     return rearrange(arrange_bits, sums)

@@ -61,7 +61,7 @@ def convert_to_prime(bits: Sharing, code: ConversionCode | None = None) -> Shari
         return extract_lanes(embedded).astype(np.uint64)
 
     program.stage = "convert to prime"
-    direction = Direction(group.degree, PRIME_FIELD, LANE_COUNT, sample_secrets, translate)
+    direction = Direction(group.degree, PRIME_FIELD, LANE_COUNT, 1, sample_secrets, translate)
     levels = [exchange_coordinates(bits.reshape(bits.size, 1), code, direction).reshape(code.length, -1)]
     width = levels[0].shape[1]
     additions, outputs = _schedule_additions(code)

@@ -76,6 +76,8 @@ def evaluate_circuit(circuit: Circuit, inputs: Sharing) -> Sharing:
         row_count = len(circuit.outputs if is_last else layer.destinations)
         values = inputs.derive(degree=degree if is_last else 2 * degree, shape=(row_count, width))
         wires = inputs.derive(degree=2 * degree, shape=(circuit.row_count, width))
-        program.add_operation(functools.partial(run, index), state, [values, wires])
+        program.add_operation(
+            functools.partial(run, index), state, [values, wires], kind="effect" if index else "gates"
+        )
         state = [values if is_last else reshare(values, reembed_slots), wires]
     return state[0]

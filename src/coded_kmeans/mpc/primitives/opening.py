@@ -10,12 +10,12 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from coded_kmeans.coding.lagrange import get_code
-from coded_kmeans.fields.field import Array, Field
+from coded_kmeans.fields.field import Array, Field, split_rows
 from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum
 from coded_kmeans.mpc.primitives.sources import sample_challenge, sample_polynomials
 from coded_kmeans.mpc.runtime.codeword import Codeword, receive_codeword
 from coded_kmeans.mpc.runtime.cost import Hop
-from coded_kmeans.mpc.runtime.program import Sharing, concatenate, pad_rows
+from coded_kmeans.mpc.runtime.program import Sharing, compute, concatenate
 from coded_kmeans.mpc.runtime.session import Session, Step
 
 COMPRESSED_BYTES = 8
@@ -38,9 +38,16 @@ def compress(values: Sharing) -> Sharing:
     combinations depend on the data, so they must be masked before they are opened.
     """
     program, field, count = values.program, values.field, count_combinations(values.field)
-    rows = pad_rows(values, max(-(-values.size // COMPRESSION_ROW_COUNT), 1), row_count=1)
-    columns = sample_challenge(program, field, count, len(rows)) @ rows
-    return (columns * sample_challenge(program, field, *columns.shape)).sum(axis=1)
+    width = max(-(-values.size // COMPRESSION_ROW_COUNT), 1)
+    row_count = max(-(-values.size // width), 1)
+
+    def combine_rows(challenge: Array, shares: Array) -> Array:
+        return field.matmul(challenge, split_rows(shares, width, row_count))
+
+    columns = compute(
+        combine_rows, sample_challenge(program, field, count, row_count), values, shape=(count, width), is_product=True
+    )
+    return (columns * sample_challenge(program, field, count, width)).sum(axis=1)
 
 
 def _broadcast(values: Sharing, inspect: Callable[[Session, Codeword, Array], None], answer_count: int = 0) -> None:

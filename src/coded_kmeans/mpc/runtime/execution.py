@@ -8,6 +8,7 @@ their own, and are not repeated. A worker whose error escapes this, as in the de
 """
 
 import functools
+import itertools
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -38,45 +39,83 @@ def _find_guarded_sharings(program: Program) -> set[Sharing]:
     """Return the results, the factors of all products, and the inputs of the functions that lead to any of them."""
     guarded = set(program.outputs.values())
     for operation in reversed(program.operations):
-        if _needs_repetition(operation, guarded):
+        if _checks_inputs(operation, guarded):
             guarded.update(operation.inputs)
     return guarded
 
 
-def _needs_repetition(operation: Operation, guarded: set[Sharing]) -> bool:
-    return operation.kind == "product" or (operation.kind == "function" and not guarded.isdisjoint(operation.outputs))
+def _checks_inputs(operation: Operation, guarded: set[Sharing]) -> bool:
+    return not guarded.isdisjoint(operation.outputs) if operation.kind == "function" else operation.kind != "effect"
+
+
+def _compute_checksums(arrays: Sequence[Array | None]) -> list[int]:
+    return [compute_checksum(b"" if array is None else array) for array in arrays]
+
+
+def _count_bytes(operations: Sequence[Operation]) -> int:
+    return sum(
+        each.size * each.field.dtype.itemsize
+        for operation in operations
+        for each in (*operation.inputs, *operation.outputs)
+    )
 
 
 class _Execution:
     def __init__(self, program: Program, session: Session) -> None:
         self._session, self._guarded = session, _find_guarded_sharings(program)
+        self._last_uses = {
+            each: operation for operation in program.operations for each in (*operation.outputs, *operation.inputs)
+        }
+        for sharing in program.outputs.values():
+            self._last_uses.pop(sharing, None)
         self.shares: dict[Sharing, Array | None] = {}
         self.checksums: dict[Sharing, int] = {}
 
-    async def _compute_checksums(self, arrays: Sequence[Array | None]) -> list[int]:
-        checksums = []
-        for array in arrays:
-            kernel = functools.partial(compute_checksum, b"" if array is None else array)
-            checksums.append(await self._session.channel.compute(kernel, 0 if array is None else array.nbytes // 4))
-        return checksums
+    def _is_repeated(self, operation: Operation) -> bool:
+        return operation.kind != "gates" and _checks_inputs(operation, self._guarded)
 
-    async def run_operation(self, operation: Operation, step: Step) -> None:
-        session, inputs = self._session, [self.shares[each] for each in operation.inputs]
-        outputs = await operation.run(session, step, *inputs)
+    def _save_outputs(self, operation: Operation, outputs: Sequence[Array | None]) -> None:
         for sharing, shares in zip(operation.outputs, outputs, strict=True):
             assert shares is None or (shares.shape, shares.dtype) == (sharing.shape, sharing.field.dtype)
             self.shares[sharing] = shares
-        is_repeated = _needs_repetition(operation, self._guarded)
-        if is_repeated or not self._guarded.isdisjoint(operation.outputs):
-            self.checksums |= dict(zip(operation.outputs, await self._compute_checksums(outputs), strict=True))
-        if is_repeated and all(shares is not None for shares in outputs):
-            repeated = await operation.run(session, step, *inputs)
-            if any(shares is None for shares in repeated):  # An optional object has been deleted meanwhile.
-                self.shares |= dict.fromkeys(operation.outputs)
-            elif await self._compute_checksums([*repeated, *inputs]) != [
-                self.checksums[each] for each in [*operation.outputs, *operation.inputs]
-            ]:
-                raise session.create_self_check_error("a local result or its input")
+        if self._is_repeated(operation) or not self._guarded.isdisjoint(operation.outputs):
+            self.checksums |= dict(zip(operation.outputs, _compute_checksums(outputs), strict=True))
+
+    def _finish_operation(self, operation: Operation, repeated: Sequence[Array | None]) -> None:
+        """Compare `repeated`, if there was a second run, and the inputs with their checksums. Free unused shares."""
+        if any(shares is None for shares in repeated):  # An optional object is missing, or was deleted meanwhile.
+            self.shares |= dict.fromkeys(operation.outputs)
+        elif _checks_inputs(operation, self._guarded):
+            compared = [
+                *zip(operation.outputs, repeated, strict=False),
+                *((each, self.shares[each]) for each in operation.inputs),
+            ]
+            if _compute_checksums([shares for _, shares in compared]) != [self.checksums[each] for each, _ in compared]:
+                raise self._session.create_self_check_error("a local result or its input")
+        for sharing in {*operation.outputs, *operation.inputs}:
+            if self._last_uses.get(sharing) is operation:
+                del self.shares[sharing]
+
+    def _run_kernels(self, operations: Sequence[Operation]) -> None:
+        for operation in operations:
+            assert operation.kernel is not None
+            inputs = [self.shares[each] for each in operation.inputs]
+            self._save_outputs(operation, operation.kernel(*inputs))
+            self._finish_operation(operation, operation.kernel(*inputs) if self._is_repeated(operation) else ())
+
+    async def run_local_operations(self, operations: Sequence[Operation]) -> None:
+        """Run them in one call: a switch to a thread and back can take longer than a hundred small kernels."""
+        await self._session.channel.compute(functools.partial(self._run_kernels, operations), _count_bytes(operations))
+
+    async def run_operation(self, operation: Operation, step: Step) -> None:
+        assert operation.run is not None
+        session, inputs = self._session, [self.shares[each] for each in operation.inputs]
+        is_checked = _checks_inputs(operation, self._guarded) or not self._guarded.isdisjoint(operation.outputs)
+        byte_count = is_checked * _count_bytes([operation]) // 4
+        outputs = await operation.run(session, step, *inputs)
+        await session.channel.compute(functools.partial(self._save_outputs, operation, outputs), byte_count)
+        repeated = await operation.run(session, step, *inputs) if self._is_repeated(operation) else ()
+        await session.channel.compute(functools.partial(self._finish_operation, operation, repeated), byte_count)
 
 
 async def run_program(program: Program, session: Session, late_positions: Points = ()) -> dict[str, Output]:
@@ -87,17 +126,14 @@ async def run_program(program: Program, session: Session, late_positions: Points
     """
     await program.deal.run(session, late_positions)
     execution = _Execution(program, session)
-    last_uses = {
-        sharing: operation for operation in program.operations for sharing in (*operation.outputs, *operation.inputs)
-    }
-    for sharing in program.outputs.values():
-        last_uses.pop(sharing, None)
-    for number, operation in enumerate(program.operations, DEAL_STEP + 1):
-        session.enter_stage(operation.stage)
-        await execution.run_operation(operation, session.begin_step(number))
-        for sharing in {*operation.outputs, *operation.inputs}:
-            if last_uses.get(sharing) is operation:
-                del execution.shares[sharing]
+    step_numbers = itertools.count(DEAL_STEP + 1)
+    for (stage, is_local), operations in itertools.groupby(program.operations, lambda each: (each.stage, not each.run)):
+        session.enter_stage(stage)
+        if is_local:
+            await execution.run_local_operations(list(operations))
+            continue
+        for operation in operations:
+            await execution.run_operation(operation, session.begin_step(next(step_numbers)))
     run_pending_checks(session)
     return {
         name: Output(shares, execution.checksums[sharing])

@@ -5,10 +5,9 @@ degree and the shape, so a wrong combination fails while the program is built. E
 axis of the shape, and local operations act on all slots alike.
 
 An operation is declared once, by `Program.add_operation`: its inputs, its outputs, its hops and its code. Its position
-in the program is its step number. The cost of a program is the sum of the declared hops.
+among the steps is its step number. The cost of a program is the sum of the declared hops.
 """
 
-import functools
 import math
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, replace
@@ -28,8 +27,11 @@ Runner: TypeAlias = Callable[..., Awaitable[Sequence[Array | None]]]
 
 None stands for shares that the worker does not hold, as in the other group of a transfer.
 """
-OperationKind: TypeAlias = Literal["effect", "function", "product"]
-"""A function may run twice, with the same result. A product is a function that multiplies two of its inputs."""
+OperationKind: TypeAlias = Literal["effect", "function", "product", "gates"]
+"""A function may run twice, with the same result. A product is a function that multiplies two of its inputs.
+
+Gates multiply their inputs too, but run once.
+"""
 
 
 @dataclass(frozen=True, eq=False)
@@ -101,14 +103,15 @@ class Sharing:
 
 @dataclass(frozen=True)
 class Operation:
-    """One step of a program."""
+    """A step with a `run`, or a local operation with a `kernel`, which maps input shares to output shares."""
 
     stage: str
     kind: OperationKind
-    run: Runner
+    run: Runner | None
     inputs: Sequence[Sharing]
     outputs: Sequence[Sharing]
-    hops: Sequence[Hop]
+    hops: Sequence[Hop] = ()
+    kernel: Callable[..., Sequence[Array | None]] | None = None
 
 
 class Program:
@@ -170,14 +173,13 @@ def compute(kernel: Callable[..., Array], *inputs: Sharing, shape: Shape, is_pro
     if len({each.field for each in inputs}) > 1:
         raise ValueError("the inputs of a local operation must have one field")
 
-    async def run(session: Session, _: Step, *shares: Any) -> list[Array | None]:
-        if any(each is None for each in shares):
-            return [None]
-        return [await session.channel.compute(functools.partial(kernel, *shares), sum(each.nbytes for each in shares))]
+    def run_kernel(*shares: Any) -> list[Array | None]:
+        return [None if any(each is None for each in shares) else kernel(*shares)]
 
     degrees = sorted(each.degree for each in inputs)
     output = inputs[0].derive(degree=sum(degrees[-2:]) if is_product else degrees[-1], shape=shape)
-    output.program.add_operation(run, inputs, [output], kind="product" if is_product else "function")
+    kind: OperationKind = "product" if is_product else "function"
+    output.program.operations.append(Operation(output.program.stage, kind, None, inputs, [output], kernel=run_kernel))
     return output
 
 
@@ -191,7 +193,7 @@ def concatenate(inputs: Sequence[Sharing], axis: int = 0) -> Sharing:
     return rearrange(lambda *shares: np.concatenate(shares, axis), *inputs)
 
 
-def pad_rows(values: Sharing, width: int, row_count: int = 0) -> Sharing:
-    """Return the flat `values` in rows of `width`, padded with zeros to whole rows and to at least `row_count`."""
-    padding_count = max(-values.size % width, row_count * width - values.size)
+def pad_rows(values: Sharing, width: int) -> Sharing:
+    """Return the flat `values` in rows of `width`, padded with zeros to whole rows."""
+    padding_count = -values.size % width
     return rearrange(lambda shares: np.append(shares, np.zeros(padding_count, shares.dtype)).reshape(-1, width), values)
