@@ -59,7 +59,7 @@ the new comparator and subtractor, and `minimum_cluster_size`. It found no leak 
 
 | Question | Method | Why |
 |---|---|---|
-| Which coalitions? | n = 8, T = 2, three reshares of widths 3, 2 and 2, with seeds, and 7 of the coalitions | The hops go to teams 0, 1, 2, 2, 0, 1, so one team anchors both hops of a reshare. The test reads the anchors from the recorded messages, so it fails if the allocation changes and its coalitions lose their meaning. |
+| Which coalitions? | n = 8, T = 2, three reshares of widths 3, 2 and 2, with seeds, and 7 of the coalitions | The hops go to anchor sets 0, 1, 2, 2, 0, 1, so one set anchors both hops of a reshare. The test reads the anchors from the recorded messages, so it fails if the allocation changes and its coalitions lose their meaning. |
 | Do skipped messages leak? | The same test asserts that no message was skipped | Skipping only removes messages from that maximal view. The traffic test shows that the choice does not depend on the data. |
 | Seeds in GF(2**8)? | Reserve a wide reshare that never runs | The deal exceeds 32 bytes while the hops stay at 8, and each byte of a view costs 8 executions. |
 | One seed in two fields? | The target-field test, and a check that each seed of a pass occurs in exactly one message | The relation is linear in neither field. |
@@ -96,6 +96,87 @@ the backlog limit and the spare batch. It found no leak and no wrong result, and
 The second and third were found with a backlog limit of one byte under pauses that rotate every second: two of three
 jobs exceeded 120 virtual seconds. With both fixes they take 42 to 70.
 
+## Audit of the checked protocol
+
+A fourth model, which had not written them, reviewed the typed programs, the surplus answers, the validation, the release,
+the rotation code, the triple products and the tournament. Without faults it found no leak. It found two under a flipped
+bit, both by reading. An error `e` in one factor puts `e` times the worker's share of the other factor into every king's
+syndromes, so T colluders hold T + 1 shares.
+
+| Defect | Evidence | Fix |
+|---|---|---|
+| Only products in F_p had checksums. The wires of a Boolean circuit, a pass's largest long-lived array, had none. | With the wire checksums disabled, the rank test reports a leak. | Wires keep checksums between layers. |
+| A dealt coordinate became a factor unchecked, after it had waited in memory since the deal. | One corrupted message leaked 16 dimensions to each of three kings tried (n = 6, T = 1, E = 2). | FIXME |
+| `verify_shares` and `open_and_compare` accepted products, whose high coefficients they would open. No caller passed one. | Reading | They raise ValueError. |
+
+| Condition | Rank test | Control |
+|---|---|---|
+| Each check of shares has its own uniform masks | Both fields, and the production tasks of a transfer and a repair | Shared masks; masks of degree D - 1 |
+| `require_zero` reveals its verdict only | Valid inputs, and invalid ones with one against many wrong slots | Public factors; no sum over the slots |
+| Validation | All its F_p messages. The distribution test covers the binary ones. Both use 4 subset sums in place of 44. | Masks of degree D - 1; zeroed pads |
+| The release | The holder, who sees whole polynomials, is a member of the coalition. A released center leaks exactly its 2 features. | The local product |
+| Flipped factors | A worker's factor, the input of its factor, or its wires change in memory. The other workers go on. | No checksums. The reports are the same for all data. |
+| Triple products | The variants permute the same labeled rows, and the view includes the totals. | Parts share their pads; pads of degree D |
+| Tournament | Three scores, without a selection of winners. It has no condition of its own: it sends only reshares. | Zeroed pads |
+
+## Rank tests at n = 150
+
+One execution at n = 150 takes about 3 seconds, and one column of an F_p reshare gives a coalition about 3,500 dimensions.
+
+| Option | Outcome |
+|---|---|
+| One execution per dimension, as in small groups | Predicted: hours. |
+| Columns as samples, with unrestricted randomness | Not built. Predicted: 20 seconds and 1.5 GB in F_p, and 64 times the dimensions over F_2. |
+| Extract each worker's local matrix from impulse responses | Not built. The composition of hops and pads would be an argument in a docstring, and no longer the code. |
+| Compute the simulator's pads, and compare two executions | Not built. It needs three executions and a solver for each kind of step, and its failure proves no leak. |
+| Columns as samples, with randomness from a few polynomials | Chosen: one execution per step, which is also its own control. |
+
+A step is private if `A inputs` lies in the image of B, and for that it suffices that it lies in a part of that image. The inputs
+are one product `u(worker) * w[stripe]`, where `u` and `w` are random polynomials that vanish at the coalition, and `w[stripe]` are
+the high coefficients. Each dealt polynomial is a random combination of `u` and `w`. That leaves at most 60 dimensions in F_p. Over
+F_2 a word is the outer product of the bits of `u` and `w`, and the factors are bits, which leaves at most 416. The production code
+runs with its own seeds; the test only chooses what they expand to.
+
+The control adds a 16th worker's inbox of one hop, which must leak. So that this is no artifact of the restriction, the same
+inbox must not leak when it replaces a colluder's.
+
+| Assumption | How it is covered |
+|---|---|
+| Columns are independent instances of one map. | Extracted pads violate it if the extraction is wrong, so a separate test takes dealt columns as samples. It passes with T colluding dealers, and fails with T + E + 1: the surplus answers leave two spare dealers. Overlapping columns are left to the small groups. |
+| A random product stands for all inputs. | True except with probability 2 / p in F_p. Over F_2 a leak of few dimensions can be missed with probability up to 3 / 4. |
+| One coalition stands for all. | It does not. For a conversion it is 15 of the 16 owners of one row. The distances of the codes have their own proofs. |
+
+The rotation code mixes 256 units, so columns are too wide to be samples. R has 128 invariant planes over F_p. The test projects
+the owners' inboxes onto each, takes senders and lanes as samples, and requires the full rank in every plane. A 16th owner loses two
+dimensions in every plane. With slopes of 0 or 128, 12 coordinates leak. Over F_2, the XOR of 4 coordinates over a period does.
+
+To check these tests, defects were planted in copies of the source, one at a time:
+
+| Planted defect | Result |
+|---|---|
+| The extractor takes the dealers' points modulo 128 | Found in both fields |
+| Extracted pads have at most degree 127 | Found: a dealing no longer vanishes at the coalition |
+| Groups above 100 use the first hop's pads in the second | Found in both fields |
+| The 15th extracted pad equals the 14th | Found in the transfer and in both repairs |
+| The conversion codes have distance 8 | Found for the conversion to F_p. The other test failed because a row had only 8 owners. |
+| Slopes 57, 0, 0 | Found |
+| Slopes 57, 95, 0, whose distance is unknown | **Not found.** Only the test that ties the code to its proof can find it. |
+| No masks in `verify_shares`; no factors in `require_zero`; only products are repeated | Each found |
+
+## Time
+
+CPU time of `tests/privacy`, one run each on a shared, loaded machine:
+
+| Version | Tests | Seconds |
+|---|---|---|
+| Release 0.1.0 | 207 | 718 |
+| Ported, with groups that have E = 2 | 280 | 1,054 |
+| With all new tests, and the three changes below | 345 | 909, of which 54 at n = 150 |
+
+One timer per delivery time, in place of one per message, cut an execution from 11.9 to 9.7 ms at n = 6, and from 5.7 to 3.7 s at
+n = 150. A higher threshold of the garbage collector cut an iteration from 113 and 144 ms to 99 and 104 ms. A read of 8 bytes or
+more is resampled once, not three times, to find the messages that it affects; that gain was not measured by itself.
+
 ## Wrong guesses
 
 - The rank test first required that the inputs affect some message to the coalition. Three correct cases failed it: the
@@ -104,10 +185,14 @@ jobs exceeded 120 virtual seconds. With both fixes they take 42 to 70.
 - The control for the count opening cannot use the production one-hot vectors. By reading: they add up to the constant
   polynomial 1, so their counts add up to a degree-D sharing even before the reshare. The control uses arbitrary
   polynomials of degree Q - 1 with the right total.
+- The first coalition for the conversion at n = 150 owned row 0 of the code. That row has one pivot, so the colluders owned
+  only free coordinates, and the control leaked for 15 workers too. It now takes the row with the most pivots.
+- With zeroed randomness, the degree check and the adders of a validation were expected to distinguish two data sets. Only the
+  conversion's opening does: the challenges are zero too, and adding zero coordinates makes no carries.
 
 ## Found by reading
 
 - Every holder can read every job's centers, upload names and row counts. The threat model says so.
-- A failed pivot needs a worker with no role in its rotation, and a group has only `n - code length` of those. Owners
+- A failed pivot needs a worker with no role in its instance of the code, and a group has only `n - code length` of those. Owners
   that are merely slow use them up too. With n = 6, T = 1 and S = 2, one slow owner and two crashes leave a conversion
   without a decision, until the coordinator abandons the attempt. This costs time, never privacy or a right result.

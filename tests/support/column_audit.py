@@ -6,7 +6,7 @@ The first columns have zero inputs, and span the image of B. The step is private
 The full image of B has thousands of dimensions, so every dealt polynomial is drawn from the span of a few `directions`
 that vanish at the coalition. A part of the image of B that contains `A inputs` proves as much as the whole. The inputs
 are products of random vectors. The private inputs form a subspace, and a proper one contains such a product with
-probability at most 2 / p over F_p, and 3 / 4 over F_2, or about 2**-r if the leak has rank r.
+probability at most 2 / p over F_p, and 3 / 4 over F_2: there a leak of few dimensions can be missed.
 """
 
 from unittest import mock
