@@ -10,10 +10,14 @@ import pytest
 
 from coded_kmeans.circuits.builder import CircuitBuilder
 from coded_kmeans.circuits.schedule import compile_circuit
+from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.rmfe import EMBED
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.mpc.conversion import coordinates
+from coded_kmeans.mpc.conversion.coordinates import TARGET_PART
+from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
 from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
 from coded_kmeans.mpc.primitives.reshare import reshare
 from coded_kmeans.mpc.runtime import execution
@@ -99,3 +103,32 @@ def test_flipped_wire_leaks_only_without_checksums():
         circuit, layers=[replace(layer, verified_rows=layer.verified_rows[:0]) for layer in circuit.layers]
     )
     check_leak_and_reports(*measure_fault_leak(BINARY_FIELD, evaluate_with_a_fault))
+
+
+def test_flipped_share_of_a_dealt_coordinate_leaks_only_without_its_check(monkeypatch):
+    """Dealer 0 sends the faulty worker explicit shares of its free coordinate, the first contribution to the deal."""
+    errors, code = set(), get_conversion_code(GROUP, is_prime=False)
+    unit_count = code.instance_count * len(code.pivots)
+
+    def corrupt_coordinate(message):
+        if (message.stage, message.sender, message.receiver, message.tag[-1]) != (
+            "deal",
+            0,
+            FAULTY_POSITION,
+            TARGET_PART,
+        ):
+            return message.payload
+        return PRIME_FIELD.add(np.frombuffer(message.payload, np.uint64), 1).tobytes()
+
+    def run_scenario(recorder, variant):
+        secrets = EMBED[np.random.default_rng([2, variant]).integers(16, size=unit_count)]
+        shares = scenarios.create_inputs(BINARY_FIELD, GROUP, COALITION, GROUP.degree, unit_count, variant, secrets)
+        network = Network(GROUP)
+        network.intercept_message = corrupt_coordinate
+        network.on_error = lambda position, error: errors.add((position, str(error), error.suspect_position))
+        recorder.run_attempt(network, bind_function(convert_to_prime, shares))
+
+    assert RankTest(run_scenario, COALITION).measure_target_field_leak(PRIME_FIELD) == 0
+    assert {suspect_position for *_, suspect_position in errors} == {FAULTY_POSITION}
+    monkeypatch.setattr(coordinates, "verify_shares", lambda arrays: None)
+    assert RankTest(run_scenario, COALITION).measure_target_field_leak(PRIME_FIELD) > 0

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from functools import partial
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -13,6 +14,7 @@ from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import SEED_BYTES
 from coded_kmeans.mpc.runtime import pads
 from coded_kmeans.mpc.runtime.dealing import DealRound, Part
+from coded_kmeans.mpc.runtime.session import Session
 from coded_kmeans.worker.pair_keys import PairKeys
 from tests.support import scenarios
 from tests.support.audit import RankTest, record_execution
@@ -49,7 +51,14 @@ def list_misused_seeds():
         runner = scenarios.create_task_runner(recorder, group)
         runner.run_pass((runner.store_shares(rows),), runner.store_shares(centers))
 
-    execution, seed_links = record_execution(run_scenario), defaultdict(list)
+    def record_challenge(session, step):
+        stream = create_challenge_stream(session, step)
+        challenge_seeds.add(stream.stream_id[0])
+        return stream
+
+    create_challenge_stream, challenge_seeds, seed_links = Session.create_challenge_stream, set(), defaultdict(list)
+    with mock.patch.object(Session, "create_challenge_stream", record_challenge):
+        execution = record_execution(run_scenario)
     seed_owners = execution.randomness.seed_owners
     for message in execution.messages.values():
         for seed in seed_owners:
@@ -61,8 +70,7 @@ def list_misused_seeds():
     assert len(deal_tags) == 8
     assert deal_tags <= seed_tags
     assert len(seed_tags - deal_tags) == 2
-    # The other seeds are public: two challenges for the check of each result.
-    assert [seed_owners[seed] for seed in seed_owners.keys() - seed_links.keys()] == [set(range(group.size))] * 4
+    assert seed_links.keys() == seed_owners.keys() - challenge_seeds
     return [
         seed
         for seed, (message, *other_messages) in seed_links.items()

@@ -9,7 +9,7 @@ For a nonlinear step an added dimension still proves a leak, but its absence doe
 """
 
 import itertools
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import replace
 
 import numpy as np
@@ -101,8 +101,19 @@ class RankTest:
         self._view_keys = [key for key, message in received.items() if message.sender not in coalition]
         payloads = [message.payload for message in received.values()]
         intervals = self._baseline.randomness.list_unknown_intervals(coalition, payloads)
-        influences = {interval: self._find_changed_messages([interval]) for interval in intervals}
+        influences = {}
+        for group in self._group_intervals(intervals):
+            influences |= dict.fromkeys(group, self._find_changed_messages(group))
         self._influences = {interval: keys for interval, keys in influences.items() if keys}
+
+    def _group_intervals(self, intervals):
+        """Probe the same reads of one dealing's seeds together: they affect the same polynomials."""
+        dealings = {message.payload: key[:3] for key, message in self._baseline.messages.items()}
+        groups = defaultdict(list)
+        for interval in intervals:
+            stream_id, start, stop = interval
+            groups[dealings.get(stream_id[0], stream_id), start, stop].append(interval)
+        return groups.values()
 
     def _execute(self, intervals=(), variant=0):
         options = {"trial": next(self._trials), "resampled_intervals": intervals, "is_zeroed": self._is_zeroed}

@@ -82,6 +82,8 @@ class ColumnAudit:
         if stream.seed is None:
             bits = self.sample_factors(byte_count // self.group.slot_count)
             return np.outer(self.secret_direction, bits * (CURRENT_POSITION.get() not in self.coalition)).ravel()
+        if stream.seed not in self._streams:  # A public challenge, of a check that follows the audited step.
+            return np.zeros(byte_count, np.uint8)
         stream.offset += byte_count
         return self._streams[stream.seed][stream.offset - byte_count : stream.offset].copy()
 
