@@ -106,7 +106,7 @@ syndromes, so T colluders hold T + 1 shares.
 | Defect | Evidence | Fix |
 |---|---|---|
 | Only products in F_p had checksums. The wires of a Boolean circuit, a pass's largest long-lived array, had none. | With the wire checksums disabled, the rank test reports a leak. | Wires keep checksums between layers. |
-| A dealt coordinate became a factor unchecked, after it had waited in memory since the deal. | One corrupted message leaked 16 dimensions to each of three kings tried (n = 6, T = 1, E = 2). | FIXME |
+| A dealt coordinate became a factor unchecked, after it had waited in memory since the deal. | One corrupted message leaked 16 dimensions to each of three kings tried (n = 6, T = 1, E = 2). | The group checks its shares of the coordinates first, in one more hop. A circuit's inputs have checksums. |
 | `verify_shares` and `open_and_compare` accepted products, whose high coefficients they would open. No caller passed one. | Reading | They raise ValueError. |
 
 | Condition | Rank test | Control |
@@ -115,7 +115,7 @@ syndromes, so T colluders hold T + 1 shares.
 | `require_zero` reveals its verdict only | Valid inputs, and invalid ones with one against many wrong slots | Public factors; no sum over the slots |
 | Validation | All its F_p messages. The distribution test covers the binary ones. Both use 4 subset sums in place of 44. | Masks of degree D - 1; zeroed pads |
 | The release | The holder, who sees whole polynomials, is a member of the coalition. A released center leaks exactly its 2 features. | The local product |
-| Flipped factors | A worker's factor, the input of its factor, or its wires change in memory. The other workers go on. | No checksums. The reports are the same for all data. |
+| Flipped factors | A worker's factor, the input of its factor, its wires, or its share of a dealt coordinate is corrupted. The other workers go on. | No checksums, or no check of the coordinates. The reports are the same for all data. |
 | Triple products | The variants permute the same labeled rows, and the view includes the totals. | Parts share their pads; pads of degree D |
 | Tournament | Three scores, without a selection of winners. It has no condition of its own: it sends only reshares. | Zeroed pads |
 

@@ -105,6 +105,21 @@ def test_flipped_wire_leaks_only_without_checksums():
     check_leak_and_reports(*measure_fault_leak(BINARY_FIELD, evaluate_with_a_fault))
 
 
+def test_worker_with_a_flipped_input_of_a_circuit_sends_nothing():
+    builder, network, errors = CircuitBuilder(2), Network(GROUP), {}
+    circuit = compile_circuit(builder, [builder.add_and(*builder.inputs)])
+
+    def evaluate_with_a_fault(values):
+        outputs = evaluate_circuit(circuit, values)
+        flip_input(values.program, values.program.operations[1], 0)
+        return outputs
+
+    network.on_error = errors.__setitem__
+    outputs = network.run_function(evaluate_with_a_fault, np.zeros((GROUP.size, 2, 1), np.uint8))
+    assert set(range(GROUP.size)) - set(outputs) == set(errors) == {FAULTY_POSITION}
+    assert {message.stage for message in network.messages if message.sender == FAULTY_POSITION} == {"deal"}
+
+
 def test_flipped_share_of_a_dealt_coordinate_leaks_only_without_its_check(monkeypatch):
     """Dealer 0 sends the faulty worker explicit shares of its free coordinate, the first contribution to the deal."""
     errors, code = set(), get_conversion_code(GROUP, is_prime=False)
