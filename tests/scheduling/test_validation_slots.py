@@ -6,10 +6,10 @@ from unittest import mock
 import pytest
 
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
+from coded_kmeans.coordinator.scheduling.admission import MINIMUM_BATCH_COUNT, BatchLoad
+from coded_kmeans.coordinator.scheduling.group_driver import SLOT_COUNT, GroupDriver
 from coded_kmeans.coordinator.state.catalog import TaskKey
 from coded_kmeans.coordinator.state.progress import ReadyTask
-from coded_kmeans.planning.sizing import BATCHES_IN_FLIGHT
 from tests.simulation.scheduler import run_in_virtual_time
 
 GROUP = GroupParameters(6, 1, 1, 2)
@@ -25,13 +25,13 @@ def create_job(kind, input_name):
 
 @pytest.mark.parametrize(
     ("arrival_order", "expected_validation_count"),
-    [(("rows", "missing", "staged"), 1), (("missing", "staged", "rows"), BATCHES_IN_FLIGHT)],
+    [(("rows", "missing", "staged"), 1), (("missing", "staged", "rows"), SLOT_COUNT)],
 )
 def test_each_kind_gets_slots_and_a_validation_without_its_inputs_gets_none(
     monkeypatch, arrival_order, expected_validation_count
 ):
     async def run_forever(driver, ready):
-        driver._attempts[ready.key] = mock.Mock(is_blocked=False)
+        driver._attempts[ready.key] = mock.Mock(get_load=lambda: BatchLoad(1.0, False))
         await asyncio.Event().wait()
 
     async def schedule_tasks():
@@ -46,5 +46,5 @@ def test_each_kind_gets_slots_and_a_validation_without_its_inputs_gets_none(
         return sorted(key.job_id for key in driver._running)
 
     monkeypatch.setattr(GroupDriver, "_run_task", run_forever)
-    expected = ["rows"] * BATCHES_IN_FLIGHT + ["staged"] * expected_validation_count
+    expected = ["rows"] * MINIMUM_BATCH_COUNT + ["staged"] * expected_validation_count
     assert run_in_virtual_time(schedule_tasks()) == expected

@@ -12,11 +12,11 @@ from coded_kmeans.api.control import Plan
 from coded_kmeans.api.tasks import AssignTask
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.scheduling import group_driver
-from coded_kmeans.coordinator.scheduling.attempt import BLOCKED_SECONDS, Attempt
+from coded_kmeans.coordinator.scheduling.admission import MINIMUM_BATCH_COUNT, BatchLoad, admits_batch
+from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Success
 from coded_kmeans.coordinator.state.catalog import COORDINATOR_PREFIX, CoordinatorRecord, TaskKey
 from coded_kmeans.coordinator.state.progress import ReadyTask
-from coded_kmeans.planning.sizing import BATCHES_IN_FLIGHT, SPARE_BATCH_COUNT
 from coded_kmeans.worker import service
 from coded_kmeans.worker.attempt import WorkerAttempt
 from coded_kmeans.worker.pair_keys import PairKeys
@@ -33,9 +33,7 @@ PAUSE_SECONDS = 30.0
 @dataclass
 class Batch:
     plan: Plan
-    concurrent_count: int
-    """The batches in flight when this one started, itself included."""
-    is_running: bool = True
+    started_at: float
     finished_at: float | None = None
 
 
@@ -45,15 +43,12 @@ def batches(monkeypatch):
     batches, run = [], Attempt.run
 
     async def record_run(attempt, *arguments, **options):
-        batch = Batch(attempt.plan, 1 + sum(batch.is_running for batch in batches))
+        batch = Batch(attempt.plan, asyncio.get_running_loop().time())
         if isinstance(attempt.plan.task, AssignTask):
             batches.append(batch)
-        try:
-            if (outcome := await run(attempt, *arguments, **options)) == Success():
-                batch.finished_at = asyncio.get_running_loop().time()
-            return outcome
-        finally:
-            batch.is_running = False
+        if (outcome := await run(attempt, *arguments, **options)) == Success():
+            batch.finished_at = asyncio.get_running_loop().time()
+        return outcome
 
     monkeypatch.setattr(Attempt, "run", record_run)
     return batches
@@ -199,45 +194,64 @@ def test_job_finishes_if_pauses_begin_before_the_workers_connect(period_seconds,
     run_job(seed, 1, lambda cluster, injector: cluster.scheduler.call_at(1e-3, injector.start_rotation, period_seconds))
 
 
-@pytest.mark.parametrize("blocked_count", range(BATCHES_IN_FLIGHT + SPARE_BATCH_COUNT + 1))
-def test_spare_batch_starts_only_while_a_batch_is_blocked(monkeypatch, batches, blocked_count):
-    """The first `blocked_count` batches receive no frame for 6 seconds. They must be kept."""
+@pytest.mark.parametrize("blocked_count", [2, 3, 4])
+def test_further_batches_start_beside_blocked_ones_up_to_the_memory_limit(monkeypatch, batches, blocked_count):
+    """The first `blocked_count` batches receive no frame for 7.5 seconds. They must be kept."""
     receive, release_times = WorkerAttempt.receive, {}
 
     def delay_frame(attempt, *frame):
         loop, attempt_id = asyncio.get_running_loop(), attempt.plan.attempt_id
         is_blocked = any(batch.plan.attempt_id == attempt_id for batch in batches[:blocked_count])
-        if is_blocked and loop.time() < release_times.setdefault(attempt_id, loop.time() + 6):
+        if is_blocked and loop.time() < release_times.setdefault(attempt_id, loop.time() + 7.5):
             loop.call_at(release_times[attempt_id], receive, attempt, *frame)
         else:
             receive(attempt, *frame)
 
     monkeypatch.setattr(WorkerAttempt, "receive", delay_frame)
-    monkeypatch.setattr(group_driver, "STAGGER_FRACTION", 0)  # Every free slot is then filled, whatever the schedule.
-    batch_count = 3 * BATCHES_IN_FLIGHT
-    run_job(0, batch_count)
-    assert len(batches) == 3 * batch_count
+    run_job(0, 9)
+    assert len(batches) == 3 * 9
     assert all(batch.finished_at for batch in batches)
-    expected_count = BATCHES_IN_FLIGHT + min(blocked_count, SPARE_BATCH_COUNT)
-    assert max(batch.concurrent_count for batch in batches) == expected_count
-    assert max(batch.concurrent_count for batch in batches[batch_count:]) == BATCHES_IN_FLIGHT
+    first_release_time = min(release_times[batch.plan.attempt_id] for batch in batches[:blocked_count])
+    finished_count = sum(batch.finished_at < first_release_time for batch in batches)
+    started_count = sum(batch.started_at < first_release_time for batch in batches)
+    assert (finished_count > 0) == (blocked_count < 4)
+    assert started_count > MINIMUM_BATCH_COUNT
+    assert started_count - finished_count <= 4
 
 
-def test_task_that_waits_for_its_inputs_does_not_delay_the_next_batch(monkeypatch):
-    """The time per row comes from a job with very few rows, so it predicts days for a large batch."""
+@pytest.mark.parametrize(
+    ("active_fractions", "blocked_fractions", "is_expected"),
+    [
+        ([1.0], [], True),
+        ([1.0, 1.0], [], False),
+        ([0.7, 1.0], [], True),
+        ([0.1, 0.1, 0.5, 1.0], [], True),
+        ([0.1, 0.7, 1.0], [], False),
+        ([1.0], [0.7, 1.0], True),
+        ([1.0], [0.6, 0.7, 1.0], False),
+        ([0.01] * 7, [], False),
+    ],
+)
+def test_admission_follows_the_remaining_traffic(active_fractions, blocked_fractions, is_expected):
+    loads = [BatchLoad(each, False) for each in active_fractions] + [
+        BatchLoad(each, True) for each in blocked_fractions
+    ]
+    assert admits_batch(loads) == is_expected
 
+
+def test_tasks_that_wait_for_their_inputs_do_not_delay_the_next_batch(monkeypatch):
     async def schedule_tasks():
-        keys = [TaskKey(str(index), 0, "assign", 0) for index in range(BATCHES_IN_FLIGHT + 1)]
-        ready_tasks = [ReadyTask(key, 0, GroupParameters(4, 1, 1), None, 10**6) for key in keys]
+        keys = [TaskKey(str(index), 0, "assign", 0) for index in range(9)]
+        ready_tasks = [ReadyTask(key, 0, GroupParameters(4, 1, 1), mock.Mock(inputs=()), 10**6) for key in keys]
         context = mock.Mock(**{"view.jobs": {"0": mock.Mock(ready_tasks=ready_tasks)}})
         driver = group_driver.GroupDriver(context, 0, {"lease": 1})
-        driver._seconds_per_row, driver._tasks = 1.0, asyncio.get_running_loop()
-        for expected_count in (1, 2):
+        driver._tasks = asyncio.get_running_loop()
+        for expected_count in (2, 4, 4):
             await driver._schedule_tasks()
             assert len(driver._running) == expected_count
-            await asyncio.sleep(BLOCKED_SECONDS + 0.1)
+            await asyncio.sleep(0.1)
 
-    monkeypatch.setattr(group_driver.GroupDriver, "_wait_for_quorum", lambda *_: asyncio.Event().wait())
+    monkeypatch.setattr(group_driver.GroupDriver, "_has_quorums", lambda *_: False)
     run_in_virtual_time(schedule_tasks())
 
 

@@ -96,6 +96,8 @@ class Heartbeat(Message, frozen=True):
     """For each attempt, a counter that grows while the worker receives or computes."""
     wall_time: float | None = None
     """The worker's clock, in seconds since the Unix epoch."""
+    remaining_fractions: dict[bytes, float] = msgspec.field(default_factory=dict)
+    """For each attempt, the part of its operations' traffic that the worker has yet to complete."""
 
 
 class Reported(Message, frozen=True):

@@ -3,7 +3,7 @@
 import functools
 import itertools
 
-from coded_kmeans.api.config import BACKLOG_BUDGET_FRACTION, ClusterConfig
+from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.tasks import AssignTask, ValidateTask
 from coded_kmeans.lloyd.layout import ShareKind, ShareLayout
 from coded_kmeans.lloyd.parameters import JobParameters
@@ -13,9 +13,9 @@ from coded_kmeans.net.interface import MAXIMUM_PAYLOAD_BYTES
 from coded_kmeans.planning.programs import build_program
 
 BATCHES_IN_FLIGHT = 3
-"""While one batch computes or waits for a quorum, the others use the links."""
-SPARE_BATCH_COUNT = 1
-"""Further batches that may start while others are blocked."""
+"""For predictions: about how many are in their large hops at a time."""
+BATCH_BUDGET_FRACTION = 0.3
+"""The part of a worker's memory budget that all messages of one batch may fill."""
 STAGGER_FRACTION = 0.7
 """Batches start this fraction of an even spacing apart."""
 MAXIMUM_SEGMENT_BLOCKS = 1024
@@ -60,7 +60,7 @@ def choose_batch_block_limit(cluster: ClusterConfig, parameters: JobParameters) 
     """Return the most blocks in one batch. A worker that keeps up needs less than half of the memory allowed for it."""
     layout, memory_bytes = (
         ShareLayout(cluster.group, parameters),
-        cluster.worker_memory_budget_bytes * BACKLOG_BUDGET_FRACTION,
+        cluster.worker_memory_budget_bytes * BATCH_BUDGET_FRACTION,
     )
     return _choose_block_limit(layout, predict_batch_cost(layout, _PROBE_BLOCK_COUNT), memory_bytes)
 

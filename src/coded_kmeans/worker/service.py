@@ -139,7 +139,8 @@ class Worker:
     def _send_heartbeat(self, link: _CoordinatorLink) -> None:
         peers = encode_mask(build_mask(self._mesh.get_connected_peers()))
         progress = {attempt.plan.attempt_id: attempt.measure_progress() for attempt in self._get_attempts(link)}
-        link.send(Heartbeat(link.incarnation, self._store.free_bytes, peers, progress, self._get_time()))
+        fractions = {each.plan.attempt_id: each.session.remaining_fraction for each in self._get_attempts(link)}
+        link.send(Heartbeat(link.incarnation, self._store.free_bytes, peers, progress, self._get_time(), fractions))
 
     def _broadcast_heartbeat(self) -> None:
         for link in self._links:

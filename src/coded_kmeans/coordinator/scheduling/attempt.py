@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+import statistics
 from collections.abc import Callable, Collection
 
 import msgspec
@@ -19,6 +20,7 @@ from coded_kmeans.api.control import (
 from coded_kmeans.api.frames import ATTEMPT_ID_BYTES
 from coded_kmeans.api.tasks import Task
 from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.coordinator.scheduling.admission import BatchLoad
 from coded_kmeans.coordinator.scheduling.attempt_state import AttemptState, Disconnect, Failure, Received, Success, Tick
 from coded_kmeans.coordinator.state.registry import RESPONSIVE_SECONDS, WorkerLink, WorkerRegistry
 from coded_kmeans.coordinator.waiting import ChangeSignal
@@ -27,6 +29,8 @@ from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
 TICK_SECONDS = 0.05
 BLOCKED_SECONDS = 1.25
 """Without progress for this long, an attempt is not using the links."""
+DEAL_BLOCKED_SECONDS = 4.0
+"""The same before its first hop, which follows the deal and its largest local computations."""
 MISSED_HEARTBEAT_SECONDS = 1.2 * HEARTBEAT_SECONDS
 LINGER_SECONDS = 1.0
 
@@ -74,11 +78,16 @@ class Attempt:
             ignored_senders=tuple(iterate_mask(self._get_positions(ignored_senders))),
         )
         self._changed, self._started_at = ChangeSignal(), self._loop.time()
+        self._remaining_fraction, self._advanced_at = 1.0, self._started_at
         self.state = AttemptState(self.plan, group, timeout_factor, self._started_at)
 
-    @property
-    def is_blocked(self) -> bool:
-        return self._loop.time() > self.state.progressed_at + BLOCKED_SECONDS
+    def get_load(self) -> BatchLoad:
+        """Follow the median worker. One that replays missed messages advances even while the others wait for it."""
+        fractions = [link.heartbeat.remaining_fractions.get(self.plan.attempt_id, 1.0) for link in self._links.values()]
+        if (fraction := statistics.median_low(fractions or [1.0])) < self._remaining_fraction:
+            self._remaining_fraction, self._advanced_at = fraction, self._loop.time()
+        timeout_seconds = BLOCKED_SECONDS if self._remaining_fraction < 1 else DEAL_BLOCKED_SECONDS
+        return BatchLoad(self._remaining_fraction, self._loop.time() > self._advanced_at + timeout_seconds)
 
     def _find_late_positions(self) -> tuple[int, ...]:
         """Return the members that have missed a heartbeat, and then those that have received the least."""

@@ -98,7 +98,7 @@ class AttemptState:
         self._arbiter = Arbiter(group)
         self.finished = self.failed = 0
         self.has_exceeded_backlog = False
-        self.progressed_at = self._ticked_at = now
+        self._ticked_at = now
         self._progress = -1
         self._timeout_fraction = self._degraded_seconds = self._collection_seconds = 0.0
         self._last_failure = "their connections closed"
@@ -171,7 +171,7 @@ class AttemptState:
     def _advance_timeouts(self, tick: Tick, elapsed_seconds: float, live: int) -> None:
         previous, self._progress = self._progress, sum(tick.progress.values())
         if self._progress != previous or not self._has_quorums(tick.responsive):
-            self._timeout_fraction, self.progressed_at = 0.0, tick.now
+            self._timeout_fraction = 0.0
         else:
             # The time spent waiting for a silent member must not exhaust the shorter timeout when that member resumes.
             can_waiting_help = live & ~tick.responsive and self._has_quorums(live & tick.responsive)

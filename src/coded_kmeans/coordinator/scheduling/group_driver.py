@@ -6,7 +6,8 @@ import logging
 from coded_kmeans.api.requests import TaskKind
 from coded_kmeans.api.tasks import TransferTask
 from coded_kmeans.coordinator.context import Context, Stall
-from coded_kmeans.coordinator.scheduling.attempt import BLOCKED_SECONDS, Attempt
+from coded_kmeans.coordinator.scheduling.admission import MAXIMUM_BATCH_COUNT, BatchLoad, admits_batch
+from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure, Success
 from coded_kmeans.coordinator.scheduling.fault_handler import FaultHandler
 from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
@@ -22,12 +23,12 @@ from coded_kmeans.coordinator.waiting import (
 )
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
-from coded_kmeans.planning.sizing import BATCHES_IN_FLIGHT, SPARE_BATCH_COUNT, STAGGER_FRACTION
 
 INPUT_STALL_SECONDS = 10.0
 RESTORATION_TIMEOUT_SECONDS = 10.0
 """How long a task waits for the repair of a suspect's inputs. Without them the suspect is not tested."""
-MAXIMUM_BATCH_COUNT = BATCHES_IN_FLIGHT + SPARE_BATCH_COUNT
+SLOT_COUNT = 3
+"""Of each kind of task other than batches. One more may start while one of them is blocked."""
 
 logger = logging.getLogger(__name__)
 
@@ -41,8 +42,9 @@ class GroupDriver:
         self._repairer = GroupRepairer(context, group_index, self._fence_revision, self._faults)
         self._tasks = asyncio.TaskGroup()
         self._running: dict[TaskKey, asyncio.Task[None]] = {}
-        self._last_start_time = self._seconds_per_row = 0.0
         self._attempts: dict[TaskKey, Attempt] = {}
+        self._waiting: set[TaskKey] = set()
+        """The running tasks that lack a quorum with their inputs."""
         self._batch_limit = float(MAXIMUM_BATCH_COUNT)
         """Of attempts at a time. It falls when the workers' backlog limit loses one, and recovers with successes."""
 
@@ -62,27 +64,18 @@ class GroupDriver:
         }
         for key in [key for key, task in self._running.items() if key not in ready or task.done()]:
             self._running.pop(key).cancel()
-        job_task_count = sum(key.kind != "validate" for key in ready)
         for key, task in ready.items():
-            if key in self._running or not self._has_capacity(key.kind):
-                continue
-            if key.kind == "validate":  # Its inputs are never repaired, so it must not occupy a slot without them.
-                if self._has_quorums(task):
-                    self._running[key] = self._tasks.create_task(self._run_task(task))
-            elif self._is_due(task, job_task_count):
+            # The inputs of a validation are never repaired, so it must not occupy a slot without them.
+            if (
+                key not in self._running
+                and self._has_capacity(key.kind)
+                and (key.kind != "validate" or self._has_quorums(task))
+            ):
                 self._running[key] = self._tasks.create_task(self._run_task(task))
-                self._last_start_time = self._loop.time()
 
-    def _is_due(self, ready: ReadyTask, ready_count: int) -> bool:
-        """Stagger the batches, so that one is in its large hops while the others are in their small ones."""
-        interval = self._seconds_per_row * ready.row_count * STAGGER_FRACTION / BATCHES_IN_FLIGHT
-        if all(attempt.is_blocked for attempt in self._attempts.values()):  # No attempt is using the links.
-            interval = min(interval, BLOCKED_SECONDS)
-        return (
-            all(key.kind == "validate" for key in self._running)
-            or ready_count <= BATCHES_IN_FLIGHT
-            or self._loop.time() >= self._last_start_time + interval
-        )
+    def _get_load(self, key: TaskKey) -> BatchLoad:
+        attempt = self._attempts.get(key)
+        return attempt.get_load() if attempt else BatchLoad(1.0, is_blocked=key in self._waiting)
 
     def _has_capacity(self, kind: TaskKind) -> bool:
         """Each kind has its own slots, so validations and a running job cannot starve each other.
@@ -90,10 +83,11 @@ class GroupDriver:
         An attempt that waits for a paused worker is kept, and the others continue with a further one meanwhile.
         """
         peers = [key for key in self._running if key.kind == kind]
-        blocked_count = sum(key in self._attempts and self._attempts[key].is_blocked for key in peers)
+        if kind == "assign":
+            return admits_batch([self._get_load(key) for key in peers])
         shares_memory = kind == "validate" and any(key.kind == "assign" for key in self._attempts)
-        slot_count = 1 if shares_memory else BATCHES_IN_FLIGHT
-        return kind == "scatter" or len(peers) < slot_count + min(blocked_count, SPARE_BATCH_COUNT)
+        slot_count = (1 if shares_memory else SLOT_COUNT) + any(self._get_load(key).is_blocked for key in peers)
+        return kind == "scatter" or len(peers) < slot_count
 
     def _list_groups(self, ready: ReadyTask) -> list[int]:
         return [
@@ -137,9 +131,12 @@ class GroupDriver:
             while not (has_quorums := self._has_quorums(ready)) or self._must_wait(ready):
                 if has_quorums:
                     stall_time = self._loop.time() + INPUT_STALL_SECONDS
-                elif self._loop.time() > stall_time:
-                    stalls[ready.key], is_stalled = self._describe_missing_inputs(ready), True
+                else:
+                    self._waiting.add(ready.key)
+                    if self._loop.time() > stall_time:
+                        stalls[ready.key], is_stalled = self._describe_missing_inputs(ready), True
                 await asyncio.sleep(POLL_SECONDS)
+        self._waiting.discard(ready.key)
         if is_stalled:
             stalls.pop(ready.key, None)
 
@@ -198,6 +195,7 @@ class GroupDriver:
             logger.warning("%s: %s", key, error)
         finally:
             context.stalls.pop(key, None)
+            self._waiting.discard(key)
 
     def _list_omitted_without_inputs(self, policy: RetryPolicy, slack: Slack) -> set[int]:
         """Such a worker deals, and joins when a repair or the holder delivers its inputs. It may be the faulty one."""
@@ -222,7 +220,7 @@ class GroupDriver:
         )
 
     async def _run_attempt(self, ready: ReadyTask, attempt: Attempt, policy: RetryPolicy) -> Success | Failure:
-        key, started_at, outcome = ready.key, self._loop.time(), None
+        key, outcome = ready.key, None
 
         def clear_stall() -> None:
             if policy.inconsistent_count < FULL_SWEEP_COUNT:  # An agreement does not show that the checks will pass.
@@ -238,11 +236,10 @@ class GroupDriver:
                 attempt.end()
         if isinstance(outcome, Success):
             if ready.row_count:
-                self._seconds_per_row = (self._loop.time() - started_at) / ready.row_count
-                self._batch_limit = min(self._batch_limit + 1 / MAXIMUM_BATCH_COUNT, MAXIMUM_BATCH_COUNT)
+                self._batch_limit = min(self._batch_limit + 1 / 4, MAXIMUM_BATCH_COUNT)
             self._tasks.create_task(self._finish_attempt(attempt, policy)).add_done_callback(lambda _: attempt.end())
         elif attempt.state.has_exceeded_backlog:
-            self._batch_limit = max(self._batch_limit / 2, 1)
+            self._batch_limit = max(min(self._batch_limit, len(self._attempts) + 1) / 2, 1)
         return outcome
 
     async def _finish_attempt(self, attempt: Attempt, policy: RetryPolicy) -> None:

@@ -127,6 +127,7 @@ async def run_program(program: Program, session: Session, late_positions: Points
     await program.deal.run(session, late_positions)
     execution = _Execution(program, session)
     step_numbers = itertools.count(DEAL_STEP + 1)
+    sent_bytes = sum(operation.sent_bytes for operation in program.operations) or 1
     for (stage, is_local), operations in itertools.groupby(program.operations, lambda each: (each.stage, not each.run)):
         session.enter_stage(stage)
         if is_local:
@@ -134,6 +135,7 @@ async def run_program(program: Program, session: Session, late_positions: Points
             continue
         for operation in operations:
             await execution.run_operation(operation, session.begin_step(next(step_numbers)))
+            session.remaining_fraction -= operation.sent_bytes / sent_bytes
     run_pending_checks(session)
     return {
         name: Output(shares, execution.checksums[sharing])

@@ -113,6 +113,11 @@ class Operation:
     hops: Sequence[Hop] = ()
     kernel: Callable[..., Sequence[Array | None]] | None = None
 
+    @property
+    def sent_bytes(self) -> float:
+        """The mean payload of one worker."""
+        return sum(hop.message_count * hop.message_bytes for hop in self.hops)
+
 
 class Program:
     """Built from public parameters only, and run at most once, because it owns its dealt randomness."""

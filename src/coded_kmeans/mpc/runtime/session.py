@@ -130,6 +130,8 @@ class Session:
         self.inboxes: defaultdict[bytes, Inbox] = defaultdict(Inbox)
         self.pending_checks: deque[Callable[[], None]] = deque()
         """Checks of answers that may still arrive, in a group with fewer than two surplus answers."""
+        self.remaining_fraction = 1.0
+        """Of the traffic of the program's operations. It depends on no secret."""
         self._latest_steps = [b""] * (2 * group.size)
         self._plan_digest, self._digest = plan_digest, plan_digest[:DIGEST_BYTES]
         self._stage = ""
