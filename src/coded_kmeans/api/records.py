@@ -133,6 +133,11 @@ class Commit(msgspec.Struct, frozen=True):
     """The object name for each batch."""
     releases: tuple[str, ...] = ()
     """In each group, the object that holders download in place of the centers. Release 0.1.0 made none."""
+    label_groups: tuple[int, ...] = ()
+    """The index of the group that holds each of `labels`. Empty in release 0.1.0, where it is the batch's group."""
+
+    def get_label_group(self, batch: "Batch") -> int:
+        return self.label_groups[batch.index] if self.label_groups else batch.group_index
 
 
 @dataclass(frozen=True)
@@ -145,6 +150,14 @@ class Batch:
     @property
     def row_count(self) -> int:
         return sum(segment.row_count for segment in self.segments)
+
+    @property
+    def block_count(self) -> int:
+        return sum(self.block_counts)
+
+    @property
+    def object_names(self) -> tuple[str, ...]:
+        return tuple(segment.object_name for segment in self.segments)
 
 
 def compute_upload_id(holder: str, name: str, version: int) -> str:

@@ -133,12 +133,10 @@ class RequestHandler:
             raise InvalidInputError("segment_names contains a duplicate")
         labels: dict[str, Array] = {}
         for batch in list_batches(seal.job, seal.manifests, self._cluster):
-            names = [segment.object_name for segment in batch.segments]
+            names = batch.object_names
             if not requested.isdisjoint(names):
                 data = np.frombuffer(await self._read_result(commit.labels[batch.index], job_id, "labels"), np.uint8)
-                bits = data.reshape(
-                    seal.job.get_layout(self._cluster).get_format("labels", sum(batch.block_counts)).shape
-                )
+                bits = data.reshape(seal.job.get_layout(self._cluster).get_format("labels", batch.block_count).shape)
                 labels |= dict(zip(names, np.split(bits, np.cumsum(batch.block_counts[:-1]), axis=1), strict=True))
         return np.concatenate([labels[name] for name in segment_names], axis=1).tobytes()
 

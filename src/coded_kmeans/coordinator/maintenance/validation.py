@@ -17,6 +17,9 @@ from coded_kmeans.coordinator.state.staging import Staging, Validation
 from coded_kmeans.mpc.runtime.messages import build_mask
 from coded_kmeans.planning.sizing import choose_validation_block_limit
 
+MINIMUM_SLOT_FRACTION = 0.25
+"""Small validations wait for their hops, so several share a slot. Each also has messages of a fixed size."""
+
 
 async def plan_validations(
     context: Context, progress: JobProgress, staging: Staging, indexes: Sequence[int]
@@ -26,16 +29,21 @@ async def plan_validations(
     A task needs Q workers that hold all its inputs, which are never repaired. So it only combines segments that are
     on the same workers.
     """
-    layout, block_limit = progress.layout, progress.job.batch_block_limit
-    if len(indexes) > 1:  # The first call for a layout builds circuits.
-        block_limit = await asyncio.to_thread(choose_validation_block_limit, layout, block_limit)
+    layout = progress.layout  # The first call for a layout builds circuits.
+    block_limit = await asyncio.to_thread(choose_validation_block_limit, layout, progress.job.batch_block_limit)
     indexes_by_location: defaultdict[tuple[int, int], list[int]] = defaultdict(list)
     for index in indexes:
         name = staging.format_staged_name(layout, index, staging.encoding_ids[index])
         indexes_by_location[staging.segments[index][0], context.registry.location_masks.get(name, 0)].append(index)
     size = max(block_limit // layout.count_blocks(staging.segments[0][1]), 1)
+
+    def create_validation(segment_indexes: list[int]) -> Validation:
+        block_count = sum(layout.count_blocks(staging.segments[index][1]) for index in segment_indexes)
+        slot_fraction = min(max(block_count / block_limit, MINIMUM_SLOT_FRACTION), 1.0)
+        return Validation(int.from_bytes(secrets.token_bytes(7)), tuple(segment_indexes), slot_fraction)
+
     return [
-        Validation(int.from_bytes(secrets.token_bytes(7)), tuple(located[start : start + size]))
+        create_validation(located[start : start + size])
         for located in indexes_by_location.values()
         for start in range(0, len(located), size)
     ]

@@ -29,7 +29,7 @@ TRANSACTION_SIZE = 100
 
 
 def format_data_prefix(job_id: str, section: str = "") -> str:
-    """Sections: `staging/`, `validation/`, `manifest/`, `result/` and `commit/`."""
+    """Sections: `staging/`, `validation/`, `manifest/`, `copy/`, `result/` and `commit/`."""
     return f"data/{job_id}/{section}"
 
 
@@ -41,6 +41,10 @@ def format_commit_key(job_id: str, iteration: int) -> str:
     return f"{format_data_prefix(job_id, 'commit/')}{iteration:06}"
 
 
+def format_copy_key(job_id: str, batch_index: int) -> str:
+    return f"{format_data_prefix(job_id, 'copy/')}{batch_index:06}"
+
+
 def format_pass_prefix(job_id: str, pass_index: int) -> str:
     return f"{format_data_prefix(job_id, 'result/')}{pass_index:06}/"
 
@@ -50,7 +54,10 @@ class TaskKey(NamedTuple):
     pass_index: int
     kind: TaskKind
     number: int
-    """The batch index of an assignment, the other group's index of a gather or scatter, and 0 for the update."""
+    """The batch index of an assignment, the receiving group's index of a scatter, and 0 for the update.
+
+    That of a gather identifies the batches whose totals it adds.
+    """
 
     def format_key(self) -> str:
         if self.kind == "validate":
@@ -69,6 +76,14 @@ class TaskResult(msgspec.Struct, frozen=True):
     finished_at: float
     has_release: bool = True
     """Whether an update or a scatter stored a release beside the centers. False in a record of format version 1."""
+
+
+class BatchCopy(msgspec.Struct, frozen=True):
+    """An independent sharing of a batch's rows in a second group. Q of its workers have stored it."""
+
+    batch_index: int
+    group_index: int
+    object_name: str
 
 
 class Placement(msgspec.Struct, frozen=True):
@@ -101,6 +116,8 @@ class CoordinatorRecord(msgspec.Struct, frozen=True):
     stalls: dict[str, str]
     """The reason for each job that has a stalled task on this coordinator."""
     is_reconciled: bool
+    claims: tuple[tuple[TaskKey, int], ...] = ()
+    """The running tasks that two groups can run, each with the index of the group that has started it."""
 
 
 def encode_records(records: Mapping[str, object | None]) -> dict[str, bytes | None]:

@@ -199,9 +199,10 @@ async def _apply_action(context: Context, job: JobRecord, action: str) -> JobRec
 
 
 async def _delete_uncommitted_results(context: Context, job: JobRecord, revision: int) -> None:
-    """A check that failed the job may have detected an error in the stored result of an earlier task."""
-    for pass_index in (job.committed_iteration, job.committed_iteration + 1):
-        entries = await context.catalog.store.get_range(format_pass_prefix(job.job_id, pass_index))
+    """A check that failed the job may have detected an error in a copy or in the stored result of an earlier task."""
+    prefixes = [format_pass_prefix(job.job_id, job.committed_iteration + offset) for offset in (0, 1)]
+    for prefix in [*prefixes, format_data_prefix(job.job_id, "copy/")]:
+        entries = await context.catalog.store.get_range(prefix)
         await context.catalog.write_in_chunks({JOB_PREFIX + job.job_id: revision}, {each.key: None for each in entries})
 
 

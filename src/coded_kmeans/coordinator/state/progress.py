@@ -2,6 +2,8 @@
 
 Pass `p` labels the rows under centers `C_p`. With `c` iterations committed, the totals of pass `c` are gathered in the
 home group, which computes `C_(c+1)` and scatters it. Pass `c + 1` follows, and then commit `c + 1`.
+
+A batch that has a copy is ready in two groups. The first result counts, and its outputs stay in the group that made it.
 """
 
 import functools
@@ -10,13 +12,15 @@ from collections.abc import Iterator, Set
 from dataclasses import dataclass, field
 from typing import Literal
 
+from msgspec.structs import replace
+
 from coded_kmeans.api.config import ClusterConfig
-from coded_kmeans.api.objects import ObjectKind, format_object_name
+from coded_kmeans.api.objects import ObjectKind, compute_token, format_object_name
 from coded_kmeans.api.records import Batch, Commit, JobRecord, Manifest, format_manifest_name, list_batches
 from coded_kmeans.api.requests import Segment, TaskKind
 from coded_kmeans.api.tasks import AssignTask, JobTask, TransferPart, TransferTask, UpdateTask, ValidateTask
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.coordinator.state.catalog import TaskKey, TaskResult
+from coded_kmeans.coordinator.state.catalog import BatchCopy, TaskKey, TaskResult
 from coded_kmeans.coordinator.state.manifest_index import ManifestIndex
 from coded_kmeans.coordinator.state.segments import iterate_segment_prefixes
 from coded_kmeans.coordinator.state.staging import Staging
@@ -32,6 +36,11 @@ class ReadyTask:
     group: GroupParameters
     task: JobTask
     row_count: int = 0
+    is_shared: bool = False
+    """Another group has a task with the same key."""
+    reads_copy: bool = False
+    slot_fraction: float = 1.0
+    """The part of a scheduler slot that a validation occupies."""
 
 
 @dataclass(frozen=True)
@@ -56,6 +65,8 @@ class JobProgress:
     """Oldest first."""
     partial_index: ManifestIndex = field(default_factory=ManifestIndex)
     """Of a prefix of `manifests`."""
+    copies: dict[int, BatchCopy] = field(default_factory=dict)
+    """By batch index."""
 
     @functools.cached_property
     def index(self) -> ManifestIndex:
@@ -167,30 +178,59 @@ class JobProgress:
         names = [self._get_update_output(HOME_GROUP_INDEX, kind) for kind in kinds]
         return tuple(TransferPart(kind, (name,)) for kind, name in zip(kinds, names, strict=True) if name)
 
-    def _get_batch_totals(self, group_index: int) -> list[str | None]:
-        batches = [batch for batch in self.batches if batch.group_index == group_index]
-        return [self._get_output(self.job.committed_iteration, "assign", batch.index, "totals") for batch in batches]
+    def get_batch_groups(self, batch: Batch) -> tuple[int, ...]:
+        """Return the indexes of the groups that hold the rows of `batch`."""
+        copy = self.copies.get(batch.index)
+        return (batch.group_index, copy.group_index) if copy else (batch.group_index,)
+
+    def find_batch_result(self, pass_index: int, batch: Batch) -> TaskResult | None:
+        return self.results.get(TaskKey(self.job.job_id, pass_index, "assign", batch.index))
+
+    def _get_batch_totals(self, group_index: int) -> dict[int, str | None]:
+        """Return by batch index the totals that the group has computed, and None for those that it still may."""
+        pass_index, totals = self.job.committed_iteration, {}
+        for batch in self.batches:
+            result = self.find_batch_result(pass_index, batch)
+            if group_index in ((result.group_index,) if result else self.get_batch_groups(batch)):
+                totals[batch.index] = self._get_output(pass_index, "assign", batch.index, "totals")
+        return totals
+
+    def _compute_gather_number(self, group_index: int, batch_indexes: list[int]) -> int:
+        """A batch whose result was lost may run again in another group. No earlier gather must then be used."""
+        if batch_indexes == [batch.index for batch in self.batches if batch.group_index == group_index]:
+            return group_index
+        return self.cluster.group_count + int(compute_token(group_index, *batch_indexes)[:15], 16)
+
+    def _order_batches(self) -> Iterator[tuple[Batch, BatchCopy | None]]:
+        """Batches without a copy come first. The two groups then take the others from opposite ends."""
+        yield from ((batch, None) for batch in sorted(self.batches, key=lambda batch: batch.index in self.copies))
+        yield from ((self.batches[index], self.copies[index]) for index in sorted(self.copies, reverse=True))
 
     def _iterate_assignments(self, pass_index: int) -> Iterator[ReadyTask]:
         parameters = self.job.parameters
-        for batch in self.batches:
-            if centers := self._get_centers(pass_index, batch.group_index):
-                segments = tuple(segment.object_name for segment in batch.segments)
+        for batch, copy in self._order_batches():
+            group_index, segments = (
+                (copy.group_index, (copy.object_name,)) if copy else (batch.group_index, batch.object_names)
+            )
+            if centers := self._get_centers(pass_index, group_index):
                 needs_labels, needs_totals = pass_index > 0, pass_index < parameters.iteration_count
-                task = AssignTask(parameters, segments, sum(batch.block_counts), centers, needs_labels, needs_totals)
+                task = AssignTask(parameters, segments, batch.block_count, centers, needs_labels, needs_totals)
                 key = TaskKey(self.job.job_id, pass_index, "assign", batch.index)
-                yield ReadyTask(key, batch.group_index, self.layout.group, task, batch.row_count)
+                is_shared = batch.index in self.copies
+                yield ReadyTask(key, group_index, self.layout.group, task, batch.row_count, is_shared, bool(copy))
 
     def _iterate_update_tasks(self) -> Iterator[ReadyTask]:
         job, pass_index = self.job, self.job.committed_iteration
-        home_totals = self._get_batch_totals(HOME_GROUP_INDEX)
+        home_totals = list(self._get_batch_totals(HOME_GROUP_INDEX).values())
         for group_index in range(HOME_GROUP_INDEX + 1, self.cluster.group_count):
             if totals := self._get_batch_totals(group_index):
-                home_totals.append(self._get_output(pass_index, "gather", group_index, "totals"))
-                if inputs := _require_all(totals):
+                number = self._compute_gather_number(group_index, list(totals))
+                inputs = _require_all(list(totals.values()))
+                home_totals.append(self._get_output(pass_index, "gather", number, "totals") if inputs else None)
+                if inputs:
                     gather = TransferTask(job.parameters, (TransferPart("totals", inputs),), HOME_GROUP_INDEX)
                     yield ReadyTask(
-                        TaskKey(job.job_id, pass_index, "gather", group_index), group_index, self.layout.group, gather
+                        TaskKey(job.job_id, pass_index, "gather", number), group_index, self.layout.group, gather
                     )
             if parts := self._list_update_parts():
                 scatter = TransferTask(job.parameters, parts, group_index)
@@ -208,15 +248,21 @@ class JobProgress:
                 TaskKey(job.job_id, pass_index, "update", HOME_GROUP_INDEX), HOME_GROUP_INDEX, self.layout.group, update
             )
 
+    def _iterate_validations(self) -> Iterator[ReadyTask]:
+        for staging in self.validating_stagings:
+            for validation in staging.validations:
+                if validation.number not in self.finished_validations:
+                    key, (group_index, task) = (
+                        staging.get_task_key(validation),
+                        self.validation_tasks[validation.number],
+                    )
+                    yield ReadyTask(key, group_index, self.layout.group, task, slot_fraction=validation.slot_fraction)
+
     @functools.cached_property
     def ready_tasks(self) -> list[ReadyTask]:
         """The tasks that have no result and whose inputs exist."""
         if self.job.state != "running":
-            return [
-                ReadyTask(TaskKey(self.job.job_id, 0, "validate", number), group_index, self.layout.group, task)
-                for number, (group_index, task) in self.validation_tasks.items()
-                if number not in self.finished_validations
-            ]
+            return list(self._iterate_validations())
         committed = self.job.committed_iteration
         tasks = [*self._iterate_assignments(committed), *self._iterate_update_tasks()]
         return [task for task in [*tasks, *self._iterate_assignments(committed + 1)] if task.key not in self.results]
@@ -245,7 +291,20 @@ class JobProgress:
         centers = _require_all([self._get_centers(iteration, index) for index in range(self.cluster.group_count)])
         labels = _require_all([self._get_output(iteration, "assign", batch.index, "labels") for batch in self.batches])
         releases = _require_all([self._get_update_output(index, "release") for index in range(len(centers))])
-        return Commit(iteration, centers, labels, releases) if centers and labels and releases else None
+        if not (centers and labels and releases):
+            return None
+        results = [self.find_batch_result(iteration, batch) for batch in self.batches]
+        return Commit(iteration, centers, labels, releases, tuple(each.group_index for each in results if each))
+
+    def locate_labels(self, holder: str, iteration: int) -> dict[str, tuple[Segment, ...]]:
+        """Return the segments of each upload of `holder`, with the group that holds their labels of `iteration`."""
+        commit = self.commits[iteration - 1]
+        groups = {name: commit.get_label_group(batch) for batch in self.batches for name in batch.object_names}
+        return {
+            manifest.name: tuple(replace(each, group_index=groups[each.object_name]) for each in manifest.segments)
+            for manifest in self.manifests
+            if manifest.holder == holder
+        }
 
     @property
     def completed_row_passes(self) -> int:
@@ -263,16 +322,13 @@ class JobProgress:
         def add_object(name: str, group_index: int, kind: ShareKind, block_count: int = 1) -> None:
             objects[name] = LiveObject(group_index, self.layout.get_format(kind, block_count), job.surplus_count)
 
-        def add_labels(name: str, batch: Batch) -> None:
-            add_object(name, batch.group_index, "labels", sum(batch.block_counts))
-
         for commit in self.commits:
             for group_index, name in enumerate(commit.centers):
                 add_object(name, group_index, "centers")
             for group_index, name in enumerate(commit.releases):
                 add_object(name, group_index, "release")
             for name, batch in zip(commit.labels, self.batches, strict=True):
-                add_labels(name, batch)
+                add_object(name, commit.get_label_group(batch), "labels", batch.block_count)
         if job.state == "succeeded":
             return objects
         for group_index, name in enumerate(job.initial_centers):
@@ -284,6 +340,8 @@ class JobProgress:
                 Segment(name, group_index, count) for name, count in zip(task.outputs, task.row_counts, strict=True)
             ]
         objects |= {segment.object_name: self.describe_segment(segment) for segment in segments}
+        for index, copy in self.copies.items():
+            add_object(copy.object_name, copy.group_index, "rows", self.batches[index].block_count)
         for (_, pass_index, kind, number), result in self.results.items():
             if kind == "validate" or _lacks_release(result):
                 continue
@@ -296,8 +354,13 @@ class JobProgress:
                     format_name("totals"), HOME_GROUP_INDEX if kind == "gather" else result.group_index, "totals"
                 )
             if kind == "assign" and pass_index:
-                add_labels(format_name("labels"), self.batches[number])
+                add_object(format_name("labels"), result.group_index, "labels", self.batches[number].block_count)
         return objects
+
+
+def can_copy_batches(cluster: ClusterConfig, job: JobRecord) -> bool:
+    """With E = 0 the rows may be unvalidated, and a transfer would turn inconsistent shares into consistent ones."""
+    return cluster.group_count > 1 and job.surplus_count > 0
 
 
 def _lacks_release(result: TaskResult) -> bool:

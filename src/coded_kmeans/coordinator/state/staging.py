@@ -28,6 +28,8 @@ class Validation(msgspec.Struct, frozen=True, array_like=True):
     number: int
     """Random, so that no result applies to other encodings."""
     segment_indexes: tuple[int, ...]
+    slot_fraction: float = 1.0
+    """Its memory relative to that of the largest validation."""
 
 
 class Staging(msgspec.Struct, frozen=True, kw_only=True, dict=True):

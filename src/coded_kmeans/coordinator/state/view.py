@@ -12,16 +12,18 @@ from coded_kmeans.coordinator.state.catalog import (
     REVOCATION_PREFIX,
     TOMBSTONE_PREFIX,
     VERSION_KEY,
+    BatchCopy,
     Catalog,
     CoordinatorRecord,
     Generation,
     Placement,
+    TaskKey,
     format_data_prefix,
     format_manifest_key,
     format_pass_prefix,
 )
 from coded_kmeans.coordinator.state.manifest_index import ManifestIndex
-from coded_kmeans.coordinator.state.progress import JobProgress
+from coded_kmeans.coordinator.state.progress import JobProgress, can_copy_batches
 from coded_kmeans.coordinator.state.staging import Staging
 from coded_kmeans.coordinator.waiting import ChangeSignal
 from coded_kmeans.net.peer_certificates import PeerCertificates
@@ -50,6 +52,8 @@ class MetadataView:
         self.revocation_ids: list[str] = []
         self.leases: dict[str, Lease] = {}
         self.coordinators: dict[int, CoordinatorRecord] = {}
+        self.own_claims: set[tuple[TaskKey, int]] = set()
+        """The tasks in their first attempt on this coordinator, each with its group's index."""
 
     @property
     def is_reconciled(self) -> bool:
@@ -59,6 +63,16 @@ class MetadataView:
     def jobs(self) -> dict[str, JobProgress]:
         """The jobs to act on: none while the metadata may lack records that the workers hold."""
         return self.stored_jobs if self.is_reconciled else {}
+
+    def is_claimed(self, key: TaskKey, group_index: int) -> bool:
+        """Return whether a group other than `group_index` runs the task. A claim only avoids duplicate work."""
+        claims = self.own_claims.union(*(record.claims for record in self.coordinators.values()))
+        return any(claimed_key == key and index != group_index for claimed_key, index in claims)
+
+    def list_shared_claims(self) -> tuple[tuple[TaskKey, int], ...]:
+        """Return the `own_claims` that other coordinators must know."""
+        shared_keys = {task.key for progress in self.jobs.values() for task in progress.ready_tasks if task.is_shared}
+        return tuple(sorted(claim for claim in self.own_claims if claim[0] in shared_keys))
 
     def confirm_generation(self) -> None:
         """Record that the workers hold no record that the current generation lacks."""
@@ -128,10 +142,14 @@ class MetadataView:
         elif job.state == "succeeded" or job.sealed_at is None:
             prefixes = []
         results = {result.key: result for prefix in prefixes for result in await catalog.read_results(prefix)}
-        if cached and is_unchanged and cached.results == results:
+        copies = {}
+        if prefixes and job.sealed_at is not None and can_copy_batches(self._cluster, job):
+            stored_copies = await catalog.read_records(format_data_prefix(job_id, "copy/"), BatchCopy)
+            copies = {copy.batch_index: copy for copy in stored_copies}
+        if cached and is_unchanged and (cached.results, cached.copies) == (results, copies):
             return cached
         commits = commits[: job.committed_iteration]
-        progress = JobProgress(self._cluster, job, revision, manifests, commits, results, stagings, index)
+        progress = JobProgress(self._cluster, job, revision, manifests, commits, results, stagings, index, copies)
         if len(commits) < job.committed_iteration or progress.index.row_counts.total() != job.row_count:
             current, current_revision = await catalog.read(JOB_PREFIX + job_id, JobRecord)  # After a withdrawal.
             return await self._load_job(current, current_revision) if current and current_revision != revision else None
