@@ -153,12 +153,33 @@ def test_reading_stops_while_the_event_loop_is_blocked(harness, monkeypatch):
     async def _():
         client, server = await connect_blocking_client(harness)
         server = harness.start_endpoint(server)
+        await asyncio.to_thread(client.sendall, frame)  # A large frame hands the connection to an I/O thread.
+        await harness.wait_until(lambda: server.frames)
         sender = threading.Thread(target=client.sendall, args=[frame * frame_count])
         sender.start()
         sender.join(1)
         assert sender.is_alive()
-        await harness.wait_until(lambda: len(server.frames) == frame_count)
+        await harness.wait_until(lambda: len(server.frames) == 1 + frame_count)
         sender.join()
+
+
+def test_order_is_kept_while_small_and_large_hops_alternate(harness):
+    """Each change of size moves the connection between the event loop's thread and an I/O thread."""
+    generator = np.random.default_rng(0)
+    sizes = np.where(generator.random(3000) < 0.1, 600_000, 50).tolist()
+    expected = [(index.to_bytes(4), size) for index, size in enumerate(sizes)]
+
+    @harness.run_test
+    async def _():
+        network, (client, server), echoes = harness.create_network("worker", "2"), await harness.connect_pair(), []
+        server.start(lambda header, payload: network.send_hop(header, [(server, payload)], None, 0), lambda: None)
+        client.start(lambda header, payload: echoes.append((header, len(payload))), lambda: None)
+        for index, (header, size) in enumerate(expected):
+            client.send(header, bytes(size))
+            while index - len(echoes) > 8 and not client.is_closed:
+                await asyncio.sleep(0)
+        await harness.wait_until(lambda: len(echoes) == len(expected))
+        assert echoes == expected
 
 
 def test_io_threads_end_with_the_last_connection(harness):

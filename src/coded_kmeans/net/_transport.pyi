@@ -24,7 +24,7 @@ class Engine:
 
     def __init__(self, thread_count: int, maximum_event_bytes: int, /) -> None: ...
     def fileno(self) -> int:
-        """Return a descriptor that is readable while there are events."""
+        """Return a descriptor that is readable while `take_events` has work."""
 
     def take_events(self) -> list[tuple[int, bytes, Buffer | None]]:
         """Return the stream id, header and payload of each received frame.
@@ -35,7 +35,7 @@ class Engine:
     def send_hop(
         self, header: bytes, messages: Sequence[tuple[Stream, Buffer]], key: bytes | None, priority: int, /
     ) -> None:
-        """Queue a copy of each payload for the I/O threads. Streams of no engine or of another are skipped."""
+        """Send or queue a copy of each payload. Streams of no engine or of another are skipped."""
 
 class Stream:
     """One connection. Until `attach`, the caller moves the ciphertext, and None means that more of it is needed."""

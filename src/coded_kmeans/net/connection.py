@@ -1,6 +1,7 @@
-"""An established TLS connection. Native I/O threads encrypt, decrypt and use the socket (journal/transport.md).
+"""An established TLS connection. Native code encrypts, decrypts and uses the socket (journal/transport.md).
 
-The event loop queues frames, and receives the frames of all its connections in batches.
+I/O threads do that for large hops, and the event loop's thread for small ones. The event loop receives the frames of
+all its connections in batches.
 """
 
 import asyncio
@@ -116,7 +117,7 @@ class _Dispatcher:
     def remove_connection(self, stream_id: int) -> None:
         del self.connections[stream_id]
         if not self.connections:
-            del _dispatchers[self._loop]
+            _dispatchers.pop(self._loop, None)  # Garbage collection clears it before a finalizer can close.
             if not self._loop.is_closed():
                 self._loop.remove_reader(self.engine.fileno())
 

@@ -1,7 +1,7 @@
 /* The I/O threads, the queues of unsent frames, and the queue of events for the event loop.
  *
- * Each stream belongs to one thread. Epoll is level-triggered and a stream moves one chunk per event, so streams take
- * turns.
+ * Each stream belongs to one I/O thread, but the caller, which is the event loop's thread, moves the frames of small
+ * hops itself. Epoll is level-triggered and a stream moves one chunk per event, so streams take turns.
  */
 #define _GNU_SOURCE
 #include <errno.h>
@@ -18,6 +18,9 @@
 #include "transport.h"
 
 #define EPOLL_BATCH_SIZE 256
+/* These bound the time that `take_events` takes from the event loop. */
+#define CALLER_BATCH_SIZE 64
+#define CALLER_CHUNK_BYTES (64 * 1024)
 /* Charged for each event, so that the limit on their bytes also bounds their number. */
 #define EVENT_OVERHEAD_BYTES 256
 /* A thread posts its events after each batch of epoll results, or earlier at this size. */
@@ -52,27 +55,27 @@ static void wait_for_capacity(struct engine *engine) {
     pthread_mutex_unlock(&engine->lock);
 }
 
-void take_events(struct engine *engine, struct event_queue *events) {
-    eventfd_t count;
-    eventfd_read(engine->notification, &count);
-    pthread_mutex_lock(&engine->lock);
-    STAILQ_CONCAT(events, &engine->events);
-    engine->event_bytes = 0;
-    pthread_mutex_unlock(&engine->lock);
-    pthread_cond_broadcast(&engine->has_capacity);
-}
-
 void free_events(struct event_queue *events) {
     for (struct event *event; (event = STAILQ_FIRST(events)); free(event)) STAILQ_REMOVE_HEAD(events, link);
 }
 
-/* The caller holds `stream->lock`. */
-static bool set_interest(struct stream *stream, uint32_t interest) {
-    if (interest == stream->interest) return true;
-    int operation = !stream->interest ? EPOLL_CTL_ADD : interest ? EPOLL_CTL_MOD : EPOLL_CTL_DEL;
-    if (epoll_ctl(stream->thread->epoll, operation, stream->socket, &(struct epoll_event){interest, {stream}})) return false;
-    stream->interest = interest;
+static bool update_epoll(int epoll, struct stream *stream, uint32_t *interest, uint32_t new_interest) {
+    if (*interest == new_interest) return true;
+    int operation = !*interest ? EPOLL_CTL_ADD : new_interest ? EPOLL_CTL_MOD : EPOLL_CTL_DEL;
+    if (epoll_ctl(epoll, operation, stream->socket, &(struct epoll_event){new_interest, {stream}})) return false;
+    *interest = new_interest;
     return true;
+}
+
+/* The caller holds `stream->lock`. */
+static bool set_interests(struct stream *stream, uint32_t thread_interest, uint32_t caller_interest) {
+    return update_epoll(stream->thread->epoll, stream, &stream->thread_interest, thread_interest) &&
+           update_epoll(stream->thread->engine->caller_epoll, stream, &stream->caller_interest, caller_interest);
+}
+
+static bool select_reader(struct stream *stream, bool is_caller) {
+    uint32_t output_interest = stream->thread_interest & EPOLLOUT;
+    return set_interests(stream, output_interest | (is_caller ? 0 : EPOLLIN), is_caller ? EPOLLIN : 0);
 }
 
 /* Stop polling, and append the stream's last event. The caller holds `stream->lock`. */
@@ -80,7 +83,7 @@ static void end_stream(struct stream *stream, struct event_queue *events) {
     struct event *event = stream->end_event;
     if (!event) return;
     stream->end_event = NULL;
-    set_interest(stream, 0);
+    set_interests(stream, 0, 0);
     event->is_end = true;
     event->header_size = strlen(stream->error);
     memcpy(event->header, stream->error, event->header_size);
@@ -91,25 +94,55 @@ static void end_stream(struct stream *stream, struct event_queue *events) {
 static bool flush_stream(struct stream *stream, struct scratch *scratch) {
     enum write_result result = write_stream(stream, scratch);
     if (result == WRITE_FAILED) return false;
-    uint32_t interest = (stream->interest & EPOLLIN) | (result == WRITE_INCOMPLETE ? EPOLLOUT : 0);
-    return !stream->end_event || set_interest(stream, interest);
+    uint32_t interest = (stream->thread_interest & EPOLLIN) | (result == WRITE_INCOMPLETE ? EPOLLOUT : 0);
+    return !stream->end_event || set_interests(stream, interest, stream->caller_interest);
 }
 
 /* Return the size of the events appended to `events`. */
 static size_t serve_stream(struct stream *stream, uint32_t readiness, struct event_queue *events) {
+    struct io_thread *thread = stream->thread;
     struct event_queue new_events = STAILQ_HEAD_INITIALIZER(new_events);
-    struct scratch *scratch = stream->thread->scratch;
     pthread_mutex_lock(&stream->lock);
-    if (!(stream->interest & EPOLLIN)) readiness = EPOLLOUT; /* Then a write detects the socket's error. */
-    if (stream->ssl && stream->end_event &&
-        ((readiness & ~EPOLLOUT && !read_stream(stream, scratch, &new_events)) ||
-         (readiness & EPOLLOUT && !flush_stream(stream, scratch))))
+    bool is_open = stream->ssl && stream->end_event, is_reader = stream->thread_interest & EPOLLIN;
+    /* Unless this thread reads the stream, a write detects the socket's error. */
+    if (is_open &&
+        ((is_reader && readiness & ~EPOLLOUT && !read_stream(stream, thread->scratch, CHUNK_BYTES, &new_events)) ||
+         ((!is_reader || readiness & EPOLLOUT) && !flush_stream(stream, thread->scratch))))
         end_stream(stream, &new_events);
-    if (stream->ssl && (stream->inbound_frame || stream->interest & EPOLLOUT)) stream->thread->has_backlog = true;
-    pthread_mutex_unlock(&stream->lock);
     size_t byte_count = count_event_bytes(&new_events);
     STAILQ_CONCAT(events, &new_events);
+    if (is_open && stream->end_event && is_reader && stream->small_frame_count == RETURN_FRAME_COUNT) {
+        post_events(thread->engine, events); /* They must precede the frames that the caller reads. */
+        if (!select_reader(stream, true)) end_stream(stream, events);
+    }
+    thread->has_backlog |= is_open && ((is_reader && stream->inbound_frame) || stream->thread_interest & EPOLLOUT);
+    pthread_mutex_unlock(&stream->lock);
     return byte_count;
+}
+
+/* Take the threads' events, and then read the streams of small hops. A stream's frames stay in order, because a thread
+ * posts its events before it returns a stream. */
+void take_events(struct engine *engine, struct event_queue *events) {
+    struct epoll_event results[CALLER_BATCH_SIZE];
+    int result_count = epoll_wait(engine->caller_epoll, results, CALLER_BATCH_SIZE, 0);
+    eventfd_t count;
+    for (int index = 0; index < result_count; index++)
+        if (!results[index].data.ptr) eventfd_read(engine->notification, &count);
+    pthread_mutex_lock(&engine->lock);
+    STAILQ_CONCAT(events, &engine->events);
+    engine->event_bytes = 0;
+    pthread_mutex_unlock(&engine->lock);
+    pthread_cond_broadcast(&engine->has_capacity);
+    ERR_clear_error();
+    for (int index = 0; index < result_count; index++) {
+        struct stream *stream = results[index].data.ptr;
+        if (!stream) continue;
+        pthread_mutex_lock(&stream->lock);
+        if (stream->end_event && !(read_stream(stream, engine->caller_scratch, CALLER_CHUNK_BYTES, events) &&
+                                   select_reader(stream, stream->small_frame_count > 0)))
+            end_stream(stream, events);
+        pthread_mutex_unlock(&stream->lock);
+    }
 }
 
 static void free_stream(struct stream *stream) {
@@ -140,9 +173,10 @@ static bool handle_wakeup(struct io_thread *thread, struct event_queue *events) 
 /* Frames from many peers arrive one by one, and each would wake this thread and then the event loop. A short delay
  * collects them into batches. It grows with the number of streams, as a hop's duration does. A sender ends it. */
 static void delay_polling(struct io_thread *thread) {
-    long nanoseconds = MIN(thread->engine->open_stream_count * POLL_DELAY_NANOSECONDS_PER_STREAM, MAX_POLL_DELAY_NANOSECONDS);
+    long nanoseconds = thread->engine->open_stream_count * POLL_DELAY_NANOSECONDS_PER_STREAM;
     if (nanoseconds < MIN_POLL_DELAY_NANOSECONDS) return;
-    ppoll(&(struct pollfd){.fd = thread->wakeup, .events = POLLIN}, 1, &(struct timespec){.tv_nsec = nanoseconds}, NULL);
+    struct timespec delay = {.tv_nsec = MIN(nanoseconds, MAX_POLL_DELAY_NANOSECONDS)};
+    ppoll(&(struct pollfd){.fd = thread->wakeup, .events = POLLIN}, 1, &delay, NULL);
 }
 
 static void *run_thread(void *argument) {
@@ -184,9 +218,19 @@ void notify_threads(struct engine *engine) {
     }
 }
 
+/* Create an epoll set with an eventfd, whose result has no stream. */
+static bool create_epoll(int *epoll, int *wakeup) {
+    return (*epoll = epoll_create1(EPOLL_CLOEXEC)) >= 0 && (*wakeup = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) >= 0 &&
+           !epoll_ctl(*epoll, EPOLL_CTL_ADD, *wakeup, &(struct epoll_event){.events = EPOLLIN});
+}
+
+static void close_epoll(int epoll, int wakeup) {
+    if (epoll >= 0) close(epoll);
+    if (wakeup >= 0) close(wakeup);
+}
+
 static void release_thread_resources(struct io_thread *thread) {
-    if (thread->epoll >= 0) close(thread->epoll);
-    if (thread->wakeup >= 0) close(thread->wakeup);
+    close_epoll(thread->epoll, thread->wakeup);
     free(thread->scratch);
 }
 
@@ -194,9 +238,7 @@ static bool start_thread(struct engine *engine, struct io_thread *thread) {
     *thread = (struct io_thread){.engine = engine, .epoll = -1, .wakeup = -1};
     STAILQ_INIT(&thread->scheduled_streams);
     STAILQ_INIT(&thread->closed_streams);
-    if ((thread->scratch = malloc(sizeof *thread->scratch)) && (thread->epoll = epoll_create1(EPOLL_CLOEXEC)) >= 0 &&
-        (thread->wakeup = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) >= 0 &&
-        !epoll_ctl(thread->epoll, EPOLL_CTL_ADD, thread->wakeup, &(struct epoll_event){.events = EPOLLIN})) {
+    if ((thread->scratch = malloc(sizeof *thread->scratch)) && create_epoll(&thread->epoll, &thread->wakeup)) {
         sigset_t all_signals, previous_signals; /* The new thread inherits the mask, and leaves signals to Python. */
         sigfillset(&all_signals);
         pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
@@ -219,7 +261,8 @@ struct engine *create_engine(int thread_count, size_t max_event_bytes) {
     pthread_mutex_init(&engine->lock, NULL);
     pthread_cond_init(&engine->has_capacity, NULL);
     STAILQ_INIT(&engine->events);
-    if ((engine->notification = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) >= 0 &&
+    engine->caller_epoll = engine->notification = -1;
+    if (create_epoll(&engine->caller_epoll, &engine->notification) &&
         (engine->caller_scratch = malloc(sizeof *engine->caller_scratch)))
         while (engine->thread_count < thread_count && start_thread(engine, &engine->threads[engine->thread_count]))
             engine->thread_count++;
@@ -241,7 +284,7 @@ void destroy_engine(struct engine *engine) {
         pthread_join(engine->threads[index].handle, NULL);
         release_thread_resources(&engine->threads[index]);
     }
-    if (engine->notification >= 0) close(engine->notification);
+    close_epoll(engine->caller_epoll, engine->notification);
     free_events(&engine->events);
     pthread_cond_destroy(&engine->has_capacity);
     pthread_mutex_destroy(&engine->lock);
@@ -253,6 +296,7 @@ void destroy_engine(struct engine *engine) {
 bool attach_stream(struct engine *engine, struct stream *stream, int socket, uint64_t id, struct stream_limits limits) {
     if (!(stream->end_event = create_event(id, ERROR_BYTES, 0)) || !replace_output_bio(stream)) return false;
     engine->open_stream_count++;
+    stream->small_frame_count = RETURN_FRAME_COUNT;
     stream->id = id;
     stream->socket = socket;
     stream->limits = limits;
@@ -263,8 +307,8 @@ bool attach_stream(struct engine *engine, struct stream *stream, int socket, uin
 void start_reading(struct stream *stream) {
     struct event_queue events = STAILQ_HEAD_INITIALIZER(events);
     pthread_mutex_lock(&stream->lock);
-    if (stream->end_event && !(stream->interest & EPOLLIN) &&
-        !(replace_input_bio(stream, &events) && set_interest(stream, stream->interest | EPOLLIN)))
+    if (stream->end_event && !((stream->thread_interest | stream->caller_interest) & EPOLLIN) &&
+        !(replace_input_bio(stream, &events) && select_reader(stream, true)))
         end_stream(stream, &events);
     post_events(stream->thread->engine, &events);
     pthread_mutex_unlock(&stream->lock);
@@ -297,7 +341,7 @@ bool send_frame(struct stream *stream, struct outbound_frame *frame) {
     if (!is_flushed) {
         struct event_queue events = STAILQ_HEAD_INITIALIZER(events);
         end_stream(stream, &events);
-        free_events(&events);
+        post_events(engine, &events);
     }
     pthread_mutex_unlock(&stream->lock);
     return is_flushed;
@@ -334,7 +378,7 @@ size_t discard_frames(struct stream *stream, const void *key_prefix, size_t key_
 void close_stream(struct stream *stream) {
     struct io_thread *thread = stream->thread;
     pthread_mutex_lock(&stream->lock);
-    set_interest(stream, 0);
+    if (thread) set_interests(stream, 0, 0);
     release_stream_resources(stream);
     pthread_mutex_unlock(&stream->lock);
     if (!thread) {

@@ -134,7 +134,7 @@ static void destroy_engine_object(EngineObject *self) {
 }
 
 static PyObject *get_engine_descriptor(EngineObject *self, PyObject *Py_UNUSED(arguments)) {
-    return PyLong_FromLong(self->engine->notification);
+    return PyLong_FromLong(self->engine->caller_epoll);
 }
 
 static PyObject *take_engine_events(EngineObject *self, PyObject *Py_UNUSED(arguments)) {
@@ -189,16 +189,18 @@ static PyObject *send_engine_hop(EngineObject *self, PyObject *arguments) {
     if (is_valid) {
         PyThreadState *state = byte_count >= MIN_BYTES_WITHOUT_GIL ? PyEval_SaveThread() : NULL;
         for (struct message *each = messages; is_valid && each < messages + count; each++)
-            is_valid = (each->frame = create_outbound_frame(header.buf, header.len, each->payload.buf, each->payload.len,
-                                                            key.buf, key.len, priority));
+            is_valid = (each->frame = create_outbound_frame(header.buf, header.len, each->payload.buf,
+                                                            each->payload.len, key.buf, key.len, priority));
         if (state) PyEval_RestoreThread(state);
         if (!is_valid) PyErr_NoMemory();
     }
     for (struct message *each = messages; each < messages + count; each++) {
-        if (is_valid && each->receiver->engine == self)
-            schedule_frame(each->receiver->stream, each->frame);
-        else
+        if (!is_valid || each->receiver->engine != self)
             free(each->frame);
+        else if (byte_count < SMALL_HOP_BYTES)
+            send_frame(each->receiver->stream, each->frame); /* A failure becomes an event. */
+        else
+            schedule_frame(each->receiver->stream, each->frame);
         PyBuffer_Release(&each->payload);
     }
     notify_threads(self->engine);
@@ -241,7 +243,8 @@ static PyObject *add_ciphertext(StreamObject *self, PyObject *arguments) {
     if (!PyArg_ParseTuple(arguments, "y*", &ciphertext)) return NULL;
     BEGIN_HANDSHAKE_METHOD(self);
     size_t size;
-    return BIO_write_ex(SSL_get_rbio(ssl), ciphertext.buf, ciphertext.len, &size) ? Py_NewRef(Py_None) : PyErr_NoMemory();
+    if (!BIO_write_ex(SSL_get_rbio(ssl), ciphertext.buf, ciphertext.len, &size)) return PyErr_NoMemory();
+    Py_RETURN_NONE;
 }
 
 static PyObject *take_ciphertext(StreamObject *self, PyObject *Py_UNUSED(arguments)) {

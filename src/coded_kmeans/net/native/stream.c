@@ -83,7 +83,8 @@ struct event *create_event(uint64_t stream_id, size_t header_size, size_t payloa
 }
 
 struct outbound_frame *create_outbound_frame(const void *header, size_t header_size, const void *payload,
-                                             size_t payload_size, const void *key, size_t key_size, long long priority) {
+                                             size_t payload_size, const void *key, size_t key_size,
+                                             long long priority) {
     size_t size = PREFIX_BYTES + header_size + payload_size;
     struct outbound_frame *frame = malloc(sizeof *frame + size + key_size);
     if (!frame) return NULL;
@@ -109,6 +110,8 @@ static bool begin_inbound_frame(struct stream *stream) {
     if (header_size > stream->limits.header_bytes || payload_size > stream->limits.payload_bytes)
         return FAIL(stream, "frame with header_bytes=%zu and payload_bytes=%zu exceeds the limits of %llu and %llu",
                     header_size, payload_size, stream->limits.header_bytes, stream->limits.payload_bytes);
+    bool is_small = (header_size + payload_size) * stream->thread->engine->open_stream_count < SMALL_HOP_BYTES;
+    stream->small_frame_count = is_small ? MIN(stream->small_frame_count + 1, RETURN_FRAME_COUNT) : 0;
     stream->inbound_offset = 0;
     stream->inbound_frame = create_event(stream->id, header_size, payload_size);
     return stream->inbound_frame || FAIL(stream, "no memory for a frame with payload_bytes=%zu", payload_size);
@@ -121,8 +124,9 @@ static bool decrypt_frames(struct stream *stream, const uint8_t *input, size_t i
     while (stream->input_size || SSL_pending(stream->ssl)) {
         struct event *frame = stream->inbound_frame;
         uint8_t *destination = frame ? frame->header : stream->prefix;
-        size_t size = frame ? frame->header_size + frame->payload_size : PREFIX_BYTES, read_size;
-        if (!SSL_read_ex(stream->ssl, destination + stream->inbound_offset, size - stream->inbound_offset, &read_size)) {
+        size_t size = frame ? frame->header_size + frame->payload_size : PREFIX_BYTES;
+        size_t offset = stream->inbound_offset, read_size;
+        if (!SSL_read_ex(stream->ssl, destination + offset, size - offset, &read_size)) {
             stream->input_size = 0;
             int error = SSL_get_error(stream->ssl, 0);
             return error == SSL_ERROR_WANT_READ || (error != SSL_ERROR_ZERO_RETURN && record_tls_error(stream));
@@ -164,8 +168,8 @@ bool replace_input_bio(struct stream *stream, struct event_queue *events) {
     return is_valid;
 }
 
-bool read_stream(struct stream *stream, struct scratch *scratch, struct event_queue *events) {
-    ssize_t size = recv(stream->socket, scratch->ciphertext, CHUNK_BYTES, 0);
+bool read_stream(struct stream *stream, struct scratch *scratch, size_t capacity, struct event_queue *events) {
+    ssize_t size = recv(stream->socket, scratch->ciphertext, capacity, 0);
     if (size <= 0) return size < 0 && (errno == EAGAIN || errno == EINTR);
     return decrypt_frames(stream, scratch->ciphertext, size, events);
 }

@@ -15,7 +15,11 @@
 #define RECORD_BYTES SSL3_RT_MAX_PLAIN_LENGTH
 /* Bytes per system call. It also bounds the time for which one stream occupies a thread. */
 #define CHUNK_BYTES (256 * 1024)
+/* Waking an I/O thread costs more than a small frame does, so the event loop's thread moves hops below this size. */
+#define SMALL_HOP_BYTES (512 * 1024)
 #define MAX_THREAD_COUNT 8
+/* An I/O thread returns a stream to the event loop's thread after this many consecutive frames of small hops. */
+#define RETURN_FRAME_COUNT 4
 #define ERROR_BYTES 160
 
 /* `data` is the frame as on the wire, followed by its key. */
@@ -65,7 +69,8 @@ struct stream {
     /* Guarded by `lock`. */
     pthread_mutex_t lock;
     SSL *ssl; /* NULL once closed. */
-    uint32_t interest; /* Its epoll events. Without any, it is not in the epoll set. */
+    uint32_t thread_interest, caller_interest; /* Epoll events. Without any, the socket is not in that epoll set. */
+    unsigned small_frame_count;                /* Received since the last frame of a large hop. */
     struct event *end_event; /* Allocated in advance, and NULL once posted. */
     char error[ERROR_BYTES];
     const uint8_t *input; /* The ciphertext that the BIO reads. */
@@ -96,6 +101,7 @@ struct io_thread {
 
 struct engine {
     int notification; /* An eventfd that is readable while there are events. */
+    int caller_epoll; /* Has `notification` and the streams that `take_events` reads. */
     int thread_count;
     struct io_thread threads[MAX_THREAD_COUNT];
     unsigned attached_stream_count; /* Including the closed ones. */
@@ -120,7 +126,7 @@ struct outbound_frame *create_outbound_frame(const void *header, size_t header_s
                                              size_t payload_size, const void *key, size_t key_size, long long priority);
 bool replace_output_bio(struct stream *stream);
 bool replace_input_bio(struct stream *stream, struct event_queue *events);
-bool read_stream(struct stream *stream, struct scratch *scratch, struct event_queue *events);
+bool read_stream(struct stream *stream, struct scratch *scratch, size_t capacity, struct event_queue *events);
 enum write_result write_stream(struct stream *stream, struct scratch *scratch);
 void release_stream_resources(struct stream *stream);
 
