@@ -171,11 +171,12 @@ CPU time of `tests/privacy`, one run each on a shared, loaded machine:
 |---|---|---|
 | Release 0.1.0 | 207 | 718 |
 | Ported, with groups that have E = 2 | 280 | 1,054 |
-| With all new tests, and the three changes below | 345 | 909, of which 54 at n = 150 |
+| With all new tests, and the changes below | 347 | 870, of which 43 at n = 150 |
 
 One timer per delivery time, in place of one per message, cut an execution from 11.9 to 9.7 ms at n = 6, and from 5.7 to 3.7 s at
 n = 150. A higher threshold of the garbage collector cut an iteration from 113 and 144 ms to 99 and 104 ms. A read of 8 bytes or
-more is resampled once, not three times, to find the messages that it affects; that gain was not measured by itself.
+more is resampled once, not three times, to find the messages that it affects, and the seeds of one dealing are resampled
+together. Those two gains were not measured by themselves.
 
 ## Wrong guesses
 
