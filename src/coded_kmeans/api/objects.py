@@ -18,6 +18,7 @@ ObjectKind: TypeAlias = Literal[
     "release",
     "labels",
     "totals",
+    "mask",
     "commit",
     "job",
     "manifest",
@@ -64,6 +65,10 @@ def list_suffixes(names: Iterable[str], job_id: str, kind: ObjectKind) -> list[s
     """Return the sorted suffixes of the `names` that have `job_id` and `kind`."""
     prefix = format_object_name(job_id, kind, "")
     return sorted(name.removeprefix(prefix) for name in names if name.startswith(prefix))
+
+
+def is_mask_name(name: str) -> bool:
+    return "/mask-" in name
 
 
 def parse_object_name(name: str) -> tuple[str, str, str]:

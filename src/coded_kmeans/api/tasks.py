@@ -6,6 +6,7 @@ import msgspec
 
 from coded_kmeans.api.messages import Message
 from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.mpc.conversion.mask_format import MaskFormat
 
 
 class AssignTask(Message, frozen=True, tag="assign"):
@@ -15,6 +16,9 @@ class AssignTask(Message, frozen=True, tag="assign"):
     centers: str
     needs_labels: bool
     needs_totals: bool
+    masks: tuple[str, ...] = ()
+    """The stored masks that the attempt consumes. They are no `inputs`, because nothing waits for them."""
+    mask_format: MaskFormat | None = None
 
     @property
     def inputs(self) -> tuple[str, ...]:

@@ -97,6 +97,17 @@ class ObjectStore:
             with self._directory_lock, suppress(OSError):  # It is not empty, or does not exist.
                 job_directory.rmdir()
 
+    def delete_durably(self, names: Iterable[str]) -> None:
+        """Remove the objects that exist, so that no power loss brings them back."""
+        paths = [self._get_path(name) for name in names]
+        for path in paths:
+            path.unlink(missing_ok=True)
+        for job_directory in {path.parent for path in paths}:
+            try:
+                sync_directory(job_directory)
+            except FileNotFoundError:  # `delete` has removed the empty directory meanwhile.
+                sync_directory(self._directory)
+
     def get_free_bytes(self) -> int:
         self._restore_directory()
         return shutil.disk_usage(self._directory).free

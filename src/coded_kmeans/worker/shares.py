@@ -2,11 +2,14 @@
 
 import asyncio
 import contextlib
+import errno
 import logging
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine, Sequence
+from typing import Any, TypeVar
 
 from coded_kmeans.api.control import InventoryChange
+from coded_kmeans.api.objects import is_mask_name
 from coded_kmeans.net.interface import Buffer
 from coded_kmeans.storage.objects import ObjectStore
 
@@ -14,18 +17,42 @@ SCAN_SECONDS = 5.0
 SCRUB_BYTES_PER_SCAN = 8 * 2**20
 SCRUB_OBJECTS_PER_SCAN = 64
 
+Result = TypeVar("Result")
+
 logger = logging.getLogger(__name__)
 
 
+async def _run_shielded(coroutine: Coroutine[Any, Any, Result]) -> Result:
+    task = asyncio.create_task(coroutine)
+    task.add_done_callback(lambda _: task.cancelled() or task.exception())  # A cancelled caller retrieves no error.
+    return await asyncio.shield(task)
+
+
 class ShareStore:
-    def __init__(self, objects: ObjectStore, on_change: Callable[[InventoryChange], None]) -> None:
-        self._objects, self._on_change = objects, on_change
-        self.names = set(objects.list_names())
+    """A mask must serve one attempt (leak). So a process uses only masks that it wrote itself, each through one call
+    of `take_masks`. No rolled-back disk, and no backup of any number of disks, can bring one back.
+    """
+
+    def __init__(
+        self,
+        objects: ObjectStore,
+        on_change: Callable[[InventoryChange], None],
+        get_mask_budget: Callable[[int], int] = lambda free_bytes: 0,
+    ) -> None:
+        self._objects, self._on_change, self._get_mask_budget = objects, on_change, get_mask_budget
+        self.names = {name for name in objects.list_names() if not is_mask_name(name)}
+        self._mask_sizes: dict[str, int] = {}
+        """Includes the masks that are being written or taken."""
         self.staged_names = {name for name in self.names if "/upload-" in name}
         """Includes the objects that are being written."""
         self.free_bytes = objects.get_free_bytes()
+        """Includes the space of the masks, which yield it to any other object."""
         self._added = asyncio.Event()
         self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
+
+    @property
+    def free_mask_bytes(self) -> int:
+        return max(self._get_mask_budget(self.free_bytes) - sum(self._mask_sizes.values()), 0)
 
     def _get_lock(self, name: str) -> asyncio.Lock:
         """Threads return in any order, so `names` follows the disk only if one operation per name runs at a time."""
@@ -34,16 +61,32 @@ class ShareStore:
     def _record_missing(self, names: list[str]) -> None:
         self.names.difference_update(names)
         self.staged_names.difference_update(names)
+        for name in names:
+            self._mask_sizes.pop(name, None)
         self._on_change(InventoryChange(removed=names))
+
+    async def _write_or_evict(self, name: str, data: Buffer) -> None:
+        """On a full disk, delete masks until `data` fits. All workers delete in one order, so few masks are lost."""
+        eviction_count = 1
+        while True:
+            try:
+                return await asyncio.to_thread(self._objects.write, name, data)
+            except OSError as error:
+                masks = sorted(self.names.intersection(self._mask_sizes))[-eviction_count:]
+                if error.errno not in (errno.ENOSPC, errno.EDQUOT) or is_mask_name(name) or not masks:
+                    raise
+            await self.delete(masks)
+            eviction_count *= 2
 
     async def _write_and_record(self, name: str, data: Buffer) -> None:
         try:
             async with self._get_lock(name):
-                await asyncio.to_thread(self._objects.write, name, data)
+                await self._write_or_evict(name, data)
             self.names.add(name)
         finally:
             if name not in self.names:
                 self.staged_names.discard(name)
+                self._mask_sizes.pop(name, None)
             elif "/upload-" in name:
                 self.staged_names.add(name)
         self._on_change(InventoryChange(added=[name]))
@@ -54,10 +97,32 @@ class ShareStore:
         """Store `data` durably. The inventory learns of it even if the caller is cancelled."""
         if "/upload-" in name:
             self.staged_names.add(name)
-        self.free_bytes = max(self.free_bytes - len(data), 0)  # An estimate until the next scan.
-        task = asyncio.create_task(self._write_and_record(name, data))
-        task.add_done_callback(lambda _: task.cancelled() or task.exception())  # A cancelled caller retrieves no error.
-        await asyncio.shield(task)
+        if not is_mask_name(name):
+            self.free_bytes = max(self.free_bytes - len(data), 0)  # An estimate until the next scan.
+        elif len(data) <= self.free_mask_bytes:
+            self._mask_sizes[name] = len(data)
+        else:
+            raise OSError(errno.EDQUOT, "the disk budget for masks is exhausted")
+        await _run_shielded(self._write_and_record(name, data))
+
+    async def take_masks(self, names: Sequence[str]) -> dict[str, memoryview] | None:
+        """Return the masks once they are durably deleted, or None if one is missing, damaged or listed twice."""
+        if len({name for name in names if name in self.names and is_mask_name(name)}) < len(names):
+            return None
+        self.names.difference_update(names)  # Before any await, so that no other call finds them.
+
+        def read_and_delete() -> dict[str, memoryview] | None:
+            masks = {name: data for name in names if (data := self._objects.read(name)) is not None}
+            self._objects.delete_durably(names)
+            return masks if len(masks) == len(names) else None
+
+        async def take_and_record() -> dict[str, memoryview] | None:
+            try:
+                return await asyncio.to_thread(read_and_delete)
+            finally:
+                self._record_missing(list(names))
+
+        return await _run_shielded(take_and_record()) if names else {}
 
     async def read(self, name: str) -> memoryview | None:
         """Return None if the object is missing or damaged."""
@@ -88,10 +153,13 @@ class ShareStore:
         while True:
             await asyncio.sleep(SCAN_SECONDS)
             try:
-                self.free_bytes = await asyncio.to_thread(self._objects.get_free_bytes)
-                for name in sorted(self.names.difference(await asyncio.to_thread(self._objects.list_names))):
+                names = await asyncio.to_thread(self._objects.list_names)
+                if old_masks := [name for name in names if is_mask_name(name) and name not in self._mask_sizes]:
+                    await asyncio.to_thread(self._objects.delete, old_masks)
+                self.free_bytes = await asyncio.to_thread(self._objects.get_free_bytes) + sum(self._mask_sizes.values())
+                for name in sorted(self.names.difference(names)):
                     await self.read(name)
-                unverified = unverified or sorted(self.names)
+                unverified = unverified or sorted(self.names.difference(self._mask_sizes))
                 byte_count = 0
                 for _ in range(min(len(unverified), SCRUB_OBJECTS_PER_SCAN)):
                     if byte_count < SCRUB_BYTES_PER_SCAN:
