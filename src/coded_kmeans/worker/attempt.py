@@ -14,7 +14,8 @@ import msgspec
 
 from coded_kmeans.api.control import Failed, Finished, Plan, Reported, WorkerMessage
 from coded_kmeans.api.frames import format_header
-from coded_kmeans.api.objects import format_object_name
+from coded_kmeans.api.objects import format_object_name, is_mask_name
+from coded_kmeans.api.tasks import AssignTask
 from coded_kmeans.api.worker_requests import StageMetrics
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.lloyd.validation import InvalidUploadError
@@ -65,6 +66,7 @@ class WorkerAttempt:
         self._stage: tuple[str, float] | None = None
         self._first_report_times: dict[int, float] = {}
         self._delayed_reports: dict[int, Report] = {}
+        self._masks: dict[str, memoryview] = {}
         self._is_active, self._is_finished = True, False
         self._task = asyncio.create_task(self._run())
 
@@ -96,6 +98,7 @@ class WorkerAttempt:
         self._task.add_done_callback(lambda _: self._close_inboxes())
 
     def _close_inboxes(self) -> None:
+        self._masks.clear()
         # Session and channel refer to each other, so the garbage collector would free these buffers late.
         for inbox in self.session.inboxes.values():
             inbox.close()
@@ -151,6 +154,8 @@ class WorkerAttempt:
             self._kernel_count -= 1
 
     async def read_object(self, name: str, is_required: bool) -> Payload | None:
+        if is_mask_name(name):  # Never from the disk, so no repair can copy a mask (leak).
+            return self._masks.pop(name, None)
         if self.session.position in self.plan.ignored_senders:
             return None
         return await (self._store.wait_and_read if is_required else self._store.read)(name)
@@ -179,6 +184,12 @@ class WorkerAttempt:
         program = await self.compute(
             lambda: build_program(session.group, plan.task, format_name), THREAD_THRESHOLD_BYTES
         )
+        # Before the deal: its agreement shows that Q workers have deleted the masks, and precedes any opening (leak).
+        if (
+            masks := await self._store.take_masks(plan.task.masks if isinstance(plan.task, AssignTask) else ())
+        ) is None:
+            return self.abandon("it lacks a stored mask")
+        self._masks = masks
         outputs = await run_program(program, session, plan.late_positions)
         self._is_finished = True
         session.enter_stage("store")

@@ -53,6 +53,7 @@ class ShareReader:
     """Returns the shares in a dealer's message, each once. A seed is expanded only as far as it is read."""
 
     def __init__(self, part: Part, message: Payload, is_seed: bool) -> None:
+        self.message, self.is_seed = message, is_seed
         self._field, self._remaining_count = part.field, part.element_count
         self._source = RandomStream(bytes(message)) if is_seed else np.frombuffer(message, part.field.dtype)
 

@@ -76,7 +76,7 @@ class _Execution:
 
     def _save_outputs(self, operation: Operation, outputs: Sequence[Array | None]) -> None:
         for sharing, shares in zip(operation.outputs, outputs, strict=True):
-            assert shares is None or (shares.shape, shares.dtype) == (sharing.shape, sharing.field.dtype)
+            assert shares is None or sharing.matches_shares(shares)
             self.shares[sharing] = shares
         if self._is_repeated(operation) or not self._guarded.isdisjoint(operation.outputs):
             self.checksums |= dict(zip(operation.outputs, _compute_checksums(outputs), strict=True))

@@ -55,6 +55,10 @@ class Sharing:
         """The number of polynomials."""
         return math.prod(self.shape)
 
+    def matches_shares(self, shares: Array) -> bool:
+        """Return whether `shares` have this shape and field."""
+        return (shares.shape, shares.dtype) == (self.shape, self.field.dtype)
+
     def derive(self, **changes: Any) -> "Sharing":
         """Return a new sharing of this type, with `changes` to its attributes, to be an operation's output."""
         return replace(self, **changes)
