@@ -76,6 +76,8 @@ class TaskResult(msgspec.Struct, frozen=True):
     finished_at: float
     has_release: bool = True
     """Whether an update or a scatter stored a release beside the centers. False in a record of format version 1."""
+    used_masks: bool = False
+    """Whether an assignment consumed stored masks."""
 
 
 class BatchCopy(msgspec.Struct, frozen=True):
