@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import math
+import sys
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
@@ -96,10 +97,11 @@ class WorkerRegistry:
                 if is_first:
                     self._add_link(link)
             case InventoryChange():
-                link.objects.update(message.added)
+                added = list(map(sys.intern, message.added))  # All workers of a group report the same names.
+                link.objects.update(added)
                 link.objects.difference_update(message.removed)
                 if self.links.get(link.index) is link:
-                    self._update_location_masks(link.index, message.added, message.removed)
+                    self._update_location_masks(link.index, added, message.removed)
             case RecordContent():
                 if future := link.record_reads.pop(message.name, None):
                     future.set_result(bytes(payload))
