@@ -12,7 +12,7 @@ The counts are attempts of one task in the model of `tests/scheduling/test_retry
 not times.
 
 1. **Exclude a worker that several receivers name in several attempts, after a repair of its inputs.** This was the
-   specification. A dealer that always corrupts its message to one receiver, and then to the next, got 16 healthy
+   original design. A dealer that always corrupts its message to one receiver, and then to the next, got 16 healthy
    workers excluded, and the job paused.
 2. **Count reports per worker over the whole night.** Not built: transient faults would add up to an exclusion.
 3. **Blame a worker without which attempts succeed.** Not built. It would name faulty dealers and receivers too, but a

@@ -47,7 +47,7 @@ The scans for repair, loss and garbage still visit every object, once a second o
 
 ## What the tests found
 
-- Under rotating pauses, 3 simulated schedules abandoned a validation after 8 s. I had asked that attempts omit every
+- Under rotating pauses, 3 simulated schedules abandoned a validation after 8 s. At first, attempts omitted every
   worker without the staged share, but a paused worker receives it from the client when it resumes. The client keeps
   those writes open during the validation, so the first attempt now includes every worker. Including only the silent
   ones still failed one schedule, in which the worker had just resumed and its share was in flight.
