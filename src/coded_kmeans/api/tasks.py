@@ -40,10 +40,11 @@ class UpdateTask(Message, frozen=True, tag="update"):
 
 
 class TransferPart(msgspec.Struct, frozen=True):
-    """One output of a transfer: the sum of `inputs`."""
+    """One output of a transfer: the sum of `inputs`, or for rows their concatenation, of `block_count` blocks."""
 
-    kind: Literal["totals", "centers", "release"]
+    kind: Literal["totals", "centers", "release", "rows"]
     inputs: tuple[str, ...]
+    block_count: int = 1
 
 
 class TransferTask(Message, frozen=True, tag="transfer"):

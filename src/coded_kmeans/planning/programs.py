@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable, Sequence
 from typing import TypeAlias
 
 from coded_kmeans.api.objects import ObjectKind
-from coded_kmeans.api.tasks import AssignTask, RepairTask, Task, TransferTask, UpdateTask, ValidateTask
+from coded_kmeans.api.tasks import AssignTask, RepairTask, Task, TransferPart, TransferTask, UpdateTask, ValidateTask
 from coded_kmeans.circuits.library import build_conversion_circuit, build_division_circuit
 from coded_kmeans.circuits.tournament import build_argmin_circuit
 from coded_kmeans.coding.conversion_code import get_conversion_code
@@ -71,10 +71,16 @@ def _add_update(program: Program, task: UpdateTask) -> Outputs:
     return {"centers": centers, "release": release}
 
 
+def _read_part(program: Program, layout: ShareLayout, part: TransferPart) -> Sharing:
+    if part.kind == "rows":
+        return program.read_objects(part.inputs, *layout.get_format("rows", part.block_count))
+    return _read_sum(program, layout, part.kind, part.inputs)
+
+
 def _add_transfer(program: Program, task: TransferTask) -> Outputs:
     """The receiving group deals nothing, so the masks of its check travel with the values."""
     layout = ShareLayout(program.group, task.parameters)
-    parts = [_read_sum(program, layout, part.kind, part.inputs) for part in task.parts]
+    parts = [_read_part(program, layout, part) for part in task.parts]
     program.stage = "reshare"
     sent = [*(values.reshape(-1) for values in parts), sample_check_masks(parts[0])]
     *received, masks = _split_columns(transfer(concatenate(sent)), [len(values) for values in sent])

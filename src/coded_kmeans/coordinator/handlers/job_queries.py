@@ -131,7 +131,7 @@ class JobQueries:
             )
         if iteration > job.committed_iteration:
             raise RefusedError(f"job {job.job_id} has not committed iteration {iteration}; its state is {job.state}")
-        uploads = {manifest.name: manifest.segments for manifest in progress.manifests if manifest.holder == holder}
+        uploads = progress.locate_labels(holder, iteration)
         if not uploads:
             raise PermissionDeniedError(f"holder {holder!r} has no upload in job {job.job_id}")
         view = self._context.view

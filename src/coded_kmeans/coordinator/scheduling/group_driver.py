@@ -65,19 +65,20 @@ class GroupDriver:
         for key in [key for key, task in self._running.items() if key not in ready or task.done()]:
             self._running.pop(key).cancel()
         for key, task in ready.items():
-            # The inputs of a validation are never repaired, so it must not occupy a slot without them.
-            if (
-                key not in self._running
-                and self._has_capacity(key.kind)
-                and (key.kind != "validate" or self._has_quorums(task))
-            ):
+            if key not in self._running and self._has_capacity(key.kind, ready) and self._can_start(task):
                 self._running[key] = self._tasks.create_task(self._run_task(task))
+
+    def _can_start(self, ready: ReadyTask) -> bool:
+        """Staged inputs are never repaired and a copy is optional, so neither occupies a slot without a quorum."""
+        if ready.is_shared and self._context.view.is_claimed(ready.key, self._group_index):
+            return False
+        return not (ready.key.kind == "validate" or ready.reads_copy) or self._has_quorums(ready)
 
     def _get_load(self, key: TaskKey) -> BatchLoad:
         attempt = self._attempts.get(key)
         return attempt.get_load() if attempt else BatchLoad(1.0, is_blocked=key in self._waiting)
 
-    def _has_capacity(self, kind: TaskKind) -> bool:
+    def _has_capacity(self, kind: TaskKind, ready: dict[TaskKey, ReadyTask]) -> bool:
         """Each kind has its own slots, so validations and a running job cannot starve each other.
 
         An attempt that waits for a paused worker is kept, and the others continue with a further one meanwhile.
@@ -87,7 +88,7 @@ class GroupDriver:
             return admits_batch([self._get_load(key) for key in peers])
         shares_memory = kind == "validate" and any(key.kind == "assign" for key in self._attempts)
         slot_count = (1 if shares_memory else SLOT_COUNT) + any(self._get_load(key).is_blocked for key in peers)
-        return kind == "scatter" or len(peers) < slot_count
+        return kind == "scatter" or sum(ready[key].slot_fraction for key in peers) + 1 <= slot_count
 
     def _list_groups(self, ready: ReadyTask) -> list[int]:
         return [
@@ -195,6 +196,7 @@ class GroupDriver:
             logger.warning("%s: %s", key, error)
         finally:
             context.stalls.pop(key, None)
+            context.view.own_claims.discard((key, self._group_index))
             self._waiting.discard(key)
 
     def _list_omitted_without_inputs(self, policy: RetryPolicy, slack: Slack) -> set[int]:
@@ -227,12 +229,15 @@ class GroupDriver:
                 self._context.stalls.pop(key, None)
 
         self._attempts[key] = attempt
+        if not policy.failure_count:  # After a failure, the other group with the batch's rows may run it too.
+            self._context.view.own_claims.add((key, self._group_index))
         try:
             with self._repairer.prioritize(ready.task.inputs, is_blocking=False):
                 outcome = await attempt.run(on_agreement=clear_stall)
         finally:
             self._attempts.pop(key, None)
             if not isinstance(outcome, Success):
+                self._context.view.own_claims.discard((key, self._group_index))
                 attempt.end()
         if isinstance(outcome, Success):
             if ready.row_count:
