@@ -20,13 +20,15 @@ PROMISES = {
     1: "acknowledged uploads are kept unless withdrawn, and each upload is wholly in or wholly out",
     2: "committed results never change or vanish, and holders see only their own",
     3: "results are bit-identical to centralized Lloyd",
-    4: "colluding workers and listeners see only random elements",
+    4: "nobody receives a small cluster's center, and a revoked peer receives nothing",
     5: "iterations finish with at most S workers down; with more, jobs pause and resume",
 }
-UNOBSERVABLE_PROMISE = 4
+"""Clients can observe only these parts of promise 4. tests/privacy checks what workers and listeners see."""
 DEFAULT_CLOCK_SKEW_SECONDS = 1.0
 PRINTED_VIOLATION_COUNT = 5
-STATE_RANKS = {"open": 0, "running": 1, "paused": 1, "succeeded": 2, "failed": 2, "cancelled": 2}
+STATE_RANKS = {"open": 0, "running": 2, "paused": 2, "succeeded": 3, "failed": 3, "cancelled": 3}
+CLOSED_RANK = 1
+"""A job that takes no more uploads is running, but is not sealed until their validations have ended."""
 
 
 @dataclass
@@ -48,9 +50,7 @@ class Report:
         lines = []
         for promise, description in PROMISES.items():
             violations, check_count = self.violations.get(promise, []), self.check_counts[promise]
-            if promise == UNOBSERVABLE_PROMISE:
-                verdict = "NOT CHECKED (not observable by clients)"
-            elif violations:
+            if violations:
                 verdict = f"VIOLATED ({len(violations)} of {check_count} checks)"
             else:
                 verdict = f"OK ({check_count} checks)" if check_count else "NOT CHECKED (no evidence)"
@@ -79,10 +79,9 @@ def update_centers(rows, centers, is_withheld, release_size):
     return updated, is_withheld
 
 
-def is_awaiting_uploads(status):
-    """A job that takes no more uploads is running, but is not sealed until their validations have ended."""
-    state = status.response["state"]
-    return state == "open" or (state in ("running", "paused") and status.response.get("sealed_at", 0) is None)
+def get_state_rank(status):
+    rank = STATE_RANKS[status.response["state"]]
+    return CLOSED_RANK if rank == STATE_RANKS["running"] and status.response["sealed_at"] is None else rank
 
 
 def create_lower_bound(observations):
@@ -114,10 +113,11 @@ class JobChecker:
     An upload that is withdrawn from an open job has a row count that no other upload of its holder has.
     """
 
-    def __init__(self, report, creation, operations, events, clock_skew_seconds):
+    def __init__(self, report, creation, operations, events, clock_skew_seconds, revoked_holders):
         self._report, self._job, self._job_id = report, creation.arguments, creation.response["job_id"]
         self._operations, self._clock_skew_seconds = operations, clock_skew_seconds
         self._holders = next(event["holders"] for event in events if event["type"] == "workload")
+        self._revoked_holders = revoked_holders
         self._final_time = next((event["time"] for event in events if event["type"] == "final_reads"), math.inf)
         self._rows = {
             (event["holder"], event["name"], event["rows"]["shape"][0]): event["rows"]
@@ -162,6 +162,7 @@ class JobChecker:
         has_final_status = bool(self._statuses) and self._statuses[-1].started_at > self._final_time
         self._check(5, has_final_status, "no status was readable after the workload ended")
         if self._statuses:
+            self._check_closing_time()
             self._check_membership()
             self._check_upload_outcomes()
             self._check_withdrawal_outcomes()
@@ -175,8 +176,15 @@ class JobChecker:
         location = f", operation {operation.id} of {operation.client}" if operation else ""
         self._report.check_condition(promise, condition, f"job {self._job_id}{location}: {message}")
 
+    def _check_closing_time(self):
+        requests = [each.started_at for each in self._operations if each.name in ("seal_job", "cancel_job")]
+        earliest_time = min([*requests, (self._job["cutoff"] or math.inf) - self._clock_skew_seconds])
+        for status in self._statuses:
+            is_early = status.response["state"] != "open" and status.finished_at < earliest_time
+            self._check(1, not is_early, "the job was closed before its cutoff, without a request", status)
+
     def _check_membership(self):
-        """A sealed job lists the final uploads. Before that it lists a prefix of them, and uploads withdrawn later."""
+        """A sealed job lists the final uploads, a closed one a prefix, and an open one also those withdrawn later."""
         get_known_count = create_lower_bound(
             [(status.finished_at, len(self._list_kept_keys(status))) for status in self._statuses]
             + [
@@ -186,9 +194,9 @@ class JobChecker:
             ]
         )
         for status in self._statuses:
-            all_keys, is_open = list_upload_keys(status), is_awaiting_uploads(status)
-            keys = self._list_kept_keys(status) if is_open else all_keys
-            expected = self._included[: len(keys)] if is_open else self._included
+            all_keys, rank = list_upload_keys(status), get_state_rank(status)
+            keys = self._list_kept_keys(status) if rank < CLOSED_RANK else all_keys
+            expected = self._included[: len(keys)] if rank <= CLOSED_RANK else self._included
             named = expected + [self._withdrawn[key[::2]] for key in all_keys if key[::2] in self._withdrawn]
             self._check(1, len({key[:2] for key in named}) == len(named), f"duplicate in {named}", status)
             expected = self._hide_names(expected, status.client)
@@ -208,7 +216,11 @@ class JobChecker:
                 self._check(1, not is_included, f"upload {key} began after the cutoff and is included", uploads[0])
             if uploads[0].outcome == "unknown":
                 self._report.counts[f"uploads first unknown, finally {'included' if is_included else 'excluded'}"] += 1
-            if uploads[0].arguments.get("fault") == "invalid_shares":
+            if uploads[0].arguments.get("fault") != "invalid_shares":
+                for upload in uploads:
+                    is_rejected = "failed its validation" in (upload.error or "")
+                    self._check(5, not is_rejected, f"valid upload {key} was refused: {upload.error}", upload)
+            else:
                 self._check(3, not is_included, f"upload {key} has invalid shares and is included", uploads[0])
                 self._report.counts[f"uploads with invalid shares, {uploads[0].outcome}"] += 1
             if key[1] == "race":
@@ -272,14 +284,16 @@ class JobChecker:
             + [(download.finished_at, download.response["iteration"]) for download in self._downloads]
         )
         get_known_rank = create_lower_bound(
-            [(status.finished_at, STATE_RANKS[status.response["state"]]) for status in self._statuses]
-            + [(seal.finished_at, 1) for seal in select_operations(self._operations, "seal_job", "ok")]
+            [(status.finished_at, get_state_rank(status)) for status in self._statuses]
+            + [(seal.finished_at, CLOSED_RANK) for seal in select_operations(self._operations, "seal_job", "ok")]
         )
         for status in self._statuses:
             state, committed = status.response["state"], status.response["committed_iteration"]
             known = get_known_iteration(status.started_at)
             self._check(2, committed >= known, f"committed_iteration is {committed} after a read of {known}", status)
-            self._check(2, STATE_RANKS[state] >= get_known_rank(status.started_at), f"state {state} is stale", status)
+            rank = get_state_rank(status)
+            self._check(2, rank >= get_known_rank(status.started_at), f"state {state} is stale", status)
+            self._check(2, rank > CLOSED_RANK or not committed, "an unsealed job has committed", status)
             is_complete = committed == self._job["iteration_count"]
             self._check(2, is_complete == (state == "succeeded"), f"state {state} at iteration {committed}", status)
         for download in select_operations(self._operations, "download"):
@@ -302,7 +316,8 @@ class JobChecker:
             if key in self._rows
         }
         centers, first_values = [quantize_values(self._job["initial_centers"], self._job)], {}
-        flags, release_size = [np.zeros(len(centers[0]), bool)], min(len(self._list_included_holders()), 2)
+        flags = [np.zeros(len(centers[0]), bool)]
+        release_size = self._job["minimum_release_size"] or min(len(self._list_included_holders()), 2)
         for download in self._downloads:
             response, iteration = download.response, download.response["iteration"]
             for owner, name in ((None, "quantized_centers"), (download.client, "labels")):
@@ -319,15 +334,25 @@ class JobChecker:
             while len(centers) <= iteration:
                 updated = update_centers(np.concatenate(list(rows.values())), centers[-1], flags[-1], release_size)
                 centers, flags = [*centers, updated[0]], [*flags, updated[1]]
-            is_equal = (
-                response["quantized_centers"] == np.where(flags[iteration][:, None], -1, centers[iteration]).tolist()
-            )
-            self._check(3, is_equal, f"the centers of iteration {iteration} differ from Lloyd", download)
+            self._check_centers(download, centers[iteration], flags[iteration])
             for key in filter(rows.__contains__, keys):
                 labels = decode_array(response["labels"][key[1]])
                 is_equal = np.array_equal(labels, assign_labels(rows[key], centers[iteration]))
                 self._check(3, is_equal, f"the labels of {key} in iteration {iteration} differ from Lloyd", download)
                 self._report.counts["labels compared"] += len(labels)
+
+    def _check_centers(self, download, centers, is_withheld):
+        response, iteration = download.response, download.response["iteration"]
+        received, withheld_clusters = np.array(response["quantized_centers"]), np.flatnonzero(is_withheld).tolist()
+        is_equal = np.array_equal(received[~is_withheld], centers[~is_withheld])
+        self._check(3, is_equal, f"the centers of iteration {iteration} differ from Lloyd", download)
+        is_hidden = (received[is_withheld] == -1).all()
+        self._check(4, is_hidden, f"iteration {iteration} reveals one of clusters {withheld_clusters}", download)
+        expected = withheld_clusters, (is_withheld * centers.shape[1]).tolist()
+        is_announced = (response["withheld_clusters"], response["nan_counts"]) == expected
+        self._check(3, is_announced, f"withheld_clusters and the NaN rows are not {withheld_clusters}", download)
+        self._report.counts["centers withheld"] += len(withheld_clusters)
+        self._report.counts["centers released"] += len(centers) - len(withheld_clusters)
 
     def _check_final_state(self):
         """The final reads take place after all faults have ended."""
@@ -351,7 +376,8 @@ class JobChecker:
             for download in self._downloads
             if download.started_at > self._final_time
         }
-        for holder, iteration in itertools.product(self._list_included_holders(), range(1, committed + 1)):
+        holders = sorted(set(self._list_included_holders()) - self._revoked_holders)
+        for holder, iteration in itertools.product(holders, range(1, committed + 1)):
             is_readable = (holder, iteration) in final_downloads
             self._check(2, is_readable, f"holder {holder} has no final read of committed iteration {iteration}")
 
@@ -370,15 +396,58 @@ def check_window(report, window, statuses):
     report.check_condition(5, is_valid, message)
 
 
+def check_revocations(report, operations, events):
+    """After its acknowledgement, a revoked holder gets no answer and a revoked worker no share of a new job."""
+    for revocation in select_operations(operations, "revoke", "ok"):
+        role, name = revocation.arguments["role"], revocation.arguments["name"]
+        later = [each for each in operations if each.started_at > revocation.finished_at]
+        for status in select_operations(later, "get_cluster_status", "ok"):
+            is_listed = revocation.arguments["revocation_id"] in status.response["revocation_ids"]
+            report.check_condition(4, is_listed, f"operation {status.id}: the revocation of {role} {name} vanished")
+        for each in later:
+            if (role, name) == ("holder", each.client):
+                message = f"operation {each.id}: {each.name} succeeded for revoked holder {name}"
+                report.check_condition(4, each.outcome != "ok", message)
+        for event in events:
+            if event["type"] == "stored_jobs" and (role, name) == ("worker", str(event["index"])):
+                for creation in select_operations(later, "create_job", "ok"):
+                    job_id = creation.response["job_id"]
+                    message = f"revoked worker {name} received shares of job {job_id}"
+                    report.check_condition(4, job_id not in event["job_ids"], message)
+
+
+def discount_revoked_refusals(operations):
+    """Return the revoked holders. A refusal of their certificate can interrupt an operation that takes effect."""
+    revocation_times = {
+        each.arguments["name"]: each.started_at
+        for each in reversed(select_operations(operations, "revoke"))
+        if each.arguments["role"] == "holder"
+    }
+    for each in operations:
+        if each.finished_at > revocation_times.get(each.client, math.inf) and "revoked" in (each.error or ""):
+            each.outcome = "unknown"
+    return set(revocation_times)
+
+
+def check_exclusions(report, operations, events):
+    faulty = {index for event in events if event.get("action") == "corrupt permanently" for index in event["indexes"]}
+    for status in select_operations(operations, "get_cluster_status", "ok"):
+        healthy = sorted(set(status.response["excluded_workers"]) - faulty)
+        report.check_condition(5, not healthy, f"operation {status.id}: healthy workers {healthy} are excluded")
+
+
 def check_history(path, clock_skew_seconds=DEFAULT_CLOCK_SKEW_SECONDS):
     operations, events = read_history(path)
     report, operations_by_job = Report(), defaultdict(list)
+    revoked_holders = discount_revoked_refusals(operations)
     for operation in operations:
         operations_by_job[operation.job_id].append(operation)
         report.counts[f"{operation.name} {operation.outcome}"] += 1
     for creation in select_operations(operations, "create_job", "ok"):
         job_operations = operations_by_job[creation.response["job_id"]]
-        JobChecker(report, creation, job_operations, events, clock_skew_seconds).check_job()
+        JobChecker(report, creation, job_operations, events, clock_skew_seconds, revoked_holders).check_job()
+    check_revocations(report, operations, events)
+    check_exclusions(report, operations, events)
     statuses = select_operations(operations, "get_status", "ok")
     for event in events:
         if event["type"] == "window":
@@ -395,7 +464,7 @@ def run_command():
         "--clock-skew",
         type=float,
         default=DEFAULT_CLOCK_SKEW_SECONDS,
-        help="seconds by which a coordinator's clock may lag behind the workload's",
+        help="seconds by which the cluster's time may differ from the workload's",
     )
     arguments = parser.parse_args()
     report = check_history(arguments.history, arguments.clock_skew)

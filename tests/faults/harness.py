@@ -3,6 +3,7 @@
 import random
 import resource
 import shutil
+import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -14,17 +15,26 @@ import psutil
 import pytest
 
 from coded_kmeans import Client
+from coded_kmeans.api.config import ClusterConfig, load_config
 from coded_kmeans.cluster.directory import initialize_cluster
 from coded_kmeans.cluster.launcher import LocalCluster
 from coded_kmeans.cluster.readiness import wait_until_ready
-from tests.faults.checker import DEFAULT_CLOCK_SKEW_SECONDS, check_history
-from tests.faults.history import Recorder
-from tests.faults.patches import CLOCK_OFFSET_FILE_NAME, install_patches
+from coded_kmeans.net.interface import Identity
+from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
+from coded_kmeans.storage.objects import ObjectStore
+from tests.cli.support import wait_until
+from tests.faults.checker import check_history
+from tests.faults.history import Recorder, capture_outcome
+from tests.faults.patches import CLOCK_OFFSET_FILE_NAME, CORRUPTION_FILE_NAME, PERMANENT_CORRUPTION, install_patches
 from tests.faults.workload import Workload, WorkloadOptions
+from tests.simulation.bit_flips import flip_bit
 
 FAULT_THRESHOLD = 2
 GROUP_SIZE = 7
-"""Q = 5 and D = 2, so S losses out of Q copies leave exactly the D + 1 that repair needs."""
+"""Q = 5, D = 2 and E = 0, so S losses out of Q copies leave exactly the D + 1 + E that repair needs."""
+CHECKED_GROUP_SIZE = 9
+"""The same with Q = 7 and E = 2."""
+RETENTION_SECONDS = 86400
 GROUP_COUNT = 2
 MEMORY_BUDGET_BYTES = 768 * 2**10
 ROW_COUNT = 5000
@@ -40,12 +50,13 @@ class Scenario:
     """A function of a FaultRun. The workload ends when it returns."""
     workload_options: dict = field(default_factory=dict)
     patches: tuple = ()
-    clock_skew_seconds: float = DEFAULT_CLOCK_SKEW_SECONDS
+    group_size: int = GROUP_SIZE
 
 
 class FaultRun:
     def __init__(self, cluster, recorder, seed):
         self.cluster, self.recorder, self.generator = cluster, recorder, random.Random(seed)
+        self.config = load_config(cluster.directory / "cluster.toml", ClusterConfig)
         self.workload_future = None
         self._stopped_handles = {}
 
@@ -86,6 +97,11 @@ class FaultRun:
             return is_new_status and predicate(operation.response)
 
         return self.require_operation(description, is_match, action)
+
+    def require_cluster_status(self, description, predicate):
+        self.require_operation(
+            description, lambda each: is_successful(each, "get_cluster_status") and predicate(each.response)
+        )
 
     def wait_for_commits(self, commit_count=1, action=lambda: None):
         """Wait until one job has committed `commit_count` iterations since its first status after this call."""
@@ -158,7 +174,8 @@ class FaultRun:
 
     def choose_workers(self, count=FAULT_THRESHOLD, group_indexes=range(GROUP_COUNT), excluded=()):
         """Return `count` random workers of each of the initial groups `group_indexes`."""
-        groups = [range(index * GROUP_SIZE, (index + 1) * GROUP_SIZE) for index in group_indexes]
+        size = self.config.group_size
+        groups = [range(index * size, (index + 1) * size) for index in group_indexes]
         candidates = [sorted(set(group).difference(excluded)) for group in groups]
         return [index for group in candidates for index in self.generator.sample(group, count)]
 
@@ -224,16 +241,70 @@ class FaultRun:
         self.pause_processes("workers", worker_indexes)
         for index in worker_indexes:
             for path in filter(Path.is_file, sorted(self.get_data_directory("workers", index).rglob("*"))):
-                if content := bytearray(path.read_bytes()):
-                    content[self.generator.randrange(len(content))] ^= 1 << self.generator.randrange(8)
-                    path.write_bytes(content)
+                if content := path.read_bytes():
+                    path.write_bytes(flip_bit(content, self.generator))
         self.resume_processes()
 
-    def set_clock_offset(self, coordinator_index, offset_seconds):
-        self.recorder.record_event("fault", action="skew clock", index=coordinator_index, seconds=offset_seconds)
-        path = self.cluster.directory / "coordinators" / str(coordinator_index) / CLOCK_OFFSET_FILE_NAME
-        path.with_suffix(".tmp").write_text(str(offset_seconds))
-        path.with_suffix(".tmp").replace(path)
+    def _write_control_file(self, kind, index, file_name, text):
+        path = self.cluster.directory / kind / str(index) / file_name
+        path.with_suffix(".tmp").write_text(text)
+        return path.with_suffix(".tmp").replace(path)
+
+    def set_clock_offset(self, kind, index, offset_seconds):
+        """It needs the patch `skew_clock`."""
+        self.recorder.record_event("fault", action=f"skew clock of {kind}", index=index, seconds=offset_seconds)
+        self._write_control_file(kind, index, CLOCK_OFFSET_FILE_NAME, str(offset_seconds))
+
+    def corrupt_once(self, worker_indexes, seam):
+        """Return when each worker has flipped a bit at `seam`. It needs the patch `corrupt_values`."""
+        paths = [self._write_control_file("workers", index, CORRUPTION_FILE_NAME, seam) for index in worker_indexes]
+        wait_until(lambda: not any(path.exists() for path in paths), TIMEOUT_SECONDS)
+        self.recorder.record_event("fault", action=f"flip a {seam} bit", indexes=worker_indexes)
+
+    @contextmanager
+    def corrupt_permanently(self, worker_index):
+        self.recorder.record_event("fault", action="corrupt permanently", indexes=[worker_index])
+        path = self._write_control_file("workers", worker_index, CORRUPTION_FILE_NAME, PERMANENT_CORRUPTION)
+        yield
+        path.unlink()
+
+    def corrupt_stored_shares(self, worker_index):
+        """Flip a bit in each of the worker's row shares, under a valid checksum."""
+        directory = self.get_data_directory("workers", worker_index)
+        self.pause_processes("workers", [worker_index])
+        with (
+            tempfile.TemporaryDirectory(dir=directory.parent) as copy_directory,
+            closing(
+                ObjectStore(Path(copy_directory), f"worker {worker_index} of cluster {self.config.cluster_id}")
+            ) as store,
+        ):
+            for path in sorted(directory.glob("*/rows-*")):
+                name = str(path.relative_to(directory))
+                store.write(name, b"")
+                copy_path = Path(shutil.copy(path, Path(copy_directory, name)))
+                data = flip_bit(store.read(name), self.generator)
+                copy_path.unlink()
+                store.write(name, data)
+                copy_path.replace(path)
+                self.recorder.record_event("fault", action="corrupt a stored share", indexes=[worker_index])
+        self.resume_processes()
+
+    def revoke_identity(self, role, name):
+        revocation_id = compute_identity_revocation_id(Identity(role, name))
+        arguments = {"role": role, "name": name, "revocation_id": revocation_id}
+        with self.create_admin_client() as admin:
+            operation = self.recorder.record_operation(
+                "admin",
+                "revoke",
+                None,
+                arguments,
+                lambda: capture_outcome(lambda: admin.add_revocations([revocation_id])),
+            )
+        assert operation.outcome == "ok", operation.error
+
+    def record_stored_jobs(self, worker_index):
+        job_ids = [path.name for path in self.get_data_directory("workers", worker_index).iterdir()]
+        self.recorder.record_event("stored_jobs", index=worker_index, job_ids=job_ids)
 
 
 def is_successful(operation, name):
@@ -245,13 +316,14 @@ def run_scenario(scenario, directory, seed=0):
     cluster_directory, history_path = directory / "cluster", directory / "history.jsonl"
     initialize_cluster(
         cluster_directory,
-        worker_count=GROUP_COUNT * GROUP_SIZE + 1,
+        worker_count=GROUP_COUNT * scenario.group_size + 1,
         privacy_threshold=1,
         fault_threshold=FAULT_THRESHOLD,
         holders=["a", "b", "c"],
-        group_size=GROUP_SIZE,
+        group_size=scenario.group_size,
         metadata="etcd",
         worker_memory_budget_bytes=MEMORY_BUDGET_BYTES,
+        retention_seconds=RETENTION_SECONDS,
     )
     cluster = LocalCluster(cluster_directory)
     with pytest.MonkeyPatch.context() as monkeypatch, closing(Recorder(history_path)) as recorder:
@@ -269,7 +341,7 @@ def run_scenario(scenario, directory, seed=0):
             cluster.stop()
             for index in range(3):  # etcd preallocates 128 MiB per member.
                 shutil.rmtree(cluster_directory / "metadata" / str(index) / "data", ignore_errors=True)
-    return check_history(history_path, scenario.clock_skew_seconds)
+    return check_history(history_path)
 
 
 def _run_workload_with_faults(workload, run, scenario):

@@ -1,8 +1,9 @@
 """The history of a run, as JSON lines.
 
 An operation has an `invoke` event and a `complete` event with the same `id`. Its `outcome` is `ok`, `refused` (no
-effect) or `unknown`. A `rows` event holds the content of an upload. A fault injector may add `fault` events, and
-`window` events that give an interval and the `expected` behavior in it. Times are Unix seconds on a monotonic clock.
+effect) or `unknown`. A `rows` event holds the content of an upload. A fault injector may add `fault` events,
+`revoke` operations, `stored_jobs` events that list the jobs on a worker's disk, and `window` events that give an
+interval and the `expected` behavior in it. Times are Unix seconds on a monotonic clock.
 """
 
 import base64
@@ -19,7 +20,7 @@ import numpy as np
 
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError, RefusedError, UnavailableError
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 
 @dataclass

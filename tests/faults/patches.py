@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import os
+import random
 import sys
 import time
 from pathlib import Path
@@ -10,6 +11,7 @@ from pathlib import Path
 from coded_kmeans.api.frames import ATTEMPT_ID_BYTES
 from coded_kmeans.api.requests import Segment
 from coded_kmeans.api.tasks import ValidateTask
+from coded_kmeans.client.connections.revocations import Revocations
 from coded_kmeans.client.transfer import share_writer
 from coded_kmeans.coding.lagrange import LagrangeCode
 from coded_kmeans.coordinator.handlers import uploads
@@ -17,16 +19,24 @@ from coded_kmeans.coordinator.maintenance import validation
 from coded_kmeans.coordinator.maintenance.jobs import JobMaintenance
 from coded_kmeans.coordinator.service import Coordinator
 from coded_kmeans.coordinator.state import storage_checks
+from coded_kmeans.coordinator.state.clock import ClusterClock
 from coded_kmeans.coordinator.state.staging import Staging
 from coded_kmeans.lloyd import update
+from coded_kmeans.lloyd import validation as row_validation
+from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.mpc.runtime.session import DIGEST_BYTES
 from coded_kmeans.net.mesh import Mesh
 from coded_kmeans.planning import programs
 from coded_kmeans.worker.attempt import WorkerAttempt
 from coded_kmeans.worker.router import FrameRouter
+from coded_kmeans.worker.service import Worker
 from coded_kmeans.worker.shares import ShareStore
+from tests.simulation.bit_flips import create_flipping_methods, get_stage
 
 CLOCK_OFFSET_FILE_NAME = "clock-offset"
+CORRUPTION_FILE_NAME = "corruption"
+PERMANENT_CORRUPTION = "permanent"
+FLIP_PROBABILITY = 0.01
 WRITE_BEHIND_SECONDS = 600
 
 
@@ -40,16 +50,54 @@ def wrap_attribute(set_attribute, owner, name):
     return install_replacement
 
 
+def get_control_path(file_name):
+    """Return the path of a file beside this process's configuration, through which the harness controls a fault."""
+    return Path(sys.argv[1]).with_name(file_name)
+
+
 def skew_clock(set_attribute):
-    """Add the seconds in a file beside the coordinator's configuration to its clock."""
+    """Add the seconds in a control file to the clock of a coordinator or worker."""
 
     def get_skewed_time(path):
         return time.time() + (float(path.read_text()) if path.exists() else 0)
 
-    @wrap_attribute(set_attribute, Coordinator, "__init__")
     def initialize(original, *arguments, **options):
-        path = Path(sys.argv[1]).with_name(CLOCK_OFFSET_FILE_NAME)
-        original(*arguments, **options, get_time=functools.partial(get_skewed_time, path))
+        get_time = functools.partial(get_skewed_time, get_control_path(CLOCK_OFFSET_FILE_NAME))
+        original(*arguments, **options, get_time=get_time)
+
+    for service_type in (Coordinator, Worker):
+        wrap_attribute(set_attribute, service_type, "__init__")(initialize)
+
+
+def corrupt_values(set_attribute):
+    """Flip one bit at the seam that a control file names, and remove that file.
+
+    With PERMANENT_CORRUPTION in the file, flip a bit in every message after the deal.
+    """
+
+    @wrap_attribute(set_attribute, WorkerAttempt, "__init__")
+    def initialize(original, attempt, *arguments, **options):
+        try:
+            attempt.corruption = get_control_path(CORRUPTION_FILE_NAME).read_text()
+        except FileNotFoundError:
+            attempt.corruption = None
+        original(attempt, *arguments, **options)
+
+    def is_flip_due(seam, attempt, _):
+        if attempt.corruption == PERMANENT_CORRUPTION:
+            return seam == "sent" and get_stage(attempt) not in ("prepare", "deal")
+        if attempt.corruption != seam or random.random() > FLIP_PROBABILITY:
+            return False
+        try:
+            get_control_path(CORRUPTION_FILE_NAME).unlink()
+        except FileNotFoundError:  # Another attempt has had the flip.
+            return False
+        finally:
+            attempt.corruption = None
+        return True
+
+    for name, method in create_flipping_methods(is_flip_due, random).items():
+        set_attribute(WorkerAttempt, name, method)
 
 
 def replay_frames(set_attribute):
@@ -91,6 +139,11 @@ def ignore_tags(set_attribute):
         if not isinstance(attempt.plan.task, ValidateTask):
             attempt.session.begin_step = begin_step_without_digest
 
+    skip_checks(set_attribute)
+
+
+def skip_checks(set_attribute):
+    """Bug: inconsistent answers, results and row counts are ignored."""
     wrap_attribute(set_attribute, LagrangeCode, "_build_parity_checks")(lambda original, *each: original(*each) * 0)
     wrap_attribute(set_attribute, programs, "verify_shares")(lambda *_: None)
     wrap_attribute(set_attribute, update, "open_and_compare")(lambda *_: None)
@@ -135,9 +188,41 @@ def commit_before_storage(set_attribute):
         return cache[name] if name in cache else await original(store, name)
 
 
+def ignore_verdicts(set_attribute):
+    """Bug: every upload passes its validation."""
+    set_attribute(row_validation, "require_zero", lambda *_: None)
+
+
+def release_small_clusters(set_attribute):
+    """Bug: no center is withheld."""
+    set_attribute(JobParameters, "get_release_size", lambda *_: 1)
+
+
+def ignore_revocations_in_clients(set_attribute):
+    """Bug: clients keep sending shares to a revoked worker."""
+    set_attribute(Revocations, "add_ids", lambda *_: False)
+
+
+def trust_local_clock(set_attribute):
+    """Bug: one coordinator's clock decides seals and deletions."""
+    set_attribute(ClusterClock, "has_time_passed", lambda clock, timestamp: clock.get_local_time() >= timestamp)
+
+
 PATCHES = {
     patch.__name__: patch
-    for patch in (skew_clock, replay_frames, ignore_tags, acknowledge_before_quorum, commit_before_storage)
+    for patch in (
+        skew_clock,
+        corrupt_values,
+        replay_frames,
+        ignore_tags,
+        skip_checks,
+        acknowledge_before_quorum,
+        commit_before_storage,
+        ignore_verdicts,
+        release_small_clusters,
+        ignore_revocations_in_clients,
+        trust_local_clock,
+    )
 }
 
 

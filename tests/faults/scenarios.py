@@ -6,12 +6,23 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from tests.faults.harness import FAULT_THRESHOLD, GROUP_COUNT, GROUP_SIZE, STAGES, Scenario, is_successful
+from tests.faults.harness import (
+    CHECKED_GROUP_SIZE,
+    FAULT_THRESHOLD,
+    GROUP_COUNT,
+    RETENTION_SECONDS,
+    ROW_COUNT,
+    STAGES,
+    Scenario,
+    is_successful,
+)
+from tests.simulation.bit_flips import SEAMS
 
 ROTATION_SECONDS = (0.2, 1, 5, 30)
 CLOCK_OFFSETS_SECONDS = (-3600, 3600, -3, 3)
 UNACKNOWLEDGED_SECONDS = 6
 LONG_JOB = {"iteration_count": 1000, "cancels_last_job": True, "cutoff_probability": 0}
+CONCURRENT_JOBS = {"concurrent_job_count": 2, "release_sizes": (None, ROW_COUNT, 2 * ROW_COUNT)}
 
 
 def rotate_pauses(run, pause_seconds, is_one_group):
@@ -21,7 +32,8 @@ def rotate_pauses(run, pause_seconds, is_one_group):
     def rotate_until_finished():
         paused = []
         while True:
-            candidates = sorted(set(range(GROUP_SIZE * (1 if is_one_group else GROUP_COUNT))).difference(paused))
+            worker_count = run.config.group_size * (1 if is_one_group else GROUP_COUNT)
+            candidates = sorted(set(range(worker_count)).difference(paused))
             paused = run.generator.sample(candidates, FAULT_THRESHOLD)
             run.resume_processes()
             run.pause_processes("workers", paused)
@@ -227,7 +239,7 @@ def replace_worker_by_spare(run):
     run.wait_for_running_job(lambda: run.wipe_processes("workers", replaced))
     with run.create_admin_client() as admin:
         run.recorder.record_event("fault", action="replace worker", indexes=replaced)
-        assert GROUP_COUNT * GROUP_SIZE in admin.replace_worker(*replaced).groups[0]
+        assert GROUP_COUNT * run.config.group_size in admin.replace_worker(*replaced).groups[0]
     run.restart_processes()
     run.require_progress()
     run.kill_processes(workers=run.choose_workers(group_indexes=[0], excluded=replaced))
@@ -237,9 +249,9 @@ def replace_worker_by_spare(run):
 def skew_coordinator_clock(run):
     for index, offset_seconds in enumerate(CLOCK_OFFSETS_SECONDS):
         run.wait_for_stage("upload")
-        run.set_clock_offset(index % 2, offset_seconds)
+        run.set_clock_offset("coordinators", index % 2, offset_seconds)
         run.require_progress()
-        run.set_clock_offset(index % 2, 0)
+        run.set_clock_offset("coordinators", index % 2, 0)
 
 
 def replay_messages_with_pauses(run):
@@ -249,6 +261,77 @@ def replay_messages_with_pauses(run):
         run.pause_processes("workers", run.choose_workers())
         run.require_progress()
         run.resume_processes()
+
+
+def corrupt_values(run, stopped=()):
+    """One worker per group flips a bit at each seam. Later one worker's stored rows change."""
+    for seam in 2 * SEAMS:
+        run.corrupt_once(run.choose_workers(1, excluded=stopped), seam)
+    (index,) = run.choose_workers(1, [0], excluded=stopped)
+    run.wait_for_running_job(lambda: run.corrupt_stored_shares(index))
+    run.require_progress(commit_count=2)
+
+
+def corrupt_values_with_workers_down(run):
+    run.kill_processes(workers=(killed := run.choose_workers()))
+    corrupt_values(run, killed)
+
+
+def exclude_faulty_worker(run):
+    """With S - 1 others down, the jobs continue without it. Once readmitted, it is part of every quorum."""
+    faulty, killed, later_killed = run.choose_workers(FAULT_THRESHOLD + 1, [0])
+    run.wait_for_running_job(lambda: run.kill_processes(workers=[killed]))
+    with run.corrupt_permanently(faulty):
+        run.require_cluster_status("exclusion", lambda status: faulty in status["excluded_workers"])
+        run.require_progress()
+    run.kill_processes(workers=[later_killed])
+    with run.create_admin_client() as admin:
+        admin.readmit_worker(faulty)
+    run.require_progress(commit_count=2)
+
+
+def revoke_peers(run):
+    """A worker is revoked while another is down, and then a holder. All processes restart before a new job begins."""
+    revoked, killed = run.choose_workers(FAULT_THRESHOLD, [0])
+    run.wait_for_stage("upload")
+    run.kill_processes(workers=[killed])
+    run.revoke_identity("worker", str(revoked))
+    run.wait_for_stage("download")
+    run.revoke_identity("holder", "c")
+    run.require_progress()
+    run.restart_processes()
+    kill_all_processes(run)
+    restarted_at = run.recorder.get_time()
+    run.require_operation("job", lambda each: is_successful(each, "create_job") and each.started_at > restarted_at)
+    run.require_progress()
+    run.record_stored_jobs(revoked)
+
+
+def skew_minority_of_clocks(run):
+    """The clocks of both coordinators and of S workers per group pass the retention period. S others are paused."""
+    workers = run.choose_workers()
+    clocks = [("coordinator", 0), ("coordinator", 1), *(("worker", index) for index in workers)]
+    run.pause_processes("workers", run.choose_workers(excluded=workers))
+    run.require_status("finished job", lambda status: status["state"] == "succeeded")
+    for offset_seconds in (2 * RETENTION_SECONDS, -2 * RETENTION_SECONDS):
+        run.wait_for_stage("upload")
+        for role, index in clocks:
+            run.set_clock_offset(f"{role}s", index, offset_seconds)
+        run.require_cluster_status(
+            "report of exactly the wrong clocks",
+            lambda status, expected=offset_seconds: (
+                {name for name, skew in status["clock_skew_seconds"].items() if abs(skew - expected) < 60}
+                == {f"{role} {index}" for role, index in clocks}
+            ),
+        )
+        run.require_progress()
+
+
+def mix_faults(run):
+    """Each stage gets another kind of fault."""
+    faults = [kill_workers, pause_too_many_workers, fill_disks, kill_all_processes, kill_coordinator, pause_coordinator]
+    faults = iter(run.generator.sample([*faults, lose_etcd_quorum], len(STAGES)))
+    inject_in_each_stage(lambda run: next(faults)(run))(run)
 
 
 SCENARIOS = {
@@ -288,9 +371,18 @@ SCENARIOS = {
             interrupt_withdrawals,
         )
     },
-    "skew_coordinator_clock": Scenario(
-        skew_coordinator_clock, {"cutoff_probability": 0.7}, ("skew_clock",), max(CLOCK_OFFSETS_SECONDS)
-    ),
+    "skew_coordinator_clock": Scenario(skew_coordinator_clock, {"cutoff_probability": 0.7}, ("skew_clock",)),
     "replay_messages": Scenario(lambda run: run.require_progress(), patches=("replay_frames",)),
     "replay_messages_with_pauses": Scenario(replay_messages_with_pauses, patches=("replay_frames",)),
+    **{
+        inject_faults.__name__: Scenario(inject_faults, CONCURRENT_JOBS | options, patches, CHECKED_GROUP_SIZE)
+        for inject_faults, options, patches in (
+            (corrupt_values, {}, ("corrupt_values",)),
+            (corrupt_values_with_workers_down, {}, ("corrupt_values",)),
+            (exclude_faulty_worker, {}, ("corrupt_values",)),
+            (revoke_peers, {}, ()),
+            (skew_minority_of_clocks, {"cutoff_probability": 0.7}, ("skew_clock",)),
+            (mix_faults, {}, ()),
+        )
+    },
 }

@@ -14,6 +14,7 @@ JOB = {
     "upper_bounds": 15,
     "precision_bits": 4,
     "iteration_count": 1,
+    "minimum_release_size": None,
     "cutoff": None,
 }
 ROWS = [[1], [2], [6], [9]]
@@ -23,14 +24,15 @@ LATE_RECEIPT = {"holder": "a", "name": "late", "row_count": 4}
 WITHDRAWN_RECEIPT = {"holder": "a", "name": "first", "row_count": 3}
 
 
-def create_status(state="succeeded", iteration=1, uploads=(RECEIPT,)):
+def create_status(state="succeeded", iteration=1, uploads=(RECEIPT,), is_sealed=True):
     row_count = sum(upload["row_count"] for upload in uploads)
     status = {"state": state, "committed_iteration": iteration, "uploads": uploads, "row_count": row_count}
-    return "get_status", {}, {**status, "reason": None}
+    return "get_status", {}, {**status, "reason": None, "sealed_at": 1 if is_sealed and state != "open" else None}
 
 
-def create_download(centers=(2, 8, 15), labels=(0, 0, 1, 1), name="first"):
+def create_download(centers=(2, 8, 15), labels=(0, 0, 1, 1), name="first", withheld_clusters=()):
     response = {"iteration": 1, "is_final": True, "quantized_centers": [[center] for center in centers]}
+    response |= {"withheld_clusters": withheld_clusters, "nan_counts": [int(center == -1) for center in centers]}
     return "download", {"iteration": 1}, {**response, "labels": {name: encode_array(np.array(labels))}}
 
 
@@ -42,7 +44,17 @@ def create_withdrawal(receipt, is_refused=False):
     return "withdraw_upload", *create_upload(receipt, is_refused)[1:]
 
 
+def create_revocation(role, name):
+    return "revoke", {"role": role, "name": name, "revocation_id": "r"}, {"is_done": True}
+
+
+def create_cluster_status(excluded_workers=(), revocation_ids=("r",)):
+    return "get_cluster_status", {}, {"excluded_workers": excluded_workers, "revocation_ids": revocation_ids}
+
+
 STEPS = {
+    "revocation": create_revocation("holder", "b"),
+    "cluster status": create_cluster_status(),
     "withdrawn upload": create_upload(WITHDRAWN_RECEIPT),
     "status before withdrawal": create_status("open", 0, (WITHDRAWN_RECEIPT,)),
     "withdrawal": create_withdrawal(WITHDRAWN_RECEIPT),
@@ -51,6 +63,7 @@ STEPS = {
     "seal": ("seal_job", {}, None),
     "late upload": create_upload(LATE_RECEIPT, is_refused=True),
     "late withdrawal": create_withdrawal(RECEIPT, is_refused=True),
+    "closed status": create_status("running", 0, is_sealed=False),
     "download": create_download(),
     "status": create_status(),
     "second download": create_download(),
@@ -59,13 +72,13 @@ STEPS = {
 }
 
 
-def check_steps(path, changed_steps, expected_behavior="progress"):
+def check_steps(path, changed_steps, expected_behavior="progress", job=JOB):
     with closing(Recorder(path)) as recorder:
         started_at = recorder.record_event("workload", holders=["a"])
         for name in ("first", "late"):
             recorder.record_event("rows", job_id="j", holder="a", name=name, rows=encode_array(np.array(ROWS)))
         recorder.record_operation(
-            "admin", "create_job", None, JOB, lambda: {"outcome": "ok", "response": {"job_id": "j"}}
+            "admin", "create_job", None, job, lambda: {"outcome": "ok", "response": {"job_id": "j"}}
         )
         for step_name, (name, arguments, response) in (STEPS | changed_steps).items():
             if step_name == "final status":
@@ -111,8 +124,20 @@ def test_correct_history_is_valid(tmp_path):
         ({"download": create_download(labels=(0, 0, 0, 1))}, 3, "labels of"),
         ({"upload": ("upload", {"name": "first", "row_count": 4, "fault": "invalid_shares"}, RECEIPT)}, 3, "invalid"),
         ({"download": create_download(centers=(-1, 8, 15))}, 3, "centers of iteration 1 differ"),
+        ({"download": create_download(withheld_clusters=(0,))}, 3, "withheld_clusters"),
+        ({"open status": create_status("running", 0)}, 1, "closed before its cutoff"),
+        ({"closed status": create_status("running", 0, (WITHDRAWN_RECEIPT, RECEIPT), False)}, 1, "uploads are"),
+        ({"status": create_status("running", 1, is_sealed=False)}, 2, "an unsealed job has committed"),
+        ({"late withdrawal": create_status("running", 0)}, 2, "state running is stale"),
+        ({"revocation": create_revocation("holder", "a")}, 4, "download succeeded for revoked holder a"),
+        ({"cluster status": create_cluster_status(revocation_ids=())}, 4, "revocation of holder b vanished"),
+        ({"cluster status": create_cluster_status(excluded_workers=(3,))}, 5, "healthy workers [3] are excluded"),
         ({"final status": create_status("paused", 0)}, 5, "did not finish"),
-        (dict.fromkeys(["status before withdrawal", "open status"], create_upload(RECEIPT)), 5, "has 0 commits"),
+        (
+            dict.fromkeys(["status before withdrawal", "open status", "closed status"], create_upload(RECEIPT)),
+            5,
+            "has 0 commits",
+        ),
     ],
 )
 def test_corrupted_history_violates_promise(changed_steps, promise, expected_message, tmp_path):
@@ -122,3 +147,10 @@ def test_corrupted_history_violates_promise(changed_steps, promise, expected_mes
 
 def test_outage_without_paused_state_violates_promise_5(tmp_path):
     assert list(check_steps(tmp_path / "history", {}, expected_behavior="paused").violations) == [5]
+
+
+def test_centers_of_fewer_rows_than_the_release_size_must_be_withheld(tmp_path):
+    job, withheld = JOB | {"minimum_release_size": 3}, create_download(centers=(-1, -1, 15), withheld_clusters=(0, 1))
+    downloads = dict.fromkeys(["download", "second download", "final download"], withheld)
+    assert check_steps(tmp_path / "history", downloads, job=job).is_valid
+    assert "reveals one of clusters [0, 1]" in check_steps(tmp_path / "history", {}, job=job).violations[4][0]

@@ -10,3 +10,5 @@ def test_promises_hold_under_faults(name, tmp_path):
     print(report.format_text())
     assert report.is_valid
     assert report.counts["jobs with several batches per group"] > 0
+    if "release_sizes" in SCENARIOS[name].workload_options:
+        assert report.counts["centers withheld"] > 0 and report.counts["centers released"] > 0

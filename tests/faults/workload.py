@@ -1,4 +1,4 @@
-"""Concurrent clients that run one job after another against any cluster and record a history.
+"""Concurrent clients that run jobs against any cluster and record a history.
 
 Usage: python -m tests.faults.workload --profiles DIR --history FILE --seconds N --seed N --rows N
 
@@ -45,6 +45,9 @@ class WorkloadOptions:
     precision_bits: tuple = (4, 10, 16)
     """Each job uses one of these. 4 bits cause many ties."""
     cutoff_probability: float = 0.3
+    release_sizes: tuple = (None,)
+    """Each job uses one of these as its `minimum_release_size`."""
+    concurrent_job_count: int = 1
     cancels_last_job: bool = False
     client_timeout_seconds: float = 20.0
     stall_timeout_seconds: float = 300.0
@@ -89,16 +92,19 @@ class Workload:
             with ThreadPoolExecutor(len(self._profiles)) as executor:
                 readers = [executor.submit(self._read_until_jobs_end, name) for name in self._profiles]
                 try:
-                    for job_index in itertools.takewhile(
-                        lambda _: not self._stop_requested.is_set(), itertools.count()
-                    ):
-                        self._run_job(job_index)
+                    run_concurrently(self._run_jobs, range(self._options.concurrent_job_count))
                 finally:
                     self._jobs_ended.set()
             for reader in readers:
                 reader.result()
             self._recorder.record_event("final_reads")
             run_concurrently(self._read_all_iterations, self._holders)
+
+    def _run_jobs(self, first_job_index):
+        for job_index in itertools.count(first_job_index, self._options.concurrent_job_count):
+            if self._stop_requested.is_set():
+                return
+            self._run_job(job_index)
 
     def _create_generator(self, *keys):
         return random.Random(repr((self._options.seed, *keys)))
@@ -136,6 +142,8 @@ class Workload:
                 "iteration": result.iteration,
                 "is_final": result.is_final,
                 "quantized_centers": result.quantized_centers.tolist(),
+                "withheld_clusters": list(result.withheld_clusters),
+                "nan_counts": np.isnan(result.cluster_centers_).sum(axis=1).tolist(),
                 "labels": {name: encode_array(labels) for name, labels in result.labels_by_upload.items()},
             }
 
@@ -194,6 +202,7 @@ class Workload:
             "upper_bounds": BOUNDS[1],
             "precision_bits": generator.choice(self._options.precision_bits),
             "iteration_count": self._options.iteration_count,
+            "minimum_release_size": self._create_generator(job_index, "release").choice(self._options.release_sizes),
         }
         cutoff_delay_seconds = (
             generator.uniform(2, 6) if generator.random() < self._options.cutoff_probability else None
@@ -321,6 +330,8 @@ class Workload:
         """Download the latest, an earlier or the next iteration of the current job or an earlier one."""
         generator = self._create_generator(client, "read")
         while not self._jobs_ended.wait(generator.uniform(0, 0.2 * len(self._profiles))):
+            if client == ADMIN:
+                self._call_client(client, "get_cluster_status", None, {}, lambda api: api.get_cluster_status())
             if not self._job_ids:
                 continue
             job_id = self._job_ids[-1] if generator.random() < 0.7 else generator.choice(self._job_ids)
@@ -360,10 +371,16 @@ def run_command():
         "--rows", type=int, default=WorkloadOptions.row_count, help="of the largest upload; at least 10"
     )
     parser.add_argument("--iterations", type=int, default=WorkloadOptions.iteration_count)
+    parser.add_argument("--concurrent-jobs", type=int, default=WorkloadOptions.concurrent_job_count)
     parser.add_argument("--stall-timeout", type=float, default=WorkloadOptions.stall_timeout_seconds)
     arguments = parser.parse_args()
     options = WorkloadOptions(
-        arguments.seed, arguments.rows, arguments.iterations, stall_timeout_seconds=arguments.stall_timeout
+        arguments.seed,
+        arguments.rows,
+        arguments.iterations,
+        release_sizes=(None, arguments.rows),
+        concurrent_job_count=arguments.concurrent_jobs,
+        stall_timeout_seconds=arguments.stall_timeout,
     )
     with closing(Recorder(arguments.history)) as recorder:
         workload = Workload(arguments.profiles, recorder, options)

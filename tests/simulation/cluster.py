@@ -3,6 +3,7 @@
 import functools
 import hashlib
 import traceback
+from collections import defaultdict
 
 from coded_kmeans.api.records import decode_record
 from coded_kmeans.coordinator.service import Coordinator
@@ -80,10 +81,14 @@ class SimulatedCluster:
         self.on_transaction = lambda writes: None
         self.metadata_failure_count = 0
         """The number of active faults that make metadata requests fail with an unknown outcome."""
-        self.previous_manifests = []
-        """The job's manifests before each change to them."""
+        self.previous_manifests = defaultdict(list)
+        """By job id, the manifests before each change to them."""
+        self.revoked_workers = set()
+        """The indexes of the workers whose revocation has been acknowledged."""
         self.corrupted_workers = set()
         """The indexes of the workers in whose messages, arrays or stored shares a fault has flipped a bit."""
+        self.miscomputing_workers = set()
+        """Those of them with a flip in an array. It can follow the result check, so only reading back reveals it."""
         self._is_verbose = is_verbose
         self.fabric = Fabric(scheduler, scenario.latency_seconds, scenario.socket_buffer_bytes, self._observe_frame)
         self.database = MemoryDatabase(lambda: scheduler.now, self._observe_transaction)
@@ -146,7 +151,8 @@ class SimulatedCluster:
         self.on_transaction(writes)
         for key in writes:
             if "/manifest/" in key:
-                self.previous_manifests.append(read_manifests(self, key.split("/")[1]))
+                job_id = key.split("/")[1]
+                self.previous_manifests[job_id].append(read_manifests(self, job_id))
                 self.on_phase("acknowledgement")
             elif "/commit/" in key or ("/assign/" in key and "/result/000000/" not in key):
                 self.on_phase("commit")

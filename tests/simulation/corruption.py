@@ -1,11 +1,9 @@
 """Faults that flip bits in the workers' messages, local arrays and stored shares, and that set clocks wrong."""
 
-import contextlib
+import math
 import statistics
 from collections import Counter
 from unittest import mock
-
-import numpy as np
 
 from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.records import JobRecord, decode_record
@@ -13,21 +11,14 @@ from coded_kmeans.coordinator.state.catalog import JOB_PREFIX, VERSION_KEY
 from coded_kmeans.coordinator.state.clock import DELAY_SECONDS
 from coded_kmeans.coordinator.state.suspects import SUSPECT_PREFIX, SuspectRecord, format_suspect_key
 from coded_kmeans.worker.attempt import WorkerAttempt
+from tests.simulation.bit_flips import create_flipping_methods, flip_bit, get_stage
 from tests.simulation.faults import FaultInjector
 
 TRANSIENT_CORRUPTION_KINDS = ("flip_sent_bit", "flip_received_bit", "flip_computed_bit")
 PERMANENT_CORRUPTION_KINDS = ("corrupt_sender", "corrupt_dealer", "corrupt_receiver", "corrupt_arithmetic")
 """One worker stays faulty. The job must finish, and no other worker may be excluded."""
+SHORTAGE_SECONDS = 30.0
 CLOCK_SKEWS_SECONDS = (-400 * 86400, -86400, -60, 60, 86400, 400 * 86400)
-
-
-def list_arrays(value):
-    """Return the arrays of field elements in a kernel's result."""
-    if isinstance(value, np.ndarray):
-        return [value] if value.size and value.flags.writeable and value.dtype in (np.uint8, np.uint64) else []
-    if isinstance(value, list | tuple):
-        return [array for item in value for array in list_arrays(item)]
-    return list_arrays(value.values) if isinstance(getattr(value, "values", None), np.ndarray) else []
 
 
 class CorruptionInjector(FaultInjector):
@@ -53,7 +44,7 @@ class CorruptionInjector(FaultInjector):
         for key, value in writes.items():
             if key.startswith(JOB_PREFIX) and (job := cluster.read_record(key, JobRecord)):
                 if value is None:
-                    is_early = not self._workload.step.startswith("delete")
+                    is_early = not self._workload.is_deleting(job.job_id)
                 else:
                     is_sealed = job.state == "open" and decode_record(value, JobRecord).state != "open"
                     is_early = is_sealed and job.cutoff is not None and true_time < job.cutoff - DELAY_SECONDS
@@ -68,8 +59,8 @@ class CorruptionInjector(FaultInjector):
                 if state == "excluded" and index not in self.faulty_workers:
                     self._scheduler.report_violation(f"healthy worker {index} was excluded")
 
-    def _is_flip_due(self, seam, attempt, peer_index=None):
-        index, stage = attempt.plan.workers[attempt.session.position], (attempt._stage or ("prepare",))[0]
+    def _is_flip_due(self, seam, attempt, peer_index):
+        index, stage = attempt.plan.workers[attempt.session.position], get_stage(attempt)
         if self._pending_flips[seam, index] and self._random.random() < 0.2:
             self._pending_flips[seam, index] -= 1
             self.coverage[f"{seam} bit", f"flip:{attempt.plan.task.__struct_config__.tag}/{stage}"] += 1
@@ -77,40 +68,12 @@ class CorruptionInjector(FaultInjector):
         elif not ((condition := self._conditions.get((seam, index))) and condition(stage, peer_index)):
             return False
         self._cluster.corrupted_workers.add(index)
+        if seam == "computed":
+            self._cluster.miscomputing_workers.add(index)
         return True
 
-    def _flip_bit(self, data):
-        flipped = bytearray(data)
-        flipped[self._random.randrange(len(flipped))] ^= 1 << self._random.randrange(8)
-        return flipped
-
-    @contextlib.contextmanager
     def patch_workers(self):
-        send, receive, compute = WorkerAttempt.send, WorkerAttempt.receive, WorkerAttempt.compute
-
-        def send_with_flips(attempt, tag, messages, stage):
-            workers, sent = attempt.plan.workers, []
-            for position, payload in messages:
-                is_due = len(payload) and self._is_flip_due("sent", attempt, workers[position])
-                sent.append((position, self._flip_bit(payload) if is_due else payload))
-            send(attempt, tag, sent, stage)
-
-        def receive_with_flips(attempt, worker_index, tag, payload):
-            is_due = len(payload) and self._is_flip_due("received", attempt, worker_index)
-            receive(attempt, worker_index, tag, self._flip_bit(payload) if is_due else payload)
-
-        async def compute_with_flips(attempt, kernel, byte_count):
-            result = await compute(attempt, kernel, byte_count)
-            if (arrays := list_arrays(result)) and self._is_flip_due("computed", attempt):
-                array = self._random.choice(arrays)
-                bit = array.dtype.type(1 << self._random.randrange(8 * array.itemsize))
-                array.flat[self._random.randrange(array.size)] ^= bit
-            return result
-
-        with mock.patch.multiple(
-            WorkerAttempt, send=send_with_flips, receive=receive_with_flips, compute=compute_with_flips
-        ):
-            yield
+        return mock.patch.multiple(WorkerAttempt, **create_flipping_methods(self._is_flip_due, self._random))
 
     def _choose_worker_index(self):
         return self._random.choice(self._random.choice(self._cluster.read_groups()))
@@ -129,19 +92,27 @@ class CorruptionInjector(FaultInjector):
         return self._flip_once("computed")
 
     def corrupt_stored_shares(self, index=None):
-        """Change a worker's row shares under valid checksums. Only the positions that may lose data are chosen.
-
-        Each object has a copy on every member. Of Q copies, S down and one wrong, too few may remain for a repair.
-        """
+        """Change a worker's row shares under valid checksums. Only the positions that may lose data are chosen."""
         index = self._random.choice(self._choose_lossy_indexes()) if index is None else index
         objects = self._cluster.disks[index].objects
         self._cluster.corrupted_workers.add(index)
-        members = next(members for members in self._cluster.read_groups() if index in members)
-        for name, data in list(objects.items()):
-            is_complete = all(self._cluster.disks[member].objects.get(name) for member in members)
-            if is_complete and parse_object_name(name)[1] == "rows":
-                objects[name] = bytes(self._flip_bit(data))
+        names = [name for name, data in objects.items() if data and parse_object_name(name)[1] == "rows"]
+        for name in names:
+            objects[name] = bytes(flip_bit(objects[name], self._random))
+        self._scheduler.call_later(SHORTAGE_SECONDS, self._end_outage_if_copies_are_too_few, index, names)
         yield index
+
+    def _end_outage_if_copies_are_too_few(self, corrupted_index, names):
+        """Of Q copies, S down and one wrong can leave fewer than D + 1 + E. The job must then wait for the S workers.
+
+        A copy counts if it was ever written, so one that the system itself discarded is no excuse.
+        """
+        cluster = self._cluster
+        running = {index for index, each in enumerate(cluster.workers) if each.is_up and not each.loop.is_paused}
+        counts = [len(cluster.monitor.list_writers(name) & running - {corrupted_index}) for name in names]
+        if min(counts, default=math.inf) < self._group.decoding_count:
+            self.coverage["too few copies for a repair", "protocol"] += 1
+            self.end_permanent_faults()
 
     def _corrupt_permanently(self, seam, index, condition):
         """At the fault's end the hardware is fixed, and the operator readmits the worker."""

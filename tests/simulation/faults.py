@@ -76,6 +76,7 @@ class FaultInjector:
         self._stop_rotation()
         for fault, steps in self._permanent_faults:
             self._scheduler.call_later(0, self._end_fault, fault, steps)
+        self._permanent_faults.clear()
 
     def observe_phase(self, description):
         phase = description.partition(":")[0]
@@ -271,6 +272,13 @@ class FaultInjector:
         index = self._random.choice(self._choose_lossy_indexes())
         self._workload.request_replacement(index)
         return self._kill_machines([self._cluster.workers[index]] if self._random.random() < 0.7 else [])
+
+    def revoke_worker(self):
+        """The revoked worker keeps running. It is replaced at the fault's end."""
+        index = self._random.choice(self._choose_lossy_indexes())
+        self._workload.request_revocation(index)
+        yield index
+        self._workload.request_replacement(index)
 
     def cut_worker_power(self):
         return self._kill_machines(self._choose_workers(), is_power_loss=True)

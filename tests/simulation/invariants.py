@@ -18,6 +18,8 @@ class StorageMonitor:
         self._shares = defaultdict(dict)
         """The data of each object that each worker has ever stored."""
         self._positions = {}
+        self.workers_by_job = defaultdict(set)
+        """The workers that have ever stored an object of each job."""
 
     def _check(self, condition, message):
         if not condition:
@@ -30,6 +32,7 @@ class StorageMonitor:
 
     def check_write(self, worker_index, name, data):
         self._update_positions()
+        self.workers_by_job[parse_object_name(name)[0]].add(worker_index)
         if "/commit-" in name:
             job_id, iteration = name.split("/commit-")
             job = self._cluster.read_record(JOB_PREFIX + job_id, JobRecord)
@@ -38,13 +41,16 @@ class StorageMonitor:
         if parse_object_name(name)[1] not in SHARE_KINDS:
             return
         for other_index, other_data in self._shares[name].items():
-            is_corrupted = not self._cluster.corrupted_workers.isdisjoint((worker_index, other_index))
+            is_corrupted = not self._cluster.miscomputing_workers.isdisjoint((worker_index, other_index))
             if self._positions[other_index] == self._positions[worker_index] and not is_corrupted:
                 self._check(data == other_data, f"worker {worker_index} stored a different share of {name}")
         self._shares[name][worker_index] = data
 
     def _count_copies(self, name):
         return len({self._positions[worker_index] for worker_index in self._shares[name]})
+
+    def list_writers(self, name):
+        return set(self._shares[name])
 
     def list_quorum_objects(self):
         return {name for name in self._shares if self._count_copies(name) >= self._cluster.config.group.quorum}

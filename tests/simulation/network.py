@@ -4,8 +4,8 @@ import asyncio
 import bisect
 from collections import Counter, deque
 
-from coded_kmeans.errors import UnavailableError
-from coded_kmeans.net.peer_certificates import PeerCertificates
+from coded_kmeans.errors import PermissionDeniedError, UnavailableError
+from coded_kmeans.net.peer_certificates import PeerCertificate, PeerCertificates, compute_identity_revocation_id
 from tests.simulation.scheduler import complete_future
 
 CONNECT_TIMEOUT_SECONDS = 10.0
@@ -16,6 +16,10 @@ RECORDED_FRAME_COUNT = 512
 
 def format_host(identity):
     return f"{identity.role}-{identity.name}"
+
+
+def create_certificate(identity):
+    return PeerCertificate(identity, (compute_identity_revocation_id(identity),) * 2, expires_at=2.0**32)
 
 
 class Fabric:
@@ -100,6 +104,7 @@ class SimulatedConnection:
         self._arrival_time = 0.0
         self._on_frame = self._on_close = None
         self._fabric.connections[self] = None
+        network.peer_certificates.add_connection(self, create_certificate(peer))
 
     def start(self, on_frame, on_close):
         if self.is_closed:
@@ -253,6 +258,9 @@ class SimulatedNetwork:
     async def _open_connection(self, address, expected_peer):
         if self.loop.is_killed or (listener := self.fabric.listeners.get(address)) is None:
             raise UnavailableError(f"cannot connect to {address}: connection refused")
+        for network, peer in ((self, expected_peer), (listener.network, self.identity)):
+            if network.peer_certificates.is_revoked(create_certificate(peer)):
+                raise PermissionDeniedError(f"the certificate of {format_host(peer)} is revoked")
         local, remote = SimulatedConnection(self, expected_peer), SimulatedConnection(listener.network, self.identity)
         local.remote, remote.remote = remote, local
         accepted = self.loop.create_future()

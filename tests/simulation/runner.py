@@ -45,6 +45,8 @@ class _LogMonitor(logging.Handler):
     def __init__(self, cluster, scenario):
         super().__init__()
         self._cluster, self._scenario = cluster, scenario
+        self._has_defects = any(each.defect for job in (scenario, *scenario.other_jobs) for each in job.uploads)
+        self.validation_ids = set()
 
     def emit(self, record):
         loop = asyncio.get_running_loop()
@@ -52,8 +54,8 @@ class _LogMonitor(logging.Handler):
             message = f"{loop.name}: {record.getMessage()}"
             self._cluster.log_event(message)
             is_abandoned_by_pauses = self._scenario.mode == "rotation" and "attempt abandoned" in message
-            expects_failed_checks = self._cluster.corrupted_workers or any(
-                each.defect for each in self._scenario.uploads
+            expects_failed_checks = self._cluster.corrupted_workers or (
+                self._has_defects and not self.validation_ids.isdisjoint(message.split())
             )
             is_expected = expects_failed_checks and ("ProtocolError" in message or "InvalidUploadError" in message)
             if (record.levelno >= logging.ERROR and not is_expected) or is_abandoned_by_pauses:
@@ -64,7 +66,7 @@ class _LogMonitor(logging.Handler):
 def _patch_environment(cluster, scenario, seed):
     """Seed the random bytes, capture the log, shrink the batches and observe the protocol stages."""
     read_random_bytes, enter_stage = Random(f"bytes {seed}").randbytes, WorkerAttempt.enter_stage
-    entered_stages = set()
+    entered_stages, log_monitor = set(), _LogMonitor(cluster, scenario)
 
     def observe_stage(attempt, stage):
         enter_stage(attempt, stage)
@@ -72,6 +74,8 @@ def _patch_environment(cluster, scenario, seed):
         if (plan.attempt_id, stage) not in entered_stages:
             entered_stages.add((plan.attempt_id, stage))
             phase = {RepairTask: "repair", ValidateTask: "validation"}.get(type(plan.task), "protocol")
+            if phase == "validation":
+                log_monitor.validation_ids.add(plan.attempt_id.hex())
             description = f"{phase}:{plan.task.__struct_config__.tag}/{stage}"
             cluster.log_event(f"group {plan.group_index} attempt {plan.attempt_id.hex()[:6]} {description}")
             cluster.on_phase(description)
@@ -84,7 +88,7 @@ def _patch_environment(cluster, scenario, seed):
             "coded_kmeans.coordinator.state.lifecycle.choose_batch_block_limit", lambda *_: scenario.batch_block_limit
         ),
         mock.patch.object(WorkerAttempt, "enter_stage", observe_stage),
-        mock.patch.multiple(logger, handlers=[_LogMonitor(cluster, scenario)], propagate=False),
+        mock.patch.multiple(logger, handlers=[log_monitor], propagate=False),
     ):
         level = logger.level
         logger.setLevel(logging.INFO)
@@ -131,7 +135,7 @@ def run_scenario(scenario, seed, is_verbose=False, prepare_cluster=lambda cluste
         scheduler.run_until(lambda: workload.is_finished or scheduler.now > injector.end_time + timeout_seconds)
         gc.collect()  # Reports the tasks whose exception was never retrieved.
         if not workload.is_finished and not scheduler.violations:
-            scheduler.report_violation(f"timeout in step {workload.step!r}")
+            scheduler.report_violation(f"timeout in step {workload.describe_steps()}")
         digest = cluster.trace_hash.hexdigest()
         for machine in cluster.machines:
             machine.kill()

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field, replace
 from random import Random
 
 import numpy as np
+from msgspec import structs
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.coding.group import GroupParameters
@@ -27,8 +28,12 @@ FIRST_WITHDRAWAL_SEED = 10_000
 """Lower seeds have no withdrawals, so that the regression seeds keep their scenarios."""
 FIRST_INVALID_UPLOAD_SEED = 30_000
 UPLOAD_DEFECTS = ("range", "weight", "inconsistent")
+FIRST_CHECKED_SEED = 50_000
+"""From this seed on, every group has two surplus answers. Most groups of lower seeds have none."""
 FIRST_CORRUPTION_SEED = 100_000
 """From this seed on, the mode is `corruption`."""
+FIRST_MIXED_SEED = 200_000
+"""From this seed on, the mode is `faults`, with two jobs, flipped bits, wrong clocks and a revocation as well."""
 _PHASE_WEIGHTS = (1, 4, 3, 3, 10, 2, 4, 3, 1)
 _GROUP_WEIGHTS = {
     GroupParameters(4, 1, 1): 24,
@@ -86,6 +91,10 @@ class Scenario:
     `corruption`: flipped bits and wrong clocks, in groups with two surplus answers."""
     rotation_seconds: float
     faults: tuple[Fault, ...]
+    minimum_release_size: int | None = None
+    start_seconds: float = 0.0
+    other_jobs: tuple["Scenario", ...] = ()
+    """They run on the same cluster, at the same time. Their own `cluster` and `faults` are not used."""
 
 
 def _draw_fault(random, kind, phase):
@@ -138,9 +147,47 @@ def _draw_corruptions(seed, random):
     return faults
 
 
+def _draw_mixed_scenario(seed):
+    random = Random(f"mixed {seed}")
+    first, second = (
+        replace(job, minimum_release_size=random.choice([None, 1, 4, 8]))
+        for job in (
+            _draw_job(seed, _CHECKED_GROUP_WEIGHTS, "faults"),
+            _draw_job(2**32 + seed, _GROUP_WEIGHTS, "faults"),
+        )
+    )
+    second = replace(
+        second,
+        uploads=tuple(replace(each, holder=f"other-{each.holder}") for each in second.uploads),
+        start_seconds=random.uniform(0, 4),
+        is_deleted_by_retention=False,
+    )
+    faults = (
+        *first.faults,
+        *_draw_corruptions(0, random),
+        _draw_fault(random, "revoke_worker", random.choice(["create", "upload", "protocol"])),
+    )
+    spare_count = sum(fault.kind in ("replace_worker", "revoke_worker") for fault in faults)
+    worker_count = first.cluster.group_count * first.cluster.group_size + spare_count
+    cluster = structs.replace(first.cluster, worker_addresses=_create_addresses("worker", worker_count))
+    return replace(first, cluster=cluster, faults=faults, other_jobs=(second,))
+
+
+def _create_addresses(role, count):
+    return tuple(f"{role}-{index}:1" for index in range(count))
+
+
 def draw_scenario(seed):
+    if seed >= FIRST_MIXED_SEED:
+        return _draw_mixed_scenario(seed)
+    if seed >= FIRST_CORRUPTION_SEED:
+        return _draw_job(seed, _CHECKED_GROUP_WEIGHTS, "corruption")
+    mode = {0: "rotation", 1: "rotation", 2: "outage", 3: "permanent", 4: "permanent"}.get(seed % 10, "faults")
+    return _draw_job(seed, _CHECKED_GROUP_WEIGHTS if seed >= FIRST_CHECKED_SEED else _GROUP_WEIGHTS, mode)
+
+
+def _draw_job(seed, group_weights, mode):
     random, generator = Random(f"scenario {seed}"), np.random.default_rng(seed)
-    group_weights = _CHECKED_GROUP_WEIGHTS if seed >= FIRST_CORRUPTION_SEED else _GROUP_WEIGHTS
     (group,) = random.choices(list(group_weights), list(group_weights.values()))
     group_count = random.choice([1, 1, 1, 2, 2, 3] if group.size == 4 else [1, 1, 1, 1, 2])
     worker_count = group_count * group.size + random.randint(0, 2)
@@ -150,8 +197,8 @@ def draw_scenario(seed):
         fault_threshold=group.fault_threshold,
         group_size=group.size,
         group_count=group_count,
-        worker_addresses=tuple(f"worker-{index}:1" for index in range(worker_count)),
-        coordinator_addresses=tuple(f"coordinator-{index}:1" for index in range(random.choice([2, 2, 3]))),
+        worker_addresses=_create_addresses("worker", worker_count),
+        coordinator_addresses=_create_addresses("coordinator", random.choice([2, 2, 3])),
     )
     feature_count, seal_seconds = random.randint(1, 2), random.uniform(1.0, 4.0)
     uploads = []
@@ -160,12 +207,11 @@ def draw_scenario(seed):
         rows = generator.random((random.randint(1, 3 * group.block_row_count), feature_count))
         uploads.append(Upload(random.choice("abc"), f"upload-{index}", start_seconds, rows))
 
-    mode = {0: "rotation", 1: "rotation", 2: "outage", 3: "permanent", 4: "permanent"}.get(seed % 10, "faults")
     rotation_seconds = ROTATION_PERIODS[(seed // 10 * 2 + seed % 10) % len(ROTATION_PERIODS)]
     latency_seconds = random.choice([0.001, 0.004, 0.01])
     faults = []
-    if seed >= FIRST_CORRUPTION_SEED:
-        mode, faults = "corruption", _draw_corruptions(seed, random)
+    if mode == "corruption":
+        faults = _draw_corruptions(seed, random)
     elif mode == "rotation":  # The job must last for several periods.
         latency_seconds = min(max(latency_seconds, rotation_seconds * random.uniform(0.002, 0.006)), 0.12)
     elif mode == "outage":
@@ -196,7 +242,7 @@ def draw_scenario(seed):
         rotation_seconds=rotation_seconds,
         faults=tuple(faults),
     )
-    if not FIRST_WITHDRAWAL_SEED <= seed < FIRST_CORRUPTION_SEED:
+    if seed < FIRST_WITHDRAWAL_SEED or mode == "corruption":
         return scenario
     scenario = _add_withdrawals(scenario, random, generator)
     return _add_defects(scenario, random) if seed >= FIRST_INVALID_UPLOAD_SEED else scenario

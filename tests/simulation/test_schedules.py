@@ -11,16 +11,20 @@ from unittest import mock
 import pytest
 
 from coded_kmeans.api.frames import ATTEMPT_ID_BYTES
+from coded_kmeans.client.connections.revocations import Revocations
 from coded_kmeans.coordinator.handlers.job_queries import JobQueries
 from coded_kmeans.coordinator.scheduling.attempt_state import AttemptState
 from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
 from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.leases import LeaseKeeper
+from coded_kmeans.lloyd import update
 from coded_kmeans.worker.router import FrameRouter
 from tests.simulation.faults import FAULT_KINDS, PERMANENT_FAULT_KINDS, ROTATION_PERIODS
 from tests.simulation.runner import run_seed
 from tests.simulation.scenario import (
+    FIRST_CHECKED_SEED,
     FIRST_INVALID_UPLOAD_SEED,
+    FIRST_MIXED_SEED,
     FIRST_WITHDRAWAL_SEED,
     PHASE_EVENT_COUNTS,
     UPLOAD_DEFECTS,
@@ -30,10 +34,12 @@ from tests.simulation.scenario import (
 REGRESSION_SEEDS = (644, 1023, 1413)
 """A coordinator is cut off from one group and holds the lease of another."""
 INVALID_UPLOAD_SEEDS = range(FIRST_INVALID_UPLOAD_SEED, FIRST_INVALID_UPLOAD_SEED + 20)
+CHECKED_SEEDS = range(FIRST_CHECKED_SEED, FIRST_CHECKED_SEED + 20)
+MIXED_SEEDS = range(FIRST_MIXED_SEED, FIRST_MIXED_SEED + 16)
 SEEDS = (*REGRESSION_SEEDS, *range(120), *range(FIRST_WITHDRAWAL_SEED, FIRST_WITHDRAWAL_SEED + 30))
 
 
-@pytest.mark.parametrize("seed", [*SEEDS, *INVALID_UPLOAD_SEEDS])
+@pytest.mark.parametrize("seed", [*SEEDS, *INVALID_UPLOAD_SEEDS, *CHECKED_SEEDS, *MIXED_SEEDS])
 def test_schedule_keeps_promises(seed):
     violations = run_seed(seed).violations
     assert not violations, f"{violations[0]}\nreplay: python -m tests.simulation --seeds {seed} --verbose"
@@ -122,6 +128,17 @@ def seal_during_validation(monkeypatch):
     monkeypatch.setattr(lifecycle, "_seal_record", seal_without_stagings)
 
 
+def release_small_clusters(monkeypatch):
+    monkeypatch.setattr(
+        "coded_kmeans.planning.programs.build_release",
+        lambda centers, flags: update.build_release(centers, flags - flags),
+    )
+
+
+def ignore_revocations_in_clients(monkeypatch):
+    monkeypatch.setattr(Revocations, "add_ids", lambda *_: False)
+
+
 def leak_attempts(monkeypatch):
     monkeypatch.setattr(FrameRouter, "end_attempt", lambda *_: None)
 
@@ -139,9 +156,16 @@ def leak_attempts(monkeypatch):
         (ignore_withdrawals, "has a manifest after its withdrawal"),
         (ignore_verdicts, "acknowledged with its defect"),
         (seal_during_validation, "sealed during a validation"),
+        (release_small_clusters, "wrong centers"),
+        (ignore_revocations_in_clients, "revoked workers"),
     ],
 )
 def test_planted_bug_is_detected(monkeypatch, plant_bug, expected_pattern):
     plant_bug(monkeypatch)
-    seeds = {ignore_withdrawals: SEEDS[::-1], ignore_verdicts: INVALID_UPLOAD_SEEDS}.get(plant_bug, SEEDS)
+    seeds = {
+        ignore_withdrawals: SEEDS[::-1],
+        ignore_verdicts: INVALID_UPLOAD_SEEDS,
+        release_small_clusters: MIXED_SEEDS,
+        ignore_revocations_in_clients: MIXED_SEEDS,
+    }.get(plant_bug, SEEDS)
     assert any(re.search(expected_pattern, violation) for seed in seeds for violation in run_seed(seed).violations)

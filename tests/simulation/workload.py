@@ -15,6 +15,8 @@ from coded_kmeans.client.job_file import JobSpec
 from coded_kmeans.coordinator.state.catalog import JOB_PREFIX
 from coded_kmeans.errors import InvalidInputError, NotFoundError, PermissionDeniedError, RefusedError, UnavailableError
 from coded_kmeans.lloyd.reference import Reference
+from coded_kmeans.net.interface import Identity
+from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
 from tests.simulation.cluster import RETENTION_SECONDS
 from tests.simulation.defects import DefectiveNetwork
 from tests.simulation.invariants import list_last_commit_objects, list_leaks, list_storage_differences, read_manifests
@@ -37,9 +39,13 @@ async def wait_until(condition):
 
 
 class Workload:
-    """Its attributes are what the users remember when their processes are killed."""
+    """One job. Its attributes are what the users remember when their processes are killed.
 
-    def __init__(self, cluster, scenario):
+    Each of `scenario.other_jobs` has a workload with its own clients, whose `parent` is this one.
+    """
+
+    def __init__(self, cluster, scenario, parent=None):
+        self._root = parent or self
         self._cluster, self._scenario, self._scheduler = cluster, scenario, cluster.scheduler
         self._random = cluster.scheduler.random
         self.injector = None
@@ -48,6 +54,8 @@ class Workload:
         self.is_finished = False
         self.withdrawal_counts = Counter()
         self._created_at = None
+        self._revoked_workers = set()
+        """Those that were revoked before the job's creation began."""
         self._is_acknowledged = {}
         """The final outcome, by upload name. False for a refused or withdrawn upload."""
         self._withdrawal_states = {}
@@ -61,7 +69,20 @@ class Workload:
         self._timeout_seconds = self._random.choice([5.0, 60.0]) if scenario.mode == "faults" else 60.0
         names = sorted({upload.holder for upload in scenario.uploads})
         self.holders = [cluster.add_machine("holder", name, self._run_holder) for name in names]
-        cluster.add_machine("admin", "admin", self._run_admin)
+        cluster.add_machine("admin", f"admin-{names[0]}" if parent else "admin", self._run_admin)
+        self._others = [Workload(cluster, each, self) for each in scenario.other_jobs]
+
+    def is_deleting(self, job_id):
+        """The root's deletion may be one by retention, which applies to all jobs."""
+        return any(
+            each.step == "delete the job" for each in (self, *self._others) if each is self or each.job_id == job_id
+        )
+
+    def describe_steps(self):
+        return ", ".join(repr(each.step) for each in (self, *self._others) if not each.is_finished)
+
+    def request_revocation(self, worker_index):
+        self._admin_operations.append(functools.partial(self._revoke_worker, worker_index))
 
     def request_replacement(self, worker_index):
         self._admin_operations.append(functools.partial(self._replace_worker, worker_index))
@@ -90,7 +111,8 @@ class Workload:
         """Return the uploads' names. They must equal the manifests at some time after `change_count` changes."""
         uploads = {upload.name: upload for upload in self._scenario.uploads}
         candidates = [
-            [each.name for each in manifests] for manifests in self._cluster.previous_manifests[change_count:]
+            [each.name for each in manifests]
+            for manifests in self._cluster.previous_manifests[self.job_id][change_count:]
         ]
         candidates.append(self._list_manifest_names())
         for names in candidates:
@@ -104,7 +126,7 @@ class Workload:
     async def _get_status(self, client, holder=None):
         """Check that the status includes every acknowledgement and commit that any client saw before the request."""
         acknowledged_names = {name for name, is_acknowledged in self._is_acknowledged.items() if is_acknowledged}
-        earlier_outcomes, change_count = dict(self._is_acknowledged), len(self._cluster.previous_manifests)
+        earlier_outcomes, change_count = dict(self._is_acknowledged), len(self._cluster.previous_manifests[self.job_id])
         committed_iteration = self._committed_iteration
         status = await call_until_answered(client.get_status, self.job_id)
         assert status.committed_iteration >= committed_iteration, f"{status} precedes iteration {committed_iteration}"
@@ -225,8 +247,18 @@ class Workload:
         self._finished_holders.add(name)
 
     async def _replace_worker(self, worker_index, client):
-        with contextlib.suppress(RefusedError):
-            await call_until_answered(client.replace_worker, worker_index)
+        """A revoked worker never returns, so its replacement is repeated until a spare is responsive."""
+        while True:
+            with contextlib.suppress(RefusedError):
+                await call_until_answered(client.replace_worker, worker_index)
+            if worker_index not in self._cluster.revoked_workers.intersection(sum(self._cluster.read_groups(), ())):
+                return
+            await asyncio.sleep(POLL_SECONDS)
+
+    async def _revoke_worker(self, worker_index, client):
+        revocation_id = compute_identity_revocation_id(Identity("worker", str(worker_index)))
+        await call_until_answered(client.add_revocations, [revocation_id])
+        self._cluster.revoked_workers.add(worker_index)
 
     async def _cancel_job(self, client):
         if (job := self._read_job()) and job.state == "running":
@@ -264,7 +296,9 @@ class Workload:
 
     async def _create_job(self, machine, client):
         scenario = self._scenario
+        await wait_until(lambda: self._scheduler.now >= scenario.start_seconds)
         while True:
+            self._revoked_workers = set(self._cluster.revoked_workers)
             cutoff = datetime.fromtimestamp(machine.get_wall_time() + scenario.seal_seconds + 0.2, UTC)
             job = JobSpec.create(
                 initial_centers=scenario.initial_centers,
@@ -272,6 +306,7 @@ class Workload:
                 upper_bounds=1,
                 iteration_count=scenario.iteration_count,
                 precision_bits=scenario.precision_bits,
+                minimum_release_size=scenario.minimum_release_size,
                 cutoff=cutoff if scenario.has_cutoff else None,
             )
             try:
@@ -298,12 +333,13 @@ class Workload:
 
     async def _wait_for_convergence(self):
         """Wait for repair and garbage collection, which have a timeout from the end of the last fault."""
-        start_time = self._scheduler.now
+        start_time, root = self._scheduler.now, self._root
         while True:
-            await wait_until(lambda: self._scheduler.now > self.injector.end_time and self._is_admin_idle)
-            if not (problems := list_storage_differences(self._cluster, self.job_id) + list_leaks(self._cluster)):
+            await wait_until(lambda: self._scheduler.now > root.injector.end_time and root._is_admin_idle)
+            leaks = list_leaks(self._cluster) if self is root else []
+            if not (problems := list_storage_differences(self._cluster, self.job_id) + leaks):
                 return
-            elapsed_seconds = self._scheduler.now - max(start_time, self.injector.end_time)
+            elapsed_seconds = self._scheduler.now - max(start_time, root.injector.end_time)
             assert elapsed_seconds < CONVERGENCE_TIMEOUT_SECONDS, problems
             await asyncio.sleep(POLL_SECONDS)
 
@@ -331,7 +367,11 @@ class Workload:
             self._finished_holders.update(holder.identity.name for holder in self.holders)
             for holder in self.holders:
                 self._scheduler.call_later(0, holder.kill)
-        self.injector.end_permanent_faults()
+        receivers = self._revoked_workers & self._cluster.monitor.workers_by_job[self.job_id]
+        assert not receivers, f"revoked workers {receivers} received objects of a later job"
+        if self is self._root:
+            await wait_until(lambda: all(each.is_finished for each in self._others))
+            self.injector.end_permanent_faults()
         if self._read_job().state == "succeeded":
             self.step = "repair and collect garbage"
             await self._wait_for_convergence()
