@@ -4,7 +4,13 @@ from collections import Counter, defaultdict
 
 from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.records import Commit, JobRecord, Manifest, decode_record, format_commit_name, list_batches
-from coded_kmeans.coordinator.state.catalog import JOB_PREFIX, TOMBSTONE_PREFIX, TaskResult, format_data_prefix
+from coded_kmeans.coordinator.state.catalog import (
+    JOB_PREFIX,
+    TOMBSTONE_PREFIX,
+    BatchCopy,
+    TaskResult,
+    format_data_prefix,
+)
 from coded_kmeans.coordinator.state.staging import Staging
 
 SHARE_KINDS = ("rows", "centers", "release", "labels", "totals")
@@ -69,7 +75,7 @@ class StorageMonitor:
             if not key.startswith("data/") or "/staging/" in key:
                 continue
             job_id = key.split("/")[1]
-            if value is None and ("/validation/" in key or self._lacks_release(key)):
+            if value is None and ("/validation/" in key or "/copy/" in key or self._lacks_release(key)):
                 continue
             if value is None:
                 is_released = TOMBSTONE_PREFIX + job_id in entries or self._is_withdrawal(job_id, key, writes)
@@ -84,6 +90,8 @@ class StorageMonitor:
             elif "/result/" in key:
                 attempt_id = decode_record(value, TaskResult).attempt_id
                 self._check_quorum(key, [name for name in self._shares if name.endswith(attempt_id)])
+            elif "/copy/" in key:
+                self._check_quorum(key, [decode_record(value, BatchCopy).object_name])
             elif "/commit/" in key:
                 commit = decode_record(value, Commit)
                 self._check(len(commit.releases) == len(commit.centers), f"{key} lacks releases")
@@ -138,7 +146,7 @@ def list_last_commit_objects(cluster, job_id, group_index):
     job = cluster.read_record(JOB_PREFIX + job_id, JobRecord)
     commit = cluster.read_records(format_data_prefix(job_id, "commit/"), Commit)[-1]
     batches = list_batches(job, read_manifests(cluster, job_id), cluster.config)
-    labels = [commit.labels[batch.index] for batch in batches if batch.group_index == group_index]
+    labels = [commit.labels[batch.index] for batch in batches if commit.get_label_group(batch) == group_index]
     return [commit.centers[group_index], commit.releases[group_index], *labels]
 
 
@@ -152,7 +160,7 @@ def list_storage_differences(cluster, job_id):
                 record_names = format_commit_name(job_id, 0), format_commit_name(job_id, commit.iteration)
                 expected_names[group_index] |= {name, commit.releases[group_index], *record_names}
             for batch in batches:
-                expected_names[batch.group_index].add(commit.labels[batch.index])
+                expected_names[commit.get_label_group(batch)].add(commit.labels[batch.index])
     differences = [] if job else [f"{each.key} remains" for each in cluster.database.get_range(f"data/{job_id}/")]
     for group_index, members in enumerate(cluster.read_groups()):
         for index in members:
@@ -182,7 +190,9 @@ def list_leaks(cluster):
         context = machine.service._context
         if context.registry.attempt_handlers or context.stalls:
             leaks.append(f"{machine.host} keeps {len(context.registry.attempt_handlers)} attempts and {context.stalls}")
-        if (task_count := len(machine.loop.list_tasks())) > 14 + 3 * config.group_count:
+        if context.view.own_claims:
+            leaks.append(f"{machine.host} keeps the claims {context.view.own_claims}")
+        if (task_count := len(machine.loop.list_tasks())) > 14 + 4 * config.group_count:
             leaks.append(f"{machine.host} has {task_count} tasks")
     connections = cluster.fabric.connections
     leaks += [f"{each.identity} queues {each.queued_bytes} bytes" for each in connections if each.queued_bytes]
