@@ -1,7 +1,7 @@
 """Draws the records of benchmarks/tracing: each attempt's progress, the useful traffic, and whom workers waited for.
 
 Run `python benchmarks/plot_waits.py DIRECTORY OUTPUT.png`, with matplotlib installed. The directory is searched
-recursively for `waits-*.csv` and `waits-*.csv.gz`, which must be from one group whose clocks agree.
+recursively for `waits-*.csv` and `waits-*.gz`, which must be from one group whose clocks agree.
 """
 
 import argparse
