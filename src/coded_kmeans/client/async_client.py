@@ -24,6 +24,7 @@ from coded_kmeans.api.upload_requests import (
     UnfinishedUpload,
     UploadList,
     UploadReceipt,
+    ValidationPending,
     WithdrawUpload,
 )
 from coded_kmeans.api.worker_requests import GetMetrics, WorkerMetrics
@@ -308,7 +309,9 @@ class AsyncClient:
 
     async def _change_job(self, job_id: str, action: Literal["seal", "cancel", "retry", "delete"]) -> None:
         job_id = await self._resolve_job(job_id)
-        await self._coordinators.call(requests.ChangeJob(job_id, action), Done)
+        response_type: Any = Done | ValidationPending
+        while await self._coordinators.call(requests.ChangeJob(job_id, action), response_type) != Done():
+            pass  # The seal depends on a validation. The coordinator delays each such response.
 
     async def _poll_status(self, job_id: str) -> JobStatus | None:
         """Return None during an outage. A cluster that has never responded to this client is an error."""

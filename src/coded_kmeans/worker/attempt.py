@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterable
 from typing import TypeVar
 
 import msgspec
+import xxhash
 
 from coded_kmeans.api.control import Failed, Finished, Plan, Reported, WorkerMessage
 from coded_kmeans.api.frames import format_header
@@ -33,6 +34,9 @@ Result = TypeVar("Result")
 THREAD_THRESHOLD_BYTES = 256 * 1024
 """Smaller kernels run on the event loop, where they cost less than a thread switch."""
 MINIMUM_REPORT_DELAY_SECONDS = 0.01
+LAG_STEP_COUNT = 6
+REPLAY_PRIORITY = 2**30
+"""Frames for a worker that lags by LAG_STEP_COUNT steps follow those of all attempts in which it keeps up."""
 
 logger = logging.getLogger(__name__)
 _priorities = itertools.count(1)
@@ -104,13 +108,29 @@ class WorkerAttempt:
             inbox.close()
 
     def send(self, tag: bytes, messages: Iterable[tuple[int, Payload]], stage: str) -> None:
-        plan, header = self.plan, format_header(self.plan.attempt_id, tag)
-        if self._is_active:
-            workers, incarnations, own_index = plan.workers, plan.incarnations, plan.workers[self.session.position]
-            frames = [(workers[position], payload) for position, payload in messages if incarnations[position]]
-            self._mesh.send_hop(header, frames, header, self._priority)
-            byte_count = sum([len(payload) for worker_index, payload in frames if worker_index != own_index])
-            self._get_stage_metrics(stage).sent_bytes += byte_count
+        if not self._is_active:
+            return
+        plan, header, session = self.plan, format_header(self.plan.attempt_id, tag), self.session
+        frames, byte_count, lagging = [], 0, session.list_lagging_positions(LAG_STEP_COUNT)
+        for position, payload in messages:
+            if plan.incarnations[position]:
+                byte_count += len(payload) * (position != session.position)
+                if position in lagging:
+                    self._mesh.send(
+                        plan.workers[position], header, payload, header, self._get_replay_priority(position)
+                    )
+                else:
+                    frames.append((plan.workers[position], payload))
+        self._mesh.send_hop(header, frames, header, self._priority)
+        self._get_stage_metrics(stage).sent_bytes += byte_count
+
+    def _get_replay_priority(self, position: int) -> int:
+        """Order the attempts differently for each lagging worker, but alike on all senders (journal/catching-up.md).
+
+        A blocked attempt usually needs only a few of the resumed workers. If each begins with another attempt, all
+        attempts go on before any worker has received everything that it missed.
+        """
+        return REPLAY_PRIORITY + xxhash.xxh32_intdigest(self.plan.attempt_id, position) % 2**16
 
     def create_seed(self, receiver: int, tag: bytes) -> bytes:
         return self._keys.create_seed(self.plan, self.session.position, receiver, tag)
@@ -185,11 +205,10 @@ class WorkerAttempt:
             lambda: build_program(session.group, plan.task, format_name), THREAD_THRESHOLD_BYTES
         )
         # Before the deal: its agreement shows that Q workers have deleted the masks, and precedes any opening (leak).
-        if (
-            masks := await self._store.take_masks(plan.task.masks if isinstance(plan.task, AssignTask) else ())
-        ) is None:
-            return self.abandon("it lacks a stored mask")
-        self._masks = masks
+        if isinstance(plan.task, AssignTask) and plan.task.masks:
+            if (masks := await self._store.take_masks(plan.task.masks)) is None:
+                return self.abandon("it lacks a stored mask")
+            self._masks = masks
         outputs = await run_program(program, session, plan.late_positions)
         self._is_finished = True
         session.enter_stage("store")

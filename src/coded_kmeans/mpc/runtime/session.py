@@ -169,6 +169,12 @@ class Session:
         """Return whether that worker is known to have begun a later step."""
         return self._latest_steps[position] > step.prefix[DIGEST_BYTES:]
 
+    def list_lagging_positions(self, step_count: int) -> set[int]:
+        """Return the members of this worker's group from which it has nothing of its last `step_count` steps."""
+        oldest = max(int.from_bytes(self._latest_steps[self.position]) - step_count, 0)
+        limit = oldest.to_bytes(STEP_BYTES) if oldest else b""
+        return {position for position in self.members if self._latest_steps[position] < limit}
+
     def start_background_task(self, task: Coroutine[Any, Any, None]) -> None:
         """Run work that only other workers wait for, until the attempt ends."""
         self._tasks.create_task(task)
