@@ -6,7 +6,7 @@ import msgspec
 
 from coded_kmeans.api.messages import Message
 from coded_kmeans.lloyd.parameters import JobParameters
-from coded_kmeans.mpc.conversion.mask_format import MaskFormat
+from coded_kmeans.mpc.masks.format import MaskFormat
 
 
 class AssignTask(Message, frozen=True, tag="assign"):
@@ -68,6 +68,13 @@ class ValidateTask(Message, frozen=True, tag="validate"):
     outputs: tuple[str, ...]
 
 
+class PrepareTask(Message, frozen=True, tag="prepare"):
+    """Makes `mask_count` masks. The name of each ends with the attempt's id and its index."""
+
+    mask_format: MaskFormat
+    mask_count: int
+
+
 class RepairTask(Message, frozen=True, tag="repair"):
     is_binary: bool
     element_counts: dict[str, int]
@@ -76,4 +83,4 @@ class RepairTask(Message, frozen=True, tag="repair"):
 
 
 JobTask: TypeAlias = AssignTask | UpdateTask | TransferTask | ValidateTask
-Task: TypeAlias = JobTask | RepairTask
+Task: TypeAlias = JobTask | PrepareTask | RepairTask

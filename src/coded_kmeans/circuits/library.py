@@ -9,9 +9,9 @@ from coded_kmeans.coding.conversion_code import ConversionCode
 
 
 @functools.lru_cache(8)
-def build_conversion_circuit(code: ConversionCode, bit_count: int) -> Circuit:
-    """Multiply the coordinates, of `bit_count + g` bits each, by the conversion code and drop the g guard bits."""
-    guard_bits = code.distance.bit_length() - 1
+def build_conversion_circuit(code: ConversionCode, bit_count: int, guard_bits: int | None = None) -> Circuit:
+    """Multiply the coordinates by the conversion code, and drop their `guard_bits`, by default g, lowest bits."""
+    guard_bits = code.distance.bit_length() - 1 if guard_bits is None else guard_bits
     total_bits = bit_count + guard_bits
     builder = CircuitBuilder(code.length * total_bits)
 
@@ -20,6 +20,15 @@ def build_conversion_circuit(code: ConversionCode, bit_count: int) -> Circuit:
 
     sums = code.apply(builder.split_inputs(total_bits), functools.partial(add_words, builder), rotate_word)
     return compile_circuit(builder, [bit for word in sums for bit in word[guard_bits:]])
+
+
+@functools.lru_cache(8)
+def build_unmasking_circuit(bit_count: int, guard_bits: int) -> Circuit:
+    """Subtract the second word of `bit_count + guard_bits` bits from the first, and drop the guard bits."""
+    builder = CircuitBuilder(2 * (bit_count + guard_bits))
+    masked, mask = builder.split_inputs(bit_count + guard_bits)
+    inverted = add_words(builder, list(map(builder.add_not, masked)), mask)
+    return compile_circuit(builder, list(map(builder.add_not, inverted[guard_bits:])))
 
 
 @functools.lru_cache(8)

@@ -9,8 +9,17 @@ from collections.abc import Callable, Iterable, Sequence
 from typing import TypeAlias
 
 from coded_kmeans.api.objects import ObjectKind
-from coded_kmeans.api.tasks import AssignTask, RepairTask, Task, TransferPart, TransferTask, UpdateTask, ValidateTask
-from coded_kmeans.circuits.library import build_conversion_circuit, build_division_circuit
+from coded_kmeans.api.tasks import (
+    AssignTask,
+    PrepareTask,
+    RepairTask,
+    Task,
+    TransferPart,
+    TransferTask,
+    UpdateTask,
+    ValidateTask,
+)
+from coded_kmeans.circuits.library import build_conversion_circuit, build_division_circuit, build_unmasking_circuit
 from coded_kmeans.circuits.tournament import build_argmin_circuit
 from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import GroupParameters
@@ -23,6 +32,9 @@ from coded_kmeans.lloyd.layout import ShareKind, ShareLayout
 from coded_kmeans.lloyd.sums import sum_clusters
 from coded_kmeans.lloyd.update import build_release, update_centers
 from coded_kmeans.lloyd.validation import validate_rows
+from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
+from coded_kmeans.mpc.masks.consumption import convert_with_masks
+from coded_kmeans.mpc.masks.preparation import prepare_masks
 from coded_kmeans.mpc.primitives.opening import sample_check_masks, verify_shares
 from coded_kmeans.mpc.primitives.repair import repair_shares, restrict_shares
 from coded_kmeans.mpc.primitives.reshare import transfer
@@ -46,7 +58,13 @@ def _add_assignment(program: Program, task: AssignTask) -> Outputs:
     layout = ShareLayout(program.group, task.parameters)
     centers = _read_sum(program, layout, "centers", [task.centers])
     rows = program.read_objects(task.segments, *layout.get_format("rows", task.block_count))
-    labels = assign_labels(rows, centers, task.parameters)
+
+    def convert_scores(scores: Sharing, bit_count: int) -> Sharing:
+        if task.mask_format is None:
+            return convert_to_binary(scores, bit_count)
+        return convert_with_masks(scores, bit_count, task.mask_format, task.masks)
+
+    labels = assign_labels(rows, centers, task.parameters, convert_scores)
     outputs: Outputs = {"labels": labels} if task.needs_labels else {}
     if task.needs_totals:
         outputs["totals"] = sum_clusters(rows, labels, task.parameters)
@@ -117,6 +135,7 @@ def clear_caches() -> None:
         build_conversion_circuit,
         build_argmin_circuit,
         build_division_circuit,
+        build_unmasking_circuit,
     ):
         cached.cache_clear()
 
@@ -132,6 +151,9 @@ def build_program(group: GroupParameters, task: Task, format_name: Callable[[Obj
             outputs = _add_update(program, task)
         case TransferTask():
             outputs = _add_transfer(program, task)
+        case PrepareTask():
+            masks = prepare_masks(program, task.mask_format, task.mask_count)
+            program.outputs = {f"{format_name('mask')}-{index}": mask for index, mask in enumerate(masks)}
         case RepairTask():
             program.outputs = _add_repair(program, task)
         case ValidateTask():

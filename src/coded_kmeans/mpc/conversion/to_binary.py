@@ -9,6 +9,8 @@ In binary, a code negates a word by NOT, which is the exact negation of a 61-bit
 partial sum is too high by a public amount, which is subtracted from the value beforehand.
 """
 
+from dataclasses import replace
+
 import numpy as np
 
 from coded_kmeans.circuits.library import build_conversion_circuit
@@ -19,7 +21,8 @@ from coded_kmeans.coding.rotation_code import MAXIMUM_BIT_COUNT, get_rotation_co
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_BITS, PRIME_FIELD, pack_lanes
-from coded_kmeans.mpc.conversion.coordinates import Direction, exchange_coordinates
+from coded_kmeans.mpc.conversion.coordinates import exchange_coordinates
+from coded_kmeans.mpc.conversion.owners import Direction
 from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
 from coded_kmeans.mpc.runtime.program import Sharing, rearrange
 
@@ -43,6 +46,16 @@ def compute_offsets(code: ConversionCode, bit_count: int) -> Array:
     return np.repeat(scale - 1 - code.excesses * (scale // code.distance), LANE_COUNT, axis=1).astype(np.uint64)
 
 
+def create_binary_direction(group: GroupParameters, word_bits: int) -> Direction:
+    """Return the direction in which owners see whole polynomials of the product degree and deal the top `word_bits`."""
+
+    def translate(secrets: Array) -> Array:
+        nibbles = pack_lanes(secrets.reshape(*secrets.shape[:2], -1, LANE_COUNT), PRIME_BITS - word_bits, word_bits)
+        return BINARY_FIELD.apply_linear_map(EMBED, nibbles)
+
+    return Direction(group.product_degree, BINARY_FIELD, word_bits, word_bits, None, translate)
+
+
 def convert_to_binary(values: Sharing, bit_count: int, code: ConversionCode | None = None) -> Sharing:
     """Return degree-D bits[bit, unit], lowest first, of F_p values[unit, lane] of at most the product degree.
 
@@ -61,15 +74,11 @@ def convert_to_binary(values: Sharing, bit_count: int, code: ConversionCode | No
             PRIME_FIELD.multiply(shares, scale).reshape(-1, offsets.shape[1]), offsets[index]
         ).ravel()
 
-    def translate(secrets: Array) -> Array:
-        nibbles = pack_lanes(secrets.reshape(*secrets.shape[:2], -1, LANE_COUNT), PRIME_BITS - word_bits, word_bits)
-        return BINARY_FIELD.apply_linear_map(EMBED, nibbles)
-
     def arrange_bits(sums: Array) -> Array:
         return sums.reshape(len(code.pivots), bit_count, -1).swapaxes(0, 1).reshape(bit_count, -1)[:, : len(values)]
 
     program.stage = "open to binary"
-    direction = Direction(group.product_degree, BINARY_FIELD, word_bits, word_bits, None, translate, scale_row)
+    direction = replace(create_binary_direction(group, word_bits), prepare_row=scale_row)
     coordinates = exchange_coordinates(values, code, direction)
     program.stage = "adders"
     sums = evaluate_circuit(build_conversion_circuit(code, bit_count), coordinates)

@@ -16,7 +16,8 @@ from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import RandomStream
-from coded_kmeans.mpc.conversion.coordinates import Direction, exchange_coordinates
+from coded_kmeans.mpc.conversion.coordinates import exchange_coordinates
+from coded_kmeans.mpc.conversion.owners import Direction
 from coded_kmeans.mpc.primitives.reshare import reshare
 from coded_kmeans.mpc.runtime.program import Sharing, compute
 

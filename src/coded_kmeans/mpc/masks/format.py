@@ -62,7 +62,7 @@ class MaskFormat(msgspec.Struct, frozen=True):
         """Return the typical size of one worker's share. It depends on which dealers gave that worker a seed."""
         part, length = self.get_prime_part(group), self.get_code(group).length
         unseeded_count = -(-length * (group.size - part.count_seeds(group)) // (group.size - group.privacy_threshold))
-        return self.count_binary_bytes(group) + length * (1 + SEED_BYTES) + unseeded_count * part.byte_count
+        return self.count_binary_bytes(group) + length * (WORD_BYTES + SEED_BYTES) + unseeded_count * part.byte_count
 
 
 def choose_mask_format(
