@@ -1,10 +1,10 @@
 """Configuration files. Relative paths in a file are relative to that file's directory."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 from pathlib import Path
-from typing import Any, Literal, TypeVar
+from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
 
@@ -39,6 +39,12 @@ class ClusterConfig(Config, frozen=True, kw_only=True):
     """Memory for the attempts that one worker runs at a time. It sets the batch size of new jobs."""
     worker_operators: tuple[str, ...] = ()
     """The operator of each worker. None may have more than T workers in a group. Empty for a single machine."""
+    mask_storage_bytes: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    """Each worker's disk budget for masks. None: half of its free disk."""
+    compact_masks: bool = False
+    """Stores masks in a third of the space, for 14% more traffic after the cutoff and 7% more before it. Off because
+    the default form is faster wherever it fits. Turn it on if `plan` predicts a shorter job (journal/stored-masks.md).
+    """
 
     @property
     def group(self) -> GroupParameters:
@@ -53,6 +59,12 @@ class ClusterConfig(Config, frozen=True, kw_only=True):
                 f"the job has surplus_count {surplus_count}, but the cluster file allows 0 to {group.surplus_count}"
             )
         return replace(group, surplus_count=surplus_count)
+
+    def create_mask_budget(self, worker_index: int) -> Callable[[int], int]:
+        """Return a worker's budget for masks as a function of its free disk. Workers of one host share the default."""
+        hosts = [address.rpartition(":")[0] for address in self.worker_addresses]
+        divisor, limit = 2 * hosts.count(hosts[worker_index]), self.mask_storage_bytes
+        return lambda free_bytes: free_bytes // divisor if limit is None else min(limit, free_bytes * 9 // 10)
 
     def validate(self) -> None:
         if self.group_count < 1 or self.worker_memory_budget_bytes < 1:

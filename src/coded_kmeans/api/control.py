@@ -98,6 +98,8 @@ class Heartbeat(Message, frozen=True):
     """The worker's clock, in seconds since the Unix epoch."""
     remaining_fractions: dict[bytes, float] = msgspec.field(default_factory=dict)
     """For each attempt, the part of its operations' traffic that the worker has yet to complete."""
+    free_mask_bytes: int = 0
+    """The unused part of the disk budget for masks. Masks count as free in `free_bytes`, since they yield."""
 
 
 class Reported(Message, frozen=True):

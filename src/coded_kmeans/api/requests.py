@@ -66,6 +66,10 @@ class JobStatus(Message, frozen=True, kw_only=True):
     """E of the job's shares."""
     unfinished_uploads: tuple[UnfinishedUpload, ...] = ()
     """The first 1,024 of the caller's, or of all holders' for an administrator."""
+    mask_coverage: float | None = None
+    """The fraction of the passes for which masks are ready. None unless the job is open and has an expected size."""
+    maximum_mask_coverage: float | None = None
+    """What the disk budgets allow. The preparation has ended when `mask_coverage` equals it."""
 
 
 class FindJob(Message, frozen=True):
@@ -159,6 +163,7 @@ class TaskTiming(Message, frozen=True):
     row_count: int
     started_at: float
     finished_at: float
+    used_masks: bool = False
 
 
 class TaskList(Message, frozen=True):

@@ -60,6 +60,7 @@ class JobSpec:
         name: str | None = None,
         required_holders: Sequence[str] = (),
         window_hours: float = DEFAULT_WINDOW_HOURS,
+        expected_row_count: int | None = None,
     ) -> Self:
         """Validate the arguments. Each bound is a number or one number per feature.
 
@@ -75,6 +76,8 @@ class JobSpec:
             )
         if minimum_release_size is not None:
             minimum_release_size = _convert_integer("minimum_release_size", minimum_release_size)
+        if expected_row_count is not None:
+            expected_row_count = _convert_integer("expected_row_count", expected_row_count)
         parameters = JobParameters(
             cluster_count=len(centers) if cluster_count is None else _convert_integer("cluster_count", cluster_count),
             iteration_count=_convert_integer("iteration_count", iteration_count),
@@ -86,6 +89,7 @@ class JobSpec:
             clip=_convert_value("clip", clip, bool, "a boolean"),
             maximum_clipped_fraction=_convert_number("maximum_clipped_fraction", maximum_clipped_fraction),
             minimum_release_size=minimum_release_size,
+            expected_row_count=expected_row_count,
         )
         check_parameters(parameters)
         if len(centers) != parameters.cluster_count:
@@ -133,6 +137,7 @@ class JobFile(msgspec.Struct, forbid_unknown_fields=True):
     name: str | None = None
     required_holders: tuple[str, ...] = ()
     window_hours: float = DEFAULT_WINDOW_HOURS
+    expected_row_count: int | None = None
 
 
 class _ResultSummary(msgspec.Struct):

@@ -14,6 +14,7 @@ MAX_FEATURE_COUNT = 4096
 MAX_CENTER_VALUE_COUNT = 65536
 MAX_ITERATION_COUNT = 1000
 MAX_MINIMUM_CLUSTER_SIZE = 2**31 - 1
+MAX_EXPECTED_ROW_COUNT = 10**12
 MAX_FEATURE_NAME_BYTES = 2**17
 MAX_BOUND_MAGNITUDE = 1e300
 """Keeps feature ranges and dequantized centers finite in float64."""
@@ -27,6 +28,7 @@ def check_parameters(parameters: JobParameters) -> None:
         ("iteration_count", parameters.iteration_count, MAX_ITERATION_COUNT),
         ("minimum_cluster_size", parameters.minimum_cluster_size, MAX_MINIMUM_CLUSTER_SIZE),
         ("minimum_release_size", parameters.minimum_release_size, MAX_MINIMUM_CLUSTER_SIZE),
+        ("expected_row_count", parameters.expected_row_count, MAX_EXPECTED_ROW_COUNT),
     ):
         if value is not None and not 1 <= value <= maximum:
             raise InvalidInputError(f"{name} must be between 1 and {maximum}, got {value}")

@@ -22,6 +22,8 @@ class JobParameters(msgspec.Struct, frozen=True, kw_only=True):
     """A center that was computed from fewer rows is withheld from the holders. None selects `get_release_size`."""
     maximum_clipped_fraction: float = DEFAULT_MAXIMUM_CLIPPED_FRACTION
     """With `clip`, an upload is refused if a larger fraction of the values of any one feature is clipped."""
+    expected_row_count: int | None = None
+    """Of all holders together. With it, the workers prepare masks while the job is open. It never affects a result."""
 
     @property
     def feature_count(self) -> int:

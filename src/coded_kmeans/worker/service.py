@@ -28,6 +28,7 @@ from coded_kmeans.api.control import (
     StoreRecord,
     WorkerMessage,
 )
+from coded_kmeans.api.objects import is_mask_name
 from coded_kmeans.api.records import is_record_name, list_revocation_ids
 from coded_kmeans.api.worker_requests import StageMetrics, WorkerRequest
 from coded_kmeans.errors import CodedKMeansError, UnavailableError
@@ -78,7 +79,7 @@ class Worker:
         self._cluster, self._index, self._network, self._get_time = cluster, index, network, get_time
         self._links: list[_CoordinatorLink] = []
         self._stages: defaultdict[str, StageMetrics] = defaultdict(StageMetrics)
-        self._store = ShareStore(objects, self._broadcast_change)
+        self._store = ShareStore(objects, self._broadcast_change, cluster.create_mask_budget(index))
         network.peer_certificates.add_revocations(list_revocation_ids(self._store.names))
         self._link_errors: dict[int, str] = {}
         self._router = FrameRouter(
@@ -114,6 +115,7 @@ class Worker:
         yield Sample("active_attempts", len(self._router.attempts))
         yield Sample("stored_objects", len(self._store.names))
         yield Sample("free_disk_bytes", self._store.free_bytes)
+        yield Sample("stored_mask_bytes", self._store.mask_bytes)
         for name, stage in self._stages.items():
             yield Sample("stage_seconds_total", stage.seconds, {"stage": name})
             yield Sample("stage_sent_bytes_total", stage.sent_bytes, {"stage": name})
@@ -135,12 +137,15 @@ class Worker:
     def _broadcast_change(self, change: InventoryChange) -> None:
         for link in self._links:
             link.send(change)
+        if any(map(is_mask_name, change.added)):  # The next preparation must fit the remaining budget.
+            self._broadcast_heartbeat()
 
     def _send_heartbeat(self, link: _CoordinatorLink) -> None:
         peers = encode_mask(build_mask(self._mesh.get_connected_peers()))
         progress = {attempt.plan.attempt_id: attempt.measure_progress() for attempt in self._get_attempts(link)}
         fractions = {each.plan.attempt_id: each.session.remaining_fraction for each in self._get_attempts(link)}
-        link.send(Heartbeat(link.incarnation, self._store.free_bytes, peers, progress, self._get_time(), fractions))
+        store, now = self._store, self._get_time()
+        link.send(Heartbeat(link.incarnation, store.free_bytes, peers, progress, now, fractions, store.free_mask_bytes))
 
     def _broadcast_heartbeat(self) -> None:
         for link in self._links:

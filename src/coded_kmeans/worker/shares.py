@@ -51,8 +51,12 @@ class ShareStore:
         self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
 
     @property
+    def mask_bytes(self) -> int:
+        return sum(self._mask_sizes.values())
+
+    @property
     def free_mask_bytes(self) -> int:
-        return max(self._get_mask_budget(self.free_bytes) - sum(self._mask_sizes.values()), 0)
+        return max(self._get_mask_budget(self.free_bytes) - self.mask_bytes, 0)
 
     def _get_lock(self, name: str) -> asyncio.Lock:
         """Threads return in any order, so `names` follows the disk only if one operation per name runs at a time."""
@@ -156,7 +160,7 @@ class ShareStore:
                 names = await asyncio.to_thread(self._objects.list_names)
                 if old_masks := [name for name in names if is_mask_name(name) and name not in self._mask_sizes]:
                     await asyncio.to_thread(self._objects.delete, old_masks)
-                self.free_bytes = await asyncio.to_thread(self._objects.get_free_bytes) + sum(self._mask_sizes.values())
+                self.free_bytes = await asyncio.to_thread(self._objects.get_free_bytes) + self.mask_bytes
                 for name in sorted(self.names.difference(names)):
                     await self.read(name)
                 unverified = unverified or sorted(self.names.difference(self._mask_sizes))

@@ -23,6 +23,7 @@ from coded_kmeans.api.requests import (
 from coded_kmeans.api.upload_requests import UploadReceipt
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.handlers.upload_status import describe_job_condition, list_unfinished_uploads
+from coded_kmeans.coordinator.masks.inventory import measure_coverage
 from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.catalog import TaskResult, format_data_prefix
 from coded_kmeans.coordinator.state.progress import JobProgress
@@ -99,6 +100,7 @@ class JobQueries:
             pause_reason or _describe_failure(job, receipts),
             describe_job_condition(self._context, progress, peer),
         )
+        mask_coverage, maximum_mask_coverage = measure_coverage(self._context, progress)
         return JobStatus(
             job_id=job.job_id,
             state="paused" if pause_reason else state,
@@ -119,6 +121,8 @@ class JobQueries:
             column_digest=find_column_digest(progress.manifests),
             surplus_count=job.surplus_count,
             unfinished_uploads=list_unfinished_uploads(progress, peer)[:MAXIMUM_UNFINISHED_UPLOAD_COUNT],
+            mask_coverage=mask_coverage,
+            maximum_mask_coverage=maximum_mask_coverage,
         )
 
     def _locate_result(self, holder: str, progress: JobProgress, iteration: int | None) -> ResultLocation:
@@ -153,7 +157,13 @@ class JobQueries:
         results = await self._context.catalog.read_records(format_data_prefix(job_id, "result/"), TaskResult)
         timings = [
             TaskTiming(
-                each.key.pass_index, each.key.kind, each.group_index, each.row_count, each.started_at, each.finished_at
+                each.key.pass_index,
+                each.key.kind,
+                each.group_index,
+                each.row_count,
+                each.started_at,
+                each.finished_at,
+                each.used_masks,
             )
             for each in results
         ]

@@ -4,8 +4,9 @@ import asyncio
 import logging
 
 from coded_kmeans.api.requests import TaskKind
-from coded_kmeans.api.tasks import TransferTask
+from coded_kmeans.api.tasks import AssignTask, JobTask, TransferTask
 from coded_kmeans.coordinator.context import Context, Stall
+from coded_kmeans.coordinator.masks.pool import MaskPool
 from coded_kmeans.coordinator.scheduling.admission import MAXIMUM_BATCH_COUNT, BatchLoad, admits_batch
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure, Success
@@ -40,6 +41,7 @@ class GroupDriver:
         self._loop = asyncio.get_running_loop()
         self._faults = FaultHandler(context, group_index, fence)
         self._repairer = GroupRepairer(context, group_index, self._fence_revision, self._faults)
+        self._masks = MaskPool(context, group_index, self._fence_revision, lambda: bool(self._running))
         self._tasks = asyncio.TaskGroup()
         self._running: dict[TaskKey, asyncio.Task[None]] = {}
         self._attempts: dict[TaskKey, Attempt] = {}
@@ -53,6 +55,7 @@ class GroupDriver:
         async with self._tasks:
             self._tasks.create_task(self._repairer.repair_needed_forever())
             self._tasks.create_task(self._repairer.repair_background_forever())
+            self._tasks.create_task(self._masks.maintain_forever())
             await repeat_forever(self._schedule_tasks, self._context.view.changed, period_seconds=0.25)
 
     async def _schedule_tasks(self) -> None:
@@ -171,12 +174,21 @@ class GroupDriver:
                 slacks = self._get_slacks(ready)
                 chosen = policy.choose_omitted(slacks)
                 omitted = chosen | self._list_omitted_without_inputs(policy, slacks[0])
-                attempt = self._create_attempt(ready, policy, omitted)
+                task = ready.task
+                if isinstance(task, AssignTask) and not policy.failure_count:  # A retry takes the direct conversion.
+                    task, omitted = self._masks.add_masks(key.job_id, task, slacks[0].workers)
+                attempt = self._create_attempt(ready, task, policy, omitted)
                 if isinstance(outcome := await self._run_attempt(ready, attempt, policy), Success):
                     self._faults.record_success(policy, chosen)
                     timing = ready.row_count, started_at, context.clock.get_local_time()
                     await self._record_result(
-                        TaskResult(key, attempt.plan.attempt_id.hex(), self._group_index, *timing)
+                        TaskResult(
+                            key,
+                            attempt.plan.attempt_id.hex(),
+                            self._group_index,
+                            *timing,
+                            used_masks=task is not ready.task,
+                        )
                     )
                     return
                 logger.warning("%s: attempt abandoned: %s", key, outcome.reason)
@@ -190,7 +202,8 @@ class GroupDriver:
                         return
                     case Restore(worker_index) if worker_index in policy.restored_workers:
                         await self._wait_for_restoration(ready, worker_index)
-                self._record_stall(key, outcome, policy)
+                if task is ready.task:
+                    self._record_stall(key, outcome, policy)
                 await asyncio.sleep(policy.delay_seconds)
         except UnavailableError as error:
             logger.warning("%s: %s", key, error)
@@ -205,12 +218,12 @@ class GroupDriver:
             return set()
         return set(self._context.get_members(self._group_index)) - {*slack.workers, policy.tested_worker}
 
-    def _create_attempt(self, ready: ReadyTask, policy: RetryPolicy, omitted: set[int]) -> Attempt:
+    def _create_attempt(self, ready: ReadyTask, task: JobTask, policy: RetryPolicy, omitted: set[int]) -> Attempt:
         context, key = self._context, ready.key
         return Attempt(
             context.registry,
             ready.group,
-            task=ready.task,
+            task=task,
             group_index=self._group_index,
             fence=self._fence_revision,
             workers=sum(map(context.get_members, self._list_groups(ready)), ()),

@@ -58,11 +58,18 @@ class MaskFormat(msgspec.Struct, frozen=True):
             return self.count_stripe_words(group)[1] * WORD_BYTES * group.stripe_count
         return self.stored_bit_count * self.count_units(group)
 
+    def _count_bytes(self, group: GroupParameters, unseeded_count: float) -> int:
+        length, share_bytes = self.get_code(group).length, self.get_prime_part(group).byte_count
+        coordinate_bytes = length * (WORD_BYTES + SEED_BYTES) + round(min(unseeded_count, length) * share_bytes)
+        return coordinate_bytes + self.count_binary_bytes(group)
+
     def estimate_bytes(self, group: GroupParameters) -> int:
-        """Return the typical size of one worker's share. It depends on which dealers gave that worker a seed."""
-        part, length = self.get_prime_part(group), self.get_code(group).length
-        unseeded_count = -(-length * (group.size - part.count_seeds(group)) // (group.size - group.privacy_threshold))
-        return self.count_binary_bytes(group) + length * (WORD_BYTES + SEED_BYTES) + unseeded_count * part.byte_count
+        """Return the mean size of a worker's share. It depends on which dealers gave that worker a seed."""
+        return self._count_bytes(group, self.get_code(group).length * (1 - (group.product_degree + 1) / group.size))
+
+    def count_maximum_bytes(self, group: GroupParameters) -> int:
+        """Return the largest size of a share. The T late dealers of a plan may all send explicit shares to it."""
+        return self._count_bytes(group, group.size - group.product_degree - 1 + group.privacy_threshold)
 
 
 def choose_mask_format(

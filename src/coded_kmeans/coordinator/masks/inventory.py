@@ -1,0 +1,73 @@
+"""Which masks a group can use, and how many more an open job needs."""
+
+from typing import NamedTuple
+
+from coded_kmeans.api.objects import format_object_name
+from coded_kmeans.api.records import list_group_segments
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.state.progress import JobProgress
+from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.planning.masks import MaskPlan, plan_masks
+
+
+class MaskSupply(NamedTuple):
+    """One job's masks in one group."""
+
+    usable_names: set[str]
+    needed_count: int
+    free_count: int
+    """The further masks that fit the workers' disk budget."""
+
+    @property
+    def reachable_count(self) -> int:
+        return min(len(self.usable_names) + self.free_count, self.needed_count)
+
+
+def count_tolerated_workers(group: GroupParameters) -> int:
+    """Return how many running workers may lack a usable mask. They cannot stand in for workers that pause."""
+    return group.fault_threshold // 3
+
+
+def has_enough_holders(group: GroupParameters, holders: int, workers: int) -> bool:
+    """Return whether nearly all of `workers`, and a quorum, are `holders`. Both are bitmasks of worker indexes."""
+    return (holders & workers).bit_count() >= max(group.quorum, workers.bit_count() - count_tolerated_workers(group))
+
+
+def get_mask_plan(context: Context, progress: JobProgress) -> MaskPlan | None:
+    return plan_masks(context.cluster, progress.layout, progress.job.batch_block_limit)
+
+
+def find_usable_masks(context: Context, job_id: str, group_index: int) -> set[str]:
+    workers, prefix = build_mask(context.list_usable_workers(group_index)), format_object_name(job_id, "mask", "")
+    group, locations = context.cluster.group, context.registry.location_masks.items()
+    return {
+        name for name, holders in locations if name.startswith(prefix) and has_enough_holders(group, holders, workers)
+    }
+
+
+def measure_supply(context: Context, progress: JobProgress, plan: MaskPlan, group_index: int) -> MaskSupply:
+    """The job needs masks for its `expected_row_count`, or for its rows if it has more."""
+    job, layout, links = progress.job, progress.layout, context.registry.links
+    missing_row_count = max((job.parameters.expected_row_count or 0) - job.row_count, 0)
+    needed_count = plan.count_job_masks(
+        [layout.count_blocks(each.row_count) for each in list_group_segments(progress.manifests, group_index)],
+        layout.count_blocks(-(-missing_row_count // context.cluster.group_count)),
+        layout.count_blocks(job.segment_row_count),
+    )
+    free_sizes = sorted(links[index].heartbeat.free_mask_bytes for index in context.list_usable_workers(group_index))
+    free_bytes = min(free_sizes[count_tolerated_workers(layout.group) :], default=0)
+    free_count = free_bytes // plan.mask_format.count_maximum_bytes(layout.group)
+    return MaskSupply(find_usable_masks(context, job.job_id, group_index), needed_count, free_count)
+
+
+def measure_coverage(context: Context, progress: JobProgress) -> tuple[float | None, float | None]:
+    """Return `JobStatus.mask_coverage` and `JobStatus.maximum_mask_coverage`."""
+    if progress.job.state != "open" or progress.job.parameters.expected_row_count is None:
+        return None, None
+    if (plan := get_mask_plan(context, progress)) is None:
+        return 0.0, 0.0
+    supplies = [measure_supply(context, progress, plan, index) for index in range(context.cluster.group_count)]
+    needed_count = sum(supply.needed_count for supply in supplies)
+    usable_count = sum(min(len(supply.usable_names), supply.needed_count) for supply in supplies)
+    return usable_count / needed_count, sum(supply.reachable_count for supply in supplies) / needed_count

@@ -1,0 +1,208 @@
+"""Prepares one group's masks while it has nothing else to do, hands them to batches, and deletes the useless ones."""
+
+import asyncio
+import logging
+from collections import deque
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from coded_kmeans.api.control import DeleteObjects
+from coded_kmeans.api.objects import format_object_name, is_mask_name, parse_object_name
+from coded_kmeans.api.tasks import AssignTask, PrepareTask
+from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.maintenance.jobs import MAXIMUM_DELETIONS
+from coded_kmeans.coordinator.masks.inventory import (
+    find_usable_masks,
+    get_mask_plan,
+    has_enough_holders,
+    measure_supply,
+)
+from coded_kmeans.coordinator.scheduling.admission import admits_batch
+from coded_kmeans.coordinator.scheduling.attempt import Attempt
+from coded_kmeans.coordinator.scheduling.attempt_state import Failure
+from coded_kmeans.coordinator.state.progress import JobProgress
+from coded_kmeans.coordinator.waiting import POLL_SECONDS
+from coded_kmeans.mpc.runtime.messages import build_mask
+
+PERIOD_SECONDS = 0.25
+COLLECTION_SECONDS = 2.0
+MAXIMUM_ATTEMPT_COUNT = 4
+"""Includes those that wait for paused workers. All their messages fit the backlog limit of a worker that resumes."""
+CATCH_UP_SECONDS = 60.0
+"""How long a finished attempt waits for a member that is silent or makes no progress. Masks are never repaired."""
+UPLOAD_IDLE_SECONDS = 1.0
+DISCARD_SECONDS = 20.0
+"""A mask of an open job is deleted once it has been unusable for this long, while the group had a quorum."""
+MAXIMUM_DELAY_SECONDS = 60.0
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(eq=False)
+class _Preparation:
+    attempt: Attempt
+    names: list[str]
+    has_succeeded: bool = False
+
+
+class MaskPool:
+    def __init__(self, context: Context, group_index: int, fence: int, has_tasks: Callable[[], bool]) -> None:
+        self._context, self._group_index, self._fence, self._has_tasks = context, group_index, fence, has_tasks
+        self._loop = asyncio.get_running_loop()
+        self._preparations: dict[_Preparation, asyncio.Task[None]] = {}
+        self._attempt_ids: deque[bytes] = deque(maxlen=8 * MAXIMUM_ATTEMPT_COUNT)
+        self._spent_names: set[str] = set()
+        """Given to a batch, or made by a failed attempt."""
+        self._unusable_since: dict[str, float] = {}
+        self._staged_count = 0
+        self._next_start_time = self._next_collection_time = self._delay_seconds = 0.0
+
+    def add_masks(self, job_id: str, task: AssignTask, workers: Sequence[int]) -> tuple[AssignTask, set[int]]:
+        """Return `task` with masks that nearly all `workers` hold, and the members that lack one. Never wait."""
+        context, progress = self._context, self._context.view.jobs.get(job_id)
+        if not progress or not (plan := get_mask_plan(context, progress)):
+            return task, set()
+        pending = {name: each.has_succeeded for each in self._preparations for name in each.names}
+        candidates = find_usable_masks(context, job_id, self._group_index) - self._spent_names
+        names, holders, worker_bits = [], -1, build_mask(workers)
+        for name in sorted(candidates, key=lambda name: (name in pending, name)):
+            common_holders = holders & context.registry.location_masks[name]
+            if pending.get(name, True) and has_enough_holders(plan.layout.group, common_holders, worker_bits):
+                names.append(name)
+                holders = common_holders
+                if len(names) == plan.count_batch_masks(task.block_count):
+                    self._spent_names.update(names)
+                    others = {index for index in context.get_members(self._group_index) if not holders >> index & 1}
+                    return replace(task, masks=tuple(names), mask_format=plan.mask_format), others
+        return task, set()
+
+    async def maintain_forever(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                await asyncio.sleep(PERIOD_SECONDS)
+                self._cancel_preparations()
+                if self._loop.time() >= self._next_collection_time:
+                    self._next_collection_time = self._loop.time() + COLLECTION_SECONDS
+                    self._delete_useless_masks()
+                for progress in self._list_open_jobs() if self._can_start() else ():
+                    if preparation := self._create_preparation(progress):
+                        self._preparations[preparation] = tasks.create_task(self._run_preparation(preparation))
+                        break
+
+    def _list_open_jobs(self) -> list[JobProgress]:
+        """Return the jobs to prepare masks for: none while any job runs."""
+        jobs = self._context.view.jobs.values()
+        if any(each.job.state == "running" for each in jobs):
+            return []
+        return [each for each in jobs if each.job.accepts_uploads and each.job.parameters.expected_row_count]
+
+    def _cancel_preparations(self) -> None:
+        job_ids = {progress.job.job_id for progress in self._list_open_jobs()}
+        for preparation, task in list(self._preparations.items()):
+            if task.done():
+                del self._preparations[preparation]
+            elif preparation.attempt.plan.job_id not in job_ids and not preparation.has_succeeded:
+                task.cancel()
+
+    def _can_start(self) -> bool:
+        """Yield to uploads, and to every other attempt of the group: validations, transfers and repairs."""
+        context, now = self._context, self._loop.time()
+        if not self._list_open_jobs():
+            return False
+        staged_count = sum("/upload-" in name for name in context.registry.location_masks)
+        if staged_count > self._staged_count:
+            self._next_start_time = max(self._next_start_time, now + UPLOAD_IDLE_SECONDS)
+        self._staged_count = staged_count
+        links = [context.registry.links[index] for index in context.list_usable_workers(self._group_index)]
+        return (
+            now >= self._next_start_time
+            and context.has_quorum(self._group_index)
+            and not self._has_tasks()
+            and not {each for link in links for each in link.heartbeat.progress}.difference(self._attempt_ids)
+            and len(self._preparations) < MAXIMUM_ATTEMPT_COUNT
+            and admits_batch([each.attempt.get_load() for each in self._preparations if not each.has_succeeded])
+        )
+
+    def _create_preparation(self, progress: JobProgress) -> _Preparation | None:
+        context, job_id = self._context, progress.job.job_id
+        if (plan := get_mask_plan(context, progress)) is None:
+            return None
+        supply = measure_supply(context, progress, plan, self._group_index)
+        pending = {name for each in self._preparations for name in each.names}
+        missing_count = supply.needed_count - len(supply.usable_names | {name for name in pending if job_id in name})
+        if (count := min(missing_count, supply.free_count - len(pending), plan.count_attempt_masks())) <= 0:
+            return None
+        attempt = Attempt(
+            context.registry,
+            plan.layout.group,
+            task=PrepareTask(plan.mask_format, count),
+            group_index=self._group_index,
+            fence=self._fence,
+            workers=context.get_members(self._group_index),
+            job_id=job_id,
+            omitted_workers=context.suspects.excluded_workers,
+            timeout_factor=1 + min(self._delay_seconds, 7),
+            follows_failure=self._delay_seconds > 0,
+        )
+        self._attempt_ids.append(attempt.plan.attempt_id)
+        prefix = format_object_name(job_id, "mask", attempt.plan.attempt_id.hex())
+        return _Preparation(attempt, [f"{prefix}-{index}" for index in range(count)])
+
+    async def _run_preparation(self, preparation: _Preparation) -> None:
+        attempt, context = preparation.attempt, self._context
+        try:
+            if isinstance(outcome := await attempt.run(), Failure):
+                logger.warning("job %s: preparation of masks abandoned: %s", attempt.plan.job_id, outcome.reason)
+            else:
+                preparation.has_succeeded = True
+                await self._wait_for_members(attempt)
+        finally:
+            attempt.end()
+            if not preparation.has_succeeded:
+                self._spent_names.update(preparation.names)
+        holders = build_mask(attempt.list_workers(attempt.state.finished))
+        workers = build_mask(context.list_usable_workers(self._group_index))
+        is_usable = preparation.has_succeeded and has_enough_holders(context.cluster.group, holders, workers)
+        self._delay_seconds = 0.0 if is_usable else min(2 * self._delay_seconds + 1, MAXIMUM_DELAY_SECONDS)
+        self._next_start_time = max(self._next_start_time, self._loop.time() + self._delay_seconds)
+
+    async def _wait_for_members(self, attempt: Attempt) -> None:
+        """Keep the attempt's messages queued for paused members, so that they obtain the masks too."""
+        plan, registry, progress, progressed_at = attempt.plan, self._context.registry, -1, self._loop.time()
+        while self._loop.time() < progressed_at + CATCH_UP_SECONDS:
+            ended = attempt.list_workers(attempt.state.finished | attempt.state.failed)
+            awaited = set(registry.get_responsive_workers(plan.workers, CATCH_UP_SECONDS)).difference(ended)
+            heartbeats = [registry.links[index].heartbeat for index in awaited]
+            counters = [
+                each.progress.get(plan.attempt_id, 0) for each in heartbeats if each.incarnation in plan.incarnations
+            ]
+            if not counters:
+                return
+            if sum(counters) != progress:
+                progress, progressed_at = sum(counters), self._loop.time()
+            await asyncio.sleep(POLL_SECONDS)
+
+    def _delete_useless_masks(self) -> None:
+        """A running job keeps its masks until it ends: a worker that was paused may still need one for an attempt."""
+        context, now, group = self._context, self._loop.time(), self._context.cluster.group
+        usable_workers, locations = context.list_usable_workers(self._group_index), context.registry.location_masks
+        workers, pending = build_mask(usable_workers), {name for each in self._preparations for name in each.names}
+        self._spent_names.intersection_update(locations)
+        if not context.view.is_reconciled or len(usable_workers) < group.quorum:
+            self._unusable_since.clear()
+            return
+        previous_times, self._unusable_since, useless_names = self._unusable_since, {}, set()
+        for name in [name for name, holders in locations.items() if holders & workers and is_mask_name(name)]:
+            progress = context.view.jobs.get(parse_object_name(name)[0])
+            if progress and progress.job.state == "running":
+                continue
+            if progress is None or progress.job.state != "open" or name in self._spent_names:
+                useless_names.add(name)
+            elif name not in pending and not has_enough_holders(group, locations[name], workers):
+                self._unusable_since[name] = previous_times.get(name, now)
+        useless_names.update(name for name, since in self._unusable_since.items() if now > since + DISCARD_SECONDS)
+        for link in map(context.registry.links.__getitem__, usable_workers if useless_names else ()):
+            if names := sorted(useless_names & link.objects):
+                link.send(DeleteObjects(names[:MAXIMUM_DELETIONS]))

@@ -1,0 +1,55 @@
+"""The format and the number of a job's stored masks. They are fixed before its batches are known."""
+
+import functools
+import itertools
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.lloyd.layout import ShareLayout
+from coded_kmeans.mpc.masks.format import MaskFormat, choose_mask_format
+from coded_kmeans.planning.sizing import choose_batch_sizes, count_batches
+
+MASKS_PER_BATCH = 16
+"""A batch discards half a mask on average. More masks would mean more files, and more names in every inventory."""
+MINIMUM_MASK_UNITS = 4096
+MAXIMUM_MASKS_PER_ATTEMPT = 32
+
+
+@dataclass(frozen=True)
+class MaskPlan:
+    layout: ShareLayout
+    mask_format: MaskFormat
+    batch_block_limit: int
+
+    def count_batch_masks(self, block_count: int) -> int:
+        return self.mask_format.count_masks(self.layout.group, self.layout.parameters.cluster_count * block_count)
+
+    def count_attempt_masks(self) -> int:
+        """Return the most masks that one attempt prepares: those of half a batch."""
+        return min(max(self.count_batch_masks(self.batch_block_limit) // 2, 1), MAXIMUM_MASKS_PER_ATTEMPT)
+
+    def count_job_masks(self, block_counts: Sequence[int], missing_block_count: int, segment_block_count: int) -> int:
+        """Return one group's masks for all passes over segments of `block_counts`, and over the blocks yet to come."""
+        if missing_block_count:
+            total = sum(block_counts) + missing_block_count
+            batch_count = count_batches(total, segment_block_count, self.batch_block_limit)
+            count = batch_count * self.count_batch_masks(-(-total // batch_count))
+        else:
+            remaining, sizes = iter(block_counts), choose_batch_sizes(list(block_counts), self.batch_block_limit)
+            count = sum(self.count_batch_masks(sum(itertools.islice(remaining, size))) for size in sizes)
+        return count * (self.layout.parameters.iteration_count + 1)
+
+
+@functools.lru_cache(64)
+def plan_masks(cluster: ClusterConfig, layout: ShareLayout, batch_block_limit: int) -> MaskPlan | None:
+    """Return None without `expected_row_count`, for a single cluster, and for scores that leave no guard bit."""
+    parameters = layout.parameters
+    if parameters.expected_row_count is None or not parameters.label_bits:
+        return None
+    block_count = -(-layout.count_blocks(parameters.expected_row_count) // cluster.group_count)
+    batch_count = -(-block_count // batch_block_limit)
+    unit_count = parameters.cluster_count * -(-block_count // batch_count)
+    mask_count = min(-(-unit_count // MINIMUM_MASK_UNITS), MASKS_PER_BATCH)
+    mask_format = choose_mask_format(layout.group, parameters.score_bits, unit_count, mask_count, cluster.compact_masks)
+    return mask_format and MaskPlan(layout, mask_format, batch_block_limit)
