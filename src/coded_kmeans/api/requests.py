@@ -37,6 +37,15 @@ class GetJobStatus(Message, frozen=True):
     job_id: JobId
 
 
+class MaskStatus(msgspec.Struct, frozen=True):
+    coverage: float
+    """The fraction of all passes for which masks are ready."""
+    maximum_coverage: float
+    """What the disk budgets allow. The preparation has ended when `coverage` equals it."""
+    worker_bytes: int
+    """The mean size of the ready masks on one worker, in the group that has the most."""
+
+
 class JobStatus(Message, frozen=True, kw_only=True):
     job_id: str
     state: JobState
@@ -66,10 +75,8 @@ class JobStatus(Message, frozen=True, kw_only=True):
     """E of the job's shares."""
     unfinished_uploads: tuple[UnfinishedUpload, ...] = ()
     """The first 1,024 of the caller's, or of all holders' for an administrator."""
-    mask_coverage: float | None = None
-    """The fraction of the passes for which masks are ready. None unless the job is open and has an expected size."""
-    maximum_mask_coverage: float | None = None
-    """What the disk budgets allow. The preparation has ended when `mask_coverage` equals it."""
+    masks: MaskStatus | None = None
+    """None unless the job is open and has an `expected_row_count`."""
 
 
 class FindJob(Message, frozen=True):

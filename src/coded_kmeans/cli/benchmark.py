@@ -20,11 +20,12 @@ from coded_kmeans.evaluation.holders import (
     download_all,
     seal_and_wait,
     upload_all,
+    wait_for_masks,
 )
 from coded_kmeans.evaluation.local_cluster import LocalClusterOptions
 from coded_kmeans.evaluation.metrics import collect_metrics
 from coded_kmeans.evaluation.pauses import PauseSchedule
-from coded_kmeans.evaluation.reports import summarize_tasks, summarize_workers
+from coded_kmeans.evaluation.reports import count_preparation_bytes, summarize_tasks, summarize_workers
 
 
 def measure_job(
@@ -39,14 +40,22 @@ def measure_job(
 
     `profile_directory` holds admin.toml and one profile per holder. The context of `inject_faults` encloses the window.
     Without `get_coordinator_cpu_seconds`, `core_seconds_per_row_pass` covers only the workers.
+    If `job` has an `expected_row_count`, the seal waits for its masks, in another context of `inject_faults`.
     """
     holders = create_holders(profile_directory, [data.get_source(index) for index in range(data.holder_count)])
     with Client(profile_directory / ADMINISTRATOR_PROFILE_NAME) as client:
         cluster = client.get_cluster_status()
+        has_masks = job.parameters.expected_row_count is not None
+        idle_metrics = collect_metrics(client, cluster.worker_indexes) if has_masks else {}
         job_id = client.create_job(job)
         upload_started_at = time.monotonic()
         upload_all(holders, job_id, show_progress)
         upload_seconds = time.monotonic() - upload_started_at
+        if has_masks:
+            with inject_faults():
+                wait_for_masks(client, job_id, show_progress)
+            masks = wait_for_masks(client, job_id, show_progress)  # Includes the workers that have just resumed.
+            preparation_seconds = time.monotonic() - upload_started_at
 
         initial_metrics = collect_metrics(client, cluster.worker_indexes)
         read_cpu_seconds = get_coordinator_cpu_seconds or (lambda: 0.0)
@@ -64,12 +73,22 @@ def measure_job(
     comparisons = compare_with_reference(job_id, job, holders, results, show_progress)
     mismatched_iterations = [comparison.iteration for comparison in comparisons if not comparison.is_identical]
     row_pass_count = data.row_count * (job.parameters.iteration_count + 1)
+    mask_report = {}
+    if has_masks:
+        mask_report = {
+            "preparation_seconds": preparation_seconds,
+            "preparation_bytes_per_row_pass": count_preparation_bytes(idle_metrics, initial_metrics) / row_pass_count,
+            "mask_worker_bytes": masks.worker_bytes,
+            "prepared_mask_coverage": masks.coverage,
+            "mask_coverage": sum(task.row_count for task in tasks if task.used_masks) / row_pass_count,
+        }
     return {
         "verified": not mismatched_iterations,
         "row_passes_per_second": row_pass_count / (downloaded_at - sealed_at),
         **summarize_workers(initial_metrics, final_metrics, coordinator_cpu_seconds, row_pass_count),
         "coordinator_cpu_seconds": coordinator_cpu_seconds if get_coordinator_cpu_seconds else None,
         "upload_seconds": upload_seconds,
+        **mask_report,
         "seal_to_download_seconds": downloaded_at - sealed_at,
         "download_seconds": downloaded_at - succeeded_at,
         **summarize_tasks(tasks),

@@ -2,11 +2,14 @@
 
 import functools
 import inspect
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, fields, is_dataclass
 from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
+
+from coded_kmeans.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from coded_kmeans.client.synthetic import SyntheticData
@@ -85,6 +88,25 @@ class GroupOptions:
             "--worker-memory", metavar="MIB", min=1, help="Each worker's memory budget. It sets the batch size."
         ),
     ] = None
+    mask_storage_gibibytes: Annotated[
+        float | None,
+        typer.Option(
+            "--mask-storage",
+            metavar="GIB",
+            min=0,
+            max=2**20,
+            help="Each worker's disk budget for masks. Default: half of its free disk.",
+        ),
+    ] = None
+    compact_masks: Annotated[
+        bool, typer.Option("--compact-masks", help="Store masks in a third of the space, for more traffic.")
+    ] = False
+
+    @property
+    def mask_storage_bytes(self) -> int | None:
+        if self.mask_storage_gibibytes is not None and math.isnan(self.mask_storage_gibibytes):
+            raise InvalidInputError("--mask-storage must be a number, got nan")
+        return None if self.mask_storage_gibibytes is None else round(self.mask_storage_gibibytes * 2**30)
 
     @property
     def worker_memory_budget_bytes(self) -> int | None:
@@ -104,6 +126,8 @@ class ClusterOptions(GroupOptions):
             self.fault_threshold,
             self.group_size,
             self.worker_memory_budget_bytes,
+            self.mask_storage_bytes,
+            self.compact_masks,
         )
 
 

@@ -89,6 +89,8 @@ def initialize_cluster(
     metadata: Literal["sqlite", "etcd"] = "sqlite",
     worker_memory_budget_bytes: int | None = None,
     retention_seconds: int | None = None,
+    mask_storage_bytes: int | None = None,
+    compact_masks: bool = False,
 ) -> ClusterConfig:
     """Write the configuration and keys of a cluster on loopback addresses into the new or empty `directory`."""
     group, group_count = choose_groups(worker_count, privacy_threshold, fault_threshold, group_size)
@@ -109,7 +111,17 @@ def initialize_cluster(
         for count in (worker_count, coordinator_count, member_count, member_count)
     )
     layout = _Layout(workers, coordinators, members, _get_addresses(peers), public_directory=Path(".."))
-    return _write_cluster(directory, layout, group, group_count, holders, worker_memory_budget_bytes, retention_seconds)
+    return _write_cluster(
+        directory,
+        layout,
+        group,
+        group_count,
+        holders,
+        worker_memory_budget_bytes,
+        retention_seconds,
+        mask_storage_bytes,
+        compact_masks,
+    )
 
 
 def initialize_bundles(
@@ -122,6 +134,8 @@ def initialize_bundles(
     group_size: int | None = None,
     worker_memory_budget_bytes: int | None = None,
     retention_seconds: int | None = None,
+    mask_storage_bytes: int | None = None,
+    compact_masks: bool = False,
     has_keys: bool = True,
 ) -> ClusterConfig:
     """Write the profiles, and one bundle for each host of `inventory`, into the new or empty `directory`."""
@@ -152,7 +166,17 @@ def initialize_bundles(
         worker_operators=tuple(host.operator_name for host, _ in workers),
         has_keys=has_keys,
     )
-    return _write_cluster(directory, layout, group, group_count, holders, worker_memory_budget_bytes, retention_seconds)
+    return _write_cluster(
+        directory,
+        layout,
+        group,
+        group_count,
+        holders,
+        worker_memory_budget_bytes,
+        retention_seconds,
+        mask_storage_bytes,
+        compact_masks,
+    )
 
 
 def add_holder_profile(directory: Path, name: str) -> Path:
@@ -190,10 +214,13 @@ def _write_cluster(
     holders: Sequence[str],
     worker_memory_budget_bytes: int,
     retention_seconds: int | None,
+    mask_storage_bytes: int | None,
+    compact_masks: bool,
 ) -> ClusterConfig:
     _check_holders(holders)
     _check_minimum("worker_memory_budget_bytes", worker_memory_budget_bytes, 1)
     _check_minimum("retention_seconds", retention_seconds, 0)
+    _check_minimum("mask_storage_bytes", mask_storage_bytes, 0)
     cluster = ClusterConfig(
         cluster_id=secrets.token_hex(8),
         privacy_threshold=group.privacy_threshold,
@@ -204,6 +231,8 @@ def _write_cluster(
         coordinator_addresses=_get_addresses(layout.coordinators),
         worker_memory_budget_bytes=worker_memory_budget_bytes,
         worker_operators=layout.worker_operators,
+        mask_storage_bytes=mask_storage_bytes,
+        compact_masks=compact_masks,
     )
 
     _claim_directory(directory)

@@ -1,12 +1,14 @@
 """The steps of a job on behalf of several holders and an administrator. They need only the clients' profiles."""
 
 import os
+import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
 from typing import TypeVar
 
+from coded_kmeans.api.requests import MaskStatus
 from coded_kmeans.client.result import Result
 from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sync_client import Client
@@ -16,6 +18,7 @@ from coded_kmeans.evaluation.progress import Progress, ProgressDisplay
 ADMINISTRATOR_PROFILE_NAME = "admin.toml"
 MAX_CONCURRENT_HOLDERS = 8
 UPLOAD_NAME = "rows"
+MASK_POLL_SECONDS = 0.25
 
 Value = TypeVar("Value")
 
@@ -60,6 +63,17 @@ def upload_all(holders: Sequence[Holder], job_id: str, show_progress: ProgressDi
             holders[index].upload_rows(job_id, record_progress)
 
         map_holders(upload_rows, len(holders))
+
+
+def wait_for_masks(client: Client, job_id: str, show_progress: ProgressDisplay) -> MaskStatus:
+    """Return once the open job has all the masks that it needs and that fit the workers' disk budgets."""
+    with show_progress("Preparing masks") as progress:
+        while masks := client.get_status(job_id).masks:
+            if masks.coverage >= masks.maximum_coverage and min(client.get_cluster_status().quorum_margins) >= 0:
+                return masks
+            progress.update(round(1000 * masks.coverage), max(round(1000 * masks.maximum_coverage), 1))
+            time.sleep(MASK_POLL_SECONDS)
+    raise InvalidInputError(f"job {job_id} is not open, or has no expected_row_count")
 
 
 def seal_and_wait(client: Client, job_id: str, show_progress: ProgressDisplay) -> None:

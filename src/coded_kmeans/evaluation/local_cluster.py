@@ -30,6 +30,8 @@ class LocalClusterOptions:
     fault_threshold: int
     group_size: int | None = None
     worker_memory_budget_bytes: int | None = None
+    mask_storage_bytes: int | None = None
+    compact_masks: bool = False
 
     def check_job(self, job: JobSpec, row_count: int) -> None:
         """Raise InvalidInputError if this cluster is impossible or cannot run `job` on `row_count` rows."""
@@ -47,6 +49,8 @@ class LocalClusterOptions:
                     holders=[f"holder-{index:04}" for index in range(holder_count)],
                     group_size=self.group_size,
                     worker_memory_budget_bytes=self.worker_memory_budget_bytes,
+                    mask_storage_bytes=self.mask_storage_bytes,
+                    compact_masks=self.compact_masks,
                 )
                 cluster = stack.enter_context(context)
             yield cluster

@@ -60,6 +60,17 @@ def summarize_workers(
     }
 
 
+def count_preparation_bytes(
+    initial_metrics: Mapping[int, WorkerMetrics], final_metrics: Mapping[int, WorkerMetrics]
+) -> float:
+    """Return the traffic between two snapshots, less the payload of all attempts that prepare no masks."""
+    summary = summarize_workers(initial_metrics, final_metrics, 0.0, row_pass_count=1)
+    other_bytes = sum(
+        stage["sent_bytes"] for name, stage in summary["stages"].items() if not name.startswith("prepare/")
+    )
+    return float(summary["bytes_per_row_pass"] - other_bytes)
+
+
 def summarize_tasks(tasks: Sequence[TaskTiming]) -> dict[str, Any]:
     batches = [task for task in tasks if task.kind == "assign"]
     batch_seconds = [batch.finished_at - batch.started_at for batch in batches]

@@ -52,4 +52,4 @@ def plan_masks(cluster: ClusterConfig, layout: ShareLayout, batch_block_limit: i
     unit_count = parameters.cluster_count * -(-block_count // batch_count)
     mask_count = min(-(-unit_count // MINIMUM_MASK_UNITS), MASKS_PER_BATCH)
     mask_format = choose_mask_format(layout.group, parameters.score_bits, unit_count, mask_count, cluster.compact_masks)
-    return mask_format and MaskPlan(layout, mask_format, batch_block_limit)
+    return None if mask_format is None else MaskPlan(layout, mask_format, batch_block_limit)

@@ -2,17 +2,20 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from typing import NamedTuple
+
+import msgspec
 
 from coded_kmeans.api.config import BACKLOG_BUDGET_FRACTION, ClusterConfig
 from coded_kmeans.api.frames import MESSAGE_OVERHEAD_BYTES
-from coded_kmeans.api.tasks import JobTask, TransferPart, TransferTask, UpdateTask
+from coded_kmeans.api.tasks import AssignTask, JobTask, PrepareTask, TransferPart, TransferTask, UpdateTask
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.limits import check_job_limits
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.mpc.runtime.cost import Cost
 from coded_kmeans.planning import sizing
+from coded_kmeans.planning.masks import plan_masks
 from coded_kmeans.planning.programs import build_program
-from coded_kmeans.planning.sizing import STAGGER_FRACTION
 
 BASE_MEMORY_BYTES = 90 * 2**20
 """This and the next two constants are fitted to measurements (journal/cost-model.md)."""
@@ -31,7 +34,7 @@ class NetworkModel:
     def predict_seconds(self, cost: Cost, attempt_count: int = 1) -> float:
         """Return the time for `attempt_count` attempts of one group, by mean value analysis.
 
-        Attempts in flight queue for the link, while their hop latencies overlap. Their starts are staggered.
+        Attempts in flight queue for the link, while their hop latencies overlap.
         """
         link_seconds = cost.sent_bytes / self.worker_bytes_per_second
         latency_seconds = cost.hop_count * self.hop_seconds
@@ -40,8 +43,7 @@ class NetworkModel:
             queue_seconds = link_seconds * (1 + queue_length)
             attempt_seconds = queue_seconds + latency_seconds
             queue_length = count * queue_seconds / attempt_seconds
-        stagger_count = STAGGER_FRACTION * (concurrency - 1) if attempt_count > concurrency else 0
-        return attempt_seconds * (attempt_count + stagger_count) / concurrency
+        return attempt_seconds * attempt_count / concurrency
 
 
 @dataclass(frozen=True)
@@ -68,6 +70,24 @@ class Prediction:
     peak_worker_bytes: int
     paused_peak_worker_bytes: int
     worker_disk_bytes: int
+    mask_coverage: float
+    mask_worker_bytes: int
+    preparation_seconds: float
+    preparation_bytes_per_row_pass: float
+    masked_job_seconds: float
+    paused_masked_job_seconds: float
+    masked_bytes_per_row_pass: float
+
+
+class _MaskEffect(NamedTuple):
+    """For one group, and for one of its workers."""
+
+    coverage: float = 0.0
+    disk_bytes: int = 0
+    preparation_seconds: float = 0.0
+    preparation_bytes: float = 0.0
+    saved_seconds: float = 0.0
+    saved_bytes: float = 0.0
 
 
 def _add_framing(cost: Cost) -> Cost:
@@ -84,6 +104,41 @@ def _predict_update_costs(cluster: ClusterConfig, parameters: JobParameters, row
         )
         tasks += [TransferTask(parameters, tuple(parts), 0) for parts in (gather, scatter)]
     return [_add_framing(build_program(cluster.group, task).predict_cost()) for task in tasks]
+
+
+def _predict_masks(
+    cluster: ClusterConfig, layout: ShareLayout, batch_count: int, block_count: int, network: NetworkModel
+) -> _MaskEffect:
+    """`block_count` is that of one batch. Without a configured budget, the masks are assumed to fit."""
+    group, parameters = layout.group, layout.parameters
+    if (plan := plan_masks(cluster, layout, sizing.choose_batch_block_limit(cluster, parameters))) is None:
+        return _MaskEffect()
+    mask_count, mask_bytes = plan.count_batch_masks(block_count), plan.mask_format.estimate_bytes(group)
+    covered_count = total_count = batch_count * (parameters.iteration_count + 1)
+    if cluster.mask_storage_bytes is not None:
+        covered_count = min(cluster.mask_storage_bytes // (mask_count * mask_bytes), total_count)
+    if not covered_count:
+        return _MaskEffect()
+    attempt_count = -(-covered_count * mask_count // plan.count_attempt_masks())
+    attempt_mask_count = -(-covered_count * mask_count // attempt_count)
+    names = tuple(map(str, range(mask_count)))
+    preparation, masked = (
+        _add_framing(build_program(group, task).predict_cost())
+        for task in (
+            PrepareTask(plan.mask_format, attempt_mask_count),
+            AssignTask(parameters, (), block_count, "", True, True, names, plan.mask_format),
+        )
+    )
+    direct = _add_framing(sizing.predict_batch_cost(layout, block_count))
+    saved_pass_seconds = network.predict_seconds(direct, batch_count) - network.predict_seconds(masked, batch_count)
+    return _MaskEffect(
+        coverage=covered_count / total_count,
+        disk_bytes=covered_count * mask_count * mask_bytes,
+        preparation_seconds=network.predict_seconds(preparation, attempt_count),
+        preparation_bytes=preparation.sent_bytes * covered_count * mask_count / attempt_mask_count,
+        saved_seconds=saved_pass_seconds * covered_count / batch_count,
+        saved_bytes=(direct.sent_bytes - masked.sent_bytes) * covered_count,
+    )
 
 
 def predict_job(
@@ -120,6 +175,10 @@ def predict_job(
 
     memory_bytes = BASE_MEMORY_BYTES + WORKING_SET_FRACTION * concurrency * batch.sent_bytes
     backlog_bytes = min(cluster.worker_memory_budget_bytes * BACKLOG_BUDGET_FRACTION, concurrency * batch.sent_bytes)
+    masked_layout = ShareLayout(group, msgspec.structs.replace(parameters, expected_row_count=row_count))
+    masks = _predict_masks(cluster, masked_layout, batch_count, batch_block_count, network)
+    masked_seconds, worker_count = assignment_seconds - masks.saved_seconds, cluster.group_count * group.size
+    row_pass_count = row_count * (iteration_count + 1)
     return Prediction(
         group_size=group.size,
         group_count=cluster.group_count,
@@ -136,9 +195,16 @@ def predict_job(
         paused_job_seconds=PAUSED_PASS_FACTOR * assignment_seconds + iteration_count * update_seconds,
         upload_bytes=sum(holder_block_counts) * block_bytes * group.size,
         job_bytes=job_bytes,
-        bytes_per_row_pass=job_bytes / (row_count * (iteration_count + 1)),
+        bytes_per_row_pass=job_bytes / row_pass_count,
         full_pass_bytes_per_row=pass_bytes / row_count,
         peak_worker_bytes=round(memory_bytes),
         paused_peak_worker_bytes=round(memory_bytes + backlog_bytes),
         worker_disk_bytes=sizing.count_disk_bytes(layout, block_count),
+        mask_coverage=masks.coverage,
+        mask_worker_bytes=masks.disk_bytes,
+        preparation_seconds=masks.preparation_seconds,
+        preparation_bytes_per_row_pass=worker_count * masks.preparation_bytes / row_pass_count,
+        masked_job_seconds=masked_seconds + iteration_count * update_seconds,
+        paused_masked_job_seconds=PAUSED_PASS_FACTOR * masked_seconds + iteration_count * update_seconds,
+        masked_bytes_per_row_pass=(job_bytes - worker_count * masks.saved_bytes) / row_pass_count,
     )

@@ -16,8 +16,6 @@ BATCHES_IN_FLIGHT = 3
 """For predictions: about how many are in their large hops at a time."""
 BATCH_BUDGET_FRACTION = 0.3
 """The part of a worker's memory budget that all messages of one batch may fill."""
-STAGGER_FRACTION = 0.7
-"""Batches start this fraction of an even spacing apart."""
 MAXIMUM_SEGMENT_BLOCKS = 1024
 MAXIMUM_SEGMENT_BYTES = 2**20
 """Of one worker's share."""

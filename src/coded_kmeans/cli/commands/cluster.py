@@ -85,6 +85,8 @@ def create_cluster(
         holders=[holder.strip() for holder in holders.split(",")],
         group_size=group_options.group_size,
         worker_memory_budget_bytes=group_options.worker_memory_budget_bytes,
+        mask_storage_bytes=group_options.mask_storage_bytes,
+        compact_masks=group_options.compact_masks,
         retention_seconds=None if retention_days is None else retention_days * SECONDS_PER_DAY,
     )
     print_table(

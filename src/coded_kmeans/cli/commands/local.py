@@ -1,6 +1,6 @@
 """Commands that need no existing cluster: `demo`, `simulate`, `reference`, `fit-centers` and `benchmark`."""
 
-from dataclasses import fields
+from dataclasses import fields, replace
 from pathlib import Path
 from typing import Annotated
 
@@ -129,18 +129,25 @@ def start_benchmark(
     pause_seconds: Annotated[
         float | None, typer.Option(min=0.01, help="Pause different workers at this interval. Default: never.")
     ] = None,
+    uses_masks: Annotated[
+        bool, typer.Option("--stored-masks", help="Prepare masks before the seal, with the same pauses.")
+    ] = False,
     profile_directory: Annotated[
         Path | None, typer.Option("--profiles", metavar="DIR", help="Use the running cluster of these profiles.")
     ] = None,
     as_json: options.AsJson = False,
 ) -> None:
     """Measure and verify a job on synthetic data. Without --profiles, it runs on a temporary local cluster."""
+    import msgspec
+
     from coded_kmeans.cli.benchmark import measure_job, run_local_benchmark
     from coded_kmeans.cli.output.benchmark_report import print_report
     from coded_kmeans.evaluation.pauses import PauseSchedule
 
     data = data_options.create_data()
     job = data.create_job(job_options.iteration_count, job_options.precision_bits)
+    if uses_masks:
+        job = replace(job, parameters=msgspec.structs.replace(job.parameters, expected_row_count=data.row_count))
     if profile_directory is None:
         pauses = PauseSchedule(paused_worker_count, pause_seconds, data.seed)
         report = run_local_benchmark(cluster_options.create_local_options(), data, job, pauses)

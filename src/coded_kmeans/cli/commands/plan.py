@@ -73,6 +73,8 @@ def plan_job(
         worker_addresses=(),
         coordinator_addresses=(),
         worker_memory_budget_bytes=cluster_options.worker_memory_budget_bytes or DEFAULT_MEMORY_BUDGET_BYTES,
+        mask_storage_bytes=cluster_options.mask_storage_bytes,
+        compact_masks=cluster_options.compact_masks,
     )
     data = shape.create_seeded_data(0)
     parameters = JobParameters(

@@ -3,7 +3,7 @@
 import sys
 import time
 
-from coded_kmeans.api.requests import JobStatus
+from coded_kmeans.api.requests import JobStatus, MaskStatus
 from coded_kmeans.cli.output.formatting import format_time, print_json, print_table
 from coded_kmeans.client.sync_client import Client
 from coded_kmeans.errors import CodedKMeansError, UnavailableError
@@ -48,6 +48,11 @@ def format_iteration(status: JobStatus) -> str:
     return f"{status.committed_iteration} of {status.parameters.iteration_count}"
 
 
+def _format_masks(masks: MaskStatus) -> str:
+    limit = f"; at most {masks.maximum_coverage:.1%} is possible" if masks.maximum_coverage < 1 else ""
+    return f"{masks.coverage:.1%} in {masks.worker_bytes / 2**20:.0f} MiB per worker{limit}"
+
+
 def _list_rows(client: Client, status: JobStatus) -> list[tuple[str, object]]:
     rows: list[tuple[str, object]] = [
         ("job", status.job_id),
@@ -57,6 +62,7 @@ def _list_rows(client: Client, status: JobStatus) -> list[tuple[str, object]]:
         ("committed iteration", format_iteration(status)),
         ("rows", status.row_count),
         ("missing holders", list(status.missing_holders) or None),
+        ("mask coverage", status.masks and _format_masks(status.masks)),
         ("created", format_time(status.created_at)),
         ("cutoff", format_time(status.cutoff)),
         ("sealed", format_time(status.sealed_at)),

@@ -23,7 +23,7 @@ from coded_kmeans.api.requests import (
 from coded_kmeans.api.upload_requests import UploadReceipt
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.handlers.upload_status import describe_job_condition, list_unfinished_uploads
-from coded_kmeans.coordinator.masks.inventory import measure_coverage
+from coded_kmeans.coordinator.masks.inventory import describe_masks
 from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.catalog import TaskResult, format_data_prefix
 from coded_kmeans.coordinator.state.progress import JobProgress
@@ -100,7 +100,6 @@ class JobQueries:
             pause_reason or _describe_failure(job, receipts),
             describe_job_condition(self._context, progress, peer),
         )
-        mask_coverage, maximum_mask_coverage = measure_coverage(self._context, progress)
         return JobStatus(
             job_id=job.job_id,
             state="paused" if pause_reason else state,
@@ -121,8 +120,7 @@ class JobQueries:
             column_digest=find_column_digest(progress.manifests),
             surplus_count=job.surplus_count,
             unfinished_uploads=list_unfinished_uploads(progress, peer)[:MAXIMUM_UNFINISHED_UPLOAD_COUNT],
-            mask_coverage=mask_coverage,
-            maximum_mask_coverage=maximum_mask_coverage,
+            masks=describe_masks(self._context, progress),
         )
 
     def _locate_result(self, holder: str, progress: JobProgress, iteration: int | None) -> ResultLocation:

@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 from coded_kmeans.api.objects import format_object_name
 from coded_kmeans.api.records import list_group_segments
+from coded_kmeans.api.requests import MaskStatus
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.progress import JobProgress
@@ -61,13 +62,15 @@ def measure_supply(context: Context, progress: JobProgress, plan: MaskPlan, grou
     return MaskSupply(find_usable_masks(context, job.job_id, group_index), needed_count, free_count)
 
 
-def measure_coverage(context: Context, progress: JobProgress) -> tuple[float | None, float | None]:
-    """Return `JobStatus.mask_coverage` and `JobStatus.maximum_mask_coverage`."""
+def describe_masks(context: Context, progress: JobProgress) -> MaskStatus | None:
     if progress.job.state != "open" or progress.job.parameters.expected_row_count is None:
-        return None, None
+        return None
     if (plan := get_mask_plan(context, progress)) is None:
-        return 0.0, 0.0
+        return MaskStatus(0.0, 0.0, 0)
     supplies = [measure_supply(context, progress, plan, index) for index in range(context.cluster.group_count)]
     needed_count = sum(supply.needed_count for supply in supplies)
-    usable_count = sum(min(len(supply.usable_names), supply.needed_count) for supply in supplies)
-    return usable_count / needed_count, sum(supply.reachable_count for supply in supplies) / needed_count
+    return MaskStatus(
+        sum(min(len(supply.usable_names), supply.needed_count) for supply in supplies) / needed_count,
+        sum(supply.reachable_count for supply in supplies) / needed_count,
+        max(len(supply.usable_names) for supply in supplies) * plan.mask_format.estimate_bytes(plan.layout.group),
+    )
