@@ -20,10 +20,10 @@ PROMISES = {
     1: "acknowledged uploads are kept unless withdrawn, and each upload is wholly in or wholly out",
     2: "committed results never change or vanish, and holders see only their own",
     3: "results are bit-identical to centralized Lloyd",
-    4: "nobody receives a small cluster's center, and a revoked peer receives nothing",
+    4: "nobody receives a small cluster's center, a revoked peer receives nothing, and a mask serves one attempt",
     5: "iterations finish with at most S workers down; with more, jobs pause and resume",
 }
-"""Clients can observe only these parts of promise 4. tests/privacy checks what workers and listeners see."""
+"""A history shows only these parts of promise 4. tests/privacy checks what workers and listeners see."""
 DEFAULT_CLOCK_SKEW_SECONDS = 1.0
 PRINTED_VIOLATION_COUNT = 5
 STATE_RANKS = {"open": 0, "running": 2, "paused": 2, "succeeded": 3, "failed": 3, "cancelled": 3}
@@ -436,6 +436,16 @@ def check_exclusions(report, operations, events):
         report.check_condition(5, not healthy, f"operation {status.id}: healthy workers {healthy} are excluded")
 
 
+def check_mask_uses(report, events):
+    attempt_ids = defaultdict(set)
+    for event in events:
+        for name in event["names"] if event["type"] == "mask_use" else ():
+            attempt_ids[name].add(event["attempt_id"])
+    for name, ids in attempt_ids.items():
+        report.check_condition(4, len(ids) == 1, f"mask {name} served attempts {sorted(ids)}")
+        report.counts["masks used"] += 1
+
+
 def check_history(path, clock_skew_seconds=DEFAULT_CLOCK_SKEW_SECONDS):
     operations, events = read_history(path)
     report, operations_by_job = Report(), defaultdict(list)
@@ -448,6 +458,7 @@ def check_history(path, clock_skew_seconds=DEFAULT_CLOCK_SKEW_SECONDS):
         JobChecker(report, creation, job_operations, events, clock_skew_seconds, revoked_holders).check_job()
     check_revocations(report, operations, events)
     check_exclusions(report, operations, events)
+    check_mask_uses(report, events)
     statuses = select_operations(operations, "get_status", "ok")
     for event in events:
         if event["type"] == "window":

@@ -25,7 +25,13 @@ from coded_kmeans.storage.objects import ObjectStore
 from tests.cli.support import wait_until
 from tests.faults.checker import check_history
 from tests.faults.history import Recorder, capture_outcome
-from tests.faults.patches import CLOCK_OFFSET_FILE_NAME, CORRUPTION_FILE_NAME, PERMANENT_CORRUPTION, install_patches
+from tests.faults.patches import (
+    CLOCK_OFFSET_FILE_NAME,
+    CORRUPTION_FILE_NAME,
+    MASK_LOG_FILE_NAME,
+    PERMANENT_CORRUPTION,
+    install_patches,
+)
 from tests.faults.workload import Workload, WorkloadOptions
 from tests.simulation.bit_flips import flip_bit
 
@@ -339,6 +345,9 @@ def run_scenario(scenario, directory, seed=0):
             _run_workload_with_faults(workload, FaultRun(cluster, recorder, seed), scenario)
         finally:
             cluster.stop()
+            for path in cluster_directory.glob(f"workers/*/{MASK_LOG_FILE_NAME}"):
+                for attempt_id, *names in map(str.split, path.read_text().splitlines()):
+                    recorder.record_event("mask_use", attempt_id=attempt_id, names=names)
             for index in range(3):  # etcd preallocates 128 MiB per member.
                 shutil.rmtree(cluster_directory / "metadata" / str(index) / "data", ignore_errors=True)
     return check_history(history_path)

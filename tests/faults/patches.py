@@ -36,6 +36,7 @@ from tests.simulation.bit_flips import create_flipping_methods, get_stage
 CLOCK_OFFSET_FILE_NAME = "clock-offset"
 CORRUPTION_FILE_NAME = "corruption"
 PERMANENT_CORRUPTION = "permanent"
+MASK_LOG_FILE_NAME = "mask-uses"
 FLIP_PROBABILITY = 0.01
 WRITE_BEHIND_SECONDS = 600
 
@@ -98,6 +99,19 @@ def corrupt_values(set_attribute):
 
     for name, method in create_flipping_methods(is_flip_due, random).items():
         set_attribute(WorkerAttempt, name, method)
+
+
+def record_mask_uses(set_attribute):
+    """Append the names of an attempt's masks and its id to a control file, before its first message after the deal."""
+
+    @wrap_attribute(set_attribute, WorkerAttempt, "send")
+    def send(original, attempt, tag, messages, stage):
+        masks = getattr(attempt.plan.task, "masks", ())
+        if masks and stage != "deal" and not hasattr(attempt, "is_recorded"):
+            attempt.is_recorded = True
+            with get_control_path(MASK_LOG_FILE_NAME).open("a") as file:
+                print(attempt.plan.attempt_id.hex(), *masks, file=file)
+        original(attempt, tag, messages, stage)
 
 
 def replay_frames(set_attribute):
@@ -213,6 +227,7 @@ PATCHES = {
     for patch in (
         skew_clock,
         corrupt_values,
+        record_mask_uses,
         replay_frames,
         ignore_tags,
         skip_checks,

@@ -23,6 +23,8 @@ CLOCK_OFFSETS_SECONDS = (-3600, 3600, -3, 3)
 UNACKNOWLEDGED_SECONDS = 6
 LONG_JOB = {"iteration_count": 1000, "cancels_last_job": True, "cutoff_probability": 0}
 CONCURRENT_JOBS = {"concurrent_job_count": 2, "release_sizes": (None, ROW_COUNT, 2 * ROW_COUNT)}
+JOBS_WITH_MASKS = {"concurrent_job_count": 1, "cutoff_probability": 0, "preparation_seconds": 60}
+"""No mask is prepared while another job runs."""
 
 
 def rotate_pauses(run, pause_seconds, is_one_group):
@@ -334,6 +336,19 @@ def mix_faults(run):
     inject_in_each_stage(lambda run: next(faults)(run))(run)
 
 
+def interrupt_jobs_with_masks(run):
+    """Each fault strikes while batches hold masks."""
+    for inject_fault in (
+        lambda run: run.corrupt_once(run.choose_workers(1), "sent"),
+        pause_coordinator,
+        kill_workers,
+        kill_all_processes,
+    ):
+        run.wait_for_running_job()
+        inject_fault(run)
+    run.require_progress()
+
+
 SCENARIOS = {
     **{
         f"rotate_pauses_{seconds}s_{scope}": Scenario(
@@ -383,6 +398,7 @@ SCENARIOS = {
             (revoke_peers, {}, ()),
             (skew_minority_of_clocks, {"cutoff_probability": 0.7}, ("skew_clock",)),
             (mix_faults, {}, ()),
+            (interrupt_jobs_with_masks, JOBS_WITH_MASKS, ("corrupt_values", "record_mask_uses")),
         )
     },
 }

@@ -72,7 +72,7 @@ STEPS = {
 }
 
 
-def check_steps(path, changed_steps, expected_behavior="progress", job=JOB):
+def check_steps(path, changed_steps, expected_behavior="progress", job=JOB, events=()):
     with closing(Recorder(path)) as recorder:
         started_at = recorder.record_event("workload", holders=["a"])
         for name in ("first", "late"):
@@ -86,6 +86,8 @@ def check_steps(path, changed_steps, expected_behavior="progress", job=JOB):
             completion = {"outcome": "ok" if response or name == "seal_job" else "refused", "response": response}
             recorder.record_operation("a", name, "j", arguments, completion.copy)
         recorder.record_event("window", started_at=started_at, expected=expected_behavior)
+        for event_type, fields in events:
+            recorder.record_event(event_type, **fields)
     return check_history(path)
 
 
@@ -154,3 +156,9 @@ def test_centers_of_fewer_rows_than_the_release_size_must_be_withheld(tmp_path):
     downloads = dict.fromkeys(["download", "second download", "final download"], withheld)
     assert check_steps(tmp_path / "history", downloads, job=job).is_valid
     assert "reveals one of clusters [0, 1]" in check_steps(tmp_path / "history", {}, job=job).violations[4][0]
+
+
+@pytest.mark.parametrize(("second_attempt_id", "expected_promises"), [("first", []), ("second", [4])])
+def test_mask_must_serve_one_attempt(second_attempt_id, expected_promises, tmp_path):
+    events = [("mask_use", {"attempt_id": each, "names": ["m"]}) for each in ("first", second_attempt_id)]
+    assert list(check_steps(tmp_path / "history", {}, events=events).violations) == expected_promises

@@ -12,3 +12,4 @@ def test_promises_hold_under_faults(name, tmp_path):
     assert report.counts["jobs with several batches per group"] > 0
     if "release_sizes" in SCENARIOS[name].workload_options:
         assert report.counts["centers withheld"] > 0 and report.counts["centers released"] > 0
+    assert bool(report.counts["masks used"]) == ("record_mask_uses" in SCENARIOS[name].patches)

@@ -48,6 +48,8 @@ class WorkloadOptions:
     release_sizes: tuple = (None,)
     """Each job uses one of these as its `minimum_release_size`."""
     concurrent_job_count: int = 1
+    preparation_seconds: float = 0.0
+    """If positive, jobs have an `expected_row_count`, and their uploads wait for masks for at most this long."""
     cancels_last_job: bool = False
     client_timeout_seconds: float = 20.0
     stall_timeout_seconds: float = 300.0
@@ -204,6 +206,8 @@ class Workload:
             "iteration_count": self._options.iteration_count,
             "minimum_release_size": self._create_generator(job_index, "release").choice(self._options.release_sizes),
         }
+        if self._options.preparation_seconds:
+            arguments["expected_row_count"] = 2 * len(self._holders) * self._options.row_count
         cutoff_delay_seconds = (
             generator.uniform(2, 6) if generator.random() < self._options.cutoff_probability else None
         )
@@ -213,6 +217,7 @@ class Workload:
             return
         job_id = job.response["job_id"]
         self._job_ids.append(job_id)
+        self._wait_for_masks(job_id)
 
         with ThreadPoolExecutor(len(self._holders)) as executor, ThreadPoolExecutor(1) as invalid_executor:
             remaining = executor.map(lambda holder: self._withdraw_early(job, job_index, holder), self._holders)
@@ -239,6 +244,14 @@ class Workload:
             self._wait_for_job_end(job_id)
         late_uploads.result()
         self._call_client(ADMIN, "list_tasks", job_id, {}, lambda api: {"tasks": api.list_tasks(job_id)})
+
+    def _wait_for_masks(self, job_id):
+        deadline = time.monotonic() + self._options.preparation_seconds
+        while time.monotonic() < deadline:
+            status = self._get_status(ADMIN, job_id).response
+            if status and status["mask_coverage"] == status["maximum_mask_coverage"]:
+                return
+            time.sleep(POLL_SECONDS)
 
     def _race_closing(self, job, job_index, withdrawable_uploads):
         """Holders upload and withdraw just before the cutoff. Without one, the seal precedes an upload's commit."""

@@ -39,6 +39,10 @@ class SimulatedDisk:
     def delete(self, names):
         self._unsynced_deletions |= {name: self.objects.pop(name) for name in names if name in self.objects}
 
+    def delete_durably(self, names):
+        for name in names:
+            self.objects.pop(name, None)
+
     def get_free_bytes(self):
         return 0 if self.full_count else CAPACITY_BYTES
 
