@@ -7,9 +7,17 @@ from msgspec.structs import replace
 from coded_kmeans.api.records import Commit, JobRecord, Manifest
 from coded_kmeans.api.requests import Segment
 from coded_kmeans.api.tasks import AssignTask, UpdateTask
-from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, JOB_PREFIX, Catalog, Generation, format_commit_key
+from coded_kmeans.coordinator.state.catalog import (
+    GENERATION_KEY,
+    JOB_PREFIX,
+    VERSION_KEY,
+    Catalog,
+    Generation,
+    format_commit_key,
+)
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.view import MetadataView
+from coded_kmeans.coordinator.waiting import wait_until
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.net.peer_certificates import PeerCertificates
 from tests.simulation.metadata import MemoryDatabase, MemoryStore
@@ -46,6 +54,32 @@ def test_view_that_missed_a_recovery_keeps_no_commit_of_the_previous_generation(
             assert view.jobs["0"].commits == (commit,)
 
     run_in_virtual_time(refresh_across_generations())
+
+
+def test_waiting_refreshes_share_one_read_that_began_after_their_calls():
+    async def refresh_during_a_read():
+        catalog = Catalog(MemoryStore(MemoryDatabase(asyncio.get_running_loop().time)))
+        view, get_entry, versions = MetadataView(CLUSTER, catalog, PeerCertificates()), catalog.store.get, []
+
+        async def get_with_delay(key):
+            entry = await get_entry(key)
+            versions.extend([entry] * (key == VERSION_KEY))
+            await asyncio.sleep(1)
+            return entry
+
+        async def refresh_and_list_jobs():
+            await view.refresh()
+            return list(view.stored_jobs)
+
+        await view.refresh()
+        catalog.store.get = get_with_delay
+        earlier = asyncio.create_task(refresh_and_list_jobs())
+        await wait_until(lambda: versions, 1)
+        await catalog.write({}, {JOB_PREFIX + "0": JOB})
+        assert await asyncio.gather(earlier, *(refresh_and_list_jobs() for _ in range(20))) == [[]] + [["0"]] * 20
+        assert len(versions) == 2
+
+    run_in_virtual_time(refresh_during_a_read())
 
 
 def test_assignment_depends_only_on_the_uploads_of_its_batch():

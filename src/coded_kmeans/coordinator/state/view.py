@@ -40,6 +40,7 @@ class MetadataView:
     def __init__(self, cluster: ClusterConfig, catalog: Catalog, peer_certificates: PeerCertificates) -> None:
         self._cluster, self._catalog, self.peer_certificates = cluster, catalog, peer_certificates
         self._lock = asyncio.Lock()
+        self._started_read_count = self._last_completed_read = 0
         self.changed = ChangeSignal()
         self.version: int | None = None
         self._highest_version = 0
@@ -82,37 +83,46 @@ class MetadataView:
 
     async def refresh(self) -> None:
         """Afterwards the view includes every transaction that completed before the call."""
-        catalog = self._catalog
+        earlier_count = self._started_read_count
         async with self._lock:
-            entry = await catalog.store.get(VERSION_KEY)
-            version = entry.revision if entry else 0
-            if version == self.version:
-                return
-            # Read first: a reconciliation activates its generation after its other writes.
-            generation, generation_revision = await catalog.read_generation()
-            # After a loss of metadata, revisions may repeat and an iteration may be committed with other objects.
-            if version < self._highest_version or generation.generation_id != self.generation.generation_id:
-                self.stored_jobs, self._confirmed_generation_id = {}, None
-            self._highest_version = version
-            (placement, _), jobs, tombstones, revocations, leases, coordinators = await asyncio.gather(
-                catalog.read_placement(self._cluster),
-                catalog.read_range(JOB_PREFIX, JobRecord),
-                catalog.read_range(TOMBSTONE_PREFIX, float),
-                catalog.read_range(REVOCATION_PREFIX, bool),
-                catalog.read_range(LEASE_PREFIX, int),
-                catalog.read_range(COORDINATOR_PREFIX, CoordinatorRecord),
-            )
-            loaded = [await self._load_job(job, revision) for job, revision in jobs.values()]
-            ordered = sorted(filter(None, loaded), key=lambda each: each.job.sealed_at or each.job.created_at)
-            self.generation, self.generation_revision = generation, generation_revision
-            self.stored_jobs = {progress.job.job_id: progress for progress in ordered}
-            self.tombstones = {job_id: revision for job_id, (_, revision) in tombstones.items()}
-            self.revocation_ids = list(revocations)
-            self.peer_certificates.add_revocations(revocations)
-            self.leases = {resource: Lease(*lease) for resource, lease in leases.items()}
-            self.coordinators = {int(index): record for index, (record, _) in coordinators.items()}
-            self.placement, self.version = placement, version
-            self.changed.notify()
+            if (
+                self._last_completed_read <= earlier_count
+            ):  # One read serves all callers that were waiting at its start.
+                self._started_read_count += 1
+                await self._read_changes()
+                self._last_completed_read = self._started_read_count
+
+    async def _read_changes(self) -> None:
+        catalog = self._catalog
+        entry = await catalog.store.get(VERSION_KEY)
+        version = entry.revision if entry else 0
+        if version == self.version:
+            return
+        # Read first: a reconciliation activates its generation after its other writes.
+        generation, generation_revision = await catalog.read_generation()
+        # After a loss of metadata, revisions may repeat and an iteration may be committed with other objects.
+        if version < self._highest_version or generation.generation_id != self.generation.generation_id:
+            self.stored_jobs, self._confirmed_generation_id = {}, None
+        self._highest_version = version
+        (placement, _), jobs, tombstones, revocations, leases, coordinators = await asyncio.gather(
+            catalog.read_placement(self._cluster),
+            catalog.read_range(JOB_PREFIX, JobRecord),
+            catalog.read_range(TOMBSTONE_PREFIX, float),
+            catalog.read_range(REVOCATION_PREFIX, bool),
+            catalog.read_range(LEASE_PREFIX, int),
+            catalog.read_range(COORDINATOR_PREFIX, CoordinatorRecord),
+        )
+        loaded = [await self._load_job(job, revision) for job, revision in jobs.values()]
+        ordered = sorted(filter(None, loaded), key=lambda each: each.job.sealed_at or each.job.created_at)
+        self.generation, self.generation_revision = generation, generation_revision
+        self.stored_jobs = {progress.job.job_id: progress for progress in ordered}
+        self.tombstones = {job_id: revision for job_id, (_, revision) in tombstones.items()}
+        self.revocation_ids = list(revocations)
+        self.peer_certificates.add_revocations(revocations)
+        self.leases = {resource: Lease(*lease) for resource, lease in leases.items()}
+        self.coordinators = {int(index): record for index, (record, _) in coordinators.items()}
+        self.placement, self.version = placement, version
+        self.changed.notify()
 
     def invalidate(self) -> None:
         """Make the next refresh read everything. The expiry of a lease does not change the version."""
