@@ -8,16 +8,17 @@ import numpy as np
 import psutil
 import pytest
 
+from coded_kmeans.api.requests import ChangeJob
 from coded_kmeans.api.upload_requests import CommitUpload, MissingSegments, UploadReceipt, ValidationPending
 from coded_kmeans.api.worker_requests import StoreShare
 from coded_kmeans.client.transfer import upload as upload_module
 from coded_kmeans.coordinator.state.catalog import format_data_prefix
 from coded_kmeans.coordinator.state.staging import Staging
-from coded_kmeans.errors import InvalidInputError, RefusedError, UnavailableError
+from coded_kmeans.errors import CodedKMeansError, InvalidInputError, RefusedError, UnavailableError
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.layout import encode_rows
 from tests.cli.support import wait_until
-from tests.coordinator.support import COORDINATOR, HOLDER_A, ROWS, TIMEOUT_SECONDS, WORKER, start_cluster
+from tests.coordinator.support import ADMIN, COORDINATOR, HOLDER_A, ROWS, TIMEOUT_SECONDS, WORKER, start_cluster
 from tests.coordinator.test_recovery import MetadataLoss
 from tests.simulation.defects import add_defect
 
@@ -152,6 +153,26 @@ def test_seal_waits_for_a_complete_upload_across_a_coordinator_restart(cluster, 
     cluster.finish_job(job_id, ROWS if is_valid else {"b": ROWS["b"]})  # The holder has sent no further request.
     with contextlib.nullcontext() if is_valid else pytest.raises(InvalidInputError, match="failed its validation"):
         assert isinstance(cluster.commit_upload(HOLDER_A, commit), UploadReceipt)
+
+
+@pytest.mark.parametrize("is_valid", [True, False])
+@pytest.mark.parametrize("options", [{"holders": ""}, {"holders": "b", "required_holders": ["a"]}])
+def test_seal_that_depends_on_a_validation_waits_for_its_verdict(cluster, is_valid, options):
+    job_id = cluster.create_job(1, **options)
+    commit = stage_upload(cluster, job_id, bytes if is_valid else lambda share: add_defect(share, "range", 0))
+    with ThreadPoolExecutor() as executor:
+        with pause_workers(cluster, 2, 3):
+            submit_upload(cluster, commit)
+            sealing = executor.submit(cluster.admin.seal_job, job_id)
+            with contextlib.suppress(UnavailableError):  # Once the paused workers count as unresponsive.
+                cluster.send_request(ADMIN, COORDINATOR, ChangeJob(job_id, "seal"), ValidationPending)
+            assert read_job(cluster, job_id).accepts_uploads and not sealing.done()
+        with contextlib.nullcontext() if is_valid else pytest.raises(CodedKMeansError, match="stays open"):
+            sealing.result()
+    assert read_job(cluster, job_id).accepts_uploads != is_valid
+    if not is_valid:
+        cluster.clients["a"].upload(job_id, ROWS["a"], name="rows")
+    cluster.finish_job(job_id, {holder: ROWS[holder] for holder in "a" + options["holders"]})
 
 
 def test_upload_that_was_complete_at_the_cutoff_is_part_of_the_job(cluster):

@@ -79,7 +79,10 @@ class MissingSegments(Message, frozen=True):
 
 
 class ValidationPending(Message, frozen=True):
-    """The upload is complete, so the job waits for its verdict. Repeat the request."""
+    """The upload is complete, so the job waits for its verdict. Repeat the request.
+
+    It also answers a seal request that depends on such an upload.
+    """
 
     blocked_indexes: tuple[int, ...]
     """The segments that too few responsive workers hold. A repeated request may give them new encodings."""

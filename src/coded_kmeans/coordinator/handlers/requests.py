@@ -19,6 +19,7 @@ from coded_kmeans.api.upload_requests import (
     UploadPlan,
     UploadReceipt,
     UploadSettings,
+    ValidationPending,
     WithdrawUpload,
 )
 from coded_kmeans.coordinator.context import Context
@@ -110,6 +111,8 @@ class RequestHandler:
                 await lifecycle.delete_job(context, job_id)
                 return Done()
             case "admin", ChangeJob(job_id, action):
+                if action == "seal" and await self._uploads.is_seal_pending(job_id):
+                    return ValidationPending(())
                 await lifecycle.change_job(context, job_id, action)
                 return Done()
             case "admin", ReplaceWorker(worker_index):

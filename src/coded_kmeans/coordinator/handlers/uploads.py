@@ -11,7 +11,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from coded_kmeans.api.messages import Encoding
-from coded_kmeans.api.records import JobRecord, Manifest, compute_upload_id
+from coded_kmeans.api.records import JobRecord, Manifest, compute_upload_id, list_missing_holders
 from coded_kmeans.api.upload_requests import (
     BeginUpload,
     CommitUpload,
@@ -182,6 +182,24 @@ class UploadService:
             )
             await context.catalog.write_job(progress.job, progress.revision, {staging.format_key(): staging})
 
+    async def is_seal_pending(self, job_id: str) -> bool:
+        """Return whether, after a short wait, only the verdicts on complete uploads keep the job from being sealed.
+
+        The job stays open meanwhile, so that an invalid upload refuses the seal and does not fail the job.
+        """
+        context, loop = self._context, asyncio.get_running_loop()
+        deadline = loop.time() + VERDICT_WAIT_SECONDS
+        while stagings := _list_stagings_required_for_seal(progress := await read_progress(context, job_id)):
+            if loop.time() >= deadline:
+                for staging in stagings:
+                    if self._describe_validation(progress, staging).blocked_indexes:
+                        raise UnavailableError(
+                            f"job {job_id} stays open: too few workers hold an unvalidated upload of {staging.holder}"
+                        )
+                return True
+            await context.view.changed.wait(deadline - loop.time())
+        return False
+
     def _describe_validation(self, progress: JobProgress, staging: Staging) -> ValidationPending:
         context = self._context
         for group_index in sorted({group_index for group_index, _ in staging.segments}):
@@ -192,6 +210,15 @@ class UploadService:
                 )
         blocked = list_blocked_validations(context, progress, staging)
         return ValidationPending(tuple(index for each in blocked for index in each.segment_indexes))
+
+
+def _list_stagings_required_for_seal(progress: JobProgress) -> list[Staging]:
+    """Return the validating uploads that would allow a seal which is not allowed yet."""
+    job, stagings = progress.job, progress.validating_stagings
+    missing_holders = set(list_missing_holders(job, progress.manifests))
+    if not job.accepts_uploads or missing_holders - {each.holder for each in stagings}:
+        return []
+    return [each for each in stagings if each.holder in missing_holders or not job.row_count]
 
 
 def _create_receipt(manifest: Manifest) -> UploadReceipt:
