@@ -180,9 +180,9 @@ class RunningCluster:
 
 
 @contextmanager
-def start_cluster(worker_count=4, **options):
-    """Groups have 4 workers, T = S = 1 and Q = 3."""
-    thresholds = {"privacy_threshold": 1, "fault_threshold": 1, "group_size": 4}
+def start_cluster(worker_count=4, group_size=4, **options):
+    """T = S = 1. A group of 4 workers has Q = 3."""
+    thresholds = {"privacy_threshold": 1, "fault_threshold": 1, "group_size": group_size}
     with (
         start_temporary_cluster(worker_count=worker_count, holders=["a", "b"], **thresholds, **options) as launcher,
         ExitStack() as stack,

@@ -15,6 +15,7 @@ from coded_kmeans.coordinator.maintenance.jobs import JobMaintenance
 from coded_kmeans.coordinator.recovery.reconciliation import Recovery
 from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
 from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
+from coded_kmeans.coordinator.scheduling.mover import BatchMover
 from coded_kmeans.coordinator.scheduling.worker_synchronizer import PERIOD_SECONDS, WorkerSynchronizer
 from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.catalog import Catalog
@@ -104,7 +105,10 @@ class Coordinator:
                 await lifecycle.commit_iteration(context, progress, fence)
 
         if kind == "group":
-            await GroupDriver(context, int(name), fence).run()
+            async with asyncio.TaskGroup() as tasks:
+                if context.cluster.group_count > 1:
+                    tasks.create_task(BatchMover(context, int(name), fence).run())
+                await GroupDriver(context, int(name), fence).run()
         else:
             await repeat_forever(commit_iteration, context.view.changed, PERIOD_SECONDS)
 

@@ -1,0 +1,132 @@
+"""Copies batches of one group to a group that would otherwise wait for it (journal/group-balance.md).
+
+The source keeps its rows, so a copy is optional: a failed transfer blames no worker and delays no task.
+"""
+
+import asyncio
+import logging
+from collections import Counter
+from collections.abc import Iterator
+
+from coded_kmeans.api.objects import format_object_name
+from coded_kmeans.api.records import Batch
+from coded_kmeans.api.tasks import TransferPart, TransferTask
+from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.scheduling.attempt import Attempt
+from coded_kmeans.coordinator.scheduling.attempt_state import Success
+from coded_kmeans.coordinator.state.catalog import TOMBSTONE_PREFIX, BatchCopy, format_copy_key
+from coded_kmeans.coordinator.state.progress import HOME_GROUP_INDEX, JobProgress, can_copy_batches
+from coded_kmeans.coordinator.state.storage_checks import check_free_disk
+from coded_kmeans.coordinator.waiting import repeat_forever, retry_until_available
+from coded_kmeans.errors import RefusedError
+from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.planning.sizing import BATCHES_IN_FLIGHT
+
+PERIOD_SECONDS = 1.0
+RETRY_DELAY_SECONDS = (1.0, 300.0)
+"""The first and the longest delay after a failure. Its partial outputs occupy disk until the job ends."""
+
+logger = logging.getLogger(__name__)
+
+
+def list_useful_moves(progress: JobProgress, source_index: int) -> Iterator[tuple[Batch, int]]:
+    """Yield a batch of group `source_index` and the index of a group that would finish it earlier, best first.
+
+    The groups start a pass together, so the rows that each has finished are proportional to its speed.
+    """
+    job = progress.job
+    if job.state != "running" or not can_copy_batches(progress.cluster, job):
+        return
+    pass_index = job.committed_iteration
+    if all(progress.find_batch_result(pass_index, batch) for batch in progress.batches):
+        pass_index += 1
+    finished_rows: Counter[int] = Counter()
+    remaining_rows: Counter[int] = Counter()
+    candidates = []
+    for batch in progress.batches:
+        if result := progress.find_batch_result(pass_index, batch):
+            finished_rows[result.group_index] += batch.row_count
+            continue
+        group_indexes = progress.get_batch_groups(batch)
+        remaining_rows.update(dict.fromkeys(group_indexes, batch.row_count))
+        if group_indexes == (source_index,):
+            candidates.append(batch)
+    source_rows = sum(batch.row_count for batch in candidates)
+    # Only the home group is connected to all others.
+    receivers = range(progress.cluster.group_count) if source_index == HOME_GROUP_INDEX else [HOME_GROUP_INDEX]
+    for index in sorted(set(receivers) - {source_index}, key=remaining_rows.__getitem__):
+        finished, remaining = finished_rows[index], remaining_rows[index]
+        for batch in reversed(candidates[BATCHES_IN_FLIGHT:]):
+            is_earlier = (remaining + batch.row_count) * finished_rows[source_index] < source_rows * finished
+            if not remaining or (is_earlier and finished >= remaining):  # Earlier in the pass, the speeds are noise.
+                yield batch, index
+
+
+class BatchMover:
+    def __init__(self, context: Context, group_index: int, fence: dict[str, int]) -> None:
+        self._context, self._group_index, self._fence = context, group_index, fence
+        self._delay_seconds = RETRY_DELAY_SECONDS[0]
+
+    async def run(self) -> None:
+        await repeat_forever(self._move_next_batch, self._context.view.changed, PERIOD_SECONDS)
+
+    def _has_quorums(self, batch: Batch, receiver_index: int) -> bool:
+        context = self._context
+        senders = build_mask(context.list_usable_workers(self._group_index))
+        for name in batch.object_names:
+            senders &= context.registry.location_masks.get(name, 0)
+        return senders.bit_count() >= context.cluster.group.quorum and context.has_quorum(receiver_index)
+
+    def _has_disk_space(self, progress: JobProgress, batch: Batch, receiver_index: int) -> bool:
+        """As much must remain free as the job's rows occupy in the receiving group, which covers their results."""
+        batches = [each for each in progress.batches if receiver_index in progress.get_batch_groups(each)]
+        held_bytes = progress.layout.get_format("rows", sum(each.block_count for each in batches)).byte_count
+        try:
+            check_free_disk(self._context, receiver_index, progress.layout, batch.block_count, held_bytes)
+        except RefusedError:
+            return False
+        return True
+
+    async def _move_next_batch(self) -> None:
+        for progress in self._context.view.jobs.values():
+            for batch, index in list_useful_moves(progress, self._group_index):
+                if self._has_quorums(batch, index) and self._has_disk_space(progress, batch, index):
+                    await self._move_batch(progress, batch, index)
+                    return
+
+    async def _move_batch(self, progress: JobProgress, batch: Batch, receiver_index: int) -> None:
+        context, job_id = self._context, progress.job.job_id
+        (fence_revision,) = self._fence.values()
+        part = TransferPart("rows", batch.object_names, batch.block_count)
+        attempt = Attempt(
+            context.registry,
+            progress.layout.group,
+            task=TransferTask(progress.job.parameters, (part,), receiver_index),
+            group_index=self._group_index,
+            fence=fence_revision,
+            workers=context.get_members(self._group_index) + context.get_members(receiver_index),
+            job_id=job_id,
+            omitted_workers=context.suspects.excluded_workers,
+        )
+        try:
+            if isinstance(outcome := await attempt.run(), Success):
+                object_name = format_object_name(job_id, "rows", attempt.plan.attempt_id.hex())
+                await self._record_copy(job_id, BatchCopy(batch.index, receiver_index, object_name))
+                await attempt.wait_for_stragglers()
+                self._delay_seconds = RETRY_DELAY_SECONDS[0]
+                return
+        finally:
+            attempt.end()
+        logger.warning("job %s: the transfer of batch %d was abandoned: %s", job_id, batch.index, outcome.reason)
+        await asyncio.sleep(self._delay_seconds)
+        self._delay_seconds = min(2 * self._delay_seconds, RETRY_DELAY_SECONDS[1])
+
+    async def _record_copy(self, job_id: str, copy: BatchCopy) -> None:
+        context, key = self._context, format_copy_key(job_id, copy.batch_index)
+
+        async def write_copy() -> None:
+            if await context.catalog.write({key: 0, TOMBSTONE_PREFIX + job_id: 0, **self._fence}, {key: copy}):
+                logger.info("job %s: copied batch %d to group %d", job_id, copy.batch_index, copy.group_index)
+            await context.view.refresh()
+
+        await retry_until_available(write_copy)

@@ -1,0 +1,122 @@
+"""The tasks of a job with copied batches, as a pure function of its records."""
+
+from dataclasses import replace
+from itertools import chain
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.records import Commit, JobRecord, Manifest
+from coded_kmeans.api.requests import Segment
+from coded_kmeans.client.job_file import JobSpec
+from coded_kmeans.coordinator.scheduling.mover import list_useful_moves
+from coded_kmeans.coordinator.state.catalog import BatchCopy, TaskKey, TaskResult
+from coded_kmeans.coordinator.state.progress import JobProgress
+
+JOB_ID = "0" * 16
+PARAMETERS = JobSpec.create(initial_centers=np.eye(2), lower_bounds=0, upper_bounds=1, iteration_count=1).parameters
+
+
+def create_progress(batch_counts, copy_groups=None, surplus_count=2):
+    """Each batch has one row. `copy_groups` maps a batch index to the index of the group with its copy."""
+    addresses = tuple(f"worker-{index}:1" for index in range(6 * len(batch_counts)))
+    cluster = ClusterConfig(
+        cluster_id="test",
+        privacy_threshold=1,
+        fault_threshold=1,
+        group_size=6,
+        group_count=len(batch_counts),
+        worker_addresses=addresses,
+        coordinator_addresses=("coordinator:1",),
+    )
+    groups = [index for index, count in enumerate(batch_counts) for _ in range(count)]
+    segments = tuple(Segment(f"rows-{index}", group_index, 1) for index, group_index in enumerate(groups))
+    job = JobRecord(
+        job_id=JOB_ID,
+        parameters=PARAMETERS,
+        initial_centers=tuple(f"centers-{index}" for index in range(len(batch_counts))),
+        segment_row_count=1,
+        batch_block_limit=1,
+        cutoff=None,
+        created_at=0.0,
+        state="running",
+        row_count=len(segments),
+        batch_sizes=tuple((1,) * count for count in batch_counts),
+        sealed_at=0.0,
+        surplus_count=surplus_count,
+    )
+    manifest = Manifest(holder="a", name="rows", sequence=0, fingerprint="", segments=segments)
+    copies = {index: BatchCopy(index, group, f"copy-{index}") for index, group in (copy_groups or {}).items()}
+    return JobProgress(cluster, job, 1, (manifest,), (), {}, copies=copies)
+
+
+def add_result(progress, key, group_index, attempt_id="0"):
+    return replace(progress, results={**progress.results, key: TaskResult(key, attempt_id, group_index, 1, 0.0, 0.0)})
+
+
+@settings(deadline=None, max_examples=300)
+@given(st.data())
+def test_update_adds_each_batch_once_whatever_is_lost_and_wherever_it_runs_again(data):
+    progress = create_progress([1, 2, 1], {0: 1, 1: 0, 2: 0})
+    contents = {}  # The group index and the batch indexes of each totals object.
+    for step in range(60):
+        tasks = {task.key.kind: task for task in progress.ready_tasks}
+        if update := tasks.get("update"):
+            groups, indexes = zip(*map(contents.get, update.task.totals), strict=True)
+            assert set(groups) == {0} and sorted(chain(*indexes)) == [0, 1, 2, 3]
+        if update or (progress.results and data.draw(st.integers(0, 5)) == 5):
+            lost_key = data.draw(st.sampled_from(sorted(progress.results)))
+            progress = replace(
+                progress, results={key: each for key, each in progress.results.items() if key != lost_key}
+            )
+            continue
+        ready = data.draw(st.sampled_from(progress.ready_tasks))
+        if ready.key.kind == "assign":
+            contents[f"{JOB_ID}/totals-{step}"] = ready.group_index, [ready.key.number]
+        else:
+            groups, indexes = zip(*map(contents.get, ready.task.inputs), strict=True)
+            assert set(groups) == {ready.group_index}
+            contents[f"{JOB_ID}/totals-{step}"] = 0, list(chain(*indexes))
+        progress = add_result(progress, ready.key, ready.group_index, str(step))
+
+
+def test_groups_take_shared_batches_last_and_from_opposite_ends():
+    tasks = create_progress([1, 4], {1: 0, 2: 0}).ready_tasks
+    orders = [[task.key.number for task in tasks if task.group_index == index] for index in range(2)]
+    assert orders == [[0, 2, 1], [3, 4, 1, 2]]
+
+
+@pytest.mark.parametrize(
+    ("finished_counts", "copy_count", "surplus_count", "expected_moves"),
+    [
+        ((10, 10), 0, 2, []),
+        ((9, 2), 0, 2, []),  # The speeds are not known yet.
+        ((10, 5), 0, 2, [(39, 0)]),
+        ((16, 8), 6, 2, [(33, 0)]),
+        ((16, 8), 7, 2, []),
+        ((20, 16), 0, 2, [(39, 0)]),
+        ((20, 17), 0, 2, []),  # The source is running all its remaining batches.
+        ((20, 5), 0, 0, []),
+    ],
+)
+def test_batch_moves_only_if_the_receiver_would_finish_it_earlier(
+    finished_counts, copy_count, surplus_count, expected_moves
+):
+    progress = create_progress([20, 20], dict.fromkeys(range(40 - copy_count, 40), 0), surplus_count)
+    for group_index, count in enumerate(finished_counts):
+        for index in range(count):
+            progress = add_result(progress, TaskKey(JOB_ID, 0, "assign", 20 * group_index + index), group_index)
+    assert [(batch.index, index) for batch, index in list_useful_moves(progress, 1)][:1] == expected_moves
+    assert not list(list_useful_moves(progress, 0))
+
+
+@pytest.mark.parametrize(("label_groups", "expected_groups"), [((), [0, 1]), ((0, 0), [0, 0])])
+def test_labels_are_in_the_group_that_the_commit_names(label_groups, expected_groups):
+    commit = Commit(1, ("c0", "c1"), ("l0", "l1"), label_groups=label_groups)
+    progress = replace(create_progress([1, 1]), commits=(commit,))
+    assert [each.group_index for each in progress.locate_labels("a", 1)["rows"]] == expected_groups
+    assert [progress.live_objects[name].group_index for name in commit.labels] == expected_groups
+    assert progress.locate_labels("b", 1) == {}

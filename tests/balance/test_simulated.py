@@ -1,0 +1,107 @@
+"""Copied batches in the simulation, whose workload compares every center and label with the reference."""
+
+import pytest
+
+from coded_kmeans.coordinator.scheduling import mover
+from coded_kmeans.coordinator.state.view import MetadataView
+from coded_kmeans.worker.shares import ShareStore
+from tests.balance.support import run_job
+from tests.simulation.disk import SimulatedDisk
+
+BATCH_COUNT = 6
+
+
+def call_after_write(cluster, key_part, callback):
+    """Call `callback` once, after the first transaction that writes a key with `key_part`."""
+    observe_transaction, callbacks = cluster.on_transaction, [callback]
+
+    def observe_and_call(writes):
+        observe_transaction(writes)
+        if callbacks and any(key_part in key for key in writes):
+            cluster.scheduler.call_later(0, callbacks.pop())
+
+    cluster.on_transaction = observe_and_call
+
+
+def delete_objects(cluster, suffixes):
+    for disk in cluster.disks:
+        disk.objects = {name: data for name, data in disk.objects.items() if not name.endswith(suffixes)}
+
+
+@pytest.mark.parametrize("slowdowns", [(1, 4), (4, 1)])
+def test_faster_group_takes_batches_and_shortens_each_pass(monkeypatch, slowdowns):
+    history = run_job(0, slowdowns, BATCH_COUNT, iteration_count=1)
+    monkeypatch.setattr(mover, "list_useful_moves", lambda *_: ())
+    baseline = run_job(0, slowdowns, BATCH_COUNT, iteration_count=1)
+    for index in range(2):
+        assert history.count_batches(index)[slowdowns.index(1)] > BATCH_COUNT
+        assert max(history.measure_finish_seconds(index)) < max(baseline.measure_finish_seconds(index))
+
+
+def test_result_is_exact_if_both_groups_run_the_same_batches(monkeypatch):
+    monkeypatch.setattr(MetadataView, "is_claimed", lambda *_: False)
+    assert run_job(1, (1, 3), BATCH_COUNT, iteration_count=1).copies
+
+
+def test_batches_move_only_through_the_home_group():
+    history = run_job(2, (1, 1, 4), BATCH_COUNT, iteration_count=1)
+    assert {copy.group_index for copy in history.copies if copy.batch_index >= 2 * BATCH_COUNT} == {0}
+
+
+def test_lost_copy_is_forgotten():
+    def prepare_cluster(cluster, injector, history):
+        call_after_write(cluster, "/copy/", lambda: delete_objects(cluster, history.copies[0].object_name))
+
+    history = run_job(3, (1, 4), BATCH_COUNT, prepare_cluster=prepare_cluster)
+    assert any("/copy/" in key for key in history.deleted_keys)
+
+
+def test_repair_restores_a_copy_and_its_labels():
+    """The workload ends by requiring each committed object on every worker of the group that computed it."""
+    repaired_copies = []
+
+    def prepare_cluster(cluster, injector, history):
+        def record_repair():
+            repaired_copies.append(history.copies[0].object_name in cluster.disks[0].objects)
+            cluster.disks[1].wipe()
+
+        call_after_write(cluster, "/result/000001/", cluster.disks[0].wipe)
+        call_after_write(cluster, "/commit/000002", record_repair)
+
+    run_job(4, (1, 4), BATCH_COUNT, iteration_count=3, prepare_cluster=prepare_cluster)
+    assert repaired_copies == [True]
+
+
+def test_group_without_disk_space_receives_no_copy(monkeypatch):
+    def prepare_cluster(cluster, injector, history):
+        call_after_write(
+            cluster, "/manifest/", lambda: monkeypatch.setattr(SimulatedDisk, "get_free_bytes", lambda _: 2**20)
+        )
+
+    assert not run_job(5, (1, 4), BATCH_COUNT, iteration_count=1, prepare_cluster=prepare_cluster).copies
+
+
+def test_job_finishes_if_every_transfer_of_rows_fails(monkeypatch):
+    write, refused_names = ShareStore.write, set()
+
+    async def refuse_copies(store, name, data):
+        if "/rows-" in name and name.count("-") == 1:
+            refused_names.add(name)
+            raise OSError(5, "Input/output error")
+        await write(store, name, data)
+
+    monkeypatch.setattr(ShareStore, "write", refuse_copies)
+    assert not run_job(6, (1, 4), BATCH_COUNT, iteration_count=1).copies
+    assert refused_names
+
+
+@pytest.mark.parametrize("kind", ["kill_coordinator", "cut_all_power", "cancel_and_retry_job"])
+def test_fault_during_the_first_copy(kind):
+    def prepare_cluster(cluster, injector, history):
+        def start_fault():
+            next(steps := getattr(injector, kind)())
+            cluster.scheduler.call_later(6.0, next, steps, None)
+
+        call_after_write(cluster, "/copy/", start_fault)
+
+    assert run_job(7, (1, 4), BATCH_COUNT, iteration_count=1, prepare_cluster=prepare_cluster).copies
