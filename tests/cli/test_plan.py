@@ -28,7 +28,8 @@ def assert_predictions(prediction, measurements, tolerance=0.2):
 
 @pytest.fixture
 def recorded_settings(monkeypatch):
-    """The runs on separate machines had two batches in flight and no surplus answers."""
+    """The runs on separate machines had two larger batches in flight and no surplus answers."""
+    monkeypatch.setattr(sizing, "BATCH_BUDGET_FRACTION", 0.45)
     monkeypatch.setattr(sizing, "BATCHES_IN_FLIGHT", 2)
     monkeypatch.setattr(group, "SURPLUS_COUNT", 0)
 
@@ -66,6 +67,12 @@ def test_plan_matches_a_local_run(runner):
     arguments = "--rows 40000 --holders 2 --features 4 --clusters 8 --workers 6 --privacy-threshold 1"
     arguments += " --fault-threshold 0 --worker-memory 8"
     prediction, report = predict(arguments), runner.read_json("benchmark", *arguments.split())
+    masked_report = runner.read_json("benchmark", *arguments.split(), "--stored-masks")
+    assert masked_report["verified"] and masked_report["mask_coverage"] == 1
+    measurements = {key: [masked_report[key]] for key in ("preparation_bytes_per_row_pass", "mask_worker_bytes")}
+    assert_predictions(
+        prediction, measurements | {"masked_bytes_per_row_pass": [masked_report["bytes_per_row_pass"]]}, 0.1
+    )
     assert 2 * prediction["batches_per_group"] == report["batch_count"] > 2
     assert_predictions(prediction, {"bytes_per_row_pass": [report["bytes_per_row_pass"]]}, tolerance=0.1)
 
@@ -76,6 +83,16 @@ def test_network_options_scale_time_but_not_traffic():
     slow = predict(f"{job} --worker-megabytes-per-second 100 --hop-milliseconds 20")
     for key, value in fast.items():
         assert slow[key] == pytest.approx(value * (2 if key.endswith("_seconds") else 1)), key
+
+
+def test_masks_meet_the_traffic_targets_and_follow_the_disk_budget():
+    night = f"--rows 300000000 --iterations 20 {LARGE_GROUP}"
+    full, half, compact = (predict(f"{night} {options}") for options in ("", "--mask-storage 40", "--compact-masks"))
+    assert full["masked_bytes_per_row_pass"] < 18_000 and full["mask_coverage"] == 1
+    assert full["masked_bytes_per_row_pass"] + full["preparation_bytes_per_row_pass"] < 42_000
+    assert 39 * 2**30 < half["mask_worker_bytes"] <= 40 * 2**30 and 0.4 < half["mask_coverage"] < 0.5
+    assert full["masked_job_seconds"] < compact["masked_job_seconds"] < half["masked_job_seconds"] < full["job_seconds"]
+    assert compact["mask_worker_bytes"] < full["mask_worker_bytes"] / 3
 
 
 def test_table_shows_units(runner):
@@ -92,6 +109,7 @@ def test_table_shows_units(runner):
         (("--rows", 10**14), "cluster sums would overflow"),
         (("--clusters", 10**9), "cluster_count must be between 1 and 1024"),
         (("--features", 10**12), "--features must be at most 4096"),
+        (("--mask-storage", "nan"), "--mask-storage"),
         (("--holders", 5000), "--holders must be at most 4096"),
         (("--worker-megabytes-per-second", 0), "--worker-megabytes-per-second"),
         (("--hop-milliseconds", "inf"), "--hop-milliseconds"),

@@ -18,9 +18,11 @@ from coded_kmeans.planning.masks import plan_masks
 from coded_kmeans.planning.programs import build_program
 
 BASE_MEMORY_BYTES = 90 * 2**20
-"""This and the next two constants are fitted to measurements (journal/cost-model.md)."""
+"""This and the next three constants are fitted to measurements (journal/cost-model.md)."""
 WORKING_SET_FRACTION = 0.52
 """A worker's memory for one batch, relative to the bytes that it sends for that batch."""
+DRAIN_FRACTION = 0.7
+"""Batches are spread in time, so fewer overlap at both ends of a pass. This is the loss per further batch in flight."""
 PAUSED_PASS_FACTOR = 1.28
 """The slowdown of a pass while 5% of the workers are paused, in rotation."""
 
@@ -43,7 +45,8 @@ class NetworkModel:
             queue_seconds = link_seconds * (1 + queue_length)
             attempt_seconds = queue_seconds + latency_seconds
             queue_length = count * queue_seconds / attempt_seconds
-        return attempt_seconds * attempt_count / concurrency
+        drain_count = DRAIN_FRACTION * (concurrency - 1) if attempt_count > concurrency else 0
+        return attempt_seconds * (attempt_count + drain_count) / concurrency
 
 
 @dataclass(frozen=True)
