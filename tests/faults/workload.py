@@ -249,7 +249,7 @@ class Workload:
         deadline = time.monotonic() + self._options.preparation_seconds
         while time.monotonic() < deadline:
             status = self._get_status(ADMIN, job_id).response
-            if status and status["mask_coverage"] == status["maximum_mask_coverage"]:
+            if status and (masks := status["masks"]) and masks["coverage"] == masks["maximum_coverage"]:
                 return
             time.sleep(POLL_SECONDS)
 
