@@ -15,7 +15,7 @@ old receipt. The computation that validates shares is in docs/protocol.md; this 
 | Who drives the validation | A `Staging` record makes tasks ready, like any job's; every coordinator acknowledges conditionally | The request handler: the upload dies with the connection, and a cutoff cannot know what to wait for |
 | Names | A random staging id is part of each key and output name | Names from the fingerprint: a retry reuses the rejected encoding, and a delayed deletion hits the retry |
 | Cutoff | The job closes, and is sealed when no validation is pending. Status says `running` at once | Status `open` until the seal, my first choice: the history checker showed that 0.1.0 promises otherwise |
-| Seal request that depends on an unvalidated upload of a required holder | Refused, and the job stays open | Closing: an invalid verdict then fails the job for all holders |
+| Seal request that depends on an unvalidated upload of a required holder | It waits for the verdict, and the job stays open meanwhile | Closing: an invalid verdict then fails the job for all holders. Refusing, which was built first: the outcome depended on the validation's duration |
 | Staged shares on fewer than Q workers | The client stores them again after 5 s; a closed job waits 10 minutes in total | Repair: it would spread unchecked shares and blame workers for the holder's error |
 | Task size | Segments on exactly the same workers, within the memory limit | Consecutive segments: each may be on Q workers while no Q workers hold all |
 | Deleting staged objects | Absence from the metadata suffices, checked after the inventories were read | Tombstones: unbounded, and nothing staged was ever acknowledged |
@@ -45,6 +45,20 @@ Validation makes a first small upload about 85 ms slower. Two steps removed the 
 
 The scans for repair, loss and garbage still visit every object, once a second or less.
 
+## Many small uploads
+
+On 50 machines, 50 uploads of 320,000 rows took 94 s to validate, and a pass over the same rows 66 s, although it sends
+three times the bytes. A group ran three validations at a time, whatever their size. A small one now takes a quarter of a
+slot, and one starts while a whole slot is free, so up to nine run. I did not combine uploads in one attempt: an invalid
+one would fail it for all, and they may be on different workers.
+
+tests/coordinator/test_small_validations.py simulates 18 one-row uploads on 4 workers with 50 ms between them. All are
+acknowledged after 4.4 s, against 9.2 s with whole slots. This was not measured on the 50 machines.
+
+My first scenario had the same latency on every link, and showed no gain: three serial transactions per upload set the
+time. With 20 ms, it acknowledged no upload in 120 s. Every request refreshed the metadata view in turn, so the queue
+outgrew the clients' timeout. Waiting refreshes now share one read, and that scenario takes 25 s.
+
 ## What the tests found
 
 - Under rotating pauses, 3 simulated schedules abandoned a validation after 8 s. At first, attempts omitted every
@@ -57,4 +71,5 @@ The scans for repair, loss and garbage still visit every object, once a second o
 
 - The duplicate digest depends on the row order, and uploads stored by 0.1.0 have none.
 - A holder that stores a blocked segment again after the cutoff could store other valid rows; the service cannot tell.
+  Forbidding that would lose complete uploads, and a comparison on shares needs the shares that are missing.
 - An unacknowledged upload is not copied to the workers. If the metadata is lost after the cutoff, it is refused.

@@ -85,9 +85,7 @@ class MetadataView:
         """Afterwards the view includes every transaction that completed before the call."""
         earlier_count = self._started_read_count
         async with self._lock:
-            if (
-                self._last_completed_read <= earlier_count
-            ):  # One read serves all callers that were waiting at its start.
+            if self._last_completed_read <= earlier_count:  # A read serves all callers that waited at its start.
                 self._started_read_count += 1
                 await self._read_changes()
                 self._last_completed_read = self._started_read_count
