@@ -46,9 +46,9 @@ The model passed at once. The simulation, with 3 to 10 flips in a job of a few s
 | 100041 | Deadlock. | Worker 3 had discarded its inputs, their repair used worker 6's wrong share, and worker 6 could not discard before worker 3 was restored. | Repairs ignore a suspect's shares. Lowering the number of copies that must remain was tried first; it did not help, and was reverted. |
 | 100127, 100159 | Deadlock. | A repair could not omit the suspect, or its only target was the faulty worker and it stayed first in the queue. | Workers that do not send can be omitted, and a repair that keeps failing goes last. |
 | 100059, 100063 | A valid upload was rejected. | Five attempts in a row failed. | At least 10 attempts, and two sweeps. |
-| 100305 | The job paused. | With S down at n = 6, two transient faults made a healthy worker discard its copy. One of the 4 left was wrong. | Leaving only `D + 1 + E` copies takes four namings. That makes it rarer, not impossible; checking the other copies before the discard would, and was not built. |
+| 100305 | The job paused. | With S down at n = 6, two transient faults made a healthy worker discard its copy. One of the 4 left was wrong. | Leaving only `D + 1 + E` copies takes four namings. That made it rarer, not impossible, so the other copies are now checked before such a discard (`mixed-faults.md`). |
 | 100465 | The job paused. | With S down, one wrong stored element reached only one king, so nobody was named. | With S down, a worker that one receiver points at in four attempts has its inputs restored. Exclusion still needs several receivers. |
-| 100145 | The job paused. | An object had Q copies, one down and one wrong. The other 3 are too few for a checked repair at n = 6. | None: that is S + 1 lost copies. The fault now changes only objects that every member holds. |
+| 100145 | The job paused. | An object had Q copies, one down and one wrong. The other 3 are too few for a checked repair at n = 6. | None: that is S + 1 lost copies. I narrowed the fault; the independent check restored it (`mixed-faults.md`). |
 
 Two more came from other tests. With E = 0 the sweep omitted the only further answer, and inconsistent rows got a stored
 result. And one flipped bit in one worker's copy of a validation's verdict rejected a valid upload; three workers must

@@ -5,7 +5,7 @@ import os
 import numpy as np
 import pyarrow as pa
 import pytest
-from hypothesis import given, settings
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from coded_kmeans import InvalidInputError
@@ -40,6 +40,11 @@ from tests.support.inputs import EXPECTED_ROWS, NAMES, read_rows
 def test_csv_variants_give_the_same_rows(tmp_path, content):
     (tmp_path / "a.csv").write_bytes(content)
     assert read_rows(tmp_path / "a.csv") == EXPECTED_ROWS
+
+
+def test_late_decimal_comma_is_read(tmp_path):
+    (tmp_path / "a.csv").write_bytes(b"x;y\n1;2\n\n3;77,5\n")
+    assert read_rows(tmp_path / "a.csv") == [[1, 2], [3, 77.5]]
 
 
 @pytest.mark.parametrize(
@@ -90,7 +95,7 @@ def test_csv_rows_do_not_depend_on_block_boundaries(tmp_path, monkeypatch, line_
     ids = [note if index > 200 else "a" for index in range(400)]
     lines = ["", "x,y,id", *(f"{index},{-index},{value}" for index, value in enumerate(ids))]
     (tmp_path / "a.csv").write_bytes(line_ending.join(lines).encode())
-    for block_bytes in range(40, 70, 3):
+    for block_bytes in range(40, 70):
         monkeypatch.setattr(csv_records, "BLOCK_BYTES", block_bytes)
         blocks, id_blocks = zip(*open_source(tmp_path / "a.csv", NAMES).read_blocks("id"), strict=True)
         assert np.concatenate(blocks).tolist() == [[index, -index] for index in range(400)]
@@ -111,6 +116,8 @@ def format_field(text, dialect):
     st.integers(0, 2),
     st.sampled_from([16, 70, 1 << 20]),
 )
+@example(memos=["", '"', ",\\\r"], dialect="spark", memo_index=1, block_bytes=16)
+@example(memos=["", ',"', ",\r"], dialect="spark", memo_index=1, block_bytes=16)
 def test_no_writer_loses_rows(tmp_path_factory, memos, dialect, memo_index, block_bytes):
     """RFC 4180 is read exactly. Spark's quoting, and a writer that escapes nothing, give all rows or a refusal."""
     if dialect == "unescaped":

@@ -48,6 +48,7 @@ def test_no_worker_stores_a_wrong_output(kind, down_count):
     assert {record.role for record in records} >= EXPECTED_ROLES[kind]
     assert {record.stage for record in records} >= stages
     assert "syndromes" in {record.outcome for record in records}
+    assert sum(record.outcome != "harmless" for record in records) > len(records) / 3
 
 
 def test_campaign_depends_only_on_its_seed():

@@ -208,6 +208,14 @@ def test_further_batches_start_beside_blocked_ones_up_to_the_memory_limit(monkey
             receive(attempt, *frame)
 
     monkeypatch.setattr(WorkerAttempt, "receive", delay_frame)
+    admitted_loads = []
+
+    def record_loads(loads):
+        if is_admitted := admits_batch(loads):
+            admitted_loads.append(loads)
+        return is_admitted
+
+    monkeypatch.setattr(group_driver, "admits_batch", record_loads)
     run_job(0, 9)
     assert len(batches) == 3 * 9
     assert all(batch.finished_at for batch in batches)
@@ -217,6 +225,8 @@ def test_further_batches_start_beside_blocked_ones_up_to_the_memory_limit(monkey
     assert (finished_count > 0) == (blocked_count < 4)
     assert started_count > MINIMUM_BATCH_COUNT
     assert started_count - finished_count <= 4
+    # Nothing is blocked in the later passes.
+    assert not any(load.is_blocked for loads in admitted_loads[9:] for load in loads)
 
 
 @pytest.mark.parametrize(

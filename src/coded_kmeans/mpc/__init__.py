@@ -9,6 +9,7 @@ so all workers build the same one, and a coordinator builds it to learn its cost
 | `runtime` | Programs and their execution: the deal, pads, checked decoding, agreements |
 | `primitives` | Resharing, repair, openings, checks of results, Boolean circuits |
 | `conversion` | Conversions between F_p and GF(2**8), built on the other two |
+| `masks` | The conversion to binary with stored masks, and their preparation |
 
 | Term | Meaning |
 |---|---|

@@ -31,6 +31,11 @@ TAIL_BYTES = 1 << 16
 _TOTALS_PATTERN = re.compile(r"\s*(grand |sub-?)?(totals?|sum|summe|gesamt|totale|totaal):?\s*", re.IGNORECASE)
 
 
+def _has_backslash_quote(block: Block) -> bool:
+    """A quote that Spark escaped can also be valid RFC 4180, with other field and record boundaries."""
+    return b"\\" in block.data and b'\\"' in block.data  # The search for one byte is much faster.
+
+
 class CsvSource(TableSource):
     """Columns without a name, such as a pandas index, are not data columns."""
 
@@ -122,12 +127,26 @@ class CsvSource(TableSource):
         data, table = block.data, None
         with suppress(RecordError):
             table = self._parse_records(data, types)
-        if table is None or table.column(0).null_count:  # A blank record has a wrong field count or null features.
+        # A blank record has a wrong field count or null features.
+        if table is None or table.column(0).null_count or _has_backslash_quote(block):
             if len(self._header.names) > 1:
                 data = self._splitter.remove_blank_records(data)
-            table = self._parse_records(data, types)
+            table = self._parse_suspect_records(Block(data, block.may_have_multiline_fields), types)
         if block.may_have_multiline_fields and len(data.splitlines()) > table.num_rows:
             self._check_enclosed_records(data)
+        return table
+
+    def _parse_suspect_records(self, block: Block, types: dict[int, pa.DataType]) -> pa.Table:
+        """As `_parse_records`, but name the quoting if it may be the cause of an invalid or null feature."""
+        if not _has_backslash_quote(block):
+            return self._parse_records(block.data, types)
+        advice = 'if the file escapes quotes as \\", its quoting is ambiguous: write them as ""'
+        try:
+            table = self._parse_records(block.data, types)
+        except RecordError as error:
+            raise RecordError(f"{error}; {advice}", error.row_index) from None
+        for column in filter(lambda column: column.null_count, table.columns):
+            raise RecordError(f"has an empty feature; {advice}", column.is_null().index(True).as_py())
         return table
 
     def _parse_records(self, data: bytes, types: dict[int, pa.DataType]) -> pa.Table:

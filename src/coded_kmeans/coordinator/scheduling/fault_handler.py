@@ -6,13 +6,17 @@ import logging
 from collections.abc import Collection, Iterable, Sequence
 
 from coded_kmeans.api.control import DeleteObjects
+from coded_kmeans.api.objects import parse_object_name
+from coded_kmeans.api.tasks import RepairTask
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.coordinator.scheduling.attempt_state import Failure
+from coded_kmeans.coordinator.scheduling.attempt import Attempt
+from coded_kmeans.coordinator.scheduling.attempt_state import Failure, Success
 from coded_kmeans.coordinator.scheduling.retry_policy import Exclude, Restore, RetryPolicy, Slack, Verdict
 from coded_kmeans.coordinator.state.suspects import SuspectRecord
 from coded_kmeans.coordinator.waiting import wait_until
 from coded_kmeans.errors import UnavailableError
+from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.mpc.runtime.messages import build_mask
 
 DISCARD_TIMEOUT_SECONDS = 5.0
@@ -59,9 +63,7 @@ class FaultHandler:
         with contextlib.suppress(UnavailableError):
             match verdict:
                 case Restore(index) if index in suspects.suspect_workers or await self._record_suspect(index):
-                    # If one of only just enough other copies is wrong too, no repair is possible until workers return.
-                    minimum_count = group.decoding_count + (not policy.is_strongly_suspected(index))
-                    if await self._discard_inputs(index, group.quorum, minimum_count, inputs):
+                    if await self._discard_inputs(index, group, inputs):
                         policy.record_restoration(index)
                 case Exclude(index) if await suspects.write_record(index, SuspectRecord("excluded"), self._fence):
                     logger.warning("worker %d is excluded: its shares stayed wrong after their repair", index)
@@ -74,9 +76,7 @@ class FaultHandler:
             logger.warning("worker %d is a suspect: its shares failed the checks in several attempts", worker_index)
         return is_recorded
 
-    async def _discard_inputs(
-        self, worker_index: int, quorum: int, minimum_count: int, inputs: Collection[str]
-    ) -> bool:
+    async def _discard_inputs(self, worker_index: int, group: GroupParameters, inputs: Collection[str]) -> bool:
         """Return whether the worker now lacks `inputs`. Repair must be able to restore them from the other copies."""
         context, registry = self._context, self._context.registry
         async with self._discard_lock:
@@ -87,10 +87,43 @@ class FaultHandler:
             other_suspects = others & build_mask(context.suspects.suspect_workers)
             names = sorted(link.objects.intersection(inputs))
             # A quorum of copies remains, or one less with S workers down. Repair makes missing ones first.
-            needed_count = max(quorum - (others.bit_count() < quorum), minimum_count)
+            needed_count = max(group.quorum - (others.bit_count() < group.quorum), group.decoding_count)
             for name in names:
                 copies = registry.location_masks[name] & others
                 if other_suspects & ~copies or copies.bit_count() < needed_count:
                     return False
+            critical_names = [
+                name for name in names if (registry.location_masks[name] & others).bit_count() == group.decoding_count
+            ]
+            for name in critical_names:
+                if not await self._check_other_copies(worker_index, group, name):
+                    return False
             link.send(DeleteObjects(names))
             return not names or await wait_until(lambda: not link.objects.issuperset(names), DISCARD_TIMEOUT_SECONDS)
+
+    async def _check_other_copies(self, worker_index: int, group: GroupParameters, name: str) -> bool:
+        """Return whether a repair of `name` without the worker's copy passes, or fails only through that worker.
+
+        If one of only D + 1 + E other copies is wrong, a discard would make every repair fail until workers return.
+        """
+        context, members = self._context, self._context.get_members(self._group_index)
+        progress = context.view.jobs.get(parse_object_name(name)[0])
+        if progress is None or (live_object := progress.live_objects.get(name)) is None or worker_index not in members:
+            return False
+        is_binary, element_counts = live_object.format.field is BINARY_FIELD, {name: live_object.format.element_count}
+        (fence_revision,) = self._fence.values()
+        attempt = Attempt(
+            context.registry,
+            group,
+            task=RepairTask(is_binary, element_counts, (members.index(worker_index),), group.surplus_count),
+            group_index=self._group_index,
+            fence=fence_revision,
+            workers=members,
+            omitted_workers=context.suspects.excluded_workers,
+            ignored_senders=[worker_index],
+        )
+        try:
+            outcome = await attempt.run()
+        finally:
+            attempt.end()
+        return isinstance(outcome, Success) or outcome.named_workers == [worker_index]
