@@ -1,0 +1,73 @@
+# What the checks and the validation cost
+
+The targets were at most 5% in bytes and 10% in time per pass for the checks, and 0.4 of a pass for validation.
+[answer-checks.md](answer-checks.md) and [range-check.md](range-check.md) have the designs.
+
+| Target | Measured | Verdict |
+|---|---|---|
+| Checks, bytes | +3.6% | Met |
+| Checks, time | Medians: +11% in the first pass, +7% in the second, +9.5% in CPU | At the limit, and not resolved by these runs |
+| Validation, bytes | 0.31 of a pass with sums | Met |
+| Validation, time | 1.4 passes with 4 holders, about 0.55 with one | **Missed** on one machine |
+
+## Method
+
+Release 0.1.0 (`32210c0`) against `5d8a5df`, which has the checks and none of the later byte savings. They ran
+alternately, without warm-up, on an otherwise idle 32-core virtual machine (AMD EPYC), over loopback. Each pass is one
+batch, and only the first has sums. Every run matched centralized Lloyd.
+
+```sh
+coded-kmeans benchmark --workers 150 --privacy-threshold 15 --fault-threshold 15 \
+    --rows 980000 --holders 4 --worker-memory 1024 --json
+coded-kmeans benchmark --rows 10000 --holders 4 --json
+time coded-kmeans demo
+```
+
+Validation precedes the report's timed window. Its bytes are the workers' `validate/*` counters at the seal, and the
+upload's CPU is that of all service processes. *CPU wait* is the time that the virtual CPUs waited for the host.
+
+## All runs, in execution order
+
+| Commit | Passes (s) | Update (s) | Core-µs per row-pass | Assignment bytes per row-pass | Peak MiB | Upload (s) | Upload (core-s) | Validation bytes per row | CPU wait (s) |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| `32210c0` | 37.46, 23.12 | 19.15 | 1,233 | 37,462 | 250 | 4.5 | 14 | | 116.1 |
+| `5d8a5df` | 33.67, 23.37 | 19.26 | 1,223 | 38,808 | 272 | 52.3 | 1,549 | 13,003 | 30.9 |
+| `32210c0` | 29.20, 21.78 | 17.38 | 1,100 | 37,473 | 243 | 3.5 | 12 | | 9.4 |
+| `5d8a5df` | 32.52, 23.52 | 18.92 | 1,205 | 38,824 | 266 | 50.4 | 1,493 | 13,004 | 27.9 |
+| `32210c0` | 26.22, 19.56 | 16.59 | 1,002 | 37,463 | 242 | 3.2 | 12 | | 1.3 |
+| `5d8a5df` | 29.45, 23.24 | 17.85 | 1,139 | 38,814 | 261 | 42.5 | 1,275 | 12,972 | 2.8 |
+
+The medians of both passes together are 51.0 and 56.0 s (+9.9%), within the release's own range. The last pair had the
+quietest host and is the worst: +15% in pass time and +14% in CPU. No stage stands out: in that pair the adders, the
+tournament and the deal gain 1.4, 2.6 and 0.9 s.
+
+| Commit | 10,000 rows on 24 workers: seal to download (s) | Upload (s) | Assignment bytes per row-pass | Demo (s) |
+|---|--:|--:|--:|--:|
+| `32210c0` | 2.31, 2.15, 2.31 | 0.5, 0.4, 0.4 | 24,173 | 3.29, 3.26, 3.38 |
+| `5d8a5df` | 2.41, 2.38, 2.47 | 1.8, 1.7, 1.9 | 30,896 | 4.21, 3.81, 4.22 |
+
+A small group pays much more: 28% in bytes at n = 24 and T = S = 3, where the two surplus answers are a tenth of the
+quorum.
+
+## Validation's time
+
+The prediction of 0.3 of a pass counted bytes, and holds for them. It ignored that each upload is an attempt of its own,
+with about 175 hops among 150 workers however few rows it has. On one machine those messages cost more than the
+arithmetic. With one holder and 985,920 rows, the runs of `b07ddc0` in [pass-steps.md](pass-steps.md) took 722, 533 and
+536 core-seconds. That is about 0.55 of a first pass, and implies about 250 core-seconds for each further upload, or
+under 2 per worker. The two series ran on different virtual machines. Separate machines were not measured.
+
+`a05e2d3` then removed one of validation's two conversions to binary. The cost per upload remains.
+
+## The wire checksums
+
+`7e89998` added them after the comparison above. I timed `run_gates` over all layers of one worker's circuits for a batch
+of 985,920 rows, in one process on a loaded machine. Each value is the least CPU time of 40 repetitions.
+
+| Circuit | Instructions, before and after | `60ae177` (ms) | `7e89998` (ms) |
+|---|--:|--:|--:|
+| Adders | 76,468 and 119,497 | 9.2, 12.3, 9.3 | 12.9, 14.2, 13.4 |
+| Tournament | 32,759 and 56,774 | 6.1, 10.7, 7.3 | 10.2, 17.4, 12.5 |
+
+The kernel takes about 1.5 times as long, but that is 9 ms of a worker's 6 CPU seconds per pass. Colder caches in a real run
+may raise it. Building the program, once per process, rose from 0.72 to 0.88 s (one run). They add no bytes.
