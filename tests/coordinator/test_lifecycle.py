@@ -13,10 +13,12 @@ from msgspec.structs import replace
 from coded_kmeans.api.records import Manifest
 from coded_kmeans.api.requests import Segment
 from coded_kmeans.api.upload_requests import CommitUpload, UploadReceipt
+from coded_kmeans.cluster.directory import get_client_identity
 from coded_kmeans.coordinator.state.catalog import format_manifest_key
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError, NotFoundError, RefusedError
 from coded_kmeans.fields.prime import PRIME
 from coded_kmeans.net.interface import Identity
+from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
 from coded_kmeans.storage.objects import ObjectStore
 from coded_kmeans.worker.service import Worker
 from tests.cli.support import wait_until
@@ -127,7 +129,11 @@ def test_creation_and_upload_are_refused_when_more_than_s_disks_are_full(cluster
             for index in indexes:
                 owner = f"worker {index} of cluster {cluster.config.cluster_id}"
                 objects = stack.enter_context(closing(FullObjectStore(cluster.get_data_directory(index), owner)))
-                worker = Worker(cluster.config, index, cluster.create_network(Identity("worker", str(index))), objects)
+                network = cluster.create_network(Identity("worker", str(index)))
+                # A process's exit closes its clients' connections. Here a revocation of the clients does.
+                clients = [get_client_identity(name) for name in cluster.clients]
+                stack.callback(network.peer_certificates.add_revocations, map(compute_identity_revocation_id, clients))
+                worker = Worker(cluster.config, index, network, objects)
                 stack.callback(asyncio.create_task(worker.serve(cluster.config.worker_addresses[index])).cancel)
             await asyncio.to_thread(wait_for_responsive_count, 4)
             await asyncio.to_thread(operation)
