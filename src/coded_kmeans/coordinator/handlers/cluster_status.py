@@ -2,12 +2,13 @@
 
 from coded_kmeans.api.cluster_requests import ClusterStatus
 from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.recovery.reconciliation import Recovery
 from coded_kmeans.coordinator.state.leases import SKEW_PREFIX
 from coded_kmeans.mpc.runtime.messages import decode_mask
 from coded_kmeans.net.interface import Identity
 
 
-async def get_cluster_status(context: Context, peer: Identity, is_recovering: bool) -> ClusterStatus:
+async def get_cluster_status(context: Context, peer: Identity, recovery: Recovery) -> ClusterStatus:
     await context.view.refresh()
     await context.suspects.refresh()
     cluster, placement, registry = context.cluster, context.view.placement, context.registry
@@ -18,7 +19,7 @@ async def get_cluster_status(context: Context, peer: Identity, is_recovering: bo
         for index in registry.get_responsive_workers(members):
             if not responsive & ~decode_mask(registry.links[index].heartbeat.connected_peers) & ~(1 << index):
                 ready.append(index)
-    if is_recovering:  # A client that waits for readiness sends its first request next.
+    if recovery.is_in_progress:  # A client that waits for readiness sends its first request next.
         ready.clear()
     published_skews = {name: skew for name, (skew, _) in (await context.catalog.read_range(SKEW_PREFIX, float)).items()}
     return ClusterStatus(

@@ -86,7 +86,7 @@ class RequestHandler:
             return response
         match peer.role, request:
             case "holder" | "admin", GetClusterStatus():
-                return await get_cluster_status(context, peer, self._recovery.is_in_progress)
+                return await get_cluster_status(context, peer, self._recovery)
             case "holder" | "admin", GetUploadSettings(job_id):
                 job, _ = await lifecycle.read_current_job(context, job_id)
                 return UploadSettings(job.parameters, job.surplus_count, len(job.withdrawals))
@@ -117,10 +117,10 @@ class RequestHandler:
                 return Done()
             case "admin", ReplaceWorker(worker_index):
                 await replace_worker(context, worker_index)
-                return await get_cluster_status(context, peer, self._recovery.is_in_progress)
+                return await get_cluster_status(context, peer, self._recovery)
             case "admin", ReadmitWorker(worker_index):
                 await readmit_worker(context, worker_index)
-                return await get_cluster_status(context, peer, self._recovery.is_in_progress)
+                return await get_cluster_status(context, peer, self._recovery)
             case "admin", AddRevocations(revocation_ids):
                 records = {REVOCATION_PREFIX + revocation_id: True for revocation_id in revocation_ids}
                 await context.catalog.write_in_chunks({}, encode_records(records))
