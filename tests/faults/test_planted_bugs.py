@@ -4,7 +4,7 @@ import dataclasses
 
 import pytest
 
-from tests.faults.harness import RETENTION_SECONDS, run_scenario
+from tests.faults.harness import RETENTION_SECONDS, is_successful, run_scenario
 from tests.faults.scenarios import SCENARIOS
 
 SHORT_TIMEOUTS = {"client_timeout_seconds": 10, "stall_timeout_seconds": 30, "cutoff_probability": 0}
@@ -34,8 +34,15 @@ def test_checker_detects_planted_bug(bug, scenario_name, promise, expected_messa
 
 
 def test_checker_detects_planted_leaks(tmp_path):
+    def revoke_worker(run):
+        run.revoke_identity("worker", "0")
+        revoked_at = run.recorder.get_time()
+        run.require_operation("job", lambda each: is_successful(each, "create_job") and each.started_at > revoked_at)
+        run.record_stored_jobs(0)
+
     bugs = ["release_small_clusters", "ignore_revocations_in_clients"]
-    check_with_bugs("revoke_peers", bugs, [(4, "reveals one of clusters"), (4, "revoked worker")], tmp_path)
+    expected_messages = [(4, "reveals one of clusters"), (4, "revoked worker")]
+    check_with_bugs("revoke_peers", bugs, expected_messages, tmp_path, inject_faults=revoke_worker)
 
 
 def test_checker_detects_a_trusted_clock(tmp_path):

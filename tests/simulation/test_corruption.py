@@ -13,7 +13,7 @@ from tests.simulation.scenario import FIRST_CORRUPTION_SEED, Fault, draw_scenari
 
 SEEDS = range(FIRST_CORRUPTION_SEED, FIRST_CORRUPTION_SEED + 32)
 
-REGRESSION_SEEDS = (100039, 100041, 100055, 100127, 100159, 100305, 100465)
+REGRESSION_SEEDS = (100039, 100041, 100055, 100127, 100159, 100145, 100305, 100465, 100957)
 """A dealer's victim was excluded, or a suspect held up the repairs that the job needed."""
 
 
@@ -49,6 +49,35 @@ def test_job_finishes_despite_a_worker_that_makes_others_look_wrong(kind, seed):
     violations, injector = run_with_faults(seed, kind)
     assert not violations
     assert injector.excluded_workers <= injector.faulty_workers == injector._cluster.corrupted_workers
+
+
+@pytest.mark.parametrize("seed", [100003, 100004, 100007])
+def test_healthy_suspect_keeps_a_copy_that_the_repair_of_a_wrong_one_needs(seed):
+    """Of 6 workers, worker 5 is down and worker 0 has wrong rows. In 4 attempts, dealer 2 makes worker 1 look wrong."""
+    scenario = draw_scenario(seed)
+    assert (scenario.cluster.group_size, scenario.cluster.group_count) == (6, 1)
+    uploads = (replace(scenario.uploads[0], rows=scenario.uploads[0].rows[:4]),)
+    scenario = replace(scenario, faults=(), uploads=uploads, seal_seconds=8.0, has_cutoff=False)
+    injectors = []
+
+    def prepare_cluster(cluster, injector):
+        injectors.append(injector)
+        deal_count, stopped_worker = 0, cluster.workers[5]
+
+        def observe_phase(description):
+            nonlocal deal_count
+            deal_count += description == "protocol:assign/deal"
+            if description == "seal" and stopped_worker.is_up:
+                stopped_worker.kill()
+                next(injector.corrupt_stored_shares(0))
+                injector._conditions["sent", 2] = lambda stage, peer: (stage, peer) == ("deal", 1) and deal_count <= 4
+            elif description == "download" and not stopped_worker.is_up:
+                stopped_worker.start()
+
+        cluster.on_phase = observe_phase
+
+    assert not run_scenario(scenario, seed, prepare_cluster=prepare_cluster).violations
+    assert injectors[0].suspect_workers == {0, 1}
 
 
 def skip_cross_check(monkeypatch):
