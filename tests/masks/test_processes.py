@@ -2,8 +2,10 @@
 
 import shutil
 
+import numpy as np
 import pytest
 
+from coded_kmeans.api.requests import MaskStatus
 from coded_kmeans.evaluation.holders import wait_for_masks
 from coded_kmeans.evaluation.progress import hide_progress
 from tests.cli.support import wait_until
@@ -47,6 +49,14 @@ def test_masks_are_deleted_with_their_job(cluster, action):
     cluster.admin.cancel_job(job_id)
     getattr(cluster.admin, action)(job_id)
     wait_until(lambda: not list_masks(cluster, job_id))
+
+
+def test_job_far_above_its_expected_size_prepares_no_tiny_masks(cluster):
+    rows = {"a": np.random.default_rng(0).integers(256, size=(2000, 2))}
+    job_id = cluster.create_job(holders="", expected_row_count=1)
+    cluster.clients["a"].upload(job_id, rows["a"])
+    assert cluster.admin.get_status(job_id).masks == MaskStatus(0, 0, 0)
+    assert not any(list_mask_uses(cluster, cluster.finish_job(job_id, rows)))
 
 
 def test_job_without_an_expected_row_count_has_no_masks(cluster):

@@ -22,7 +22,7 @@ from coded_kmeans.worker.shares import ShareStore
 from tests.masks.monitor import MaskMonitor
 from tests.simulation.disk import SimulatedDisk
 from tests.simulation.runner import run_scenario
-from tests.simulation.scenario import FIRST_CHECKED_SEED, FIRST_CORRUPTION_SEED, Upload, draw_scenario
+from tests.simulation.scenario import FIRST_CHECKED_SEED, FIRST_CORRUPTION_SEED, FIRST_MIXED_SEED, Upload, draw_scenario
 
 BATCH_COUNT, PASS_COUNT, WORKER_COUNT = 4, 3, 9
 
@@ -62,15 +62,6 @@ class MaskedRun:
             for plan, _, outcome in self.attempts
             if isinstance(plan.task, AssignTask) and bool(plan.task.masks) == is_masked
         ]
-
-
-@pytest.fixture(autouse=True)
-def durable_deletions(monkeypatch):
-    def delete_durably(disk, names):
-        for name in names:
-            disk.objects.pop(name, None)
-
-    monkeypatch.setattr(SimulatedDisk, "delete_durably", delete_durably, raising=False)
 
 
 def create_scenario(**changes):
@@ -299,7 +290,7 @@ def run_seed(seed):
     return MaskedRun(replace(scenario, seal_seconds=scenario.seal_seconds + 6), seed)
 
 
-@pytest.mark.parametrize("first_seed", [0, FIRST_CHECKED_SEED, FIRST_CORRUPTION_SEED])
+@pytest.mark.parametrize("first_seed", [0, FIRST_CHECKED_SEED, FIRST_CORRUPTION_SEED, FIRST_MIXED_SEED])
 def test_seeded_faults(first_seed):
     runs = {seed: run_seed(seed) for seed in range(first_seed, first_seed + 5)}
     assert {seed: run.violations for seed, run in runs.items() if run.violations} == {}

@@ -13,7 +13,11 @@ from coded_kmeans.planning.sizing import choose_batch_sizes, count_batches
 MASKS_PER_BATCH = 16
 """A batch discards half a mask on average. More masks would mean more files, and more names in every inventory."""
 MINIMUM_MASK_UNITS = 4096
+MAXIMUM_MASKS_PER_BATCH = 128
+"""A batch that needs more is far larger than `expected_row_count` implied, and takes the direct conversion."""
 MAXIMUM_MASKS_PER_ATTEMPT = 32
+MAXIMUM_MASKS_PER_GROUP = 50_000
+"""Of one job. Every coordinator holds every worker's object names in memory."""
 
 
 @dataclass(frozen=True)
@@ -24,6 +28,9 @@ class MaskPlan:
 
     def count_batch_masks(self, block_count: int) -> int:
         return self.mask_format.count_masks(self.layout.group, self.layout.parameters.cluster_count * block_count)
+
+    def fits_batch(self, block_count: int) -> bool:
+        return self.count_batch_masks(min(block_count, self.batch_block_limit)) <= MAXIMUM_MASKS_PER_BATCH
 
     def count_attempt_masks(self) -> int:
         """Return the most masks that one attempt prepares: those of half a batch."""

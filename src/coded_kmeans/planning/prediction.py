@@ -14,7 +14,7 @@ from coded_kmeans.lloyd.limits import check_job_limits
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.mpc.runtime.cost import Cost
 from coded_kmeans.planning import sizing
-from coded_kmeans.planning.masks import plan_masks
+from coded_kmeans.planning.masks import MAXIMUM_MASKS_PER_GROUP, plan_masks
 from coded_kmeans.planning.programs import build_program
 
 BASE_MEMORY_BYTES = 90 * 2**20
@@ -117,9 +117,10 @@ def _predict_masks(
     if (plan := plan_masks(cluster, layout, sizing.choose_batch_block_limit(cluster, parameters))) is None:
         return _MaskEffect()
     mask_count, mask_bytes = plan.count_batch_masks(block_count), plan.mask_format.estimate_bytes(group)
-    covered_count = total_count = batch_count * (parameters.iteration_count + 1)
+    total_count = batch_count * (parameters.iteration_count + 1)
+    covered_count = min(MAXIMUM_MASKS_PER_GROUP // mask_count, total_count)
     if cluster.mask_storage_bytes is not None:
-        covered_count = min(cluster.mask_storage_bytes // (mask_count * mask_bytes), total_count)
+        covered_count = min(cluster.mask_storage_bytes // (mask_count * mask_bytes), covered_count)
     if not covered_count:
         return _MaskEffect()
     attempt_count = -(-covered_count * mask_count // plan.count_attempt_masks())

@@ -9,7 +9,7 @@ from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.mpc.runtime.messages import build_mask
-from coded_kmeans.planning.masks import MaskPlan, plan_masks
+from coded_kmeans.planning.masks import MAXIMUM_MASKS_PER_GROUP, MaskPlan, plan_masks
 
 
 class MaskSupply(NamedTuple):
@@ -51,15 +51,18 @@ def measure_supply(context: Context, progress: JobProgress, plan: MaskPlan, grou
     """The job needs masks for its `expected_row_count`, or for its rows if it has more."""
     job, layout, links = progress.job, progress.layout, context.registry.links
     missing_row_count = max((job.parameters.expected_row_count or 0) - job.row_count, 0)
-    needed_count = plan.count_job_masks(
-        [layout.count_blocks(each.row_count) for each in list_group_segments(progress.manifests, group_index)],
-        layout.count_blocks(-(-missing_row_count // context.cluster.group_count)),
-        layout.count_blocks(job.segment_row_count),
-    )
+    block_counts = [
+        layout.count_blocks(each.row_count) for each in list_group_segments(progress.manifests, group_index)
+    ]
+    missing_block_count = layout.count_blocks(-(-missing_row_count // context.cluster.group_count))
+    needed_count = plan.count_job_masks(block_counts, missing_block_count, layout.count_blocks(job.segment_row_count))
+    if not plan.fits_batch(sum(block_counts)):
+        return MaskSupply(set(), needed_count, 0)
+    names = find_usable_masks(context, job.job_id, group_index)
     free_sizes = sorted(links[index].heartbeat.free_mask_bytes for index in context.list_usable_workers(group_index))
     free_bytes = min(free_sizes[count_tolerated_workers(layout.group) :], default=0)
     free_count = free_bytes // plan.mask_format.count_maximum_bytes(layout.group)
-    return MaskSupply(find_usable_masks(context, job.job_id, group_index), needed_count, free_count)
+    return MaskSupply(names, needed_count, min(free_count, MAXIMUM_MASKS_PER_GROUP - len(names)))
 
 
 def describe_masks(context: Context, progress: JobProgress) -> MaskStatus | None:

@@ -62,7 +62,7 @@ class MaskPool:
     def add_masks(self, job_id: str, task: AssignTask, workers: Sequence[int]) -> tuple[AssignTask, set[int]]:
         """Return `task` with masks that nearly all `workers` hold, and the members that lack one. Never wait."""
         context, progress = self._context, self._context.view.jobs.get(job_id)
-        if not progress or not (plan := get_mask_plan(context, progress)):
+        if not progress or not (plan := get_mask_plan(context, progress)) or not plan.fits_batch(task.block_count):
             return task, set()
         pending = {name: each.has_succeeded for each in self._preparations for name in each.names}
         candidates = find_usable_masks(context, job_id, self._group_index) - self._spent_names
