@@ -285,9 +285,23 @@ def test_monitor_detects_a_deal_before_the_deletion(monkeypatch):
 
 
 def run_seed(seed):
-    """The seal is later than in the seed's own schedule, which leaves time for a preparation."""
+    """The seals are later than in the seed's own schedule, which leaves time for a preparation."""
+
+    def delay_seal(job):
+        return replace(job, seal_seconds=job.seal_seconds + 10, other_jobs=tuple(map(delay_seal, job.other_jobs)))
+
+    def prepare_cluster(cluster, injector):
+        if scenario.mode == "outage":  # Its workload waits for the state `paused`, which only a sealed job has.
+            cluster.on_phase = lambda phase: phase.startswith("protocol:prepare/") or injector.observe_phase(phase)
+
+    return MaskedRun(scenario := delay_seal(draw_scenario(seed)), seed, prepare_cluster)
+
+
+@pytest.mark.parametrize("seed", [30_011, 50_011])
+def test_batch_takes_no_mask_that_a_paused_worker_has_yet_to_receive(seed):
     scenario = draw_scenario(seed)
-    return MaskedRun(replace(scenario, seal_seconds=scenario.seal_seconds + 6), seed)
+    assert scenario.mode == "rotation"
+    assert not MaskedRun(replace(scenario, seal_seconds=scenario.seal_seconds + 6), seed).violations
 
 
 @pytest.mark.parametrize("first_seed", [0, FIRST_CHECKED_SEED, FIRST_CORRUPTION_SEED, FIRST_MIXED_SEED])

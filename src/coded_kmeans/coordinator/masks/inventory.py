@@ -11,6 +11,9 @@ from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.mpc.runtime.messages import build_mask
 from coded_kmeans.planning.masks import MAXIMUM_MASKS_PER_GROUP, MaskPlan, plan_masks
 
+CATCH_UP_SECONDS = 60.0
+"""How long a preparation waits for a member that is silent or makes no progress. Masks are never repaired."""
+
 
 class MaskSupply(NamedTuple):
     """One job's masks in one group."""
@@ -26,13 +29,28 @@ class MaskSupply(NamedTuple):
 
 
 def count_tolerated_workers(group: GroupParameters) -> int:
-    """Return how many running workers may lack a usable mask. They cannot stand in for workers that pause."""
+    """Return how many present workers may lack a usable mask. They cannot stand in for workers that pause."""
     return group.fault_threshold // 3
 
 
-def has_enough_holders(group: GroupParameters, holders: int, workers: int) -> bool:
-    """Return whether nearly all of `workers`, and a quorum, are `holders`. Both are bitmasks of worker indexes."""
-    return (holders & workers).bit_count() >= max(group.quorum, workers.bit_count() - count_tolerated_workers(group))
+class Members(NamedTuple):
+    """Bitmasks of the worker indexes of one group."""
+
+    group: GroupParameters
+    responsive: int
+    present: int
+    """Includes those that have been silent for less than CATCH_UP_SECONDS. Under rotating pauses they return."""
+
+    def can_use(self, holders: int) -> bool:
+        """Return whether `holders` are a responsive quorum and nearly all present members."""
+        has_quorum = (holders & self.responsive).bit_count() >= self.group.quorum
+        return has_quorum and (self.present & ~holders).bit_count() <= count_tolerated_workers(self.group)
+
+
+def get_members(context: Context, group_index: int) -> Members:
+    present = context.registry.get_responsive_workers(context.get_members(group_index), CATCH_UP_SECONDS)
+    responsive = build_mask(context.list_usable_workers(group_index))
+    return Members(context.cluster.group, responsive, build_mask(set(present) - context.suspects.excluded_workers))
 
 
 def get_mask_plan(context: Context, progress: JobProgress) -> MaskPlan | None:
@@ -40,11 +58,9 @@ def get_mask_plan(context: Context, progress: JobProgress) -> MaskPlan | None:
 
 
 def find_usable_masks(context: Context, job_id: str, group_index: int) -> set[str]:
-    workers, prefix = build_mask(context.list_usable_workers(group_index)), format_object_name(job_id, "mask", "")
-    group, locations = context.cluster.group, context.registry.location_masks.items()
-    return {
-        name for name, holders in locations if name.startswith(prefix) and has_enough_holders(group, holders, workers)
-    }
+    members, prefix = get_members(context, group_index), format_object_name(job_id, "mask", "")
+    locations = context.registry.location_masks.items()
+    return {name for name, holders in locations if name.startswith(prefix) and members.can_use(holders)}
 
 
 def measure_supply(context: Context, progress: JobProgress, plan: MaskPlan, group_index: int) -> MaskSupply:

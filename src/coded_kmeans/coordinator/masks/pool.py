@@ -14,9 +14,10 @@ from coded_kmeans.api.tasks import AssignTask, PrepareTask
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.maintenance.jobs import MAXIMUM_DELETIONS
 from coded_kmeans.coordinator.masks.inventory import (
+    CATCH_UP_SECONDS,
     find_usable_masks,
     get_mask_plan,
-    has_enough_holders,
+    get_members,
     measure_supply,
 )
 from coded_kmeans.coordinator.scheduling.admission import admits_batch
@@ -30,8 +31,6 @@ PERIOD_SECONDS = 0.25
 COLLECTION_SECONDS = 2.0
 MAXIMUM_ATTEMPT_COUNT = 4
 """Includes those that wait for paused workers. All their messages fit the backlog limit of a worker that resumes."""
-CATCH_UP_SECONDS = 60.0
-"""How long a finished attempt waits for a member that is silent or makes no progress. Masks are never repaired."""
 UPLOAD_IDLE_SECONDS = 1.0
 DISCARD_SECONDS = 20.0
 """A mask of an open job is deleted once it has been unusable for this long, while the group had a quorum."""
@@ -60,16 +59,15 @@ class MaskPool:
         self._next_start_time = self._next_collection_time = self._delay_seconds = 0.0
 
     def add_masks(self, job_id: str, task: AssignTask, workers: Sequence[int]) -> tuple[AssignTask, set[int]]:
-        """Return `task` with masks that nearly all `workers` hold, and the members that lack one. Never wait."""
+        """Return `task` with masks that a quorum of `workers` holds, and the members that lack one. Never wait."""
         context, progress = self._context, self._context.view.jobs.get(job_id)
         if not progress or not (plan := get_mask_plan(context, progress)) or not plan.fits_batch(task.block_count):
             return task, set()
-        pending = {name: each.has_succeeded for each in self._preparations for name in each.names}
-        candidates = find_usable_masks(context, job_id, self._group_index) - self._spent_names
-        names, holders, worker_bits = [], -1, build_mask(workers)
-        for name in sorted(candidates, key=lambda name: (name in pending, name)):
-            common_holders = holders & context.registry.location_masks[name]
-            if pending.get(name, True) and has_enough_holders(plan.layout.group, common_holders, worker_bits):
+        unchecked = {name for each in self._preparations if not each.has_succeeded for name in each.names}
+        members = get_members(context, self._group_index)._replace(responsive=build_mask(workers))
+        names, holders = [], -1
+        for name in sorted(find_usable_masks(context, job_id, self._group_index) - self._spent_names - unchecked):
+            if members.can_use(common_holders := holders & context.registry.location_masks[name]):
                 names.append(name)
                 holders = common_holders
                 if len(names) == plan.count_batch_masks(task.block_count):
@@ -163,8 +161,7 @@ class MaskPool:
             if not preparation.has_succeeded:
                 self._spent_names.update(preparation.names)
         holders = build_mask(attempt.list_workers(attempt.state.finished))
-        workers = build_mask(context.list_usable_workers(self._group_index))
-        is_usable = preparation.has_succeeded and has_enough_holders(context.cluster.group, holders, workers)
+        is_usable = preparation.has_succeeded and get_members(context, self._group_index).can_use(holders)
         self._delay_seconds = 0.0 if is_usable else min(2 * self._delay_seconds + 1, MAXIMUM_DELAY_SECONDS)
         self._next_start_time = max(self._next_start_time, self._loop.time() + self._delay_seconds)
 
@@ -188,19 +185,24 @@ class MaskPool:
         """A running job keeps its masks until it ends: a worker that was paused may still need one for an attempt."""
         context, now, group = self._context, self._loop.time(), self._context.cluster.group
         usable_workers, locations = context.list_usable_workers(self._group_index), context.registry.location_masks
-        workers, pending = build_mask(usable_workers), {name for each in self._preparations for name in each.names}
+        members, pending = (
+            get_members(context, self._group_index),
+            {name for each in self._preparations for name in each.names},
+        )
         self._spent_names.intersection_update(locations)
         if not context.view.is_reconciled or len(usable_workers) < group.quorum:
             self._unusable_since.clear()
             return
         previous_times, self._unusable_since, useless_names = self._unusable_since, {}, set()
-        for name in [name for name, holders in locations.items() if holders & workers and is_mask_name(name)]:
+        for name in [
+            name for name, holders in locations.items() if holders & members.responsive and is_mask_name(name)
+        ]:
             progress = context.view.jobs.get(parse_object_name(name)[0])
             if progress and progress.job.state == "running":
                 continue
             if progress is None or progress.job.state != "open" or name in self._spent_names:
                 useless_names.add(name)
-            elif name not in pending and not has_enough_holders(group, locations[name], workers):
+            elif name not in pending and not members.can_use(locations[name]):
                 self._unusable_since[name] = previous_times.get(name, now)
         useless_names.update(name for name, since in self._unusable_since.items() if now > since + DISCARD_SECONDS)
         for link in map(context.registry.links.__getitem__, usable_workers if useless_names else ()):
