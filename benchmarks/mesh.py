@@ -54,20 +54,25 @@ class Worker:
             self.is_hop_complete[hop_index].set()
 
     async def run_hop(self, rows):
-        self.hop_index += 1
-        header = HEADER.pack(self.hop_index)
+        hop_index = self.hop_index = self.hop_index + 1
+        header = HEADER.pack(hop_index)
         self.mesh.send_hop(header, zip(self.peer_indexes, (row.data for row in rows), strict=True), header)
-        await self.is_hop_complete[self.hop_index].wait()
-        del self.is_hop_complete[self.hop_index]
-        return self.payloads.pop(self.hop_index)
+        await self.is_hop_complete[hop_index].wait()
+        del self.is_hop_complete[hop_index]
+        return self.payloads.pop(hop_index)
 
-    async def measure_hops(self, payload_bytes, hop_count, barrier):
+    async def run_hops(self, rows, hop_count):
+        for _ in range(hop_count):
+            payloads = await self.run_hop(rows)
+        return payloads
+
+    async def measure_hops(self, payload_bytes, arguments, barrier):
         rows = [create_row(self.index, peer_index, payload_bytes) for peer_index in self.peer_indexes]
         await self.run_hop(rows)
         await asyncio.to_thread(barrier.wait)
         start_time, start_cpu_time = time.perf_counter(), time.process_time()
-        for _ in range(hop_count):
-            payloads = await self.run_hop(rows)
+        payloads, *_ = await asyncio.gather(*(self.run_hops(rows, arguments.hops) for _ in range(arguments.batches)))
+        hop_count = arguments.hops * arguments.batches
         cpu_seconds, wall_seconds = time.process_time() - start_cpu_time, time.perf_counter() - start_time
         await asyncio.to_thread(barrier.wait)
         for sender_index, payload in payloads.items():
@@ -77,6 +82,7 @@ class Worker:
             "payload_bytes": payload_bytes,
             "cpu_microseconds_per_frame": 1e6 * cpu_seconds / frame_count,
             "megabytes_per_core_second": 1e-6 * payload_bytes * frame_count / cpu_seconds,
+            "megabytes_per_second": 1e-6 * payload_bytes * frame_count / wall_seconds,
             "milliseconds_per_hop": 1e3 * wall_seconds / hop_count,
             "resident_mebibytes": psutil.Process().memory_info().rss / 2**20,
         }
@@ -95,7 +101,7 @@ class Worker:
                 "resident_mebibytes": psutil.Process().memory_info().rss / 2**20,
             }
         ]
-        results += [await self.measure_hops(size, arguments.hops, barrier) for size in arguments.payload_bytes]
+        results += [await self.measure_hops(size, arguments, barrier) for size in arguments.payload_bytes]
         self.mesh.close()
         listener.close()
         return results
@@ -116,6 +122,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--workers", type=int, default=24)
     parser.add_argument("--hops", type=int, default=100)
+    parser.add_argument("--batches", type=int, default=1, help="concurrent sequences of --hops hops")
     parser.add_argument("--payload-bytes", type=int, nargs="+", default=[64, 4096, 32768, 204800])
     arguments = parser.parse_args()
     addresses = allocate_addresses(arguments.workers)

@@ -1,5 +1,8 @@
 # Transport: TLS on memory BIOs, with the event loop reporting only readiness
 
+This is the first design. `native-transport.md` replaces its data path. The sections on connection management and socket
+options still apply.
+
 ## Problem
 
 In each hop, each of 150 workers sends one frame (36-byte header, 64 B to 200 KiB of payload) to each

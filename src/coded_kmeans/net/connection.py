@@ -1,4 +1,4 @@
-"""An established TLS connection. Native code encrypts, decrypts and uses the socket (journal/transport.md).
+"""An established TLS connection. Native code encrypts, decrypts and uses the socket (journal/native-transport.md).
 
 I/O threads do that for large hops, and the event loop's thread for small ones. The event loop receives the frames of
 all its connections in batches.
@@ -26,6 +26,7 @@ from coded_kmeans.net.interface import (
 MAXIMUM_CLIENT_PAYLOAD_BYTES = 32 * 2**20
 """The payload limit for frames from holders and administrators."""
 IO_THREAD_COUNT = 2
+"""One thread moves about 500 MB/s each way."""
 MAXIMUM_UNDELIVERED_BYTES = 16 * 2**20
 """The I/O threads pause while more than this waits for the event loop."""
 

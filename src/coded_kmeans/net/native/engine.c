@@ -6,13 +6,11 @@
 #define _GNU_SOURCE
 #include <errno.h>
 #include <openssl/err.h>
-#include <poll.h>
 #include <signal.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
-#include <sys/param.h>
 #include <unistd.h>
 
 #include "transport.h"
@@ -25,9 +23,6 @@
 #define EVENT_OVERHEAD_BYTES 256
 /* A thread posts its events after each batch of epoll results, or earlier at this size. */
 #define POST_THRESHOLD_BYTES (1024 * 1024)
-#define POLL_DELAY_NANOSECONDS_PER_STREAM 0L
-#define MIN_POLL_DELAY_NANOSECONDS 100000
-#define MAX_POLL_DELAY_NANOSECONDS 1000000
 
 static size_t count_event_bytes(const struct event_queue *events) {
     size_t byte_count = 0;
@@ -115,7 +110,6 @@ static size_t serve_stream(struct stream *stream, uint32_t readiness, struct eve
         post_events(thread->engine, events); /* They must precede the frames that the caller reads. */
         if (!select_reader(stream, true)) end_stream(stream, events);
     }
-    thread->has_backlog |= is_open && ((is_reader && stream->inbound_frame) || stream->thread_interest & EPOLLOUT);
     pthread_mutex_unlock(&stream->lock);
     return byte_count;
 }
@@ -170,15 +164,6 @@ static bool handle_wakeup(struct io_thread *thread, struct event_queue *events) 
     return is_running;
 }
 
-/* Frames from many peers arrive one by one, and each would wake this thread and then the event loop. A short delay
- * collects them into batches. It grows with the number of streams, as a hop's duration does. A sender ends it. */
-static void delay_polling(struct io_thread *thread) {
-    long nanoseconds = thread->engine->open_stream_count * POLL_DELAY_NANOSECONDS_PER_STREAM;
-    if (nanoseconds < MIN_POLL_DELAY_NANOSECONDS) return;
-    struct timespec delay = {.tv_nsec = MIN(nanoseconds, MAX_POLL_DELAY_NANOSECONDS)};
-    ppoll(&(struct pollfd){.fd = thread->wakeup, .events = POLLIN}, 1, &delay, NULL);
-}
-
 static void *run_thread(void *argument) {
     struct io_thread *thread = argument;
     struct event_queue events = STAILQ_HEAD_INITIALIZER(events);
@@ -187,7 +172,6 @@ static void *run_thread(void *argument) {
         wait_for_capacity(thread->engine);
         int result_count = epoll_wait(thread->epoll, results, EPOLL_BATCH_SIZE, -1); /* -1 after SIGCONT. */
         bool is_woken = false;
-        thread->has_backlog = false;
         size_t byte_count = 0;
         for (int index = 0; index < result_count; index++) {
             struct stream *stream = results[index].data.ptr;
@@ -202,7 +186,6 @@ static void *run_thread(void *argument) {
         post_events(thread->engine, &events);
         if (is_woken) is_running = handle_wakeup(thread, &events);
         post_events(thread->engine, &events);
-        if (is_running && !thread->has_backlog) delay_polling(thread);
     }
     return NULL;
 }

@@ -50,7 +50,7 @@ static PyObject *raise_tls_error(const SSL *ssl) {
     return PyErr_Format(is_alert ? alert_error : tls_error, "%s", reason ? reason : "connection closed by the peer");
 }
 
-/* Before version 3.1, OpenSSL's AES-GCM does not use AVX-512, while its ChaCha20 does (journal/transport.md). */
+/* In OpenSSL 3.0, ChaCha20 uses AVX-512 and AES-GCM does not (journal/native-transport.md). */
 static const char *choose_cipher_suites(void) {
 #ifdef __x86_64__
     if (OpenSSL_version_num() < 0x30100000 && __builtin_cpu_supports("avx512f"))

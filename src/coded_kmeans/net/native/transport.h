@@ -93,7 +93,6 @@ struct io_thread {
     pthread_t handle;
     int epoll, wakeup;
     struct scratch *scratch;
-    bool has_backlog; /* Whether a stream that it has just served is in the middle of a frame. */
     /* Guarded by `engine.lock`. A closed stream is freed by its thread, whose epoll results may still point to it. */
     struct stream_list scheduled_streams, closed_streams;
     bool is_notified;
