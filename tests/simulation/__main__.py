@@ -28,6 +28,7 @@ def print_coverage(outcomes):
         print(f"faults by {name}: {dict(sorted(counts.items()))}")
     pairs = {(kind, phase.partition(":")[0]) for kind, phase in coverage}
     print(f"{coverage.total()} faults in {len(pairs)} combinations of kind and phase")
+    print(f"masks used: {sum(outcome.used_mask_count for outcome in outcomes)}")
     print(f"withdrawals: {dict(sum((outcome.withdrawal_counts for outcome in outcomes), Counter()))}")
 
 

@@ -11,8 +11,9 @@ from dataclasses import dataclass
 from random import Random
 from unittest import mock
 
-from coded_kmeans.api.tasks import RepairTask, ValidateTask
+from coded_kmeans.api.tasks import PrepareTask, RepairTask, ValidateTask
 from coded_kmeans.worker.attempt import WorkerAttempt
+from tests.masks.monitor import MaskMonitor
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.corruption import CorruptionInjector
 from tests.simulation.scenario import draw_scenario
@@ -26,6 +27,7 @@ ROTATION_TIMEOUT_SECONDS = 600.0
 
 CPU_TIMEOUT_SECONDS = 60.0
 """Ends a callback that never returns."""
+TASK_PHASES = {RepairTask: "repair", ValidateTask: "validation", PrepareTask: "preparation"}
 
 
 @dataclass(frozen=True)
@@ -37,6 +39,7 @@ class Outcome:
     cpu_seconds: float
     coverage: Counter
     withdrawal_counts: Counter
+    used_mask_count: int
 
 
 class _LogMonitor(logging.Handler):
@@ -63,7 +66,7 @@ class _LogMonitor(logging.Handler):
 
 
 @contextlib.contextmanager
-def _patch_environment(cluster, scenario, seed):
+def _patch_environment(cluster, scenario, seed, mask_monitor):
     """Seed the random bytes, capture the log, shrink the batches and observe the protocol stages."""
     read_random_bytes, enter_stage = Random(f"bytes {seed}").randbytes, WorkerAttempt.enter_stage
     entered_stages, log_monitor = set(), _LogMonitor(cluster, scenario)
@@ -73,7 +76,7 @@ def _patch_environment(cluster, scenario, seed):
         plan = attempt.plan
         if (plan.attempt_id, stage) not in entered_stages:
             entered_stages.add((plan.attempt_id, stage))
-            phase = {RepairTask: "repair", ValidateTask: "validation"}.get(type(plan.task), "protocol")
+            phase = TASK_PHASES.get(type(plan.task), "protocol")
             if phase == "validation":
                 log_monitor.validation_ids.add(plan.attempt_id.hex())
             description = f"{phase}:{plan.task.__struct_config__.tag}/{stage}"
@@ -87,6 +90,7 @@ def _patch_environment(cluster, scenario, seed):
         mock.patch(
             "coded_kmeans.coordinator.state.lifecycle.choose_batch_block_limit", lambda *_: scenario.batch_block_limit
         ),
+        mask_monitor.patch_workers(),
         mock.patch.object(WorkerAttempt, "enter_stage", observe_stage),
         mock.patch.multiple(logger, handlers=[log_monitor], propagate=False),
     ):
@@ -125,8 +129,9 @@ def run_scenario(scenario, seed, is_verbose=False, prepare_cluster=lambda cluste
     workload.injector = injector = CorruptionInjector(cluster, workload, scenario.faults)
     cluster.on_phase = injector.observe_phase
     prepare_cluster(cluster, injector)
+    mask_monitor = MaskMonitor(cluster)
     timeout_seconds = ROTATION_TIMEOUT_SECONDS if scenario.mode == "rotation" else LIVENESS_TIMEOUT_SECONDS
-    with _patch_environment(cluster, scenario, seed), injector.patch_workers(), _limit_cpu_time():
+    with _patch_environment(cluster, scenario, seed, mask_monitor), injector.patch_workers(), _limit_cpu_time():
         if scenario.mode == "rotation":
             injector.coverage["rotate_pauses", f"{scenario.rotation_seconds} s"] += 1
             # A worker that has never connected is not paused but down: it cannot join an attempt when it resumes.
@@ -141,5 +146,12 @@ def run_scenario(scenario, seed, is_verbose=False, prepare_cluster=lambda cluste
             machine.kill()
     cpu_seconds = time.process_time() - start_time
     return Outcome(
-        seed, scheduler.violations, digest, scheduler.now, cpu_seconds, injector.coverage, workload.withdrawal_counts
+        seed,
+        scheduler.violations,
+        digest,
+        scheduler.now,
+        cpu_seconds,
+        injector.coverage,
+        workload.withdrawal_counts,
+        len(mask_monitor.opening_attempts),
     )

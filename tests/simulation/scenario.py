@@ -34,6 +34,8 @@ FIRST_CORRUPTION_SEED = 100_000
 """From this seed on, the mode is `corruption`."""
 FIRST_MIXED_SEED = 200_000
 """From this seed on, the mode is `faults`, with two jobs, flipped bits, wrong clocks and a revocation as well."""
+FIRST_MASK_SEED = 300_000
+"""From this seed on, those jobs also have stored masks."""
 _PHASE_WEIGHTS = (1, 4, 3, 3, 10, 2, 4, 3, 1)
 _GROUP_WEIGHTS = {
     GroupParameters(4, 1, 1): 24,
@@ -92,6 +94,7 @@ class Scenario:
     rotation_seconds: float
     faults: tuple[Fault, ...]
     minimum_release_size: int | None = None
+    expected_row_count: int | None = None
     start_seconds: float = 0.0
     other_jobs: tuple["Scenario", ...] = ()
     """They run on the same cluster, at the same time. Their own `cluster` and `faults` are not used."""
@@ -167,10 +170,27 @@ def _draw_mixed_scenario(seed):
         *_draw_corruptions(0, random),
         _draw_fault(random, "revoke_worker", random.choice(["create", "upload", "protocol"])),
     )
-    spare_count = sum(fault.kind in ("replace_worker", "revoke_worker") for fault in faults)
-    worker_count = first.cluster.group_count * first.cluster.group_size + spare_count
-    cluster = structs.replace(first.cluster, worker_addresses=_create_addresses("worker", worker_count))
-    return replace(first, cluster=cluster, faults=faults, other_jobs=(second,))
+    return replace(first, faults=faults, other_jobs=(second,))
+
+
+def _provide_spares(scenario):
+    """A revoked worker never returns, so every replacement needs a spare."""
+    spare_count = sum(fault.kind in ("replace_worker", "revoke_worker") for fault in scenario.faults)
+    addresses = _create_addresses("worker", scenario.cluster.group_count * scenario.cluster.group_size + spare_count)
+    return replace(scenario, cluster=structs.replace(scenario.cluster, worker_addresses=addresses))
+
+
+def _add_masks(scenario, random):
+    """The seals are later, which leaves time for a preparation. A fault and a flipped bit start during it."""
+
+    def expect_rows(job):
+        row_count = sum(len(upload.rows) for upload in job.uploads)
+        return replace(job, expected_row_count=row_count, seal_seconds=job.seal_seconds + random.uniform(10, 30))
+
+    kinds = random.choice(FAULT_KINDS), random.choice(TRANSIENT_CORRUPTION_KINDS)
+    faults = [replace(_draw_fault(random, kind, "download"), phase="preparation") for kind in kinds]
+    other_jobs = tuple(map(expect_rows, scenario.other_jobs))
+    return replace(expect_rows(scenario), other_jobs=other_jobs, faults=(*scenario.faults, *faults))
 
 
 def _create_addresses(role, count):
@@ -178,8 +198,10 @@ def _create_addresses(role, count):
 
 
 def draw_scenario(seed):
+    if seed >= FIRST_MASK_SEED:
+        return _provide_spares(_add_masks(_draw_mixed_scenario(seed), Random(f"masks {seed}")))
     if seed >= FIRST_MIXED_SEED:
-        return _draw_mixed_scenario(seed)
+        return _provide_spares(_draw_mixed_scenario(seed))
     if seed >= FIRST_CORRUPTION_SEED:
         return _draw_job(seed, _CHECKED_GROUP_WEIGHTS, "corruption")
     mode = {0: "rotation", 1: "rotation", 2: "outage", 3: "permanent", 4: "permanent"}.get(seed % 10, "faults")

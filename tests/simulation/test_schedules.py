@@ -24,6 +24,7 @@ from tests.simulation.runner import run_seed
 from tests.simulation.scenario import (
     FIRST_CHECKED_SEED,
     FIRST_INVALID_UPLOAD_SEED,
+    FIRST_MASK_SEED,
     FIRST_MIXED_SEED,
     FIRST_WITHDRAWAL_SEED,
     PHASE_EVENT_COUNTS,
@@ -43,6 +44,12 @@ SEEDS = (*REGRESSION_SEEDS, *range(120), *range(FIRST_WITHDRAWAL_SEED, FIRST_WIT
 def test_schedule_keeps_promises(seed):
     violations = run_seed(seed).violations
     assert not violations, f"{violations[0]}\nreplay: python -m tests.simulation --seeds {seed} --verbose"
+
+
+def test_schedules_with_stored_masks_keep_promises():
+    outcomes = [run_seed(seed) for seed in range(FIRST_MASK_SEED, FIRST_MASK_SEED + 6)]
+    assert not {outcome.seed: outcome.violations[0] for outcome in outcomes if outcome.violations}
+    assert any(outcome.used_mask_count for outcome in outcomes)
 
 
 def test_seeds_cover_every_fault_phase_and_rotation_period():

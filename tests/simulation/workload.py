@@ -296,6 +296,7 @@ class Workload:
 
     async def _create_job(self, machine, client):
         scenario = self._scenario
+        options = {"expected_row_count": scenario.expected_row_count} if scenario.expected_row_count else {}
         await wait_until(lambda: self._scheduler.now >= scenario.start_seconds)
         while True:
             self._revoked_workers = set(self._cluster.revoked_workers)
@@ -308,6 +309,7 @@ class Workload:
                 precision_bits=scenario.precision_bits,
                 minimum_release_size=scenario.minimum_release_size,
                 cutoff=cutoff if scenario.has_cutoff else None,
+                **options,
             )
             try:
                 self.job_id, self._created_at = await client.create_job(job), self._scheduler.now
