@@ -26,7 +26,7 @@ from coded_kmeans.net.interface import (
 MAXIMUM_CLIENT_PAYLOAD_BYTES = 32 * 2**20
 """The payload limit for frames from holders and administrators."""
 IO_THREAD_COUNT = 2
-"""One thread moves about 500 MB/s each way."""
+"""On loopback, 1, 2 and 3 threads move 430, 680 and 780 MB/s each way. The third costs 8% more CPU per byte."""
 MAXIMUM_UNDELIVERED_BYTES = 16 * 2**20
 """The I/O threads pause while more than this waits for the event loop."""
 
