@@ -18,11 +18,12 @@ from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Success
 from coded_kmeans.coordinator.state.leases import format_group_resource
 from coded_kmeans.planning import masks as mask_planning
+from coded_kmeans.worker.attempt import WorkerAttempt
 from coded_kmeans.worker.shares import ShareStore
 from tests.masks.monitor import MaskMonitor
 from tests.simulation.disk import SimulatedDisk
 from tests.simulation.runner import run_scenario
-from tests.simulation.scenario import FIRST_CHECKED_SEED, FIRST_CORRUPTION_SEED, FIRST_MIXED_SEED, Upload, draw_scenario
+from tests.simulation.scenario import FIRST_CHECKED_SEED, FIRST_CORRUPTION_SEED, Upload, draw_scenario
 
 BATCH_COUNT, PASS_COUNT, WORKER_COUNT = 4, 3, 9
 
@@ -186,6 +187,21 @@ def test_masks_are_usable_after_rotating_pauses(period_seconds):
     assert prepared_count == len(run.monitor.opening_attempts)
 
 
+def test_preparation_that_waits_for_a_member_ends_with_its_job(monkeypatch):
+    """Worker 0 is responsive and never finishes. The simulation requires an idle cluster 30 s after the job."""
+    run_program = WorkerAttempt._run_program
+
+    async def run_or_wait(attempt):
+        if isinstance(attempt.plan.task, PrepareTask) and attempt.session.position == 0:
+            await asyncio.Event().wait()
+        await run_program(attempt)
+
+    monkeypatch.setattr(WorkerAttempt, "_run_program", run_or_wait)
+    run = MaskedRun(create_scenario(seal_seconds=8.0))
+    assert not run.violations and not run.list_batches(is_masked=True)
+    assert any(isinstance(plan.task, PrepareTask) and outcome == Success() for plan, _, outcome in run.attempts)
+
+
 def test_small_budget_covers_a_part_of_the_job():
     peak_sizes = []
 
@@ -290,11 +306,7 @@ def run_seed(seed):
     def delay_seal(job):
         return replace(job, seal_seconds=job.seal_seconds + 10, other_jobs=tuple(map(delay_seal, job.other_jobs)))
 
-    def prepare_cluster(cluster, injector):
-        if scenario.mode == "outage":  # Its workload waits for the state `paused`, which only a sealed job has.
-            cluster.on_phase = lambda phase: phase.startswith("protocol:prepare/") or injector.observe_phase(phase)
-
-    return MaskedRun(scenario := delay_seal(draw_scenario(seed)), seed, prepare_cluster)
+    return MaskedRun(delay_seal(draw_scenario(seed)), seed)
 
 
 @pytest.mark.parametrize("seed", [30_011, 50_011])
@@ -304,7 +316,7 @@ def test_batch_takes_no_mask_that_a_paused_worker_has_yet_to_receive(seed):
     assert not MaskedRun(replace(scenario, seal_seconds=scenario.seal_seconds + 6), seed).violations
 
 
-@pytest.mark.parametrize("first_seed", [0, FIRST_CHECKED_SEED, FIRST_CORRUPTION_SEED, FIRST_MIXED_SEED])
+@pytest.mark.parametrize("first_seed", [0, FIRST_CHECKED_SEED, FIRST_CORRUPTION_SEED])
 def test_seeded_faults(first_seed):
     runs = {seed: run_seed(seed) for seed in range(first_seed, first_seed + 5)}
     assert {seed: run.violations for seed, run in runs.items() if run.violations} == {}

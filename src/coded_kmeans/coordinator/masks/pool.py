@@ -35,6 +35,7 @@ UPLOAD_IDLE_SECONDS = 1.0
 DISCARD_SECONDS = 20.0
 """A mask of an open job is deleted once it has been unusable for this long, while the group had a quorum."""
 MAXIMUM_DELAY_SECONDS = 60.0
+ACTIVE_STATES = ("open", "running")
 
 logger = logging.getLogger(__name__)
 
@@ -97,11 +98,13 @@ class MaskPool:
         return [each for each in jobs if each.job.accepts_uploads and each.job.parameters.expected_row_count]
 
     def _cancel_preparations(self) -> None:
-        job_ids = {progress.job.job_id for progress in self._list_open_jobs()}
+        """One that only waits for members uses little, and goes on while its job runs."""
+        open_ids = {progress.job.job_id for progress in self._list_open_jobs()}
+        active_ids = {job_id for job_id, each in self._context.view.jobs.items() if each.job.state in ACTIVE_STATES}
         for preparation, task in list(self._preparations.items()):
             if task.done():
                 del self._preparations[preparation]
-            elif preparation.attempt.plan.job_id not in job_ids and not preparation.has_succeeded:
+            elif preparation.attempt.plan.job_id not in (active_ids if preparation.has_succeeded else open_ids):
                 task.cancel()
 
     def _can_start(self) -> bool:
