@@ -33,3 +33,8 @@ which a small batch does not amortize. `predict_batch_cost` showed it, in bytes 
 | k = 256, 1,000,000 rows | 155,669 | 145,639 |
 
 Since `a05e2d3`, the choice includes the totals. It still ignores CPU time, because the network limits the main job.
+
+## When they are used
+
+The first rule compared bytes only, and small jobs became up to 16% slower on one machine (`pass-steps.md`). The matrix kernel takes 0.2 ns per multiplication, and a byte takes 4.6 ns at 217 MB/s. The rule now
+counts 32 further multiplications as one byte, and wants a net saving of 16 MiB per worker and batch. The main job takes triple products from about 4 million rows per batch; 129 features never do.

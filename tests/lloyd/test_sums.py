@@ -57,9 +57,10 @@ def test_triple_products_in_the_main_group():
     check_triple_products(Network(MAIN_GROUP, faults=Faults(stopped_positions=frozenset(range(0, 150, 10)))), 64, 0)
 
 
-def test_triple_products_are_chosen_only_where_they_send_less():
-    assert [prefers_triple_products(MAIN_GROUP, count, 33, 10**5) for count in (2, 16, 37, 64, 256)] == [False] * 2 + [
+def test_triple_products_are_chosen_only_for_large_batches_of_many_clusters_and_few_features():
+    assert [prefers_triple_products(MAIN_GROUP, count, 33, 10**5) for count in (2, 16, 37, 64, 256)] == [False] * 3 + [
         True
-    ] * 3
+    ] * 2
     assert not prefers_triple_products(GroupParameters(12, 3, 3, 2), 64, 33, 10**5)
-    assert not prefers_triple_products(MAIN_GROUP, 64, 130, 200)
+    assert not prefers_triple_products(MAIN_GROUP, 64, 130, 10**6)
+    assert not prefers_triple_products(MAIN_GROUP, 64, 33, 200)

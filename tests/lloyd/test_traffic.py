@@ -82,7 +82,7 @@ def predict_main_job_cost(surplus_count, block_count):
 
 
 def test_predicted_cost_of_the_main_job():
-    unchecked_bytes, checked_bytes = (predict_main_job_cost(surplus_count, 37_920)[0] for surplus_count in (0, 2))
+    unchecked_bytes, checked_bytes = (predict_main_job_cost(surplus_count, 57_828)[0] for surplus_count in (0, 2))
     assert checked_bytes <= min(1.05 * unchecked_bytes, 34_000)
     assert predict_main_job_cost(2, block_count=10**6 // 208)[1] <= 250
 

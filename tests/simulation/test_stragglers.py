@@ -11,6 +11,7 @@ import pytest
 from coded_kmeans.api.control import Plan
 from coded_kmeans.api.tasks import AssignTask
 from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.coordinator.scheduling import attempt as coordinator_attempt
 from coded_kmeans.coordinator.scheduling import group_driver
 from coded_kmeans.coordinator.scheduling.admission import MINIMUM_BATCH_COUNT, BatchLoad, admits_batch
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
@@ -194,7 +195,7 @@ def test_job_finishes_if_pauses_begin_before_the_workers_connect(period_seconds,
     run_job(seed, 1, lambda cluster, injector: cluster.scheduler.call_at(1e-3, injector.start_rotation, period_seconds))
 
 
-@pytest.mark.parametrize("blocked_count", [2, 3, 4])
+@pytest.mark.parametrize("blocked_count", [2, 3])
 def test_further_batches_start_beside_blocked_ones_up_to_the_memory_limit(monkeypatch, batches, blocked_count):
     """The first `blocked_count` batches receive no frame for 7.5 seconds. They must be kept."""
     receive, release_times = WorkerAttempt.receive, {}
@@ -215,6 +216,7 @@ def test_further_batches_start_beside_blocked_ones_up_to_the_memory_limit(monkey
             admitted_loads.append(loads)
         return is_admitted
 
+    monkeypatch.setattr(coordinator_attempt, "DEAL_BLOCKED_SECONDS", 4.0)  # Below the stall timeout.
     monkeypatch.setattr(group_driver, "admits_batch", record_loads)
     run_job(0, 9)
     assert len(batches) == 3 * 9
@@ -222,9 +224,9 @@ def test_further_batches_start_beside_blocked_ones_up_to_the_memory_limit(monkey
     first_release_time = min(release_times[batch.plan.attempt_id] for batch in batches[:blocked_count])
     finished_count = sum(batch.finished_at < first_release_time for batch in batches)
     started_count = sum(batch.started_at < first_release_time for batch in batches)
-    assert (finished_count > 0) == (blocked_count < 4)
+    assert (finished_count > 0) == (blocked_count < 3)
     assert started_count > MINIMUM_BATCH_COUNT
-    assert started_count - finished_count <= 4
+    assert started_count - finished_count <= 3
     # Nothing is blocked in the later passes.
     assert not any(load.is_blocked for loads in admitted_loads[9:] for load in loads)
 
@@ -237,9 +239,9 @@ def test_further_batches_start_beside_blocked_ones_up_to_the_memory_limit(monkey
         ([0.7, 1.0], [], True),
         ([0.1, 0.1, 0.5, 1.0], [], True),
         ([0.1, 0.7, 1.0], [], False),
-        ([1.0], [0.7, 1.0], True),
-        ([1.0], [0.6, 0.7, 1.0], False),
-        ([0.01] * 7, [], False),
+        ([1.0], [0.3, 0.9], True),
+        ([1.0], [0.3, 1.0], False),
+        ([0.01] * 5, [], False),
     ],
 )
 def test_admission_follows_the_remaining_traffic(active_fractions, blocked_fractions, is_expected):
@@ -256,7 +258,7 @@ def test_tasks_that_wait_for_their_inputs_do_not_delay_the_next_batch(monkeypatc
         context = mock.Mock(**{"view.jobs": {"0": mock.Mock(ready_tasks=ready_tasks)}})
         driver = group_driver.GroupDriver(context, 0, {"lease": 1})
         driver._tasks = asyncio.get_running_loop()
-        for expected_count in (2, 4, 4):
+        for expected_count in (2, 3, 3):
             await driver._schedule_tasks()
             assert len(driver._running) == expected_count
             await asyncio.sleep(0.1)

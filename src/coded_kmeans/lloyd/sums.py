@@ -3,7 +3,7 @@
 With a one-hot vector per row, the sums are inner products, which are local. A vector of k entries costs about k
 products. It is cheaper to cut the label into two digits with one-hot vectors `u` and `v`, and to sum the triple
 products `u_a * v_b * x`. Those fit the product degree if `u` and `v` have about half of degree D, and so fewer slots:
-each is reshared as a few parts, which hold different slots. `sum_clusters` takes the form with less traffic.
+each is reshared as a few parts, which hold different slots. `sum_clusters` takes the faster form.
 """
 
 import numpy as np
@@ -15,6 +15,11 @@ from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
 from coded_kmeans.mpc.primitives.reshare import reshare, reshare_in_parts, reshare_slot_sum
 from coded_kmeans.mpc.primitives.sources import encode_public
 from coded_kmeans.mpc.runtime.program import Sharing, compute, concatenate
+
+MULTIPLICATIONS_PER_BYTE = 32
+"""So many local multiplications cost about as much as one byte of traffic (journal/triple-products.md)."""
+MINIMUM_SAVING_BYTES = 2**24
+"""Per worker and batch. Below it, the many small operations of triple products take longer than the bytes."""
 
 
 def expand_one_hot(bits: Sharing, value_count: int, reshares_last_level: bool = True) -> Sharing:
@@ -52,7 +57,7 @@ def _count_digit_values(cluster_count: int) -> tuple[int, int]:
 
 
 def prefers_triple_products(group: GroupParameters, cluster_count: int, column_count: int, row_count: int) -> bool:
-    """Return whether triple products send less for rows[`column_count`, `row_count`]. A reshare counts as 2 hops."""
+    """Return whether triple products are faster for rows[`column_count`, `row_count`]. A reshare counts as 2 hops."""
     part_count, value_counts = len(list_slot_parts(group)), _count_digit_values(cluster_count)
 
     def count_products(value_count: int) -> int:
@@ -63,8 +68,11 @@ def prefers_triple_products(group: GroupParameters, cluster_count: int, column_c
     digit_costs = [
         2 * count_products(1 << (count - 1).bit_length() - 1) + (1 + part_count) * (count - 1) for count in value_counts
     ]
-    total_cost = 2 * part_count * cluster_count * column_count
-    return sum(digit_costs) * row_count + total_cost < 2 * count_products(cluster_count) * row_count
+    total_count = cluster_count * column_count
+    saved_count = (2 * count_products(cluster_count) - sum(digit_costs)) * row_count - 2 * part_count * total_count
+    element_bytes = PRIME_FIELD.dtype.itemsize * (group.size - group.privacy_threshold) / group.stripe_count
+    multiplication_count = 2 * (part_count - 1) * total_count * row_count  # The executor repeats each product.
+    return saved_count * element_bytes - multiplication_count / MULTIPLICATIONS_PER_BYTE > MINIMUM_SAVING_BYTES
 
 
 def sum_triple_products(rows: Sharing, bits: Sharing, cluster_count: int) -> Sharing:

@@ -14,7 +14,7 @@ from coded_kmeans.planning.programs import build_program
 
 BATCHES_IN_FLIGHT = 3
 """For predictions: about how many are in their large hops at a time."""
-BATCH_BUDGET_FRACTION = 0.3
+BATCH_BUDGET_FRACTION = 0.55
 """The part of a worker's memory budget that all messages of one batch may fill."""
 MAXIMUM_SEGMENT_BLOCKS = 1024
 MAXIMUM_SEGMENT_BYTES = 2**20

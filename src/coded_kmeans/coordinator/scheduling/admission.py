@@ -9,10 +9,10 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 MINIMUM_BATCH_COUNT = 2
-MAXIMUM_BATCH_COUNT = 7
+MAXIMUM_BATCH_COUNT = 5
 ACTIVE_TRAFFIC_LIMIT = 1.75
 """In batches. Another starts once those that advance have less than this left."""
-TOTAL_TRAFFIC_LIMIT = 3.25
+TOTAL_TRAFFIC_LIMIT = 2.25
 """The same for all of them, blocked ones included. It bounds the workers' memory."""
 
 

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
-HOP_PRICE_BYTES = 2**18
+HOP_PRICE_BYTES = 2**20
 """A further hop is worthwhile if it saves each worker more than this traffic (journal/tournament.md)."""
 
 
