@@ -24,6 +24,7 @@ from coded_kmeans.coordinator.state.staging import Staging
 from coded_kmeans.lloyd import update
 from coded_kmeans.lloyd import validation as row_validation
 from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.mpc.conversion import coordinates
 from coded_kmeans.mpc.runtime.session import DIGEST_BYTES
 from coded_kmeans.net.mesh import Mesh
 from coded_kmeans.planning import programs
@@ -157,9 +158,10 @@ def ignore_tags(set_attribute):
 
 
 def skip_checks(set_attribute):
-    """Bug: inconsistent answers, results and row counts are ignored."""
+    """Bug: inconsistent answers, dealt coordinates, results and row counts are ignored."""
     wrap_attribute(set_attribute, LagrangeCode, "_build_parity_checks")(lambda original, *each: original(*each) * 0)
-    wrap_attribute(set_attribute, programs, "verify_shares")(lambda *_: None)
+    for module in (coordinates, programs):
+        wrap_attribute(set_attribute, module, "verify_shares")(lambda *_: None)
     wrap_attribute(set_attribute, update, "open_and_compare")(lambda *_: None)
 
 
