@@ -2,7 +2,7 @@
 
 ## Problem
 
-At n = 150 and T = S = 15, `plan` counts 34.1 kB per row-pass. The adders of the conversion to binary are more than
+At n = 150 and T = S = 15, `plan` counts 33.7 kB per row-pass. The adders of the conversion to binary are more than
 half of that, and they do not depend on the data. The cluster is idle for most of the day.
 
 ## Computation
@@ -26,9 +26,12 @@ iterations on 300 workers:
 
 | Form | GB per worker | kB before the cutoff | Hours before | kB after | Hours after, with pauses |
 |---|---|---|---|---|---|
-| None | 0 | 0 | 0 | 34.1 | 2.84 |
-| Default | 92 | 24.4 | 1.5 | 17.4 | 1.60 |
-| Compact | 29 | 26.0 | 1.6 | 20.1 | 1.80 |
+| None | 0 | 0 | 0 | 33.7 | 3.6 |
+| Default | 91 | 24.2 | 1.8 | 17.6 | 1.9 |
+| Compact | 29 | 25.9 | 1.9 | 20.3 | 2.2 |
+
+The hours use a link efficiency of 0.82 and a pause factor of 1.37, fitted to one run without masks on 150 machines.
+Before that fit, `plan` was 17% too low without pauses and up to 26% with them.
 
 The default form keeps the F_p part as the dealers' seeds; plain shares would take 22 bytes for no gain in traffic.
 The compact form cannot use further slots, because 150 workers and 118 slots exceed the 256 points of GF(2**8). It uses
@@ -36,6 +39,10 @@ the K high coefficients, for which the stripe code already has an encoder. Packi
 `f + x**(D + 1) g`, would need no reshare, but has degree 133 where 132 is the limit.
 
 ## Measurement
+
+**No job with masks has run on separate machines.** The gain in time at n = 150, and the share of usable masks there,
+are therefore unmeasured. In a group of 150, masks have only been tested on the in-memory network. The runs below
+preceded the last change of the batch size.
 
 `benchmark --rows 150000 --holders 4 --iterations 2 --group-size 24 --worker-memory 400 --paused-workers 1
 --pause-seconds 4`, with T = S = 3 and seeds 1 to 3, the three variants in turn. The pauses applied during the
@@ -70,8 +77,8 @@ the direct conversion if more than S / 3 workers lack them. Snapshots of memory 
 
 ## Sizes and readiness
 
-- A batch takes about 16 masks and discards the rest of the last one: 6% of the preparation in the job above. Smaller
-  masks waste less, but that job already has about 14,000 per worker, and each name is in every coordinator's memory.
+- A batch takes about 16 masks and discards the rest of the last one: 5% of the preparation in the job above. Smaller
+  masks waste less, but that job already has about 8,000 per worker, and each name is in every coordinator's memory.
 - Each mask has its own dealings. One seed per attempt, with an offset per mask, would save messages that are small
   beside the adders', and would tie the masks to each other.
 - A finished preparation keeps its messages queued for up to 60 s, so that paused members replay them. In the
@@ -85,7 +92,7 @@ the direct conversion if more than S / 3 workers lack them. Snapshots of memory 
 
 ## Not built
 
-The use costs 17.4 kB, and 15 was the stretch goal. These are estimates.
+The use costs 17.6 kB, and 15 was the stretch goal. These are estimates.
 
 | Idea | Estimate |
 |---|---|

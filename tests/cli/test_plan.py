@@ -8,6 +8,7 @@ from typer.testing import CliRunner
 
 from coded_kmeans.cli.main import app
 from coded_kmeans.coding import group
+from coded_kmeans.planning import prediction as prediction_model
 from coded_kmeans.planning import sizing
 
 REPORT_PATH = Path(__file__).parents[2] / "benchmarks" / "results" / "150-machines.json"
@@ -28,7 +29,8 @@ def assert_predictions(prediction, measurements, tolerance=0.2):
 
 @pytest.fixture
 def recorded_settings(monkeypatch):
-    """The runs on separate machines had two larger batches in flight and no surplus answers."""
+    """The runs of release 0.1.0 had two batches in flight and no surplus answers, and fit without a link efficiency."""
+    monkeypatch.setattr(prediction_model, "LINK_EFFICIENCY", 1.0)
     monkeypatch.setattr(sizing, "BATCH_BUDGET_FRACTION", 0.45)
     monkeypatch.setattr(sizing, "BATCHES_IN_FLIGHT", 2)
     monkeypatch.setattr(group, "SURPLUS_COUNT", 0)
@@ -55,6 +57,21 @@ def test_plan_matches_150_machines(recorded_settings):
         "paused_peak_worker_bytes": [report["peak_worker_bytes"]],
     }
     assert_predictions(prediction, measurements)
+
+
+def test_plan_matches_150_machines_under_pauses():
+    report = json.loads(REPORT_PATH.with_name("150-machines-pauses.json").read_text())
+    rate, passes = report["plain_tcp_received_megabytes_per_second"]["percentile_10"], report["passes"]
+    network = f"--worker-megabytes-per-second {rate} --hop-milliseconds {report['hop_milliseconds']}"
+    prediction = predict(f"--rows {report['row_count']} --holders {report['holder_count']} {LARGE_GROUP} {network}")
+    assert prediction["batches_per_group"] == len(passes[0]["batch_seconds"])
+    measurements = {
+        "pass_seconds": [passes[0]["seconds"]],
+        "paused_pass_seconds": [each["seconds"] for each in passes[1:3]],
+        "full_pass_bytes_per_row": [report["payload_bytes_per_row_pass_with_sums"]],
+    }
+    assert_predictions(prediction, measurements, tolerance=0.1)
+    assert prediction["paused_peak_worker_bytes"] > report["peak_worker_mebibytes"]["maximum"] * 2**20
 
 
 def test_plan_matches_50_machines(recorded_settings):

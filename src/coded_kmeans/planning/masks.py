@@ -33,8 +33,8 @@ class MaskPlan:
         return self.count_batch_masks(min(block_count, self.batch_block_limit)) <= MAXIMUM_MASKS_PER_BATCH
 
     def count_attempt_masks(self) -> int:
-        """Return the most masks that one attempt prepares: those of half a batch."""
-        return min(max(self.count_batch_masks(self.batch_block_limit) // 2, 1), MAXIMUM_MASKS_PER_ATTEMPT)
+        """Return the most masks that one attempt prepares: those of a quarter of a batch."""
+        return min(max(self.count_batch_masks(self.batch_block_limit) // 4, 1), MAXIMUM_MASKS_PER_ATTEMPT)
 
     def count_job_masks(self, block_counts: Sequence[int], missing_block_count: int, segment_block_count: int) -> int:
         """Return one group's masks for all passes over segments of `block_counts`, and over the blocks yet to come."""

@@ -18,12 +18,14 @@ from coded_kmeans.planning.masks import MAXIMUM_MASKS_PER_GROUP, plan_masks
 from coded_kmeans.planning.programs import build_program
 
 BASE_MEMORY_BYTES = 90 * 2**20
-"""This and the next three constants are fitted to measurements (journal/cost-model.md)."""
+"""This and the next four constants are fitted to measurements (journal/cost-model.md)."""
 WORKING_SET_FRACTION = 0.52
 """A worker's memory for one batch, relative to the bytes that it sends for that batch."""
 DRAIN_FRACTION = 0.7
 """Batches are spread in time, so fewer overlap at both ends of a pass. This is the loss per further batch in flight."""
-PAUSED_PASS_FACTOR = 1.28
+LINK_EFFICIENCY = 0.82
+"""The rate of an attempt's messages, relative to plain TCP."""
+PAUSED_PASS_FACTOR = 1.37
 """The slowdown of a pass while 5% of the workers are paused, in rotation."""
 
 
@@ -38,7 +40,7 @@ class NetworkModel:
 
         Attempts in flight queue for the link, while their hop latencies overlap.
         """
-        link_seconds = cost.sent_bytes / self.worker_bytes_per_second
+        link_seconds = cost.sent_bytes / (LINK_EFFICIENCY * self.worker_bytes_per_second)
         latency_seconds = cost.hop_count * self.hop_seconds
         concurrency, queue_length = min(attempt_count, sizing.BATCHES_IN_FLIGHT), 0.0
         for count in range(1, concurrency + 1):
