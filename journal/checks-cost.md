@@ -71,3 +71,33 @@ of 985,920 rows, in one process on a loaded machine. Each value is the least CPU
 
 The kernel takes about 1.5 times as long, but that is 9 ms of a worker's 6 CPU seconds per pass. Colder caches in a real run
 may raise it. Building the program, once per process, rose from 0.72 to 0.88 s (one run). They add no bytes.
+
+## The main job's shape on 300 local workers
+
+One run of `1c132b1` on the idle virtual machine, with every check on and 15 workers paused, different ones every 5 s:
+
+```sh
+coded-kmeans benchmark --workers 300 --privacy-threshold 15 --fault-threshold 15 --rows 800000 --holders 4 \
+    --iterations 2 --paused-workers 15 --pause-seconds 5 --worker-memory 512 --json
+```
+
+It **matched centralized Lloyd**, on two groups of 150, and no worker restarted. From the seal to the last download it took
+151.9 s: passes of 44.0, 37.9 and 32.8 s, and updates of 16.5 and 15.7 s. It sent 36,035 bytes per row-pass, including 78 MB
+of repairs in total, with a peak of 179 MiB per worker. The upload took 48.0 s and 1,411 core-seconds, with 12,905 bytes per
+row of validation. That is 1.1 first passes, so validation's time target is still missed on one machine.
+
+## Small jobs against the release
+
+`32210c0` and `1c132b1` ran alternately, with 4 holders on 24 workers. This precedes the tuning in
+[pass-steps.md](pass-steps.md#after-the-tuning), which was not timed against the release.
+
+| Job | `32210c0` (s) | `1c132b1` (s) | Medians |
+|---|--:|--:|--:|
+| 10,000 rows, seal to download | 2.25, 2.21, 2.17 | 2.46, 2.51, 2.63 | +14% |
+| Its upload | 0.5, 0.4, 0.5 | 1.5, 1.6, 1.5 | 3 times |
+| 30,000 rows, k = 256 | 5.25, 5.25, 4.77 | 6.20, 6.93, 6.19 | +18% |
+| 30,000 rows, d = 129 | 2.69, 2.83, 2.82 | 3.68, 3.69, 3.56 | +30% |
+| `demo`, whole process | 3.16, 3.54, 3.32 | 4.36, 4.55, 4.24 | +31% |
+
+The 10,000-row job's passes and update are 6% faster than the release's. Its loss lies outside them, in the seal or the
+downloads (0.8 against 0.4 s), and was not isolated.

@@ -1,8 +1,10 @@
 # Three steps from 41.6 to 33.9 kB per row
 
 The network limits the main job, so the target was at most 34 kB per row in a pass with sums, with no job slower.
-**The bytes are met: 33,903 per row.** The stretch target of 30 kB is not. On loopback, where bytes are nearly free, the main
-job's time did not change, and **several small jobs became 4 to 16% slower** in the quietest round. Separate machines were not measured here.
+The three steps reached **33,903 bytes per row, measured**, and missed the stretch target of 30 kB. On loopback, where bytes
+are nearly free, the main job's time did not change, and several small jobs became 4 to 16% slower in the quietest round.
+[The rules were then tuned for time](#after-the-tuning): no measured job is slower now, but the pass is under 34 kB only
+in the largest batches, and that figure is computed. Separate machines were not measured here.
 
 Figures are for n = 150, T = S = 15, d = 32, k = 64 and 16 bits, unless stated.
 
@@ -85,3 +87,31 @@ in the first pass, and single runs of the intermediate commits on a shared machi
 - Building larger circuits, once per process: from 0.64 to 0.89 s at k = 256, mostly for the checksum gates.
 
 These shapes were not timed at n = 150.
+
+## After the tuning
+
+`abf4090` takes triple products only where they outweigh their arithmetic, prices a hop at 1 MiB, and allows larger
+batches. It also includes the native transport and fused local operations, so this comparison does not isolate the three
+steps. It ran against `b07ddc0` as above, with CPU waits of 43, 25 and 3 s before and 14, 6 and 2 s after. Every run matched.
+
+| Job | `b07ddc0` (s) | `abf4090` (s) | Medians | Assignment bytes per row-pass |
+|---|--:|--:|--:|--:|
+| 10,000 rows | 2.51, 2.17, 2.18 | 1.89, 1.87, 1.86 | -14% | 30,821 to 30,601 |
+| k = 2 | 1.48, 1.36, 1.41 | 1.17, 1.09, 1.14 | -19% | 725 to 727 |
+| k = 37 | 2.34, 2.28, 2.28 | 2.03, 1.97, 1.99 | -13% | 17,845 to 17,637 |
+| k = 256 | 5.84, 5.47, 5.47 | 5.37, 5.36, 5.21 | -2% | 121,808 to 118,237 |
+| d = 1 | 2.35, 2.39, 2.39 | 2.20, 2.17, 2.16 | -9% | 27,354 to 27,128 |
+| d = 129 | 3.09, 3.19, 3.04 | 2.83, 2.79, 2.79 | -10% | 32,882 to 32,360 |
+| 27 bits | 3.71, 3.57, 3.63 | 3.40, 3.39, 3.28 | -7% | 45,624 to 45,266 |
+| 7 workers, T = S = 1 | 3.76, 3.78, 3.72 | 3.64, 3.46, 3.21 | -8% | 64,169 to 56,613 |
+| 10,000 rows, n = 150, T = S = 15 | 48.50, 46.64, 43.72 | 35.58, 35.00, 34.20 | -25% | 42,447 to 42,307 |
+| `demo`, whole process | 4.14, 4.16, 4.14 | 4.19, 4.22, 4.10 | +1%, ranges overlap | |
+
+Much of the gain is in the update. The first pass alone is level at k = 256, and 3% slower at 27 bits.
+
+The tuning gives bytes back in medium batches. These are computed by `predict_batch_cost` at `abf4090`, not measured:
+
+| Rows per batch | 985,920 | 1,971,840 | 3,943,680 | 7,887,360 | 12,422,592, about the default limit |
+|---|--:|--:|--:|--:|--:|
+| Bytes per row, with sums | 36,159 | 36,141 | 34,309 | 34,024 | 33,822 |
+| Hops | 235 | 235 | 243 | 255 | 273 |
