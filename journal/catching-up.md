@@ -27,7 +27,7 @@ after a 30 s one, while the resumed workers replay. A resumed worker must take i
 | 8, every 30 s | 448,000 | 424,000 | 0.47 | 0.85 |
 | 15, every 5 s | 293,000 | 333,000, without sums | 0.30 | 0.65 |
 
-So under pauses the saved bytes have gained almost nothing yet. With 15 workers killed, the slowest batch took 1.02 times the median. Three further findings:
+So under pauses the saved bytes have gained almost nothing yet. With 15 workers killed, the slowest batch took 1.05 times the median. Three further findings:
 
 - Two machines completed the quorum in a fifth of all waiting time. Once no slack is left, the slowest links (143 MB/s) set the pace. Relieving them of the king's role would halve their load; that is not built.
 - One update took 37.6 s instead of 7, under 30 s pauses. The trace shows it starting late and then standing still for one period; the cause was not found.

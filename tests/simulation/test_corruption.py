@@ -97,3 +97,19 @@ def trust_local_clock(monkeypatch):
 def test_planted_bug_is_detected(monkeypatch, plant_bug, expected_text):
     kinds = plant_bug(monkeypatch)
     assert any(expected_text in violation for seed in SEEDS for violation in run_with_faults(seed, *kinds)[0])
+
+
+@pytest.mark.parametrize("seed", [100003, 100004, 100007])
+def test_inconsistent_upload_is_refused_while_s_workers_are_cut_off_from_their_group(seed):
+    """They answer the coordinator, so a retry that omits other workers has no quorum."""
+    scenario = draw_scenario(seed)
+    uploads = (replace(scenario.uploads[0], defect="inconsistent"),)
+    scenario = replace(scenario, faults=(), uploads=uploads, has_cutoff=False)
+
+    def prepare_cluster(cluster, injector):
+        hosts = [machine.host for machine in cluster.workers]
+        fault = injector._isolate_machines([cluster.workers[1]], hosts)
+        cluster.scheduler.call_later(0.05, next, fault)
+        injector._permanent_faults.append((Fault("isolate_tolerated_workers", "create", 1, 0.0, math.inf), fault))
+
+    assert not run_scenario(scenario, seed, prepare_cluster=prepare_cluster).violations

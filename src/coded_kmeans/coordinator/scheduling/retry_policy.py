@@ -42,6 +42,8 @@ NAMED_FRACTION = 0.8
 """Of the attempts that name any worker, those that must name the suspect. A faulty dealer's victims vary."""
 FULL_SWEEP_COUNT = 3
 """From this many inconsistent attempts on, the next one omits as many workers as possible."""
+SWEEP_SUSPENSION_COUNT = 4
+"""Times the timeout factor: the inconsistent attempts that omit nobody after an omission met failing links."""
 GIVE_UP_COUNTS = (10, 24)
 """The least and the most inconsistent attempts after which unvalidated inputs are given up."""
 UNLOCATED_ATTEMPT_LIMIT = 3
@@ -86,7 +88,7 @@ class RetryPolicy:
         self.timeout_factor, self.delay_seconds = 1, 0.0
         self.failure_count = self.inconsistent_count = 0
         self._delay_count = self._sweep_count = self._naming_attempt_count = 0
-        self.is_sweeping = True
+        self.is_sweeping, self._sweep_start_count = True, 1
         self._swept_workers: set[int] = set()
         self._omission_counts: Counter[int] = Counter()
         self._scores: Counter[int] = Counter()
@@ -127,9 +129,9 @@ class RetryPolicy:
 
     def choose_omitted(self, slacks: Sequence[Slack]) -> set[int]:
         """Return the workers that the next attempt leaves out. `slacks` has one entry for each of its groups."""
-        return (
-            {index for slack in slacks for index in self._choose_in_group(slack)} if self.inconsistent_count else set()
-        )
+        if self.inconsistent_count < self._sweep_start_count:
+            return set()
+        return {index for slack in slacks for index in self._choose_in_group(slack)}
 
     def _choose_in_group(self, slack: Slack) -> list[int]:
         located = [index for index in reversed(self._located_workers) if index in slack.workers]
@@ -166,6 +168,8 @@ class RetryPolicy:
         self.failure_count += 1
         if failure.kind == "stalled":
             self.timeout_factor = min(2 * self.timeout_factor, MAXIMUM_TIMEOUT_FACTOR)
+        if failure.names_links and omitted:  # The margin counts workers that are cut off from the others.
+            self._sweep_start_count = self.inconsistent_count + SWEEP_SUSPENSION_COUNT * self.timeout_factor
         has_margin = any(slack.margin > 0 for slack in slacks)
         self.is_sweeping = has_margin and self._sweep_count < CROSS_CHECK_COUNT
         if failure.kind == "inconsistent" and self.is_sweeping:
