@@ -130,8 +130,9 @@ def capture(tmp_path_factory):
         directory, worker_count=8, privacy_threshold=1, fault_threshold=1, holders=HOLDERS, group_size=4
     )
     with start_recording_proxy(config.worker_addresses + config.coordinator_addresses) as (addresses, streams):
-        config = msgspec.structs.replace(config, worker_addresses=addresses[:8], coordinator_addresses=addresses[8:])
-        (directory / "cluster.toml").write_bytes(msgspec.toml.encode(config))
+        path = directory / "cluster.toml"
+        changes = {"worker_addresses": addresses[:8], "coordinator_addresses": addresses[8:]}
+        path.write_bytes(msgspec.toml.encode(msgspec.toml.decode(path.read_bytes()) | changes))
         result, cluster = Capture(compute_secrets(job, holder_rows), streams), LocalCluster(directory)
         try:
             cluster.start(detach=False)
