@@ -115,3 +115,5 @@ The tuning gives bytes back in medium batches. These are computed by `predict_ba
 |---|--:|--:|--:|--:|--:|
 | Bytes per row, with sums | 36,159 | 36,141 | 34,309 | 34,024 | 33,822 |
 | Hops | 235 | 235 | 243 | 255 | 273 |
+
+The cost is not monotonic in the batch size. The main job's 25 batches per group average 33,863 B per row, and 4 of them exceed 34 kB.

@@ -1,12 +1,14 @@
 """The predicted cost of an attempt, and the messages that a worker skips while it catches up."""
 
 import asyncio
+import itertools
 from dataclasses import replace
 from functools import partial
 
 import numpy as np
 import pytest
 
+from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.tasks import AssignTask, UpdateTask
 from coded_kmeans.circuits.tournament import build_argmin_circuit, plan_tournament
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
@@ -18,7 +20,12 @@ from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
 from coded_kmeans.mpc.primitives.stripes import FROM_KINGS, TO_KINGS
 from coded_kmeans.mpc.runtime.session import HOP_BYTES
 from coded_kmeans.planning.programs import build_program
-from coded_kmeans.planning.sizing import predict_batch_cost
+from coded_kmeans.planning.sizing import (
+    choose_batch_block_limit,
+    choose_batch_sizes,
+    choose_segment_block_count,
+    predict_batch_cost,
+)
 from tests.support.protocol import Network, bind_function
 from tests.support.randomness import IdealRandomness
 from tests.support.sharing import embed_bits, open_shares, share_secrets
@@ -81,8 +88,32 @@ def predict_main_job_cost(surplus_count, block_count):
     return group.size * cost.sent_bytes / (block_count * group.block_row_count), cost.hop_count
 
 
+def list_main_job_block_counts():
+    """Return the size of each batch that one of the two groups runs by default."""
+    cluster = ClusterConfig(
+        cluster_id="",
+        privacy_threshold=15,
+        fault_threshold=15,
+        group_size=150,
+        group_count=2,
+        worker_addresses=(),
+        coordinator_addresses=(),
+    )
+    layout = ShareLayout(cluster.group, create_parameters(64, 32, 16))
+    block_limit = choose_batch_block_limit(cluster, layout.parameters)
+    segment_block_count = choose_segment_block_count(layout, block_limit)
+    segment_count, remainder = divmod(layout.count_blocks(300_000_000), segment_block_count)
+    segments = [segment_block_count] * segment_count + [remainder]
+    iterator = iter(segments)
+    return [sum(itertools.islice(iterator, size)) for size in choose_batch_sizes(segments, block_limit)]
+
+
 def test_predicted_cost_of_the_main_job():
-    unchecked_bytes, checked_bytes = (predict_main_job_cost(surplus_count, 57_828)[0] for surplus_count in (0, 2))
+    block_counts = list_main_job_block_counts()
+    unchecked_bytes, checked_bytes = (
+        np.average([predict_main_job_cost(surplus_count, count)[0] for count in block_counts], weights=block_counts)
+        for surplus_count in (0, 2)
+    )
     assert checked_bytes <= min(1.05 * unchecked_bytes, 34_000)
     assert predict_main_job_cost(2, block_count=10**6 // 208)[1] <= 250
 

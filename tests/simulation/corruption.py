@@ -109,7 +109,8 @@ class CorruptionInjector(FaultInjector):
         """
         cluster = self._cluster
         running = {index for index, each in enumerate(cluster.workers) if each.is_up and not each.loop.is_paused}
-        counts = [len(cluster.monitor.list_writers(name) & running - {corrupted_index}) for name in names]
+        quorum_names = cluster.monitor.list_quorum_objects().intersection(names)
+        counts = [len(cluster.monitor.list_writers(name) & running - {corrupted_index}) for name in quorum_names]
         if min(counts, default=math.inf) < self._group.decoding_count:
             self.coverage["too few copies for a repair", "protocol"] += 1
             self.end_permanent_faults()

@@ -11,7 +11,6 @@ import pytest
 from coded_kmeans.api.control import Plan
 from coded_kmeans.api.tasks import AssignTask
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.coordinator.scheduling import attempt as coordinator_attempt
 from coded_kmeans.coordinator.scheduling import group_driver
 from coded_kmeans.coordinator.scheduling.admission import MINIMUM_BATCH_COUNT, BatchLoad, admits_batch
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
@@ -195,7 +194,7 @@ def test_job_finishes_if_pauses_begin_before_the_workers_connect(period_seconds,
     run_job(seed, 1, lambda cluster, injector: cluster.scheduler.call_at(1e-3, injector.start_rotation, period_seconds))
 
 
-@pytest.mark.parametrize("blocked_count", [2, 3])
+@pytest.mark.parametrize("blocked_count", [2, 3, 4])
 def test_further_batches_start_beside_blocked_ones_up_to_the_memory_limit(monkeypatch, batches, blocked_count):
     """The first `blocked_count` batches receive no frame for 7.5 seconds. They must be kept."""
     receive, release_times = WorkerAttempt.receive, {}
@@ -216,7 +215,6 @@ def test_further_batches_start_beside_blocked_ones_up_to_the_memory_limit(monkey
             admitted_loads.append(loads)
         return is_admitted
 
-    monkeypatch.setattr(coordinator_attempt, "DEAL_BLOCKED_SECONDS", 4.0)  # Below the stall timeout.
     monkeypatch.setattr(group_driver, "admits_batch", record_loads)
     run_job(0, 9)
     assert len(batches) == 3 * 9

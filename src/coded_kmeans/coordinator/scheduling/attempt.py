@@ -29,8 +29,9 @@ from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
 TICK_SECONDS = 0.05
 BLOCKED_SECONDS = 1.25
 """Without progress for this long, an attempt is not using the links."""
-DEAL_BLOCKED_SECONDS = 8.0
-"""The same before its first hop, which follows the deal and its largest local computations."""
+DEAL_BLOCKED_SECONDS = 4.0
+"""The same before its first hop, which follows the deal and its largest local computations. It must be below
+`STALL_SECONDS`, so that other batches start before a blocked one is abandoned."""
 MISSED_HEARTBEAT_SECONDS = 1.2 * HEARTBEAT_SECONDS
 LINGER_SECONDS = 1.0
 
