@@ -13,7 +13,7 @@ from coded_kmeans.api.upload_requests import BeginUpload, ListUploads, UploadLis
 from coded_kmeans.api.worker_requests import StoreShare
 from coded_kmeans.coordinator.handlers.admission import MAXIMUM_UNFINISHED_COUNT, allocate_segments, check_admission
 from coded_kmeans.coordinator.state.progress import JobProgress
-from coded_kmeans.coordinator.state.storage_checks import RESERVED_DISK_BYTES
+from coded_kmeans.coordinator.state.uploads.storage_checks import RESERVED_DISK_BYTES
 from coded_kmeans.errors import InvalidInputError, RefusedError, UnavailableError
 from coded_kmeans.worker.requests import RequestHandler
 from coded_kmeans.worker.shares import ShareStore

@@ -13,7 +13,7 @@ from coded_kmeans.api.upload_requests import CommitUpload, MissingSegments, Uplo
 from coded_kmeans.api.worker_requests import StoreShare
 from coded_kmeans.client.transfer import upload as upload_module
 from coded_kmeans.coordinator.state.catalog import format_data_prefix
-from coded_kmeans.coordinator.state.staging import Staging
+from coded_kmeans.coordinator.state.uploads.staging import Staging
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError, RefusedError, UnavailableError
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.layout import encode_rows

@@ -18,9 +18,9 @@ from coded_kmeans.coordinator.handlers import uploads
 from coded_kmeans.coordinator.maintenance import validation
 from coded_kmeans.coordinator.maintenance.jobs import JobMaintenance
 from coded_kmeans.coordinator.service import Coordinator
-from coded_kmeans.coordinator.state import storage_checks
-from coded_kmeans.coordinator.state.clock import ClusterClock
-from coded_kmeans.coordinator.state.staging import Staging
+from coded_kmeans.coordinator.state.cluster.clock import ClusterClock
+from coded_kmeans.coordinator.state.uploads import storage_checks
+from coded_kmeans.coordinator.state.uploads.staging import Staging
 from coded_kmeans.lloyd import update
 from coded_kmeans.lloyd import validation as row_validation
 from coded_kmeans.lloyd.parameters import JobParameters

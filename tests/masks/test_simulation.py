@@ -16,7 +16,7 @@ from coded_kmeans.client.job_file import JobSpec
 from coded_kmeans.coordinator.masks.pool import MaskPool
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Success
-from coded_kmeans.coordinator.state.leases import format_group_resource
+from coded_kmeans.coordinator.state.cluster.leases import format_group_resource
 from coded_kmeans.planning import masks as mask_planning
 from coded_kmeans.worker.attempt import WorkerAttempt
 from coded_kmeans.worker.shares import ShareStore

@@ -8,7 +8,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from coded_kmeans.coordinator.state.clock import DELAY_SECONDS, ClusterClock
+from coded_kmeans.coordinator.state.cluster.clock import DELAY_SECONDS, ClusterClock
 from coded_kmeans.errors import UnavailableError
 
 NOW = 1_800_000_000.0

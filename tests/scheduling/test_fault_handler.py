@@ -9,7 +9,7 @@ from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure
 from coded_kmeans.coordinator.scheduling.fault_handler import FaultHandler
 from coded_kmeans.coordinator.state.catalog import Catalog
-from coded_kmeans.coordinator.state.suspects import SuspectRecord, SuspectTable
+from coded_kmeans.coordinator.state.cluster.suspects import SuspectRecord, SuspectTable
 from coded_kmeans.mpc.runtime.messages import build_mask
 from tests.simulation.metadata import MemoryDatabase, MemoryStore
 from tests.simulation.scheduler import run_in_virtual_time

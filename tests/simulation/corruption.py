@@ -8,8 +8,8 @@ from unittest import mock
 from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.records import JobRecord, decode_record
 from coded_kmeans.coordinator.state.catalog import JOB_PREFIX, VERSION_KEY
-from coded_kmeans.coordinator.state.clock import DELAY_SECONDS
-from coded_kmeans.coordinator.state.suspects import SUSPECT_PREFIX, SuspectRecord, format_suspect_key
+from coded_kmeans.coordinator.state.cluster.clock import DELAY_SECONDS
+from coded_kmeans.coordinator.state.cluster.suspects import SUSPECT_PREFIX, SuspectRecord, format_suspect_key
 from coded_kmeans.worker.attempt import WorkerAttempt
 from tests.simulation.bit_flips import create_flipping_methods, flip_bit, get_stage
 from tests.simulation.faults import FaultInjector

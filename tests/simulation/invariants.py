@@ -11,7 +11,7 @@ from coded_kmeans.coordinator.state.catalog import (
     TaskResult,
     format_data_prefix,
 )
-from coded_kmeans.coordinator.state.staging import Staging
+from coded_kmeans.coordinator.state.uploads.staging import Staging
 
 SHARE_KINDS = ("rows", "centers", "release", "labels", "totals")
 

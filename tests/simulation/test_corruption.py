@@ -6,7 +6,7 @@ from dataclasses import replace
 import pytest
 
 from coded_kmeans.coordinator.scheduling import retry_policy
-from coded_kmeans.coordinator.state.clock import ClusterClock
+from coded_kmeans.coordinator.state.cluster.clock import ClusterClock
 from tests.simulation.corruption import PERMANENT_CORRUPTION_KINDS, TRANSIENT_CORRUPTION_KINDS
 from tests.simulation.runner import run_scenario, run_seed
 from tests.simulation.scenario import FIRST_CORRUPTION_SEED, Fault, draw_scenario

@@ -17,7 +17,7 @@ from coded_kmeans.coordinator.scheduling.attempt_state import STALL_SECONDS
 from coded_kmeans.coordinator.service import Coordinator
 from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.catalog import Catalog
-from coded_kmeans.coordinator.state.registry import WorkerRegistry
+from coded_kmeans.coordinator.state.cluster.registry import WorkerRegistry
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.worker.attempt import WorkerAttempt

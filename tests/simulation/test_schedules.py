@@ -16,7 +16,7 @@ from coded_kmeans.coordinator.handlers.job_queries import JobQueries
 from coded_kmeans.coordinator.scheduling.attempt_state import AttemptState
 from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
 from coded_kmeans.coordinator.state import lifecycle
-from coded_kmeans.coordinator.state.leases import LeaseKeeper
+from coded_kmeans.coordinator.state.cluster.leases import LeaseKeeper
 from coded_kmeans.lloyd import update
 from coded_kmeans.worker.router import FrameRouter
 from tests.simulation.faults import FAULT_KINDS, PERMANENT_FAULT_KINDS, ROTATION_PERIODS

@@ -9,7 +9,7 @@ from coded_kmeans.api.records import JobRecord
 from coded_kmeans.client.async_client import AsyncClient
 from coded_kmeans.coordinator.maintenance import jobs
 from coded_kmeans.coordinator.state.catalog import JOB_PREFIX, format_data_prefix
-from coded_kmeans.coordinator.state.staging import Staging
+from coded_kmeans.coordinator.state.uploads.staging import Staging
 from tests.simulation.runner import run_scenario
 from tests.simulation.scenario import draw_scenario
 from tests.simulation.workload import wait_until

@@ -5,9 +5,9 @@ from typing import NamedTuple
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.coordinator.state.catalog import Catalog, TaskKey
-from coded_kmeans.coordinator.state.clock import ClusterClock
-from coded_kmeans.coordinator.state.registry import WorkerRegistry
-from coded_kmeans.coordinator.state.suspects import SuspectTable
+from coded_kmeans.coordinator.state.cluster.clock import ClusterClock
+from coded_kmeans.coordinator.state.cluster.registry import WorkerRegistry
+from coded_kmeans.coordinator.state.cluster.suspects import SuspectTable
 from coded_kmeans.coordinator.state.view import MetadataView
 
 

@@ -19,10 +19,10 @@ from coded_kmeans.coordinator.scheduling.mover import BatchMover
 from coded_kmeans.coordinator.scheduling.worker_synchronizer import PERIOD_SECONDS, WorkerSynchronizer
 from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.catalog import Catalog
-from coded_kmeans.coordinator.state.clock import ClusterClock
-from coded_kmeans.coordinator.state.leases import RENEWAL_SECONDS, LeaseKeeper
-from coded_kmeans.coordinator.state.registry import WorkerRegistry
-from coded_kmeans.coordinator.state.suspects import SuspectTable
+from coded_kmeans.coordinator.state.cluster.clock import ClusterClock
+from coded_kmeans.coordinator.state.cluster.leases import RENEWAL_SECONDS, LeaseKeeper
+from coded_kmeans.coordinator.state.cluster.registry import WorkerRegistry
+from coded_kmeans.coordinator.state.cluster.suspects import SuspectTable
 from coded_kmeans.coordinator.state.view import POLL_SECONDS, MetadataView
 from coded_kmeans.coordinator.waiting import ChangeSignal, repeat_forever
 from coded_kmeans.errors import NotFoundError, UnavailableError

@@ -4,7 +4,7 @@ from coded_kmeans.api.records import check_column_digest, find_column_digest
 from coded_kmeans.api.upload_requests import BeginUpload
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.progress import JobProgress
-from coded_kmeans.coordinator.state.storage_checks import check_free_disk
+from coded_kmeans.coordinator.state.uploads.storage_checks import check_free_disk
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import check_job_limits
 

@@ -3,7 +3,7 @@
 from coded_kmeans.api.cluster_requests import ClusterStatus
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery.reconciliation import Recovery
-from coded_kmeans.coordinator.state.leases import SKEW_PREFIX
+from coded_kmeans.coordinator.state.cluster.leases import SKEW_PREFIX
 from coded_kmeans.mpc.runtime.messages import decode_mask
 from coded_kmeans.net.interface import Identity
 

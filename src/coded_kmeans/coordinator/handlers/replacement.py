@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.catalog import PLACEMENT_KEY, Placement
-from coded_kmeans.coordinator.state.suspects import format_suspect_key
+from coded_kmeans.coordinator.state.cluster.suspects import format_suspect_key
 from coded_kmeans.errors import InvalidInputError, RefusedError
 
 

@@ -27,8 +27,8 @@ from coded_kmeans.coordinator.maintenance.losses import find_lost_objects
 from coded_kmeans.coordinator.maintenance.validation import list_blocked_validations, plan_validations
 from coded_kmeans.coordinator.state.lifecycle import check_before_cutoff, end_stagings, read_progress
 from coded_kmeans.coordinator.state.progress import JobProgress
-from coded_kmeans.coordinator.state.staging import STAGING_ID_LENGTH, Staging, discard_staging
-from coded_kmeans.coordinator.state.storage_checks import find_missing_objects, has_receipt_quorum
+from coded_kmeans.coordinator.state.uploads.staging import STAGING_ID_LENGTH, Staging, discard_staging
+from coded_kmeans.coordinator.state.uploads.storage_checks import find_missing_objects, has_receipt_quorum
 from coded_kmeans.errors import InvalidInputError, RefusedError, UnavailableError
 from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
 

@@ -12,7 +12,7 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.catalog import format_manifest_key
 from coded_kmeans.coordinator.state.lifecycle import check_before_cutoff, end_stagings, read_progress
 from coded_kmeans.coordinator.state.progress import JobProgress
-from coded_kmeans.coordinator.state.staging import discard_staging
+from coded_kmeans.coordinator.state.uploads.staging import discard_staging
 from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError
 
 WITHDRAWAL_CAPACITY = 4096

@@ -15,7 +15,7 @@ from coded_kmeans.coordinator.maintenance.validation import acknowledge_upload, 
 from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.catalog import BatchCopy, TaskResult, format_copy_key
 from coded_kmeans.coordinator.state.progress import JobProgress
-from coded_kmeans.coordinator.state.staging import discard_staging, parse_staging_id
+from coded_kmeans.coordinator.state.uploads.staging import discard_staging, parse_staging_id
 
 SCAN_SECONDS = 1.0
 MAXIMUM_DELETIONS = 10_000

@@ -13,7 +13,7 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.catalog import format_manifest_key
 from coded_kmeans.coordinator.state.lifecycle import end_stagings
 from coded_kmeans.coordinator.state.progress import JobProgress
-from coded_kmeans.coordinator.state.staging import Staging, Validation
+from coded_kmeans.coordinator.state.uploads.staging import Staging, Validation
 from coded_kmeans.mpc.runtime.messages import build_mask
 from coded_kmeans.planning.sizing import choose_validation_block_limit
 

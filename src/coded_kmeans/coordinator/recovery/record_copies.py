@@ -20,8 +20,8 @@ from coded_kmeans.api.records import (
 )
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.catalog import Placement
+from coded_kmeans.coordinator.state.cluster.registry import WorkerLink
 from coded_kmeans.coordinator.state.progress import JobProgress
-from coded_kmeans.coordinator.state.registry import WorkerLink
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
 
 RESEND_SECONDS = 5.0

@@ -34,7 +34,7 @@ from coded_kmeans.coordinator.state.catalog import (
     format_manifest_key,
 )
 from coded_kmeans.coordinator.state.progress import JobProgress
-from coded_kmeans.coordinator.state.staging import Staging
+from coded_kmeans.coordinator.state.uploads.staging import Staging
 from coded_kmeans.coordinator.state.view import MetadataView
 
 REVOCATION_SCOPE = "revocations"

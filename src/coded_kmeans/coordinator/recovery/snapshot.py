@@ -21,7 +21,7 @@ from coded_kmeans.coordinator.state.catalog import (
     Generation,
     encode_records,
 )
-from coded_kmeans.coordinator.state.leases import LEASE_SECONDS, SKEW_PREFIX
+from coded_kmeans.coordinator.state.cluster.leases import LEASE_SECONDS, SKEW_PREFIX
 from coded_kmeans.errors import InvalidInputError, RefusedError, UnavailableError
 from coded_kmeans.metadata.interface import MetadataStore
 from coded_kmeans.storage.files import write_private_file

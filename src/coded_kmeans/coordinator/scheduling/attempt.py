@@ -22,7 +22,7 @@ from coded_kmeans.api.tasks import Task
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.scheduling.admission import BatchLoad
 from coded_kmeans.coordinator.scheduling.attempt_state import AttemptState, Disconnect, Failure, Received, Success, Tick
-from coded_kmeans.coordinator.state.registry import RESPONSIVE_SECONDS, WorkerLink, WorkerRegistry
+from coded_kmeans.coordinator.state.cluster.registry import RESPONSIVE_SECONDS, WorkerLink, WorkerRegistry
 from coded_kmeans.coordinator.waiting import ChangeSignal
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
 

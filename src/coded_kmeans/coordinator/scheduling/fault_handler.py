@@ -13,7 +13,7 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure, Success
 from coded_kmeans.coordinator.scheduling.retry_policy import Exclude, Restore, RetryPolicy, Slack, Verdict
-from coded_kmeans.coordinator.state.suspects import SuspectRecord
+from coded_kmeans.coordinator.state.cluster.suspects import SuspectRecord
 from coded_kmeans.coordinator.waiting import wait_until
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.fields.binary import BINARY_FIELD

@@ -21,8 +21,12 @@ from coded_kmeans.coordinator.state.catalog import (
     format_pass_prefix,
 )
 from coded_kmeans.coordinator.state.progress import JobProgress, ReadyTask
-from coded_kmeans.coordinator.state.staging import Staging, discard_staging
-from coded_kmeans.coordinator.state.storage_checks import check_free_disk, find_missing_objects, has_receipt_quorum
+from coded_kmeans.coordinator.state.uploads.staging import Staging, discard_staging
+from coded_kmeans.coordinator.state.uploads.storage_checks import (
+    check_free_disk,
+    find_missing_objects,
+    has_receipt_quorum,
+)
 from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError, UnavailableError
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.limits import check_job_limits

@@ -21,9 +21,9 @@ from coded_kmeans.api.requests import Segment, TaskKind
 from coded_kmeans.api.tasks import AssignTask, JobTask, TransferPart, TransferTask, UpdateTask, ValidateTask
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.state.catalog import BatchCopy, TaskKey, TaskResult
-from coded_kmeans.coordinator.state.manifest_index import ManifestIndex
-from coded_kmeans.coordinator.state.segments import iterate_segment_prefixes
-from coded_kmeans.coordinator.state.staging import Staging
+from coded_kmeans.coordinator.state.uploads.manifest_index import ManifestIndex
+from coded_kmeans.coordinator.state.uploads.segments import iterate_segment_prefixes
+from coded_kmeans.coordinator.state.uploads.staging import Staging
 from coded_kmeans.lloyd.layout import ObjectFormat, ShareKind, ShareLayout
 
 HOME_GROUP_INDEX = 0

@@ -22,9 +22,9 @@ from coded_kmeans.coordinator.state.catalog import (
     format_manifest_key,
     format_pass_prefix,
 )
-from coded_kmeans.coordinator.state.manifest_index import ManifestIndex
 from coded_kmeans.coordinator.state.progress import JobProgress, can_copy_batches
-from coded_kmeans.coordinator.state.staging import Staging
+from coded_kmeans.coordinator.state.uploads.manifest_index import ManifestIndex
+from coded_kmeans.coordinator.state.uploads.staging import Staging
 from coded_kmeans.coordinator.waiting import ChangeSignal
 from coded_kmeans.net.peer_certificates import PeerCertificates
 

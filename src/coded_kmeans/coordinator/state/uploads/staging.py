@@ -16,7 +16,7 @@ from coded_kmeans.api.records import compute_upload_id
 from coded_kmeans.api.requests import Segment
 from coded_kmeans.api.upload_requests import BeginUpload
 from coded_kmeans.coordinator.state.catalog import TaskKey, format_data_prefix
-from coded_kmeans.coordinator.state.segments import iterate_segment_prefixes
+from coded_kmeans.coordinator.state.uploads.segments import iterate_segment_prefixes
 from coded_kmeans.lloyd.layout import ShareLayout
 
 STAGING_ID_LENGTH = 16

@@ -10,7 +10,7 @@ import asyncio
 import logging
 from collections.abc import Callable, Sequence
 
-from coded_kmeans.coordinator.state.registry import WorkerRegistry
+from coded_kmeans.coordinator.state.cluster.registry import WorkerRegistry
 from coded_kmeans.errors import UnavailableError
 
 DELAY_SECONDS = 1.0

@@ -1,0 +1,1 @@
+"""The state of the servers: worker liveness, suspects, clocks and coordinator leases."""

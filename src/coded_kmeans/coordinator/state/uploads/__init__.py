@@ -1,0 +1,1 @@
+"""The state of uploads: stagings, segments, manifests and storage checks."""
