@@ -15,6 +15,7 @@ MAX_CENTER_VALUE_COUNT = 65536
 MAX_ITERATION_COUNT = 1000
 MAX_MINIMUM_CLUSTER_SIZE = 2**31 - 1
 MAX_EXPECTED_ROW_COUNT = 10**12
+MAX_SEED = 2**63 - 1
 MAX_FEATURE_NAME_BYTES = 2**17
 MAX_BOUND_MAGNITUDE = 1e300
 """Keeps feature ranges and dequantized centers finite in float64."""
@@ -42,6 +43,8 @@ def check_parameters(parameters: JobParameters) -> None:
         raise InvalidInputError(
             f"maximum_clipped_fraction must be between 0 and 1, got {parameters.maximum_clipped_fraction}"
         )
+    if not 0 <= parameters.seed <= MAX_SEED:
+        raise InvalidInputError(f"seed must be between 0 and {MAX_SEED}, got {parameters.seed}")
     if parameters.precision_bits < 1:
         raise InvalidInputError(f"precision_bits must be at least 1, got {parameters.precision_bits}")
     _check_score_bits(parameters, MIN_GUARD_BITS, "the lowest privacy threshold")

@@ -1,8 +1,21 @@
 """The public parameters of a clustering job."""
 
+from typing import Literal
+
 import msgspec
 
 DEFAULT_MAXIMUM_CLIPPED_FRACTION = 0.01
+
+
+class FeatureTransform(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
+    """Maps an input value x to `weight * function((x - offset) / scale)`, the units of bounds and centers."""
+
+    function: Literal["identity", "log1p", "arcsinh"] = "identity"
+    offset: float = 0.0
+    scale: float = 1.0
+    weight: float = 1.0
+    null_value: float | None = None
+    """The x that replaces a null or NaN. None refuses them."""
 
 
 class JobParameters(msgspec.Struct, frozen=True, kw_only=True):
@@ -24,6 +37,10 @@ class JobParameters(msgspec.Struct, frozen=True, kw_only=True):
     """With `clip`, an upload is refused if a larger fraction of the values of any one feature is clipped."""
     expected_row_count: int | None = None
     """Of all holders together. With it, the workers prepare masks while the job is open. It never affects a result."""
+    transforms: tuple[FeatureTransform, ...] = ()
+    """One per feature, or empty. Only clients apply them, with `transform_rows`; `Reference` takes transformed rows."""
+    seed: int = 0
+    """Of k-means++. It has no effect on a job that starts from other centers."""
 
     @property
     def feature_count(self) -> int:
