@@ -7,7 +7,7 @@ import os
 import signal
 import sys
 from types import FrameType
-from typing import NoReturn
+from typing import Annotated, NoReturn
 
 import typer
 
@@ -36,6 +36,28 @@ app.add_typer(certificates.holder_app, name="holder")
 app.add_typer(job.app, name="job")
 app.add_typer(metadata.app, name="metadata")
 app.add_typer(synthetic.app, name="synthetic")
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        from importlib.metadata import version
+
+        from coded_kmeans.net.handshake import PROTOCOL_VERSION
+
+        print(f"{PROGRAM_NAME} {version(PROGRAM_NAME)} (protocol version {PROTOCOL_VERSION})")
+        raise typer.Exit
+
+
+@app.callback()
+def declare_global_options(
+    _is_version_requested: Annotated[
+        bool,
+        typer.Option(
+            "--version", callback=_print_version, is_eager=True, help="Print the release and protocol versions."
+        ),
+    ] = False,
+) -> None:
+    pass
 
 
 def main() -> NoReturn:
