@@ -45,6 +45,7 @@ from coded_kmeans.lloyd.layout import encode_centers
 from coded_kmeans.lloyd.limits import check_job_limits
 from coded_kmeans.lloyd.quantization import quantize_rows
 from coded_kmeans.net.interface import Network
+from coded_kmeans.net.proxy import select_proxy
 from coded_kmeans.net.tls import TlsNetwork
 
 DEFAULT_TIMEOUT_SECONDS = 60.0
@@ -79,10 +80,10 @@ class AsyncClient:
 
     @classmethod
     def load_profile(cls, profile: str | os.PathLike[str], timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> Self:
-        """Return a client that connects over TLS with the credentials of the `profile` file."""
+        """Return a client that connects over TLS with the credentials of the `profile` file, and uses HTTPS_PROXY."""
         credentials = load_config(Path(profile), Profile)
         cluster = load_config(credentials.cluster, ClusterConfig)
-        network = TlsNetwork(credentials.ca_certificate, credentials.certificate, credentials.private_key)
+        network = TlsNetwork(credentials.ca_certificate, credentials.certificate, credentials.private_key, select_proxy)
         _raise_open_file_limit(len(cluster.worker_addresses) + len(cluster.coordinator_addresses))
         key_path = credentials.private_key
         return cls(

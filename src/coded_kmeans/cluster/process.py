@@ -20,6 +20,7 @@ import psutil
 ProcessState: TypeAlias = Literal["running", "paused", "stopped"]
 
 _LOG_TAIL_BYTES = 4000
+_PROXY_VARIABLES = ("all_proxy", "http_proxy", "https_proxy")
 _WRITE_PID_AND_EXECUTE = ("/bin/sh", "-c", 'echo $$ >&0 && exec "$@"', "sh")
 """The child writes its own pid, so killing the launcher cannot leave a process without one."""
 
@@ -48,6 +49,8 @@ class LocalProcess:
 
     def spawn(self, command: Sequence[str], process_group: int | None) -> subprocess.Popen[bytes]:
         """Start `command` in `process_group`, or in a new session if that is None. The process must not be alive."""
+        # etcd would send its peer traffic, and its gateway's requests to itself, through a proxy of the environment.
+        environment = {name: value for name, value in os.environ.items() if name.lower() not in _PROXY_VARIABLES}
         self.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         with self.pid_path.open("w+b") as pid_file, self.log_path.open("ab") as log_file:
             fcntl.flock(pid_file, fcntl.LOCK_EX)
@@ -56,7 +59,7 @@ class LocalProcess:
                 stdin=pid_file,
                 stdout=log_file,
                 stderr=log_file,
-                env={**os.environ, "OPENBLAS_NUM_THREADS": "1"},
+                env={**environment, "OPENBLAS_NUM_THREADS": "1"},
                 start_new_session=process_group is None,
                 process_group=process_group,
             )

@@ -8,7 +8,7 @@ import socket
 import ssl
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
-from typing import Any, cast
+from typing import TYPE_CHECKING, Any, cast
 
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError, UnavailableError
 from coded_kmeans.net._transport import Context
@@ -17,9 +17,12 @@ from coded_kmeans.net.handshake import establish_connection
 from coded_kmeans.net.interface import Buffer, Connection, Identity, Listener
 from coded_kmeans.net.peer_certificates import PeerCertificates
 
+if TYPE_CHECKING:
+    from coded_kmeans.net.proxy import Proxy
+
 LISTEN_BACKLOG = 4096
 CONNECT_TIMEOUT_SECONDS = 10.0
-"""The limit for the TCP handshake, which the kernel completes even for a paused process."""
+"""The limit for the TCP handshake, which the kernel completes even for a paused process, and for CONNECT."""
 ACCEPT_RETRY_SECONDS = 1.0
 # From <linux/tcp.h>. The `socket` module has only the constants of the headers that Python was built with.
 TCP_NOTSENT_LOWAT = 25
@@ -77,9 +80,19 @@ def parse_address(address: str) -> tuple[str, int]:
 
 
 class TlsNetwork:
-    """Implements `Network`. Peers are authenticated by the subject of their certificate, not by host name."""
+    """Implements `Network`. Peers are authenticated by the subject of their certificate, not by host name.
 
-    def __init__(self, ca_certificate: Path, certificate: Path, private_key: Path) -> None:
+    `select_proxy` maps a peer's host and port to its proxy. Servers leave it out, and always connect directly.
+    """
+
+    def __init__(
+        self,
+        ca_certificate: Path,
+        certificate: Path,
+        private_key: Path,
+        select_proxy: Callable[[str, int], "Proxy | None"] = lambda _host, _port: None,
+    ) -> None:
+        self._select_proxy = select_proxy
         with _translate_load_error(ca_certificate, certificate, private_key):
             self._context = Context(os.fsencode(ca_certificate), os.fsencode(certificate), os.fsencode(private_key))
         self.peer_certificates = PeerCertificates()
@@ -93,14 +106,16 @@ class TlsNetwork:
         return _TlsListener(server_socket, self._context, self.peer_certificates, on_connection)
 
     async def connect(self, address: str, expected_peer: Identity) -> Connection:
+        proxy = self._select_proxy(*parse_address(address))
+        route = f"{address} through proxy {proxy.address}" if proxy else address
         try:
-            tcp_socket = await _connect_address(address)
+            tcp_socket = await (_connect_tunnel(proxy, address) if proxy else _connect_address(address))
         except OSError as error:
             reason = str(error) or f"no response within {CONNECT_TIMEOUT_SECONDS:g} seconds"
             raise UnavailableError(
-                f"cannot connect to {expected_peer.role} {expected_peer.name} at {address}: {reason}"
+                f"cannot connect to {expected_peer.role} {expected_peer.name} at {route}: {reason}"
             ) from error
-        return await establish_connection(tcp_socket, self._context, address, expected_peer, self.peer_certificates)
+        return await establish_connection(tcp_socket, self._context, route, expected_peer, self.peer_certificates)
 
     def send_hop(
         self, header: bytes, messages: Sequence[tuple[Connection, Buffer]], key: bytes | None, priority: int
@@ -190,6 +205,15 @@ async def _connect_address(address: str) -> socket.socket:
         except OSError as error:
             errors.append(error)
     raise errors[0]
+
+
+async def _connect_tunnel(proxy: "Proxy", address: str) -> socket.socket:
+    with contextlib.ExitStack() as cleanup:
+        tcp_socket = cleanup.enter_context(await _connect_address(proxy.address))
+        async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+            await proxy.open_tunnel(tcp_socket, address)
+        cleanup.pop_all()
+    return tcp_socket
 
 
 async def _connect_socket(family: int, socket_address: Any) -> socket.socket:
