@@ -25,8 +25,9 @@ def evaluate_circuit(circuit, words, input_bits, output_bits):
     inputs = words[:, None] >> np.arange(input_bits)[:, None] & 1
     wires[FIRST_INPUT:][: circuit.input_count] = inputs.reshape(circuit.input_count, -1)
     for layer in circuit.layers:
+        wires = wires[: layer.row_count]
         BINARY_FIELD.run_gates(wires, layer.gates)
-        wires[layer.destinations] = wires[circuit.product_start :][: len(layer.destinations)].copy()
+        wires[layer.destinations] = wires[layer.product_start :][: len(layer.destinations)].copy()
     outputs = wires[circuit.outputs].astype(np.int64).reshape(-1, output_bits, words.shape[1])
     return (outputs << np.arange(output_bits)[:, None]).sum(axis=1)
 

@@ -99,13 +99,13 @@ BUGS = {
         has_sent_wrong_message,
     ),
     "repeated product": Bug(
-        _Execution._run_kernels,
+        _Execution._run_kernel,
         {"operation.kernel(*inputs) if self._is_repeated(operation) else ()": "()"},
         Injections("assign", "local", "Field.matmul", stage="scores"),
         has_sent_wrong_message,
     ),
     "checksums of the factors": Bug(
-        _Execution._finish_operation,
+        _Execution._verify_operation,
         {"for each in operation.inputs)": "for each in ())"},
         Injections("assign", "local", "multiply_transposed", "right", "sums"),
         has_sent_wrong_message,

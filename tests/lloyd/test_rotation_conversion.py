@@ -72,7 +72,7 @@ def test_plain_coordinates(kind, bit_count):
     wires[FIRST_INPUT:][: circuit.input_count] = bits.reshape(-1, SIZE)
     for layer in circuit.layers:
         BINARY_FIELD.run_gates(wires, layer.gates)
-        wires[layer.destinations] = wires[circuit.product_start :][: len(layer.destinations)].copy()
+        wires[layer.destinations] = wires[layer.product_start :][: len(layer.destinations)].copy()
     outputs = wires[circuit.outputs].reshape(-1, bit_count, LANE_COUNT, ROTATION_PERIOD).astype(np.uint64)
     results = sum(outputs[:, index] << index for index in range(bit_count))
     np.testing.assert_array_equal(results.swapaxes(1, 2).reshape(-1, SIZE), values)

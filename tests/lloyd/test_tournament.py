@@ -22,7 +22,7 @@ def check_tournament(score_count, score_bits, rounds, seed):
     )
     for layer in circuit.layers:
         BINARY_FIELD.run_gates(wires, layer.gates)
-        wires[layer.destinations] = wires[circuit.product_start :][: len(layer.destinations)].copy()
+        wires[layer.destinations] = wires[layer.product_start :][: len(layer.destinations)].copy()
     np.testing.assert_array_equal((1 << np.arange(len(rounds))) @ wires[circuit.outputs], scores.argmin(axis=0))
     return sum(len(layer.destinations) for layer in circuit.layers), circuit.depth
 

@@ -99,9 +99,8 @@ def test_flipped_wire_leaks_only_without_checksums():
         return outputs
 
     check_leak_is_prevented(*measure_fault_leak(BINARY_FIELD, evaluate_with_a_fault))
-    circuit = replace(
-        circuit, layers=[replace(layer, verified_rows=layer.verified_rows[:0]) for layer in circuit.layers]
-    )
+    no_checks = dict.fromkeys(["verified_rows", "verifying_gates"], np.empty(0, np.intp))
+    circuit = replace(circuit, layers=[replace(layer, **no_checks) for layer in circuit.layers])
     check_leak_and_reports(*measure_fault_leak(BINARY_FIELD, evaluate_with_a_fault))
 
 

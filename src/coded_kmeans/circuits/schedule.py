@@ -1,13 +1,16 @@
 """Compilation of a circuit into layers of row instructions, one layer per AND depth."""
 
-from collections import Counter
-from dataclasses import dataclass
+import heapq
+from collections import Counter, defaultdict
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from coded_kmeans.circuits.builder import FIRST_INPUT, ONE, CircuitBuilder, Wire, Word
 from coded_kmeans.fields.binary import CHECKSUM_GATE, MULTIPLY_GATE, ROTATE_GATE, XOR_GATE
 from coded_kmeans.fields.field import Array
+
+Gate = tuple[int, int, int, int]
 
 
 @dataclass(frozen=True)
@@ -17,9 +20,17 @@ class Layer:
     destinations: Array
     """The rows that receive the products after their degree is reduced. Empty in the last layer."""
     verified_rows: Array
-    """The rows that the layer reads from earlier layers. Its first gates take their checksums."""
+    """The rows that the layer reads from earlier layers."""
+    verifying_gates: Array
+    """The index of the gate that takes the checksum of each, just before its last use in this layer."""
     saved_rows: Array
-    """The rows that are new in this layer and outlive it. Its last gates take their checksums."""
+    """The rows that are new in this layer and outlive it."""
+    saving_gates: Array
+    """The index of the gate that takes the checksum of each, as soon as it is in the cache."""
+    product_start: int
+    """Neither this layer nor a later one has a wire in this row or above."""
+    row_count: int = 0
+    """The rows that this layer and the later ones need."""
 
 
 @dataclass(frozen=True)
@@ -27,18 +38,41 @@ class Circuit:
     """A program over the rows of one matrix: rows 0 and 1 are the constants, and the inputs follow."""
 
     input_count: int
-    row_count: int
-    product_start: int
     layers: tuple[Layer, ...]
     outputs: Array
+
+    @property
+    def row_count(self) -> int:
+        return self.layers[0].row_count
 
     @property
     def depth(self) -> int:
         return len(self.layers) - 1
 
+    def order_outputs_by_bit(self, bit_count: int) -> "Circuit":
+        """Return the circuit with outputs[bit, word], for one with outputs[word, bit] of `bit_count` bits."""
+        return replace(self, outputs=self.outputs.reshape(-1, bit_count).T.ravel())
+
+
+def _insert_checksums(gates: list[Gate], requests: list[dict[int, int]]) -> tuple[Array, list[list[int]]]:
+    """Insert a checksum of each row of each request before the gate with that index. Also return their own indexes."""
+    inserted = defaultdict(list)
+    for request_index, request in enumerate(requests):
+        for row, index in request.items():
+            inserted[index].append((request_index, row))
+    merged: list[Gate] = []
+    checksum_indexes = {}
+    for index in range(len(gates) + 1):
+        for key in inserted.get(index, ()):
+            checksum_indexes[key] = len(merged)
+            merged.append((CHECKSUM_GATE, 0, key[1], 0))
+        merged += gates[index : index + 1]
+    indexes = [[checksum_indexes[index, row] for row in request] for index, request in enumerate(requests)]
+    return np.array(merged, np.int32).reshape(-1, 4), indexes
+
 
 class _Scheduler:
-    """Runs product gates as early and local gates as late as possible, and reuses the rows of dead wires."""
+    """Runs product gates as early and local gates as late as possible, and reuses the lowest free row."""
 
     def __init__(self, builder: CircuitBuilder, outputs: Word) -> None:
         self.builder = builder
@@ -49,11 +83,11 @@ class _Scheduler:
         self.rows = {wire: wire for wire in range(builder.inputs.stop)}
         self.free_rows = [wire for wire in builder.inputs if wire not in self.use_counts]
         self.row_count = builder.inputs.stop
-        self.gates: list[tuple[int, int, int, int]] = []
+        self.gates: list[Gate] = []
 
     def allocate_row(self) -> int:
         if self.free_rows:
-            return self.free_rows.pop()
+            return heapq.heappop(self.free_rows)
         self.row_count += 1
         return self.row_count - 1
 
@@ -75,7 +109,7 @@ class _Scheduler:
     def consume_wire(self, wire: Wire) -> int:
         self.use_counts[wire] -= 1
         if not self.use_counts[wire]:
-            self.free_rows.append(self.rows[wire])
+            heapq.heappush(self.free_rows, self.rows[wire])
         return self.rows[wire]
 
     def compute_product(self, wire: Wire, destination: int) -> None:
@@ -87,24 +121,29 @@ class _Scheduler:
             self.gates.append((MULTIPLY_GATE, row, *operands))
             if index:
                 self.gates.append((XOR_GATE, destination, destination, row))
-                self.free_rows.append(row)
+                heapq.heappush(self.free_rows, row)
 
     def build_layer(self, new_rows: set[int], result_rows: set[int], products: Word) -> Layer:
         """End a layer that began with fresh values in `new_rows`, and after which `result_rows` are read."""
-        verified_rows = set()
-        for opcode, destination, left, right in self.gates:
-            verified_rows |= {left, ONE if opcode == ROTATE_GATE else right} - new_rows
+        last_reads: dict[int, int] = {}
+        first_uses: dict[int, int] = {}
+        for index, (opcode, destination, left, right) in enumerate(self.gates):
+            for row in left, ONE if opcode == ROTATE_GATE else right:
+                if row in new_rows:
+                    first_uses.setdefault(row, index)
+                else:
+                    last_reads[row] = index
             new_rows.add(destination)
-        verified, saved = (
-            sorted(verified_rows | result_rows - new_rows),
-            sorted(row for row in new_rows.difference(self.free_rows) if row >= 0),
-        )
-        before, after = ([(CHECKSUM_GATE, 0, row, 0) for row in rows] for rows in (verified, saved))
-        gates, self.gates = np.array(before + self.gates + after, np.int32).reshape(-1, 4), []
+            first_uses[destination] = index + 1
+        last_reads |= dict.fromkeys(result_rows - new_rows, len(self.gates))
+        saved = {row: first_uses.get(row, 0) for row in new_rows.difference(self.free_rows) if row >= 0}
+        gates, (verifying_gates, saving_gates) = _insert_checksums(self.gates, [last_reads, saved])
+        self.gates = []
         self.rows |= {wire: self.allocate_row() for wire in products}
-        return Layer(
-            gates, *(np.array(rows, np.intp) for rows in ([self.rows[wire] for wire in products], verified, saved))
-        )
+        destinations = [self.rows[wire] for wire in products]
+        indexes = destinations, list(last_reads), verifying_gates, list(saved), saving_gates
+        highest_row = max([*new_rows, *last_reads, *destinations, ONE])
+        return Layer(gates, *(np.array(each, np.intp) for each in indexes), product_start=highest_row + 1)  # type: ignore[misc]
 
 
 def compile_circuit(builder: CircuitBuilder, outputs: Word) -> Circuit:
@@ -128,13 +167,11 @@ def compile_circuit(builder: CircuitBuilder, outputs: Word) -> Circuit:
         new_rows = set(layers[-1].destinations.tolist() if layers else range(builder.inputs.stop))
         result_rows = {scheduler.rows[wire] for wire in outputs} if len(layers) == depth else set()
         layers.append(scheduler.build_layer(new_rows, result_rows, layer_products))
-    for layer in layers:
+    product_start = row_count = 0
+    for index, layer in reversed(list(enumerate(layers))):
+        product_start = max(product_start, layer.product_start)
+        row_count = max(row_count, product_start + len(layer.destinations))
         is_product = layer.gates < 0
-        layer.gates[is_product] = scheduler.row_count + ~layer.gates[is_product]
-    return Circuit(
-        input_count=len(builder.inputs),
-        row_count=scheduler.row_count + max(map(len, products)),
-        product_start=scheduler.row_count,
-        layers=tuple(layers),
-        outputs=np.array([scheduler.rows[wire] for wire in outputs], np.intp),
-    )
+        layer.gates[is_product] = product_start + ~layer.gates[is_product]
+        layers[index] = replace(layer, product_start=product_start, row_count=row_count)
+    return Circuit(len(builder.inputs), tuple(layers), np.array([scheduler.rows[wire] for wire in outputs], np.intp))

@@ -1,6 +1,7 @@
 """The prime field F_p for p = 2**61 - 1. Elements are uint64 values below p."""
 
 import math
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -36,10 +37,11 @@ class PrimeField(Field):
         np.minimum(values, PRIME - 1, out=values)
         return values.reshape(shape)
 
-    def multiply_transposed(self, left: Array, right: Array) -> Array:
+    def multiply_transposed(self, left: Array | Sequence[Array], right: Array) -> Array:
         """Return `left @ right.T` for shapes (m, n) and (k, n): inner products along a long, contiguous axis."""
+        left_rows = self._convert_rows(left) if isinstance(left, np.ndarray) else tuple(left)
         output = np.empty((len(left), len(right)), self.dtype)
-        _kernels.multiply_transposed(output, self._convert_rows(left), self._convert_rows(right))
+        _kernels.multiply_transposed(output, left_rows, self._convert_rows(right))
         return output
 
     def _convert_operand(self, operand: Array | int) -> Array:

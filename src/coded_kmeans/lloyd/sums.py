@@ -6,9 +6,12 @@ products `u_a * v_b * x`. Those fit the product degree if `u` and `v` have about
 each is reshared as a few parts, which hold different slots. `sum_clusters` takes the faster form.
 """
 
+import functools
+
 import numpy as np
 
 from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
@@ -20,6 +23,8 @@ MULTIPLICATIONS_PER_BYTE = 32
 """So many local multiplications cost about as much as one byte of traffic (journal/triple-products.md)."""
 MINIMUM_SAVING_BYTES = 2**24
 """Per worker and batch. Below it, the many small operations of triple products take longer than the bytes."""
+TRIPLE_COLUMN_COUNT = 2**14
+"""The one-hot vectors of this many rows exist at a time."""
 
 
 def expand_one_hot(bits: Sharing, value_count: int, reshares_last_level: bool = True) -> Sharing:
@@ -75,6 +80,20 @@ def prefers_triple_products(group: GroupParameters, cluster_count: int, column_c
     return saved_count * element_bytes - multiplication_count / MULTIPLICATIONS_PER_BYTE > MINIMUM_SAVING_BYTES
 
 
+def _multiply_triples(cluster_count: int, low: Array, high: Array, rows: Array) -> Array:
+    """Return totals[center, feature + count] for one-hot vectors `low` and `high` that lack their first entries."""
+    field, totals = PRIME_FIELD, np.zeros((cluster_count, len(rows)), np.uint64)
+    for start in range(0, rows.shape[1], TRIPLE_COLUMN_COUNT):
+        columns = slice(start, start + TRIPLE_COLUMN_COUNT)
+        low_entries, high_entries = (
+            np.vstack([field.subtract(1, field.sum(each[:, columns], axis=0)), each[:, columns]])
+            for each in (low, high)
+        )
+        one_hot = [row for entry in high_entries for row in field.multiply(low_entries, entry)]
+        totals = field.add(totals, field.multiply_transposed(one_hot[:cluster_count], rows[:, columns]))
+    return totals
+
+
 def sum_triple_products(rows: Sharing, bits: Sharing, cluster_count: int) -> Sharing:
     """Return totals[center, feature + count] whose slots add up to the totals, for the F_p label bits[bit, row].
 
@@ -87,14 +106,10 @@ def sum_triple_products(rows: Sharing, bits: Sharing, cluster_count: int) -> Sha
     high = expand_one_hot(bits[len(bits) // 2 :], high_count, reshares_last_level=False)
     digit_parts = reshare_in_parts(concatenate([low[1:], high[1:]]), parts)
     program.stage, totals = "sums", []
+    kernel = functools.partial(_multiply_triples, cluster_count)
     for digits in digit_parts:
-        low, high = (
-            concatenate([1 - each.sum(axis=0)[None], each])
-            for each in (digits[: low_count - 1], digits[low_count - 1 :])
-        )
-        totals += [
-            _multiply_rows(low[: cluster_count - index * low_count] * high[index], rows) for index in range(high_count)
-        ]
+        factors = digits[: low_count - 1], digits[low_count - 1 :], rows
+        totals.append(compute(kernel, *factors, shape=(cluster_count, len(rows)), is_product=True, factor_count=3))
     is_own_slot = np.array([[slot in part for part in parts] for slot in range(program.group.slot_count)], np.uint64)
     part_totals = reshare(concatenate(totals)).reshape(len(parts), -1)
     return (encode_public(program, PRIME_FIELD, is_own_slot)[None] @ part_totals).reshape(cluster_count, -1)

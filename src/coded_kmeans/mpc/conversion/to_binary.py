@@ -75,11 +75,11 @@ def convert_to_binary(values: Sharing, bit_count: int, code: ConversionCode | No
         ).ravel()
 
     def arrange_bits(sums: Array) -> Array:
-        return sums.reshape(len(code.pivots), bit_count, -1).swapaxes(0, 1).reshape(bit_count, -1)[:, : len(values)]
+        return sums.reshape(bit_count, -1)[:, : len(values)]
 
     program.stage = "open to binary"
     direction = replace(create_binary_direction(group, word_bits), prepare_row=scale_row)
     coordinates = exchange_coordinates(values, code, direction)
     program.stage = "adders"
-    sums = evaluate_circuit(build_conversion_circuit(code, bit_count), coordinates)
+    sums = evaluate_circuit(build_conversion_circuit(code, bit_count).order_outputs_by_bit(bit_count), coordinates)
     return rearrange(arrange_bits, sums)

@@ -31,24 +31,34 @@ def get_depth_price(group: GroupParameters, unit_count: int) -> float:
     return 2.0 ** (int(HOP_PRICE_BYTES / gate_bytes_per_hop).bit_length() - 1)
 
 
+def _list_row_counts(circuit: Circuit) -> list[int]:
+    """Return the rows of the wires in each layer. They move to a smaller array once that saves half of the memory."""
+    counts = [circuit.row_count]
+    for layer in circuit.layers[1:]:
+        counts.append(layer.row_count if 2 * layer.row_count <= counts[-1] else counts[-1])
+    return counts
+
+
 def _run_layer(
-    session: Session, circuit: Circuit, checksums: Array, index: int, values: Array, wires: Array | None
+    session: Session, circuit: Circuit, checksums: Array, index: int, row_count: int, values: Array, wires: Array | None
 ) -> list[Array | None]:
     """Store the inputs or the previous layer's products. Return this layer's products or the outputs, and the wires."""
     layer = circuit.layers[index]
     if wires is None:
-        wires = np.empty((circuit.row_count, values.shape[-1]), np.uint8)
+        wires = np.empty((row_count, values.shape[-1]), np.uint8)
         wires[ZERO], wires[ONE] = 0, ONES
         wires[FIRST_INPUT : FIRST_INPUT + circuit.input_count].reshape(values.shape)[...] = values
     else:
+        if row_count < len(wires):
+            wires = wires[:row_count].copy()
         wires[circuit.layers[index - 1].destinations] = values
     gate_checksums = BINARY_FIELD.run_gates(wires, layer.gates)
-    if not np.array_equal(gate_checksums[: len(layer.verified_rows)], checksums[layer.verified_rows]):
+    if not np.array_equal(gate_checksums[layer.verifying_gates], checksums[layer.verified_rows]):
         raise session.create_self_check_error("a wire")
-    checksums[layer.saved_rows] = gate_checksums[len(layer.gates) - len(layer.saved_rows) :]
+    checksums[layer.saved_rows] = gate_checksums[layer.saving_gates]
     if index == circuit.depth:
         return [np.take(wires, circuit.outputs, axis=0), wires]
-    return [wires[circuit.product_start :][: len(layer.destinations)], wires]
+    return [wires[layer.product_start :][: len(layer.destinations)], wires]
 
 
 def evaluate_circuit(circuit: Circuit, inputs: Sharing) -> Sharing:
@@ -57,7 +67,7 @@ def evaluate_circuit(circuit: Circuit, inputs: Sharing) -> Sharing:
     The leading axes of `inputs`, in C order, are the input wires. Every slot must be an embedding of four bits.
     Workers see only reshares. An output is an XOR of inputs and reshared wires, and so is not a fresh sharing.
     """
-    program, width = inputs.program, inputs.shape[-1]
+    program, width, row_counts = inputs.program, inputs.shape[-1], _list_row_counts(circuit)
     degree, checksums = program.group.degree, np.zeros(circuit.row_count, np.uint64)
     if (inputs.field, inputs.size) != (BINARY_FIELD, circuit.input_count * width) or inputs.degree > degree:
         raise ValueError(f"inputs has shape {inputs.shape}, expected {circuit.input_count} binary wires of degree D")
@@ -67,7 +77,8 @@ def evaluate_circuit(circuit: Circuit, inputs: Sharing) -> Sharing:
     ) -> list[Array | None]:
         byte_count = values.nbytes + len(circuit.layers[index].gates) * width // 8
         return await session.channel.compute(
-            functools.partial(_run_layer, session, circuit, checksums, index, values, wires), byte_count
+            functools.partial(_run_layer, session, circuit, checksums, index, row_counts[index], values, wires),
+            byte_count,
         )
 
     state = [inputs]
@@ -75,7 +86,7 @@ def evaluate_circuit(circuit: Circuit, inputs: Sharing) -> Sharing:
         is_last = index == circuit.depth
         row_count = len(circuit.outputs if is_last else layer.destinations)
         values = inputs.derive(degree=degree if is_last else 2 * degree, shape=(row_count, width))
-        wires = inputs.derive(degree=2 * degree, shape=(circuit.row_count, width))
+        wires = inputs.derive(degree=2 * degree, shape=(row_counts[index], width))
         program.add_operation(
             functools.partial(run, index), state, [values, wires], kind="effect" if index else "gates"
         )

@@ -24,6 +24,8 @@ COMPRESSED_BYTES = 8
 The challenge follows from the plan, so the array must have been fixed before the attempt was planned.
 """
 COMPRESSION_ROW_COUNT = 64
+MAXIMUM_COMPRESSION_WIDTH = 2**17
+"""Larger arrays get more rows, so that the challenge for the columns stays small."""
 
 
 def count_combinations(field: Field) -> int:
@@ -38,7 +40,7 @@ def compress(values: Sharing) -> Sharing:
     combinations depend on the data, so they must be masked before they are opened.
     """
     program, field, count = values.program, values.field, count_combinations(values.field)
-    width = max(-(-values.size // COMPRESSION_ROW_COUNT), 1)
+    width = min(max(-(-values.size // COMPRESSION_ROW_COUNT), 1), MAXIMUM_COMPRESSION_WIDTH)
     row_count = max(-(-values.size // width), 1)
 
     def combine_rows(challenge: Array, shares: Array) -> Array:

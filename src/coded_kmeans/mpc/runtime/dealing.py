@@ -23,6 +23,7 @@ from coded_kmeans.mpc.runtime.session import Payload, Session, Step
 
 SELF_CHECK_COUNTS = {"prime": 2, "binary": 5}
 """The most syndromes per column in a worker's check of its own work. Random errors pass that many with 2**-40."""
+BLOCK_BYTES = 2**17
 
 
 class Part(NamedTuple):
@@ -38,6 +39,11 @@ class Part(NamedTuple):
     def byte_count(self) -> int:
         """The size of one receiver's shares."""
         return self.element_count * self.field.dtype.itemsize
+
+    def list_block_sizes(self) -> list[int]:
+        """Return the polynomials that are expanded at a time. All at once could take more memory than the batch."""
+        size = BLOCK_BYTES // self.field.dtype.itemsize
+        return [min(size, self.element_count - start) for start in range(0, self.element_count, size)] or [0]
 
     def count_seeds(self, group: GroupParameters) -> int:
         """Return the number of receivers whose shares the dealer may choose."""
@@ -125,18 +131,30 @@ class DealRound:
             for receiver in code.worker_points
             if self._is_seeded(part, session.position, receiver)
         }
-        values = {receiver: ShareReader(part, seed, is_seed=True).read() for receiver, seed in seeds.items()}
-        if secrets is not None:
-            values |= dict(zip(code.slot_points, secrets, strict=True))
+        readers = [ShareReader(part, seed, is_seed=True) for seed in seeds.values()]
         targets = tuple(receiver for receiver in code.worker_points if receiver not in seeds)
-        messages = dict(zip(targets, code.evaluate(tuple(values), targets, list(values.values())), strict=True))
+        if secrets is None:
+            blocks = [
+                code.evaluate(tuple(seeds), targets, [reader.read(count) for reader in readers])
+                for count in part.list_block_sizes()
+            ]
+            shares = np.concatenate(blocks, axis=1)
+        else:
+            values = [*(reader.read() for reader in readers), *secrets]
+            shares = code.evaluate((*seeds, *code.slot_points), targets, values)
+        messages = dict(zip(targets, shares, strict=True))
         messages |= {receiver: np.frombuffer(seed, np.uint8) for receiver, seed in seeds.items()}
         return Dealing(part, [messages[receiver] for receiver in code.worker_points], tuple(seeds))
 
     def verify(self, dealing: Dealing, secrets: Array | None = None) -> None:
         """Raise ProtocolError unless the messages give polynomials of the right degree, with secrets[slot, column]."""
         code = get_code(dealing.part.field, self.session.group)
-        verify_polynomials(self.session, code, dealing.part.degree, dealing.read_shares(code.worker_points), secrets)
+        readers, start = dealing.open_readers(code.worker_points), 0
+        for count in dealing.part.list_block_sizes():
+            shares = {position: reader.read(count) for position, reader in readers.items()}
+            block = None if secrets is None else secrets[:, start : start + count]
+            verify_polynomials(self.session, code, dealing.part.degree, shares, block)
+            start += count
 
     def deal_translation(
         self, part: Part, secrets: Array, translate: Callable[[Array], Array], verify_secrets: Callable[[], None]

@@ -5,6 +5,8 @@ factor puts `e` times this worker's share of the other into a syndrome (leak). S
 its factors must still have the checksums that they had when they were made. The same holds for every local function
 on the way to a factor, back to the disk or to the last message, and for the results. Boolean circuits have checksums of
 their own, and are not repeated. A worker whose error escapes this, as in the decoding of a message, counts towards T.
+
+A view of most of an array inherits that array's checksum, so a reshape reads no memory.
 """
 
 import functools
@@ -21,6 +23,9 @@ from coded_kmeans.mpc.runtime.codeword import run_pending_checks
 from coded_kmeans.mpc.runtime.messages import DEAL_STEP
 from coded_kmeans.mpc.runtime.program import Operation, Program, Sharing
 from coded_kmeans.mpc.runtime.session import Payload, Session, Step
+
+CHECKSUM_SPEEDUP = 16
+"""A checksum takes about as long as a typical kernel on this many times fewer bytes."""
 
 
 class Output(NamedTuple):
@@ -52,12 +57,24 @@ def _compute_checksums(arrays: Sequence[Array | None]) -> list[int]:
     return [compute_checksum(b"" if array is None else array) for array in arrays]
 
 
+def _get_layout(array: Array | None) -> object:
+    """Return the address, shape and strides of `array`."""
+    return None if array is None else array.__array_interface__
+
+
 def _count_bytes(operations: Sequence[Operation]) -> int:
     return sum(
         each.size * each.field.dtype.itemsize
         for operation in operations
         for each in (*operation.inputs, *operation.outputs)
     )
+
+
+class _Guard(NamedTuple):
+    """An array that contains a sharing's shares, and its checksum from when it was made."""
+
+    array: Array | None
+    checksum: int
 
 
 class _Execution:
@@ -69,39 +86,66 @@ class _Execution:
         for sharing in program.outputs.values():
             self._last_uses.pop(sharing, None)
         self.shares: dict[Sharing, Array | None] = {}
-        self.checksums: dict[Sharing, int] = {}
+        self.guards: dict[Sharing, _Guard] = {}
+        self._results = set(program.outputs.values())
 
     def _is_repeated(self, operation: Operation) -> bool:
         return operation.kind != "gates" and _checks_inputs(operation, self._guarded)
+
+    def _has_guarded_outputs(self, operation: Operation) -> bool:
+        return self._is_repeated(operation) or not self._guarded.isdisjoint(operation.outputs)
 
     def _save_outputs(self, operation: Operation, outputs: Sequence[Array | None]) -> None:
         for sharing, shares in zip(operation.outputs, outputs, strict=True):
             assert shares is None or sharing.matches_shares(shares)
             self.shares[sharing] = shares
-        if self._is_repeated(operation) or not self._guarded.isdisjoint(operation.outputs):
-            self.checksums |= dict(zip(operation.outputs, _compute_checksums(outputs), strict=True))
+        if self._has_guarded_outputs(operation):
+            self.guards |= dict(zip(operation.outputs, map(_Guard, outputs, _compute_checksums(outputs)), strict=True))
 
-    def _finish_operation(self, operation: Operation, repeated: Sequence[Array | None]) -> None:
-        """Compare `repeated`, if there was a second run, and the inputs with their checksums. Free unused shares."""
+    def _verify_operation(self, operation: Operation, repeated: Sequence[Array | None]) -> None:
+        """Compare `repeated`, if there was a second run, and the inputs with their checksums."""
         if any(shares is None for shares in repeated):  # An optional object is missing, or was deleted meanwhile.
             self.shares |= dict.fromkeys(operation.outputs)
         elif _checks_inputs(operation, self._guarded):
             compared = [
                 *zip(operation.outputs, repeated, strict=False),
-                *((each, self.shares[each]) for each in operation.inputs),
+                *((each, self.guards[each].array) for each in operation.inputs),
             ]
-            if _compute_checksums([shares for _, shares in compared]) != [self.checksums[each] for each, _ in compared]:
+            expected = [self.guards[each].checksum for each, _ in compared]
+            if _compute_checksums([shares for _, shares in compared]) != expected:
                 raise self._session.create_self_check_error("a local result or its input")
+
+    def _release_shares(self, operation: Operation) -> None:
         for sharing in {*operation.outputs, *operation.inputs}:
             if self._last_uses.get(sharing) is operation:
                 del self.shares[sharing]
+                self.guards.pop(sharing, None)
+
+    def _inherits_guard(self, operation: Operation, output: Array | None) -> bool:
+        """Return whether `output` is a guarded view of more than half of the array that guards the only input."""
+        if output is None or output.base is None or len(operation.inputs) > 1 or not self._is_repeated(operation):
+            return False
+        array = self.guards[operation.inputs[0]].array
+        is_large_view = array is not None and 2 * output.nbytes > array.nbytes and np.may_share_memory(output, array)
+        return is_large_view and operation.outputs[0] not in self._results
+
+    def _run_kernel(self, operation: Operation) -> None:
+        assert operation.kernel is not None
+        inputs = [self.shares[each] for each in operation.inputs]
+        (output,) = operation.kernel(*inputs)
+        if self._inherits_guard(operation, output):
+            if _get_layout(output) != _get_layout(*operation.kernel(*inputs)):
+                raise self._session.create_self_check_error("a view")
+            self.shares[operation.outputs[0]] = output
+            self.guards[operation.outputs[0]] = self.guards[operation.inputs[0]]
+        else:
+            self._save_outputs(operation, [output])
+            self._verify_operation(operation, operation.kernel(*inputs) if self._is_repeated(operation) else ())
 
     def _run_kernels(self, operations: Sequence[Operation]) -> None:
         for operation in operations:
-            assert operation.kernel is not None
-            inputs = [self.shares[each] for each in operation.inputs]
-            self._save_outputs(operation, operation.kernel(*inputs))
-            self._finish_operation(operation, operation.kernel(*inputs) if self._is_repeated(operation) else ())
+            self._run_kernel(operation)
+            self._release_shares(operation)
 
     async def run_local_operations(self, operations: Sequence[Operation]) -> None:
         """Run them in one call: a switch to a thread and back can take longer than a hundred small kernels."""
@@ -110,12 +154,14 @@ class _Execution:
     async def run_operation(self, operation: Operation, step: Step) -> None:
         assert operation.run is not None
         session, inputs = self._session, [self.shares[each] for each in operation.inputs]
-        is_checked = _checks_inputs(operation, self._guarded) or not self._guarded.isdisjoint(operation.outputs)
-        byte_count = is_checked * _count_bytes([operation]) // 4
+        byte_count = _count_bytes([operation]) // CHECKSUM_SPEEDUP
         outputs = await operation.run(session, step, *inputs)
-        await session.channel.compute(functools.partial(self._save_outputs, operation, outputs), byte_count)
+        save_outputs = functools.partial(self._save_outputs, operation, outputs)
+        await session.channel.compute(save_outputs, byte_count * self._has_guarded_outputs(operation))
         repeated = await operation.run(session, step, *inputs) if self._is_repeated(operation) else ()
-        await session.channel.compute(functools.partial(self._finish_operation, operation, repeated), byte_count)
+        if _checks_inputs(operation, self._guarded):
+            await session.channel.compute(functools.partial(self._verify_operation, operation, repeated), byte_count)
+        self._release_shares(operation)
 
 
 async def run_program(program: Program, session: Session, late_positions: Points = ()) -> dict[str, Output]:
@@ -138,7 +184,7 @@ async def run_program(program: Program, session: Session, late_positions: Points
             session.remaining_fraction -= operation.sent_bytes / sent_bytes
     run_pending_checks(session)
     return {
-        name: Output(shares, execution.checksums[sharing])
+        name: Output(shares, execution.guards[sharing].checksum)
         for name, sharing in program.outputs.items()
         if (shares := execution.shares[sharing]) is not None
     }

@@ -173,20 +173,24 @@ class Program:
         return add_hops(self.deal.list_hops() + hops, hop_count=1 + len(hops))
 
 
-def compute(kernel: Callable[..., Array], *inputs: Sharing, shape: Shape, is_product: bool = False) -> Sharing:
+def compute(
+    kernel: Callable[..., Array], *inputs: Sharing, shape: Shape, is_product: bool = False, factor_count: int = 2
+) -> Sharing:
     """Return `kernel` of each worker's shares of `inputs`, which have one field.
 
-    `kernel` must be affine, or with `is_product` bilinear in two inputs, and must not modify its arguments. The
-    result has the highest degree of `inputs`, or the sum of the two highest.
+    `kernel` must be affine, or with `is_product` a sum of products of `factor_count` affine terms, and must not modify
+    its arguments. The result has the highest degree of `inputs`, or the sum of the `factor_count` highest.
     """
     if len({each.field for each in inputs}) > 1:
         raise ValueError("the inputs of a local operation must have one field")
+    if is_product and len(inputs) < factor_count:
+        raise ValueError(f"a product of {factor_count} factors has only {len(inputs)} inputs")
 
     def run_kernel(*shares: Any) -> list[Array | None]:
         return [None if any(each is None for each in shares) else kernel(*shares)]
 
     degrees = sorted(each.degree for each in inputs)
-    output = inputs[0].derive(degree=sum(degrees[-2:]) if is_product else degrees[-1], shape=shape)
+    output = inputs[0].derive(degree=sum(degrees[-factor_count:]) if is_product else degrees[-1], shape=shape)
     kind: OperationKind = "product" if is_product else "function"
     output.program.operations.append(Operation(output.program.stage, kind, None, inputs, [output], kernel=run_kernel))
     return output
