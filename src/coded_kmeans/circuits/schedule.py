@@ -141,9 +141,15 @@ class _Scheduler:
         self.gates = []
         self.rows |= {wire: self.allocate_row() for wire in products}
         destinations = [self.rows[wire] for wire in products]
-        indexes = destinations, list(last_reads), verifying_gates, list(saved), saving_gates
-        highest_row = max([*new_rows, *last_reads, *destinations, ONE])
-        return Layer(gates, *(np.array(each, np.intp) for each in indexes), product_start=highest_row + 1)  # type: ignore[misc]
+        return Layer(
+            gates,
+            np.array(destinations, np.intp),
+            np.array(list(last_reads), np.intp),
+            np.array(verifying_gates, np.intp),
+            np.array(list(saved), np.intp),
+            np.array(saving_gates, np.intp),
+            product_start=max([*new_rows, *last_reads, *destinations, ONE]) + 1,
+        )
 
 
 def compile_circuit(builder: CircuitBuilder, outputs: Word) -> Circuit:
