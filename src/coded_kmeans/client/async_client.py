@@ -36,7 +36,7 @@ from coded_kmeans.client.fingerprint_key import load_fingerprint_key
 from coded_kmeans.client.job_file import JobSpec, load_job
 from coded_kmeans.client.result import Result
 from coded_kmeans.client.sources.row_check import RowCheck, check_sources
-from coded_kmeans.client.sources.source_files import UploadData, open_sources
+from coded_kmeans.client.sources.source_files import UploadData, open_job_sources
 from coded_kmeans.client.transfer.download import download_result
 from coded_kmeans.client.transfer.share_writer import ShareWriter, StoredEncoding
 from coded_kmeans.client.transfer.upload import upload_rows
@@ -108,6 +108,7 @@ class AsyncClient:
         if not isinstance(job, JobSpec):
             job = await asyncio.to_thread(load_job, job)
         check_job_limits(job.parameters, self._session.group, row_count=1)
+        assert job.initial_centers is not None
         centers = quantize_rows(job.initial_centers, job.parameters, "initial_centers")
         job_id = os.urandom(8).hex()
         groups = (await self._session.confirm_cluster()).groups
@@ -153,7 +154,7 @@ class AsyncClient:
     async def check_upload(self, job_id: str, data: UploadData, *, allow_duplicate: bool = False) -> RowCheck:
         """Validate `data` as `upload` does and count the used quantization levels. Nothing about `data` is sent."""
         status = await self.get_status(job_id)
-        sources = await asyncio.to_thread(open_sources, data, status.parameters.feature_names, status.column_digest)
+        sources = await asyncio.to_thread(open_job_sources, data, status.parameters, status.column_digest)
         return await asyncio.to_thread(check_sources, sources, status.parameters, allow_duplicate=allow_duplicate)
 
     async def list_uploads(self, job_id: str) -> list[StoredUpload]:
@@ -191,7 +192,7 @@ class AsyncClient:
         from coded_kmeans.client.verification import Verification  # Importing pyarrow is slow.
 
         uploads = await self.list_uploads(result.job_id)
-        sources = await asyncio.to_thread(open_sources, data, result.parameters.feature_names)
+        sources = await asyncio.to_thread(open_job_sources, data, result.parameters)
         verification = Verification(result, sources, uploads, self._fingerprint_key, id_column)
         return await asyncio.to_thread(verification.run, output_directory)
 

@@ -11,6 +11,9 @@ from numpy.typing import ArrayLike, NDArray
 from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sources.source_files import UploadData, open_sources
 from coded_kmeans.errors import InvalidInputError
+from coded_kmeans.lloyd.limits import MAX_FEATURE_COUNT
+from coded_kmeans.lloyd.parameters import FeatureTransform
+from coded_kmeans.lloyd.transforms import RowTransformer, TransformTable, find_nullable_indexes, parse_transforms
 
 DEFAULT_MINIMUM_ROW_COUNT = 20
 SAMPLE_ROW_COUNT = 100_000
@@ -30,11 +33,12 @@ def fit_initial_centers(
     lower_bounds: ArrayLike = -np.inf,
     upper_bounds: ArrayLike = np.inf,
     minimum_row_count: int = DEFAULT_MINIMUM_ROW_COUNT,
+    transforms: TransformTable = (),
 ) -> Rows:
     """Return `cluster_count` means, each of at least `minimum_row_count` rows that are not all equal.
 
-    The rows are a reproducible uniform sample of `data`, clipped to the bounds. Outliers that would dominate a mean
-    are omitted.
+    The rows are a reproducible uniform sample of `data`, transformed and then clipped to the bounds. Outliers that
+    would dominate a mean are omitted. The bounds and the result are in transformed units.
     """
     if cluster_count < 1 or minimum_row_count < 2:
         raise InvalidInputError(
@@ -42,7 +46,12 @@ def fit_initial_centers(
             f"got {cluster_count} and {minimum_row_count}"
         )
     sample_row_count = max(SAMPLE_ROW_COUNT, 4 * cluster_count * minimum_row_count)
-    sample = _sample_rows(open_sources(data, feature_names), sample_row_count)
+    feature_transforms: tuple[FeatureTransform, ...] = ()
+    if transforms:
+        feature_count = len(feature_names) or _count_columns(data)
+        feature_transforms = parse_transforms(transforms, feature_names, feature_count)
+    sources = open_sources(data, feature_names, nullable_indexes=find_nullable_indexes(feature_transforms))
+    sample = _sample_rows(sources, feature_transforms, feature_names, sample_row_count)
     if not {np.shape(lower_bounds), np.shape(upper_bounds)} <= {(), sample.shape[1:]}:
         raise InvalidInputError(f"each bound must be a number or {sample.shape[1]} numbers, one per column of the rows")
     bounds = np.asarray(lower_bounds, np.float64), np.asarray(upper_bounds, np.float64)
@@ -66,12 +75,22 @@ def fit_initial_centers(
     return np.asarray(np.clip(means, *bounds))  # Rounding can move a mean past a bound.
 
 
-def _sample_rows(sources: Sequence[RowSource], row_count: int) -> Rows:
+def _count_columns(data: UploadData) -> int:
+    source = open_sources(data, nullable_indexes=frozenset(range(MAX_FEATURE_COUNT)))[0]
+    if (column_names := getattr(source, "column_names", None)) and not getattr(source, "has_vector_column", False):
+        return len(column_names)
+    return int(next(source.read_chunks(1), np.empty((0, 0))).shape[1])
+
+
+def _sample_rows(
+    sources: Sequence[RowSource], transforms: Sequence[FeatureTransform], feature_names: Sequence[str], row_count: int
+) -> Rows:
     """Keep the `row_count` rows with the smallest random keys."""
     generator, keys = np.random.default_rng(0), np.empty(0)
     sample: Rows | None = None
     for source in sources:
-        for rows in source.read_chunks(row_count):
+        transformer = RowTransformer(transforms, feature_names, source.name)
+        for rows in map(transformer.transform_rows, source.read_chunks(row_count)):
             if not np.isfinite(rows).all() or (sample is not None and sample.shape[1] != rows.shape[1]):
                 raise InvalidInputError(f"{source.name}: expected finite values and the same column count in all files")
             keys = np.concatenate([keys, generator.random(len(rows))])

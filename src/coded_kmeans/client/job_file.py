@@ -1,6 +1,7 @@
 """The validated description of a job, and its file format job.toml."""
 
 import os
+import re
 import tomllib
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -15,6 +16,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from coded_kmeans.api.requests import (
     DEFAULT_WINDOW_SECONDS,
+    IDENTIFIER_PATTERN,
     IDENTIFIER_RULE,
     MAXIMUM_WINDOW_SECONDS,
     HolderNames,
@@ -23,10 +25,12 @@ from coded_kmeans.api.requests import (
 from coded_kmeans.client.sources.row_source import open_source
 from coded_kmeans.client.withheld_centers import replace_withheld_centers
 from coded_kmeans.errors import InvalidInputError
-from coded_kmeans.lloyd.limits import MAX_CLUSTER_COUNT, check_parameters
-from coded_kmeans.lloyd.parameters import DEFAULT_MAXIMUM_CLIPPED_FRACTION, JobParameters
+from coded_kmeans.lloyd.limits import MAX_CLUSTER_COUNT, MAX_FEATURE_COUNT, check_parameters
+from coded_kmeans.lloyd.parameters import DEFAULT_MAXIMUM_CLIPPED_FRACTION, FeatureTransform, JobParameters
 from coded_kmeans.lloyd.quantization import NUMERIC_KINDS, check_rows, dequantize_centers, quantize_rows
+from coded_kmeans.lloyd.transforms import TransformTable, have_same_units, parse_transforms
 
+K_MEANS_PLUS_PLUS = "k-means++"
 DEFAULT_PRECISION_BITS = 16
 DEFAULT_WINDOW_HOURS = DEFAULT_WINDOW_SECONDS / 3600
 
@@ -34,18 +38,21 @@ DEFAULT_WINDOW_HOURS = DEFAULT_WINDOW_SECONDS / 3600
 @dataclass(frozen=True, eq=False)
 class JobSpec:
     parameters: JobParameters
-    initial_centers: NDArray[np.float64] = field(repr=False)
-    """Shape (cluster_count, feature_count). Secret, like rows."""
+    initial_centers: NDArray[np.float64] | None = field(repr=False)
+    """Shape (cluster_count, feature_count), in transformed units. Secret. None if the service chooses them."""
     cutoff: datetime | None = None
     name: str | None = None
     required_holders: tuple[str, ...] = ()
     window_hours: float = DEFAULT_WINDOW_HOURS
+    initial_centers_from_job: str | None = None
+    requires_source_job: bool = True
+    """If False, the job starts with k-means++ when no job named `initial_centers_from_job` has succeeded."""
 
     @classmethod
     def create(
         cls,
         *,
-        initial_centers: ArrayLike,
+        initial_centers: ArrayLike | None = None,
         lower_bounds: ArrayLike,
         upper_bounds: ArrayLike,
         iteration_count: int,
@@ -61,49 +68,56 @@ class JobSpec:
         required_holders: Sequence[str] = (),
         window_hours: float = DEFAULT_WINDOW_HOURS,
         expected_row_count: int | None = None,
+        feature_count: int | None = None,
+        transforms: TransformTable = (),
+        seed: int = 0,
+        initial_centers_from_job: str | None = None,
     ) -> Self:
         """Validate the arguments. Each bound is a number or one number per feature.
 
-        `initial_centers` determines the feature count and the default `cluster_count`. A 1-D array is one column.
-        A row that is entirely NaN is a withheld center of a download; see `replace_withheld_centers`.
+        `initial_centers` is an array, or "k-means++", the default. An array determines the default `cluster_count` and
+        `feature_count`. A 1-D array is one column. A row that is entirely NaN is a withheld center of a download; see
+        `replace_withheld_centers`. Centers and bounds are in the units that `transforms` yield.
         """
-        centers = _convert_array("initial_centers", initial_centers)
-        if centers.ndim == 1:
-            centers = centers[:, np.newaxis]
-        if centers.ndim != 2:
-            raise InvalidInputError(
-                f"initial_centers must have shape (cluster_count, feature_count), got {centers.shape}"
-            )
+        is_seeded = isinstance(initial_centers, str) and initial_centers == K_MEANS_PLUS_PLUS
+        centers = None if is_seeded or initial_centers is None else _convert_centers(initial_centers)
+        source_job = _convert_value(
+            "initial_centers_from_job", initial_centers_from_job, str | None, "a job id or a job name"
+        )
+        if source_job is not None:
+            if not re.fullmatch(IDENTIFIER_PATTERN, source_job):
+                raise InvalidInputError(f"initial_centers_from_job must be a job id or a job name, got {source_job!r}")
+            if centers is not None:
+                raise InvalidInputError(
+                    f'initial_centers_from_job excludes any initial_centers other than "{K_MEANS_PLUS_PLUS}"'
+                )
+        if cluster_count is None:
+            if centers is None:
+                raise InvalidInputError("cluster_count is required unless initial_centers is a file or an array")
+            cluster_count = len(centers)
+        feature_names = _convert_value("feature_names", feature_names, tuple[str, ...], "a list of strings")
+        feature_count = _find_feature_count(feature_count, centers, feature_names, lower_bounds, upper_bounds)
         if minimum_release_size is not None:
             minimum_release_size = _convert_integer("minimum_release_size", minimum_release_size)
         if expected_row_count is not None:
             expected_row_count = _convert_integer("expected_row_count", expected_row_count)
         parameters = JobParameters(
-            cluster_count=len(centers) if cluster_count is None else _convert_integer("cluster_count", cluster_count),
+            cluster_count=_convert_integer("cluster_count", cluster_count),
             iteration_count=_convert_integer("iteration_count", iteration_count),
             precision_bits=_convert_integer("precision_bits", precision_bits),
-            lower_bounds=_expand_bounds("lower_bounds", lower_bounds, centers.shape[1]),
-            upper_bounds=_expand_bounds("upper_bounds", upper_bounds, centers.shape[1]),
+            lower_bounds=_expand_bounds("lower_bounds", lower_bounds, feature_count),
+            upper_bounds=_expand_bounds("upper_bounds", upper_bounds, feature_count),
             minimum_cluster_size=_convert_integer("minimum_cluster_size", minimum_cluster_size),
-            feature_names=_convert_value("feature_names", feature_names, tuple[str, ...], "a list of strings"),
+            feature_names=feature_names,
             clip=_convert_value("clip", clip, bool, "a boolean"),
             maximum_clipped_fraction=_convert_number("maximum_clipped_fraction", maximum_clipped_fraction),
             minimum_release_size=minimum_release_size,
             expected_row_count=expected_row_count,
+            transforms=parse_transforms(transforms, feature_names, feature_count),
+            seed=_convert_integer("seed", seed),
         )
         check_parameters(parameters)
-        if len(centers) != parameters.cluster_count:
-            raise InvalidInputError(
-                f"initial_centers has {len(centers)} rows, but cluster_count is {parameters.cluster_count}"
-            )
-        # A downloaded center can be at the grid point of an upper bound, which may exceed that bound.
-        upper = np.array([parameters.upper_bounds])
-        grid_upper = dequantize_centers(quantize_rows(upper, parameters, "upper_bounds"), parameters)
-        if (is_rounded_up := np.greater(centers, upper) & np.less_equal(centers, grid_upper)).any():
-            centers = np.where(is_rounded_up, upper, centers)
-        if np.isnan(centers).any():
-            centers = replace_withheld_centers(centers.astype(np.float64), parameters)
-        check_rows(centers, msgspec.structs.replace(parameters, clip=False), "initial_centers")
+        valid_centers = None if centers is None else _validate_centers(centers, parameters)
         name = _convert_value("name", name, JobName | None, f"{IDENTIFIER_RULE}, and not 16 hexadecimal digits")
         holders = _convert_value(
             "required_holders", required_holders, HolderNames, f"a list of names of {IDENTIFIER_RULE}"
@@ -116,16 +130,15 @@ class JobSpec:
         maximum_hours = MAXIMUM_WINDOW_SECONDS / 3600
         if not 0 < window_hours <= maximum_hours:
             raise InvalidInputError(f"window_hours must be positive and at most {maximum_hours:g}, got {window_hours}")
-        centers = centers.astype(np.float64, order="C")
-        centers.flags.writeable = False
-        return cls(parameters, centers, cutoff, name, tuple(dict.fromkeys(holders)), window_hours)
+        holders, requires_source_job = tuple(dict.fromkeys(holders)), source_job is None or not is_seeded
+        return cls(parameters, valid_centers, cutoff, name, holders, window_hours, source_job, requires_source_job)
 
 
 class JobFile(msgspec.Struct, forbid_unknown_fields=True):
-    initial_centers: str
     lower_bounds: float | list[float]
     upper_bounds: float | list[float]
     iteration_count: int
+    initial_centers: str | None = None
     cluster_count: int | None = None
     precision_bits: int = DEFAULT_PRECISION_BITS
     minimum_cluster_size: int = 1
@@ -138,18 +151,31 @@ class JobFile(msgspec.Struct, forbid_unknown_fields=True):
     required_holders: tuple[str, ...] = ()
     window_hours: float = DEFAULT_WINDOW_HOURS
     expected_row_count: int | None = None
+    feature_count: int | None = None
+    transforms: dict[str, Any] = {}
+    seed: int = 0
+    initial_centers_from_job: str | None = None
 
 
 class _ResultSummary(msgspec.Struct):
     feature_names: tuple[str, ...] = ()
+    transforms: tuple[FeatureTransform, ...] = ()
 
 
 def load_job(path: str | os.PathLike[str]) -> JobSpec:
     """Read and validate a job.toml. Its `initial_centers` path is relative to the directory of `path`."""
     with open_job_file(Path(path)) as job_file:
         arguments = msgspec.structs.asdict(job_file)
+        if job_file.initial_centers is None or job_file.initial_centers == K_MEANS_PLUS_PLUS:
+            return JobSpec.create(**arguments)
         centers_path = Path(path).parent / job_file.initial_centers
-        arguments["initial_centers"] = _read_centers(centers_path, job_file.feature_names)
+        arguments["initial_centers"] = centers = _read_centers(centers_path, job_file.feature_names)
+        if centers_path.is_dir():
+            transforms = parse_transforms(job_file.transforms, job_file.feature_names, centers.shape[1])
+            if not have_same_units(_read_summary(centers_path).transforms, transforms):
+                raise InvalidInputError(
+                    f"initial_centers: {centers_path} is from a job with other transforms, and thus other units"
+                )
         return JobSpec.create(**arguments)
 
 
@@ -166,11 +192,15 @@ def open_job_file(path: Path) -> Iterator[JobFile]:
         raise InvalidInputError(f"{path}: not a valid UTF-8 TOML file: {error}") from error
 
 
-def _find_downloaded_centers(directory: Path, feature_names: tuple[str, ...]) -> Path:
+def _read_summary(directory: Path) -> _ResultSummary:
     try:
-        summary = msgspec.json.decode((directory / "result.json").read_bytes(), type=_ResultSummary)
+        return msgspec.json.decode((directory / "result.json").read_bytes(), type=_ResultSummary)
     except (OSError, msgspec.DecodeError) as error:
         raise InvalidInputError(f"{directory} is not a complete download: it has no valid result.json") from error
+
+
+def _find_downloaded_centers(directory: Path, feature_names: tuple[str, ...]) -> Path:
+    summary = _read_summary(directory)
     if feature_names and summary.feature_names and feature_names != summary.feature_names:
         raise InvalidInputError(f"{directory} has feature_names {list(summary.feature_names)}, unlike this job")
     return directory / "centers.npy"
@@ -186,6 +216,58 @@ def _read_centers(path: Path, feature_names: tuple[str, ...]) -> NDArray[np.gene
     if len(centers) > MAX_CLUSTER_COUNT:
         raise InvalidInputError(f"initial_centers: {path} has more rows than the cluster limit of {MAX_CLUSTER_COUNT}")
     return centers
+
+
+def _convert_centers(initial_centers: ArrayLike) -> NDArray[np.generic]:
+    if isinstance(initial_centers, str):
+        raise InvalidInputError(f'initial_centers must be an array or "{K_MEANS_PLUS_PLUS}", got {initial_centers!r}')
+    centers = _convert_array("initial_centers", initial_centers)
+    if centers.ndim not in (1, 2):
+        raise InvalidInputError(f"initial_centers must have shape (cluster_count, feature_count), got {centers.shape}")
+    return centers[:, np.newaxis] if centers.ndim == 1 else centers
+
+
+def _validate_centers(centers: NDArray[np.generic], parameters: JobParameters) -> NDArray[np.float64]:
+    if len(centers) != parameters.cluster_count:
+        raise InvalidInputError(
+            f"initial_centers has {len(centers)} rows, but cluster_count is {parameters.cluster_count}"
+        )
+    # A downloaded center can be at the grid point of an upper bound, which may exceed that bound.
+    upper = np.array([parameters.upper_bounds])
+    grid_upper = dequantize_centers(quantize_rows(upper, parameters, "upper_bounds"), parameters)
+    if (is_rounded_up := np.greater(centers, upper) & np.less_equal(centers, grid_upper)).any():
+        centers = np.where(is_rounded_up, upper, centers)
+    if np.isnan(centers).any():
+        centers = replace_withheld_centers(centers.astype(np.float64), parameters)
+    check_rows(centers, msgspec.structs.replace(parameters, clip=False), "initial_centers")
+    valid_centers = centers.astype(np.float64, order="C")
+    valid_centers.flags.writeable = False
+    return valid_centers
+
+
+def _find_feature_count(
+    feature_count: int | None, centers: NDArray[np.generic] | None, feature_names: Sequence[str], *bounds: ArrayLike
+) -> int:
+    """Return the first count that the arguments give. `check_parameters` compares it with the names and bounds."""
+    if feature_count is not None:
+        feature_count = _convert_integer("feature_count", feature_count)
+        if not 1 <= feature_count <= MAX_FEATURE_COUNT:
+            raise InvalidInputError(f"feature_count must be between 1 and {MAX_FEATURE_COUNT}, got {feature_count}")
+        if centers is not None and centers.shape[1] != feature_count:
+            raise InvalidInputError(
+                f"initial_centers has {centers.shape[1]} columns, but feature_count is {feature_count}"
+            )
+        return feature_count
+    if centers is not None:
+        return int(centers.shape[1])
+    if feature_names:
+        return len(feature_names)
+    for name, bound in zip(("lower_bounds", "upper_bounds"), bounds, strict=True):
+        if (array := _convert_array(name, bound)).ndim:
+            return len(array)
+    raise InvalidInputError(
+        "the feature count is unknown: set feature_count, feature_names, or a list of lower_bounds or upper_bounds"
+    )
 
 
 def _convert_value(name: str, value: object, value_type: Any, expected: str) -> Any:
@@ -219,7 +301,6 @@ def _expand_bounds(name: str, bounds: ArrayLike, feature_count: int) -> tuple[fl
     array = _convert_array(name, bounds).astype(np.float64)
     if array.shape not in ((), (feature_count,)):
         raise InvalidInputError(
-            f"{name} must be a number or {feature_count} numbers, one per column of initial_centers, "
-            f"got shape {array.shape}"
+            f"{name} must be a number or {feature_count} numbers, one per feature, got shape {array.shape}"
         )
     return tuple(np.broadcast_to(array, feature_count).tolist())

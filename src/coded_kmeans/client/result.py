@@ -14,16 +14,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coded_kmeans.client.sources.scanned_rows import read_quantized_chunks
-from coded_kmeans.client.sources.source_files import UploadData, open_sources
+from coded_kmeans.client.sources.source_files import UploadData, open_job_sources
 from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.lloyd.layout import WITHHELD
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.reference import Reference
+from coded_kmeans.lloyd.transforms import invert_transforms
 from coded_kmeans.storage.files import open_atomic_file
 
 RESULT_FORMAT_VERSION = 2
-"""Version 1 has no withheld centers."""
+"""Version 1 has no withheld centers and no transforms."""
 LABEL_TABLE_NAME = "labels.parquet"
+INPUT_UNIT_CENTERS_NAME = "centers_in_input_units.npy"
 
 
 @dataclass(frozen=True, eq=False, kw_only=True)
@@ -34,7 +36,7 @@ class Result:
     is_final: bool
     """Whether `iteration` is the job's last."""
     cluster_centers_: NDArray[np.float64] = field(repr=False)
-    """NaN in the rows of `withheld_clusters`."""
+    """In transformed units. NaN in the rows of `withheld_clusters`."""
     quantized_centers: NDArray[np.int64] = field(repr=False)
     """-1 in the rows of `withheld_clusters`."""
     labels_: NDArray[np.int32] = field(repr=False)
@@ -49,8 +51,13 @@ class Result:
         """The indexes of the centers that were computed from fewer than `minimum_release_size` rows."""
         return list_withheld_clusters(self.quantized_centers)
 
+    @property
+    def centers_in_input_units(self) -> NDArray[np.float64]:
+        """`cluster_centers_` with the job's transforms inverted: for display, not for `initial_centers`."""
+        return invert_transforms(self.cluster_centers_, self.parameters.transforms)
+
     def create_labeler(self) -> Callable[[NDArray[Any]], NDArray[np.int32]]:
-        """Return a function from valid rows to the index of their nearest released center, or WITHHELD if none is."""
+        """Return a function from valid transformed rows to their nearest released center, or WITHHELD if none is."""
         indexes = np.delete(np.arange(len(self.quantized_centers), dtype=np.int32), self.withheld_clusters)
         if len(indexes) == 0:
             return lambda rows: np.full(len(rows), WITHHELD, np.int32)
@@ -60,12 +67,12 @@ class Result:
         return lambda rows: indexes[reference.assign(rows)]
 
     def predict(self, data: UploadData) -> NDArray[np.int32]:
-        """Return each row's nearest released center, with the job's validation, quantization and tie rule, locally."""
+        """Return each row's nearest released center, locally, with the job's transforms, validation and tie rule."""
         if len(withheld_clusters := self.withheld_clusters) == len(self.quantized_centers):
             raise CodedKMeansError(f"cannot predict: every center of iteration {self.iteration} is withheld")
         if withheld_clusters:
             warnings.warn(f"clusters {withheld_clusters} are withheld, so no row is assigned to them", stacklevel=2)
-        sources = open_sources(data, self.parameters.feature_names, self.column_digest)
+        sources = open_job_sources(data, self.parameters, self.column_digest)
         chunks, assign_rows = read_quantized_chunks(sources, self.parameters), self.create_labeler()
         return np.concatenate([np.empty(0, np.int32), *(assign_rows(rows) for rows, _ in chunks)])
 
@@ -107,6 +114,7 @@ def replace_result_files(
     summary = {
         "format_version": RESULT_FORMAT_VERSION,
         "feature_names": parameters.feature_names,
+        "transforms": msgspec.to_builtins(parameters.transforms),
         "iteration": iteration,
         "is_final": iteration == parameters.iteration_count,
         "withheld_clusters": list_withheld_clusters(quantized_centers),
@@ -117,6 +125,10 @@ def replace_result_files(
         yield
         _save_array(directory / "centers.npy", centers)
         _save_array(directory / "quantized_centers.npy", quantized_centers)
+        if parameters.transforms:
+            _save_array(directory / INPUT_UNIT_CENTERS_NAME, invert_transforms(centers, parameters.transforms))
+        else:
+            (directory / INPUT_UNIT_CENTERS_NAME).unlink(missing_ok=True)
         with open_atomic_file(directory / "result.json") as file:
             file.write(f"{json.dumps(summary | details, indent=2)}\n".encode())
     except OSError as error:

@@ -19,6 +19,7 @@ from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sources.scanned_rows import (
     RowHasher,
     compute_fingerprint,
+    create_transformer,
     format_source_names,
     get_chunk_row_count,
     read_quantized_chunks,
@@ -67,8 +68,9 @@ class Verification:
         hasher, digest, blocks, writer = RowHasher(), b"", [np.empty(0, np.int32)], None
         with ExitStack() as stack:
             for source in self.sources:
-                row_index = 0
-                for rows, ids in self._read_blocks(source):
+                row_index, transformer = 0, create_transformer(source, parameters)
+                for input_rows, ids in self._read_blocks(source):
+                    rows = transformer.transform_rows(input_rows)
                     digest = hasher.add_rows(quantize_rows(rows, parameters, source.name, row_index))
                     blocks.append(assign_rows(rows))
                     downloaded, remaining_labels = remaining_labels[: len(rows)], remaining_labels[len(rows) :]

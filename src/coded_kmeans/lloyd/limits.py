@@ -7,6 +7,7 @@ from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.fields.prime import PRIME_BITS
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.quantization import compute_step
+from coded_kmeans.lloyd.transforms import check_transforms
 
 MIN_GUARD_BITS = 1
 MAX_CLUSTER_COUNT = 1024
@@ -50,6 +51,7 @@ def check_parameters(parameters: JobParameters) -> None:
     _check_score_bits(parameters, MIN_GUARD_BITS, "the lowest privacy threshold")
     _check_bounds(parameters)
     _check_feature_names(parameters)
+    check_transforms(parameters)
 
 
 def check_job_limits(parameters: JobParameters, group: GroupParameters, row_count: int) -> None:

@@ -38,7 +38,7 @@ class JobParameters(msgspec.Struct, frozen=True, kw_only=True):
     expected_row_count: int | None = None
     """Of all holders together. With it, the workers prepare masks while the job is open. It never affects a result."""
     transforms: tuple[FeatureTransform, ...] = ()
-    """One per feature, or empty. Only clients apply them, with `transform_rows`; `Reference` takes transformed rows."""
+    """One per feature, or empty. Only clients apply them, with `RowTransformer`; `Reference` takes transformed rows."""
     seed: int = 0
     """Of k-means++. It has no effect on a job that starts from other centers."""
 

@@ -24,22 +24,25 @@ def compute_step(parameters: JobParameters) -> float:
     return max(float(upper) - float(lower) for lower, upper in bounds) / ((1 << parameters.precision_bits) - 1)
 
 
-def check_rows(rows: NDArray[Any], parameters: JobParameters, source_name: str, first_row_index: int = 0) -> None:
-    """Raise InvalidInputError for the first invalid value. `first_row_index` is the index of `rows[0]` in its source.
-
-    The message omits the value, which is secret.
-    """
+def check_shape(rows: NDArray[Any], feature_count: int, source_name: str, first_row_index: int) -> None:
     if rows.ndim != 2 or rows.dtype.kind not in NUMERIC_KINDS:
         raise InvalidInputError(
             f"{source_name}: expected a 2-D array of real numbers, got shape {rows.shape} and dtype {rows.dtype}"
         )
-    column_count, feature_count = rows.shape[1], parameters.feature_count
-    if column_count != feature_count:
+    if (column_count := rows.shape[1]) != feature_count:
         cause = "is missing" if column_count < feature_count else "is unexpected"
         raise InvalidInputError(
-            f"{_format_position(source_name, first_row_index, min(column_count, feature_count))} {cause}: "
+            f"{format_position(source_name, first_row_index, min(column_count, feature_count))} {cause}: "
             f"the column count is {column_count} and the job's feature count is {feature_count}"
         )
+
+
+def check_rows(rows: NDArray[Any], parameters: JobParameters, source_name: str, first_row_index: int = 0) -> None:
+    """Raise InvalidInputError for the first invalid value. `first_row_index` is the index of `rows[0]` in its source.
+
+    `rows` are in transformed units. The message omits the value, which is secret.
+    """
+    check_shape(rows, parameters.feature_count, source_name, first_row_index)
     lower_bounds = np.array(parameters.lower_bounds, np.float64)
     upper_bounds = np.array(parameters.upper_bounds, np.float64)
     # Every comparison with NaN is false, and min and max propagate NaN.
@@ -48,13 +51,13 @@ def check_rows(rows: NDArray[Any], parameters: JobParameters, source_name: str, 
     is_valid = np.isfinite(rows) if parameters.clip else (rows >= lower_bounds) & (rows <= upper_bounds)
     if is_valid.all():
         return
-    row_index, column_index = divmod(int(is_valid.argmin()), column_count)
+    row_index, column_index = divmod(int(is_valid.argmin()), parameters.feature_count)
     cause = _describe_invalid_value(
         rows[row_index, column_index], lower_bounds[column_index], upper_bounds[column_index]
     )
     name = parameters.feature_names[column_index] if parameters.feature_names else None
-    position = _format_position(source_name, first_row_index + row_index, column_index, name)
-    raise InvalidInputError(f"{position} is {cause}")
+    position = format_position(source_name, first_row_index + row_index, column_index, name)
+    raise InvalidInputError(f"{position} is {cause}" + (" (in transformed units)" if parameters.transforms else ""))
 
 
 def quantize_rows(
@@ -75,7 +78,7 @@ def dequantize_centers(quantized: NDArray[np.integer[Any]], parameters: JobParam
     return np.array(parameters.lower_bounds, np.float64) + quantized.astype(np.float64) * compute_step(parameters)
 
 
-def _format_position(source_name: str, row_index: int, column_index: int, feature_name: str | None = None) -> str:
+def format_position(source_name: str, row_index: int, column_index: int, feature_name: str | None = None) -> str:
     if feature_name:
         return f"{source_name}: row {row_index} (0-based index), column {feature_name!r}"
     return f"{source_name}: row {row_index}, column {column_index} (0-based indexes)"

@@ -36,7 +36,8 @@ def upload_rows(
             check = client.check_upload(job_id, data_paths, allow_duplicate=allow_duplicate)
         print_table([("FILE", "ROWS"), *check.row_counts.items()])
         print()
-        print_table([("FEATURE", "AVAILABLE LEVELS", "USED LEVELS", "CLIPPED VALUES"), *map(astuple, check.features)])
+        headings = "FEATURE", "AVAILABLE LEVELS", "USED LEVELS", "CLIPPED VALUES", "NULL VALUES"
+        print_table([headings, *map(astuple, check.features)])
         print(f"\nAll {sum(check.row_counts.values())} rows are valid. Nothing was sent.")
         return
     with open_client(profile) as client, show_progress("Uploading") as progress:

@@ -70,6 +70,7 @@ def compute_reference(
 
     job, inputs = load_inputs(job_file, data_paths, output_directory, show_progress)
     create_output_directory(output_directory)
+    assert job.initial_centers is not None
     reference = Reference(job.parameters, job.initial_centers, holder_count=len(inputs))
     iteration_count = job.parameters.iteration_count
     with show_progress("Running centralized Lloyd") as progress:
@@ -109,6 +110,7 @@ def fit_centers(
         feature_names=job.feature_names,
         lower_bounds=job.lower_bounds,
         upper_bounds=job.upper_bounds,
+        transforms=job.transforms,
         minimum_row_count=max(minimum_row_count, job.minimum_cluster_size, job.minimum_release_size or 1),
     )
     with open_atomic_file(output_file) as file:

@@ -5,12 +5,13 @@ import io
 import os
 import re
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Sequence, Set
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.csv
 
@@ -28,6 +29,8 @@ from coded_kmeans.errors import EmptySourceError, InvalidInputError
 
 MAXIMUM_THREAD_COUNT = 16
 TAIL_BYTES = 1 << 16
+NULL_MARKERS = ["", " ", "NA", "N/A", "n/a", "#N/A", "<NA>", "NULL", "null", "None", "\\N"]
+"""The spellings of a null if the job has a `null_value`. `NaN` is parsed as a number."""
 _TOTALS_PATTERN = re.compile(r"\s*(grand |sub-?)?(totals?|sum|summe|gesamt|totale|totaal):?\s*", re.IGNORECASE)
 
 
@@ -36,11 +39,21 @@ def _has_backslash_quote(block: Block) -> bool:
     return b"\\" in block.data and b'\\"' in block.data  # The search for one byte is much faster.
 
 
+def _has_null_record(columns: Sequence[pa.ChunkedArray]) -> bool:
+    """Return whether some row is null in all `columns`."""
+    if not all(column.null_count for column in columns):
+        return False
+    return bool(np.all([column.is_null().to_numpy() for column in columns], axis=0).any())
+
+
 class CsvSource(TableSource):
     """Columns without a name, such as a pandas index, are not data columns."""
 
-    def __init__(self, path: Path, feature_names: Sequence[str], compression: str | None = None) -> None:
+    def __init__(
+        self, path: Path, feature_names: Sequence[str], compression: str | None, nullable_indexes: Set[int]
+    ) -> None:
         self.name, self._compression, self._has_feature_names = str(path), compression, bool(feature_names)
+        self._nullable_indexes = nullable_indexes
         with self._open_file() as file:
             head = file.read(HEAD_BYTES)
         self._header = header = parse_header(self.name, head, feature_names)
@@ -128,13 +141,26 @@ class CsvSource(TableSource):
         with suppress(RecordError):
             table = self._parse_records(data, types)
         # A blank record has a wrong field count or null features.
-        if table is None or table.column(0).null_count or _has_backslash_quote(block):
-            if len(self._header.names) > 1:
-                data = self._splitter.remove_blank_records(data)
+        if table is None or _has_null_record(table.columns[: len(self.column_names)]) or _has_backslash_quote(block):
+            data = self._remove_blank_records(data)
             table = self._parse_suspect_records(Block(data, block.may_have_multiline_fields), types)
         if block.may_have_multiline_fields and len(data.splitlines()) > table.num_rows:
             self._check_enclosed_records(data)
         return table
+
+    def _remove_blank_records(self, data: bytes) -> bytes:
+        """Refuse a blank record if every column is a nullable feature, because it may then be a row of nulls."""
+        if len(self._header.names) == 1:
+            remaining, has_blank_record = data, b"" in data.splitlines()
+        else:
+            remaining, delimiter = self._splitter.remove_blank_records(data), self._header.delimiter.encode()
+            has_blank_record = remaining.count(delimiter) < data.count(delimiter)
+        if has_blank_record and len(self._nullable_indexes) == len(self._header.names):
+            raise RecordError(
+                "or a later row has only empty fields, so it is either a blank line or a row of nulls; "
+                "delete it, write NaN in its fields, or add an id column"
+            )
+        return remaining
 
     def _parse_suspect_records(self, block: Block, types: dict[int, pa.DataType]) -> pa.Table:
         """As `_parse_records`, but name the quoting if it may be the cause of an invalid or null feature."""
@@ -165,7 +191,7 @@ class CsvSource(TableSource):
                 pa.csv.ConvertOptions(
                     include_columns=list(map(str, types)),
                     column_types={str(index): column_type for index, column_type in types.items()},
-                    null_values=[""],
+                    null_values=NULL_MARKERS if self._nullable_indexes else [""],
                     true_values=["1", *TRUE_VALUES],
                     false_values=["0", *FALSE_VALUES],
                     decimal_point=self._decimal_point,
@@ -183,6 +209,8 @@ class CsvSource(TableSource):
 
         delimiter, names = f"\\x{ord(self._header.delimiter):02x}", self._header.names
         text, feature = rf"[^{delimiter}\r\n]*", rf" *(?:{NUMBER_PATTERN}|(?i:true|false)) *"
+        if self._nullable_indexes:
+            feature = f"(?:{feature}|(?i:nan)|{'|'.join(map(re.escape, NULL_MARKERS))})"
         fields = [feature if name in self._feature_types else text for name in names]
         types = {index: pa.binary() for index, field in enumerate(fields) if field == text}
         if not types:

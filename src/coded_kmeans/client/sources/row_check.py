@@ -22,6 +22,8 @@ class FeatureUsage:
     used_level_count: int
     """The distinct quantized values. A lower bound if feature_count * 2**precision_bits exceeds 2**27."""
     clipped_value_count: int
+    null_value_count: int = 0
+    """The nulls that the job's `null_value` replaced."""
 
 
 @dataclass(frozen=True)
@@ -42,5 +44,5 @@ def check_sources(
         is_used[np.arange(feature_count), quantized_rows >> (parameters.precision_bits - level_bits)] = True
     names = parameters.feature_names or map(str, range(feature_count))
     available_counts = quantize_rows(np.array([parameters.upper_bounds]), parameters, "upper_bounds")[0] + 1
-    counts = available_counts.tolist(), is_used.sum(axis=1).tolist(), scan.clipped_counts.tolist()
+    counts = (each.tolist() for each in (available_counts, is_used.sum(axis=1), scan.clipped_counts, scan.null_counts))
     return RowCheck(scan.row_counts, list(map(FeatureUsage, names, *counts)))

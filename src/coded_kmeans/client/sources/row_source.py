@@ -1,7 +1,7 @@
 """Streaming access to a holder's rows in an array, a data frame or a file."""
 
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Sequence, Set
 from contextlib import contextmanager
 from io import BufferedReader
 from pathlib import Path
@@ -36,10 +36,13 @@ class DataFrame(Protocol):
 SourceData: TypeAlias = str | os.PathLike[str] | NDArray[Any] | DataFrame | RowSource
 
 
-def open_source(data: SourceData, feature_names: Sequence[str] = ()) -> RowSource:
+def open_source(
+    data: SourceData, feature_names: Sequence[str] = (), nullable_indexes: Set[int] = frozenset()
+) -> RowSource:
     """Validate the format, type and shape of `data`. The values are validated by `check_rows`.
 
-    `feature_names` selects the columns of a table. The columns of an array are matched by position.
+    `feature_names` selects the columns of a table. The columns of an array are matched by position. A table
+    yields NaN for a null in the features `nullable_indexes`, and refuses any other null.
     """
     if isinstance(data, np.ndarray):
         return ArraySource(data)
@@ -48,7 +51,7 @@ def open_source(data: SourceData, feature_names: Sequence[str] = ()) -> RowSourc
     if hasattr(data, "__arrow_c_stream__"):
         from coded_kmeans.client.sources.tables import FrameSource  # Importing pyarrow is slow.
 
-        return FrameSource(data, feature_names)
+        return FrameSource(data, feature_names, nullable_indexes)
     if not isinstance(data, str | os.PathLike):
         raise InvalidInputError(
             f"expected a file path, a numpy array, a data frame or a RowSource, got {type(data).__name__}"
@@ -65,11 +68,11 @@ def open_source(data: SourceData, feature_names: Sequence[str] = ()) -> RowSourc
         case ".parquet" if not compression:
             from coded_kmeans.client.sources.tables import ParquetSource
 
-            return ParquetSource(path, feature_names)
+            return ParquetSource(path, feature_names, nullable_indexes)
         case ".csv" | ".tsv":
             from coded_kmeans.client.sources.csv_source import CsvSource
 
-            return CsvSource(path, feature_names, compression)
+            return CsvSource(path, feature_names, compression, nullable_indexes)
     cause = "unsupported file type" if os.path.exists(path) else "no such file"
     raise InvalidInputError(
         f"{path}: {cause}: expected a .npy, .parquet, .csv or .tsv file, or CSV compressed as .gz, .bz2 or .zst"

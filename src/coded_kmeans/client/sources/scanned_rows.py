@@ -17,6 +17,7 @@ from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.quantization import quantize_rows
+from coded_kmeans.lloyd.transforms import RowTransformer
 
 CHUNK_VALUE_COUNT = 2**18
 MAXIMUM_CHUNK_ROW_COUNT = 2**13
@@ -47,7 +48,7 @@ class UploadScan:
         self._sources, self._parameters = sources, parameters
         self._is_comparing_sources = len(sources) > 1 and not allow_duplicate
         self.row_counts = dict.fromkeys((source.name for source in sources), 0)
-        self.clipped_counts = np.zeros(parameters.feature_count, np.int64)
+        self.clipped_counts, self.null_counts = np.zeros((2, parameters.feature_count), np.int64)
 
     @property
     def row_count(self) -> int:
@@ -57,14 +58,16 @@ class UploadScan:
         """Yield the quantized rows."""
         names_by_digest: dict[bytes, str] = {}
         for source in self._sources:
-            hasher, digest = RowHasher(), None
-            for rows, quantized_rows in read_quantized_chunks([source], self._parameters):
+            hasher, digest, transformer = RowHasher(), None, create_transformer(source, self._parameters)
+            for rows, quantized_rows in _quantize_source(source, transformer, self._parameters):
                 self.row_counts[source.name] += len(rows)
                 if self._parameters.clip:
                     self.clipped_counts += _count_clipped_values(rows, self._parameters)
                 if self._is_comparing_sources:
                     digest = hasher.add_rows(quantized_rows)
                 yield quantized_rows
+            if self._parameters.transforms:
+                self.null_counts += transformer.null_counts
             if digest in names_by_digest:
                 raise InvalidInputError(
                     f"{names_by_digest[digest]} and {source.name} have the same rows, which would count twice; "
@@ -81,12 +84,15 @@ class UploadScan:
         if excess_count := np.count_nonzero(fractions > parameters.maximum_clipped_fraction):
             index = int(fractions.argmax())
             feature = repr(parameters.feature_names[index]) if parameters.feature_names else f"{index} (0-based index)"
+            advice = "check that the values are scaled as the job expects"
+            if parameters.transforms:
+                advice = "the bounds apply after the job's transforms, so check that the values are in its input units"
             raise InvalidInputError(
                 f"{format_source_names(self._sources)}: feature {feature} has {self.clipped_counts[index]} of "
                 f"{self.row_count} values outside its bounds [{parameters.lower_bounds[index]}, "
                 f"{parameters.upper_bounds[index]}], a fraction of {fractions[index]:.4g}, and the job's "
                 f"maximum_clipped_fraction is {parameters.maximum_clipped_fraction} ({excess_count} of "
-                f"{parameters.feature_count} features exceed it); check that the values are scaled as the job expects"
+                f"{parameters.feature_count} features exceed it); {advice}"
             )
 
 
@@ -96,6 +102,7 @@ class ScannedRows:
     parameters: JobParameters
     row_count: int
     clipped_value_count: int
+    null_value_count: int
     digests: list[bytes] = field(repr=False)
     """The digest at the end of each chunk. The last one depends on no name and on no chunk or file boundary."""
 
@@ -108,7 +115,9 @@ class ScannedRows:
         chunk_digests = map(hasher.add_rows, scan.read_chunks())
         while (digest := await asyncio.to_thread(lambda: next(chunk_digests, None))) is not None:
             digests.append(digest)
-        return cls(sources, parameters, scan.row_count, int(scan.clipped_counts.sum()), digests)
+        return cls(
+            sources, parameters, scan.row_count, int(scan.clipped_counts.sum()), int(scan.null_counts.sum()), digests
+        )
 
     def compute_content_fingerprint(self, key: bytes, job_id: str) -> str:
         """Return a MAC of the quantized rows that, unlike `compute_fingerprint`, is independent of the upload name."""
@@ -142,12 +151,22 @@ def get_chunk_row_count(parameters: JobParameters) -> int:
 def read_quantized_chunks(
     sources: Sequence[RowSource], parameters: JobParameters
 ) -> Iterator[tuple[NDArray[Any], NDArray[np.uint32]]]:
-    """Validate the rows, and yield each chunk as it was read and quantized."""
+    """Validate the rows, and yield each chunk in transformed units and quantized."""
     for source in sources:
-        row_index = 0
-        for rows in source.read_chunks(get_chunk_row_count(parameters)):
-            yield rows, quantize_rows(rows, parameters, source.name, row_index).astype("<u4")
-            row_index += len(rows)
+        yield from _quantize_source(source, create_transformer(source, parameters), parameters)
+
+
+def create_transformer(source: RowSource, parameters: JobParameters) -> RowTransformer:
+    return RowTransformer(parameters.transforms, parameters.feature_names, source.name)
+
+
+def _quantize_source(
+    source: RowSource, transformer: RowTransformer, parameters: JobParameters
+) -> Iterator[tuple[NDArray[Any], NDArray[np.uint32]]]:
+    row_index = 0
+    for rows in map(transformer.transform_rows, source.read_chunks(get_chunk_row_count(parameters))):
+        yield rows, quantize_rows(rows, parameters, source.name, row_index).astype("<u4")
+        row_index += len(rows)
 
 
 def _count_clipped_values(rows: NDArray[Any], parameters: JobParameters) -> NDArray[np.int64]:

@@ -1,7 +1,7 @@
 """The sources of one upload: several files, directories, or one table or array."""
 
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Sequence, Set
 from contextlib import suppress
 from pathlib import Path
 from typing import TypeAlias
@@ -11,21 +11,36 @@ from coded_kmeans.api.records import check_column_digest
 from coded_kmeans.client.sources.row_source import RowSource, SourceData, open_source
 from coded_kmeans.client.sources.table_directories import check_directory, check_enclosing_directories
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
+from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.lloyd.transforms import find_nullable_indexes
 
 UploadData: TypeAlias = SourceData | Sequence[str | os.PathLike[str]]
 
 
+def open_job_sources(
+    data: UploadData, parameters: JobParameters, expected_column_digest: str | None = None
+) -> list[RowSource]:
+    """Return sources with the job's columns and nullable features. They yield rows in input units."""
+    nullable_indexes = find_nullable_indexes(parameters.transforms)
+    return open_sources(data, parameters.feature_names, expected_column_digest, nullable_indexes)
+
+
 def open_sources(
-    data: UploadData, feature_names: Sequence[str] = (), expected_column_digest: str | None = None
+    data: UploadData,
+    feature_names: Sequence[str] = (),
+    expected_column_digest: str | None = None,
+    nullable_indexes: Set[int] = frozenset(),
 ) -> list[RowSource]:
     """Return the sources in row order. Among several files, those with a valid header and no rows are omitted."""
-    paths = _list_paths(data)
-    sources = _open_files(paths, feature_names) if paths else [open_source(data, feature_names)]  # type: ignore[arg-type]
+    if paths := _list_paths(data):
+        sources = _open_files(paths, feature_names, nullable_indexes)
+    else:
+        sources = [open_source(data, feature_names, nullable_indexes)]  # type: ignore[arg-type]
     check_column_digest(sources[0].name, check_column_names(sources, feature_names), expected_column_digest)
     return sources
 
 
-def _open_files(paths: list[Path], feature_names: Sequence[str]) -> list[RowSource]:
+def _open_files(paths: list[Path], feature_names: Sequence[str], nullable_indexes: Set[int]) -> list[RowSource]:
     try:
         listed_files = [file for path in paths for file in _iterate_files(path)]
         check_enclosing_directories(listed_files)
@@ -39,7 +54,7 @@ def _open_files(paths: list[Path], feature_names: Sequence[str]) -> list[RowSour
     sources = []
     for file in files.values():
         with suppress(*([EmptySourceError] if len(files) > 1 else [])):
-            sources.append(open_source(file, feature_names))
+            sources.append(open_source(file, feature_names, nullable_indexes))
     if not sources:
         raise InvalidInputError(f"{', '.join(map(str, paths))}: there are no rows")
     return sources

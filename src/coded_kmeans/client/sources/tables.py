@@ -3,7 +3,7 @@
 import os
 from abc import ABC, abstractmethod
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Sequence, Set
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
@@ -35,6 +35,8 @@ class TableSource(ABC):
     has_vector_column = False
     """If set, the only feature column has one list per row, whose values are matched by position."""
     _available_names: list[str]
+    _nullable_indexes: Set[int]
+    """The features whose nulls become NaN."""
 
     @property
     def _batch_row_count(self) -> int:
@@ -92,7 +94,8 @@ class TableSource(ABC):
             error_type = InvalidInputError if row_count else EmptySourceError
             raise error_type(f"{self.name}: the table is empty: {row_count} rows and {len(self.column_names)} columns")
         for column_index, field in enumerate(map(schema.field, self.column_names)):
-            if not self.has_vector_column and not _is_numeric(field.type):
+            has_only_nulls = pa.types.is_null(field.type) and column_index in self._nullable_indexes
+            if not (self.has_vector_column or has_only_nulls or _is_numeric(field.type)):
                 raise InvalidInputError(
                     f"{self.name}: column {column_index} (0-based index, name {field.name!r}) has the non-numeric "
                     f"type {field.type}" + ("" if feature_names else "; the job's feature_names can exclude it")
@@ -102,16 +105,17 @@ class TableSource(ABC):
         block = np.empty((batch.num_rows, len(self.column_names)), order="F")
         for column_index, name in enumerate(self.column_names):
             column = batch.column(column_index)
-            if column.null_count:
+            if column.null_count and column_index not in self._nullable_indexes:
                 row_index = first_row_index + column.is_null().index(True).as_py()
                 raise InvalidInputError(
-                    f"{self.name}: row {row_index}, column {column_index} (0-based indexes, name {name!r}) is null"
+                    f"{self.name}: row {row_index}, column {column_index} (0-based indexes, name {name!r}) is null, "
+                    "and the job's transforms have no null_value for that feature"
                 )
             block[:, column_index] = _convert_values(column)
         return block
 
     def _convert_vectors(self, column: pa.Array, first_row_index: int, length: int | None) -> NDArray[np.float64]:
-        """`length` is that of the preceding rows' lists. A null element becomes NaN, which `check_rows` refuses."""
+        """`length` is that of the preceding rows' lists. A null element becomes NaN."""
         lengths = column.value_lengths().fill_null(0).to_numpy()
         length = length or int(lengths[0])
         if (is_invalid := (lengths != length) | (lengths == 0)).any():
@@ -133,14 +137,16 @@ def _is_numeric(data_type: pa.DataType) -> bool:
 def _convert_values(values: pa.Array) -> NDArray[Any]:
     if pa.types.is_decimal(values.type):  # Parsing rounds correctly, unlike the direct cast.
         values = values.cast(pa.string()).cast(pa.float64())
+    elif values.null_count:  # Otherwise, nullable booleans become Python objects.
+        values = values.cast(pa.float64(), safe=False)
     return np.asarray(values.to_numpy(zero_copy_only=False))
 
 
 class FrameSource(TableSource):
     """A pyarrow table, or any data frame that implements the Arrow PyCapsule interface."""
 
-    def __init__(self, frame: object, feature_names: Sequence[str]) -> None:
-        self.name = "data frame"
+    def __init__(self, frame: object, feature_names: Sequence[str], nullable_indexes: Set[int]) -> None:
+        self.name, self._nullable_indexes = "data frame", nullable_indexes
         try:
             self._table = pa.table(frame)
         except (TypeError, ValueError, pa.ArrowException) as error:
@@ -153,8 +159,8 @@ class FrameSource(TableSource):
 
 
 class ParquetSource(TableSource):
-    def __init__(self, path: Path, feature_names: Sequence[str]) -> None:
-        self.name = str(path)
+    def __init__(self, path: Path, feature_names: Sequence[str], nullable_indexes: Set[int]) -> None:
+        self.name, self._nullable_indexes = str(path), nullable_indexes
         with self._open_file() as file:
             self._schema = file.schema_arrow
             self._select_columns(self._schema, file.metadata.num_rows, feature_names)
