@@ -1,23 +1,61 @@
-# Prometheus alerting rules for the scrape job "coded-kmeans".
+# Prometheus alerting rules for the scrape job "coded-kmeans". Every coordinator reports the jobs and the workers, so
+# the rules aggregate over the coordinators.
 groups:
   - name: coded-kmeans
     rules:
       - alert: ProcessUnhealthy
         expr: up{job="coded-kmeans"} == 0 or coded_kmeans_healthy == 0
         for: 5m
+        annotations:
+          summary: "{{ $labels.instance }} is down or unhealthy. Its /health names the cause."
       - alert: NoQuorumMargin
         expr: max by (group) (coded_kmeans_quorum_margin) <= 0
         for: 1m
+        annotations:
+          summary: "Group {{ $labels.group }} has a quorum margin of {{ $value }}. Start or replace its stopped workers."
+      # Ends with a retry, a seal or a deletion, and otherwise after a day.
+      - alert: JobFailed
+        expr: time() - max by (job_id) (coded_kmeans_job_failure_timestamp_seconds) < 24 * 3600
+        annotations:
+          summary: "Job {{ $labels.job_id }} has failed. `job status` names the cause."
+      # Set the lead time to what a holder needs for an upload.
+      - alert: HolderMissingNearCutoff
+        expr: >-
+          max by (job_id, holder) (coded_kmeans_job_missing_holder)
+          and on (job_id) coded_kmeans_job_cutoff_timestamp_seconds - time() < 3600
+        annotations:
+          summary: >-
+            Required holder {{ $labels.holder }} has no upload in job {{ $labels.job_id }}, whose cutoff is in less than
+            an hour. Contact it, or run `job extend` or `job seal --without`.
+      # For a job every 24 hours: fires an hour after the timer should have created one.
+      - alert: NoRecentJob
+        expr: time() - max(coded_kmeans_last_job_creation_timestamp_seconds) > 25 * 3600
+        for: 5m
+        annotations:
+          summary: "No job has been created for 25 hours. Check the timer, and whether the previous job is still open."
       - alert: JobExceedsWindow
         expr: max by (job_id) (coded_kmeans_job_window_end_timestamp_seconds) < time()
+        annotations:
+          summary: "Job {{ $labels.job_id }} is still running after its window_hours."
       - alert: CertificateExpiresSoon
         expr: coded_kmeans_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days. Renew it."
       - alert: WorkerExcluded
         expr: max by (worker) (coded_kmeans_excluded_worker) == 1
+        annotations:
+          summary: "Worker {{ $labels.worker }} is excluded for wrong shares. Replace it, or repair and readmit it."
       - alert: WorkerSuspect
         expr: max by (worker) (coded_kmeans_suspect_worker) == 1
+        annotations:
+          summary: "The shares of worker {{ $labels.worker }} failed the checks. If this recurs, check its hardware."
       - alert: InconsistentAnswers
         expr: increase(coded_kmeans_inconsistent_attempts_total[1h]) > 0
+        annotations:
+          summary: "An attempt of group {{ $labels.group }} failed a check in the last hour, and was abandoned."
+      # The metric exists only for clocks that differ from the cluster's time by more than 10 s.
       - alert: ClockSkew
         expr: max by (clock) (abs(coded_kmeans_clock_skew_seconds)) > 0
         for: 5m
+        annotations:
+          summary: "The clock of {{ $labels.clock }} is wrong by {{ $value }} s. Correct it with NTP."

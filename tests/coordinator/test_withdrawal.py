@@ -118,7 +118,8 @@ def test_required_holders_block_the_seal_and_fail_the_job_at_the_cutoff(cluster)
 
 
 def test_name_means_the_newest_job(cluster):
-    _, newest_job, _ = (cluster.create_job(holders="", name=name) for name in ("nightly", "nightly", "weekly"))
+    cluster.admin.cancel_job(cluster.create_job(holders="", name="nightly"))
+    newest_job, _ = (cluster.create_job(holders="", name=name) for name in ("nightly", "weekly"))
     assert cluster.clients["a"].get_status("nightly").job_id == newest_job
     with pytest.raises(NotFoundError, match="'monthly'"):
         cluster.admin.get_status("monthly")

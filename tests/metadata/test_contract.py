@@ -64,6 +64,23 @@ def test_failed_condition_applies_no_write(run_scenario, key):
     run_scenario(check_store)
 
 
+def test_range_has_a_start_and_a_limit(run_scenario, key):
+    keys = [f"{key}/{index}" for index in range(5)]
+
+    async def check_store(store):
+        await store.transact({}, dict.fromkeys([key, *keys, key + "0"], b""))
+        for start, limit, expected in [
+            ("", 2, keys[:2]),
+            (key, 9, keys),
+            (keys[1], None, keys[1:]),
+            (keys[1] + "0", 2, keys[2:4]),
+            (key + "0", 1, []),
+        ]:
+            assert [entry.key for entry in await store.get_range(key + "/", start, limit)] == expected
+
+    run_scenario(check_store)
+
+
 def test_range_is_ordered_and_treats_prefix_as_text(run_scenario, key):
     suffixes = ["", "/", "/%", "/%a", "/_", "/'; --", "/A", "/a", "/a\0b", "/é", "/\uffff", "/\U0010ffff", "0"]
     keys = [key + suffix for suffix in suffixes]

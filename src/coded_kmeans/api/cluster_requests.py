@@ -58,3 +58,5 @@ class AddRevocations(Message, frozen=True):
     """Answered by Done once the workers have stored the revocations."""
 
     revocation_ids: Annotated[tuple[Token, ...], msgspec.Meta(max_length=1024)]
+    subjects: dict[Token, Annotated[str, msgspec.Meta(max_length=256)]] = msgspec.field(default_factory=dict)
+    """For the audit log, whose key or identity each id denotes. An id is a digest, so this is not verified."""

@@ -62,7 +62,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     sealed_at: float | None = None
     ended_at: float | None = None
     state_version: int = 0
-    """The number of times that the job has failed, been cancelled, been retried, been closed or lost an upload."""
+    """The number of times that the job has failed, been cancelled, retried, extended or closed, or lost an upload."""
     name: str | None = None
     required_holders: tuple[str, ...] = ()
     withdrawals: tuple[Withdrawal, ...] = ()
@@ -74,6 +74,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """E, which fixes the degree and the slot count of all the job's shares."""
     is_closed: bool = False
     """The cutoff or a seal request has come during validations. The job is sealed when they have ended."""
+    excused_holders: tuple[str, ...] = ()
+    """The `required_holders` that a seal request has exempted."""
 
     @property
     def accepts_uploads(self) -> bool:
@@ -165,7 +167,7 @@ def compute_upload_id(holder: str, name: str, version: int) -> str:
 
 
 def list_missing_holders(job: JobRecord, manifests: Iterable[Manifest]) -> tuple[str, ...]:
-    holders = {manifest.holder for manifest in manifests}
+    holders = {manifest.holder for manifest in manifests}.union(job.excused_holders)
     return tuple(holder for holder in job.required_holders if holder not in holders)
 
 

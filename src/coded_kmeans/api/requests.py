@@ -7,6 +7,7 @@ from typing import Annotated, Literal, TypeAlias
 
 import msgspec
 
+from coded_kmeans.api.audit import ListAuditEntries
 from coded_kmeans.api.cluster_requests import AddRevocations, GetClusterStatus, ReadmitWorker, ReplaceWorker
 from coded_kmeans.api.messages import Encoding, Groups, Message
 from coded_kmeans.api.objects import JobId
@@ -65,7 +66,9 @@ class JobStatus(Message, frozen=True, kw_only=True):
     ended_at: float | None
     name: str | None = None
     missing_holders: tuple[str, ...] = ()
-    """The required holders that have no upload."""
+    """The required holders that have no upload and are not excused."""
+    excused_holders: tuple[str, ...] = ()
+    """The required holders that have no upload, and without which an administrator has sealed the job."""
     withdrawal_count: int = 0
     window_seconds: float = DEFAULT_WINDOW_SECONDS
     """The time after the seal by which the job should succeed. It is reported, not enforced."""
@@ -155,6 +158,15 @@ class ChangeJob(Message, frozen=True):
 
     job_id: JobId
     action: Literal["seal", "cancel", "retry", "delete"]
+    excused_holders: HolderNames = ()
+    """For a seal: the required holders that need no upload. They may be why the job has failed at its cutoff."""
+
+
+class ExtendJob(Message, frozen=True):
+    """Answered by Done. Postpones a cutoff that has not passed."""
+
+    job_id: JobId
+    cutoff: float
 
 
 class ListTasks(Message, frozen=True):
@@ -179,5 +191,14 @@ class TaskList(Message, frozen=True):
 
 JobQuery: TypeAlias = GetJobStatus | FindJob | ListJobs | LocateResult | ListTasks
 CoordinatorRequest: TypeAlias = (
-    JobQuery | UploadRequest | CreateJob | ChangeJob | GetClusterStatus | ReplaceWorker | ReadmitWorker | AddRevocations
+    JobQuery
+    | UploadRequest
+    | CreateJob
+    | ChangeJob
+    | ExtendJob
+    | ListAuditEntries
+    | GetClusterStatus
+    | ReplaceWorker
+    | ReadmitWorker
+    | AddRevocations
 )

@@ -11,7 +11,18 @@ from typing import Annotated, NoReturn
 
 import typer
 
-from coded_kmeans.cli.commands import certificates, cluster, holder, job, local, metadata, network, plan, synthetic
+from coded_kmeans.cli.commands import (
+    audit,
+    certificates,
+    cluster,
+    holder,
+    job,
+    local,
+    metadata,
+    network,
+    plan,
+    synthetic,
+)
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 
 PROGRAM_NAME = "coded-kmeans"
@@ -28,6 +39,7 @@ app = typer.Typer(
 app.add_typer(local.app)
 app.add_typer(plan.app)
 app.add_typer(holder.app)
+app.add_typer(audit.app)
 app.add_typer(cluster.process_app)
 cluster.app.add_typer(network.app)
 app.add_typer(cluster.app, name="cluster")

@@ -5,7 +5,8 @@ import contextlib
 import functools
 import os
 import resource
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from datetime import datetime
 from pathlib import Path
 from typing import Any, Literal, Self, TypeAlias
 
@@ -13,6 +14,7 @@ import msgspec
 import numpy as np
 
 from coded_kmeans.api import requests
+from coded_kmeans.api.audit import AuditEntry, AuditPage, ListAuditEntries
 from coded_kmeans.api.cluster_requests import AddRevocations, ClusterStatus, ReadmitWorker, ReplaceWorker
 from coded_kmeans.api.config import ClusterConfig, Profile, load_config
 from coded_kmeans.api.messages import Done
@@ -215,9 +217,38 @@ class AsyncClient:
             pages.append(await self._coordinators.call(requests.ListJobs(cursor), requests.JobList, fail_fast=False))
         return [job for page in pages for job in page.jobs]
 
-    async def seal_job(self, job_id: str) -> None:
-        """Close the job to uploads and start it. For administrators."""
-        await self._change_job(job_id, "seal")
+    async def list_audit_entries(
+        self, *, job_id: str | None = None, since: datetime | None = None, until: datetime | None = None
+    ) -> list[AuditEntry]:
+        """Return the audit log from `since` to before `until`, oldest first. A deleted job is selected by its id.
+
+        A holder receives its own actions and the state changes of jobs, and an administrator every entry.
+        """
+        start_time = 0.0 if since is None else max(_convert_time("since", since), 0.0)
+        end_time = None if until is None else max(_convert_time("until", until), 0.0)
+        job_id = None if job_id is None else await self._resolve_job(job_id)
+        entries: list[AuditEntry] = []
+        cursor: str | None = ""
+        while cursor is not None:
+            request = ListAuditEntries(job_id, start_time, end_time, cursor)
+            page = await self._coordinators.call(request, AuditPage, fail_fast=not cursor)
+            entries += page.entries
+            cursor = page.next_cursor
+        return entries
+
+    async def extend_job(self, job_id: str, cutoff: datetime) -> None:
+        """Postpone a cutoff that has not passed. For administrators."""
+        timestamp = _convert_time("cutoff", cutoff)
+        await self._coordinators.call(requests.ExtendJob(await self._resolve_job(job_id), timestamp), Done)
+
+    async def seal_job(self, job_id: str, *, without: Sequence[str] = ()) -> None:
+        """Close the job to uploads and start it. For administrators.
+
+        `without` names required holders that need no upload, even if the job has failed at its cutoff for their lack.
+        """
+        if not _has_type(without, requests.HolderNames):
+            raise InvalidInputError(f"without must be a list of holder names of {requests.IDENTIFIER_RULE}")
+        await self._change_job(job_id, "seal", tuple(without))
 
     async def cancel_job(self, job_id: str) -> None:
         """Stop the job. For administrators."""
@@ -279,9 +310,14 @@ class AsyncClient:
         request = ReadmitWorker(_convert_index("worker_index", worker_index))
         return await self._coordinators.call(request, ClusterStatus)
 
-    async def add_revocations(self, revocation_ids: Sequence[str]) -> None:
-        """Permanently revoke keys or identities, by the ids of `net.peer_certificates`. For administrators."""
-        await self._coordinators.call(AddRevocations(tuple(revocation_ids)), Done)
+    async def add_revocations(
+        self, revocation_ids: Sequence[str], *, subjects: Mapping[str, str] | None = None
+    ) -> None:
+        """Permanently revoke keys or identities, by the ids of `net.peer_certificates`. For administrators.
+
+        `subjects` describes ids for the audit log.
+        """
+        await self._coordinators.call(AddRevocations(tuple(revocation_ids), dict(subjects or {})), Done)
 
     async def get_worker_metrics(self) -> dict[int, WorkerMetrics]:
         """Return the metrics of the responsive workers by worker index. For administrators."""
@@ -309,10 +345,14 @@ class AsyncClient:
             )
         return (await self._coordinators.call(requests.FindJob(id_or_name), requests.FoundJob)).job_id
 
-    async def _change_job(self, job_id: str, action: Literal["seal", "cancel", "retry", "delete"]) -> None:
+    async def _change_job(
+        self, job_id: str, action: Literal["seal", "cancel", "retry", "delete"], excused_holders: tuple[str, ...] = ()
+    ) -> None:
         job_id = await self._resolve_job(job_id)
         response_type: Any = Done | ValidationPending
-        while await self._coordinators.call(requests.ChangeJob(job_id, action), response_type) != Done():
+        while (
+            await self._coordinators.call(requests.ChangeJob(job_id, action, excused_holders), response_type) != Done()
+        ):
             pass  # The seal depends on a validation. The coordinator delays each such response.
 
     async def _poll_status(self, job_id: str) -> JobStatus | None:
@@ -337,6 +377,14 @@ def _convert_index(name: str, value: object) -> int:
     if isinstance(value, bool) or not isinstance(value, int | np.integer) or not 0 <= value < 2**31:
         raise InvalidInputError(f"{name} must be an integer between 0 and {2**31 - 1}, got {value!r}")
     return int(value)
+
+
+def _convert_time(name: str, value: object) -> float:
+    if not isinstance(value, datetime) or value.utcoffset() is None:
+        raise InvalidInputError(
+            f"{name} must be a date and time with a UTC offset, such as 2027-03-01T01:00:00Z, got {value}"
+        )
+    return value.timestamp()
 
 
 def _describe_state(status: JobStatus) -> str:

@@ -79,6 +79,8 @@ class Client:
     wait_for_job = _create_blocking_method(AsyncClient.wait_for_job)
     get_status = _create_blocking_method(AsyncClient.get_status)
     list_jobs = _create_blocking_method(AsyncClient.list_jobs)
+    list_audit_entries = _create_blocking_method(AsyncClient.list_audit_entries)
+    extend_job = _create_blocking_method(AsyncClient.extend_job)
     seal_job = _create_blocking_method(AsyncClient.seal_job)
     cancel_job = _create_blocking_method(AsyncClient.cancel_job)
     retry_job = _create_blocking_method(AsyncClient.retry_job)

@@ -3,11 +3,14 @@
 from collections import Counter
 from collections.abc import Iterator
 
+from coded_kmeans.api.records import list_missing_holders
 from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.service.monitoring import Sample
 
 
-def collect_samples(context: Context) -> Iterator[Sample]:
+def collect_samples(context: Context, last_creation_time: float) -> Iterator[Sample]:
+    """`last_creation_time` covers deleted jobs, but not those of release 0.1.0 or of a recovery from the workers."""
     for group_index in range(context.cluster.group_count):
         yield Sample("quorum_margin", context.get_quorum_margin(group_index), {"group": str(group_index)})
         inconsistency_count = context.suspects.inconsistency_counts[group_index]
@@ -23,8 +26,22 @@ def collect_samples(context: Context) -> Iterator[Sample]:
     job_counts = Counter(progress.job.state for progress in context.view.jobs.values())
     for state in ("open", "running", "succeeded", "failed", "cancelled"):
         yield Sample("jobs", job_counts[state], {"state": state})
-    for job_id, progress in context.view.jobs.items():
-        if (job := progress.job).state == "running" and job.sealed_at is not None:
-            labels, row_pass_count = {"job_id": job_id}, job.row_count * (job.parameters.iteration_count + 1)
-            yield Sample("job_progress_ratio", progress.completed_row_passes / row_pass_count, labels)
-            yield Sample("job_window_end_timestamp_seconds", job.sealed_at + job.window_seconds, labels)
+    if context.view.is_reconciled:
+        creation_times = [progress.job.created_at for progress in context.view.jobs.values()]
+        yield Sample("last_job_creation_timestamp_seconds", max([last_creation_time, *creation_times]))
+    for progress in context.view.jobs.values():
+        yield from _collect_job_samples(progress)
+
+
+def _collect_job_samples(progress: JobProgress) -> Iterator[Sample]:
+    job, labels = progress.job, {"job_id": progress.job.job_id}
+    if job.accepts_uploads and job.cutoff is not None:
+        yield Sample("job_cutoff_timestamp_seconds", job.cutoff, labels)
+        for holder in list_missing_holders(job, progress.manifests):
+            yield Sample("job_missing_holder", 1, {**labels, "holder": holder})
+    elif job.state == "running" and job.sealed_at is not None:
+        row_pass_count = job.row_count * (job.parameters.iteration_count + 1)
+        yield Sample("job_progress_ratio", progress.completed_row_passes / row_pass_count, labels)
+        yield Sample("job_window_end_timestamp_seconds", job.sealed_at + job.window_seconds, labels)
+    elif job.state == "failed" and job.ended_at is not None:
+        yield Sample("job_failure_timestamp_seconds", job.ended_at, labels)

@@ -17,8 +17,8 @@ from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
 from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
 from coded_kmeans.coordinator.scheduling.mover import BatchMover
 from coded_kmeans.coordinator.scheduling.worker_synchronizer import PERIOD_SECONDS, WorkerSynchronizer
-from coded_kmeans.coordinator.state import lifecycle
-from coded_kmeans.coordinator.state.catalog import Catalog
+from coded_kmeans.coordinator.state import audit, lifecycle
+from coded_kmeans.coordinator.state.catalog import CREATION_KEY, Catalog
 from coded_kmeans.coordinator.state.cluster.clock import ClusterClock
 from coded_kmeans.coordinator.state.cluster.leases import RENEWAL_SECONDS, LeaseKeeper
 from coded_kmeans.coordinator.state.cluster.registry import WorkerRegistry
@@ -33,6 +33,7 @@ from coded_kmeans.service.monitoring import Sample
 
 SHUTDOWN_SECONDS = 1.0
 HEALTH_TIMEOUT_SECONDS = 3.0
+AUDIT_EXPIRY_SECONDS = 10.0
 
 
 class Coordinator:
@@ -53,6 +54,7 @@ class Coordinator:
         self._recovery, self._publisher = Recovery(self._context), RecordPublisher(self._context)
         self._handler = RequestHandler(self._context, self._recovery, self._publisher)
         self._deleted_jobs: set[str] = set()
+        self._last_creation_time = 0.0
 
     async def serve(self, listen_address: str) -> None:
         """Run until cancelled."""
@@ -71,7 +73,9 @@ class Coordinator:
                 tasks.create_task(repeat_forever(JobMaintenance(context).maintain_jobs, view.changed, PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(self._apply_deadlines, view.changed, PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(self._finish_deletions, ChangeSignal(), RENEWAL_SECONDS))
-                tasks.create_task(repeat_forever(self._monitor_workers, ChangeSignal(), RENEWAL_SECONDS))
+                tasks.create_task(repeat_forever(self._update_metrics, ChangeSignal(), RENEWAL_SECONDS))
+                expire_entries = functools.partial(audit.delete_expired_entries, context)
+                tasks.create_task(repeat_forever(expire_entries, ChangeSignal(), AUDIT_EXPIRY_SECONDS))
         finally:
             listener.close()
             context.registry.close()
@@ -88,7 +92,7 @@ class Coordinator:
             raise UnavailableError(f"groups {groups} have fewer than {context.cluster.group.quorum} responsive workers")
 
     def collect_samples(self) -> Iterator[Sample]:
-        return samples.collect_samples(self._context)
+        return samples.collect_samples(self._context, self._last_creation_time)
 
     def _accept_connection(self, connection: Connection) -> None:
         if connection.peer.role == "worker":
@@ -112,9 +116,10 @@ class Coordinator:
         else:
             await repeat_forever(commit_iteration, context.view.changed, PERIOD_SECONDS)
 
-    async def _monitor_workers(self) -> None:
+    async def _update_metrics(self) -> None:
         self._context.clock.log_skews()
         await self._context.suspects.refresh()
+        self._last_creation_time = (await self._context.catalog.read(CREATION_KEY, float))[0] or 0.0
 
     async def _finish_deletions(self) -> None:
         """The coordinator that wrote a tombstone may have failed before it deleted the job's records."""

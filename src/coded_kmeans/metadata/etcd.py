@@ -55,8 +55,8 @@ class EtcdStore:
         entries = await self._read_range(key.encode() or _RESERVED_KEY, key.encode() + b"\0")
         return entries[0] if entries else None
 
-    async def get_range(self, prefix: str) -> list[Entry]:
-        return await self._read_range(*get_key_range(prefix))
+    async def get_range(self, prefix: str, start: str = "", limit: int | None = None) -> list[Entry]:
+        return await self._read_range(*get_key_range(prefix, start), limit)
 
     async def transact(
         self, conditions: Mapping[str, int], writes: Mapping[str, bytes | None], lease: int | None = None
@@ -118,10 +118,11 @@ class EtcdStore:
         endpoint, response = await self._post_hedged("kv/range", {"key": _encode_bytes(_RESERVED_KEY)})
         return endpoint, int(response["header"]["raft_term"])
 
-    async def _read_range(self, start: bytes, end: bytes) -> list[Entry]:
+    async def _read_range(self, start: bytes, end: bytes, limit: int | None = None) -> list[Entry]:
         """Read in pages, all at the first page's revision."""
         entries: list[Entry] = []
-        request: _Message = {"key": _encode_bytes(start), "range_end": _encode_bytes(end), "limit": _PAGE_ENTRY_COUNT}
+        page_size = min(limit or _PAGE_ENTRY_COUNT, _PAGE_ENTRY_COUNT)
+        request: _Message = {"key": _encode_bytes(start), "range_end": _encode_bytes(end), "limit": page_size}
         while True:
             try:
                 _, response = await self._post_hedged("kv/range", request)
@@ -132,8 +133,8 @@ class EtcdStore:
                 Entry(b64decode(item["key"]).decode(), b64decode(item.get("value", "")), int(item["mod_revision"]))
                 for item in response.get("kvs", ())
             )
-            if not response.get("more"):
-                return entries
+            if not response.get("more") or (limit and len(entries) >= limit):
+                return entries[:limit]
             request["key"] = _encode_bytes(entries[-1].key.encode() + b"\0")
             request.setdefault("revision", response["header"]["revision"])
 

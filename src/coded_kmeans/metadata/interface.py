@@ -19,8 +19,11 @@ class MetadataStore(Protocol):
 
     async def get(self, key: str) -> Entry | None: ...
 
-    async def get_range(self, prefix: str) -> list[Entry]:
-        """Return the entries whose key starts with `prefix`, from one snapshot, ordered by key."""
+    async def get_range(self, prefix: str, start: str = "", limit: int | None = None) -> list[Entry]:
+        """Return the entries whose key starts with `prefix`, from one snapshot, ordered by key.
+
+        Keys below `start` are skipped. A `limit`, which must be positive, is the maximum number of entries.
+        """
 
     async def transact(
         self, conditions: Mapping[str, int], writes: Mapping[str, bytes | None], lease: int | None = None

@@ -51,8 +51,8 @@ class SqliteStore:
         entries = await self._read_range(key.encode(), key.encode() + b"\0")
         return entries[0] if entries else None
 
-    async def get_range(self, prefix: str) -> list[Entry]:
-        return await self._read_range(*get_key_range(prefix))
+    async def get_range(self, prefix: str, start: str = "", limit: int | None = None) -> list[Entry]:
+        return await self._read_range(*get_key_range(prefix, start), limit)
 
     async def transact(
         self, conditions: Mapping[str, int], writes: Mapping[str, bytes | None], lease: int | None = None
@@ -105,13 +105,13 @@ class SqliteStore:
             self._executor.shutdown(wait=False)
             await asyncio.wrap_future(closed)
 
-    async def _read_range(self, start: bytes, end: bytes) -> list[Entry]:
+    async def _read_range(self, start: bytes, end: bytes, limit: int | None = None) -> list[Entry]:
         def select_entries() -> list[Entry]:
             # Expiry is committed before it is observed, so a concurrent renewal cannot undo it.
             if self._connection.execute("SELECT 1 FROM leases WHERE expires_at <= ?", (time.time(),)).fetchall():
                 self._delete_expired_leases()
-            statement = "SELECT key, value, revision FROM entries WHERE key >= ? AND key < ? ORDER BY key"
-            rows = self._connection.execute(statement, (start, end))
+            statement = "SELECT key, value, revision FROM entries WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
+            rows = self._connection.execute(statement, (start, end, limit or -1))
             return [Entry(key.decode(), value, revision) for key, value, revision in rows]
 
         return await self._run_in_thread(select_entries)

@@ -1,6 +1,8 @@
 """A worker's answers to clients. Only a job's holders read its committed centers, and each only its own labels."""
 
 import asyncio
+import functools
+import logging
 import resource
 import time
 from collections.abc import Callable
@@ -36,7 +38,15 @@ from coded_kmeans.worker.shares import ShareStore
 
 MAXIMUM_STAGED_COUNT = 2**14
 """Objects per holder. The largest upload has 4,096."""
+LOGGED_READ_CACHE_SIZE = 4096
 _STARTED_AT = time.time()
+
+logger = logging.getLogger(__name__)
+
+
+def _log_read(holder: str, kind: ObjectKind, job_id: str, iteration: int) -> None:
+    """The audit log has only the requests to coordinators, which a modified client can omit."""
+    logger.info("job %s: holder %s read a share of the %s of iteration %d", job_id, holder, kind, iteration)
 
 
 class RequestHandler:
@@ -48,6 +58,7 @@ class RequestHandler:
         get_sent_bytes: Callable[[], int],
     ) -> None:
         self._cluster, self._store, self._stages, self._get_sent_bytes = cluster, store, stages, get_sent_bytes
+        self._log_first_read = functools.lru_cache(LOGGED_READ_CACHE_SIZE)(_log_read)
 
     async def handle_request(self, peer: Identity, request: WorkerRequest, payload: Buffer) -> tuple[Message, Buffer]:
         match peer.role, request:
@@ -55,9 +66,13 @@ class RequestHandler:
                 await self._store_share(peer, share, payload)
                 return Done(), b""
             case "holder", ReadCenters(job_id, iteration):
-                return Done(), await self._read_centers(peer.name, job_id, iteration)
+                payload = await self._read_centers(peer.name, job_id, iteration)
+                self._log_first_read(peer.name, "centers", job_id, iteration)
+                return Done(), payload
             case "holder", ReadLabels(job_id, iteration, segment_names):
-                return Done(), await self._read_labels(peer.name, job_id, iteration, segment_names)
+                payload = await self._read_labels(peer.name, job_id, iteration, segment_names)
+                self._log_first_read(peer.name, "labels", job_id, iteration)
+                return Done(), payload
             case "admin", GetMetrics():
                 return await asyncio.to_thread(self._measure_process), b""
             case "holder", StoreShare(kind="centers"):

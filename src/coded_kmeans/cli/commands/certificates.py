@@ -82,8 +82,11 @@ def revoke_certificates(certificate_file: CertificateFile, profile: options.Prof
         raise InvalidInputError(f"{certificate_file} has no certificate that this cluster's CA issued to an identity")
     if any(each.public_key() == own_certificate.public_key() for each in revocable):
         raise InvalidInputError(f"{profile} uses a key of {certificate_file}; install a new key before revoking it")
+    subjects = {
+        compute_key_revocation_id(each.serial_number): f"a key of {each.subject.rfc4514_string()}" for each in revocable
+    }
     with options.open_client(profile) as client:
-        client.add_revocations([compute_key_revocation_id(each.serial_number) for each in revocable])
+        client.add_revocations(list(subjects), subjects=subjects)
     print_table(
         ("Revoked" if each in revocable else "Not revoked (another CA)", each.subject.rfc4514_string())
         for each in certificates
@@ -108,5 +111,6 @@ def remove_holder(directory: options.ClusterDirectory, name: HolderName) -> None
     if identity.role != "holder" or name not in {path.stem for path in directory.glob("profiles/*.toml")}:
         raise NotFoundError(f"{directory / 'profiles'} has no holder named {name!r}")
     with options.open_client(directory / "profiles" / "admin.toml") as client:
-        client.add_revocations([compute_identity_revocation_id(identity)])
+        revocation_id = compute_identity_revocation_id(identity)
+        client.add_revocations([revocation_id], subjects={revocation_id: f"holder {name}"})
     print(f"Removed holder {name}")

@@ -9,6 +9,7 @@ import typer
 
 from coded_kmeans.cli.options import AsJson, JobFile, JobId, MetricsTimeout, Profile, open_client
 from coded_kmeans.cli.output.formatting import format_time, print_json, print_table, read_json
+from coded_kmeans.cli.time_option import create_time_option
 from coded_kmeans.errors import InvalidInputError
 
 MAXIMUM_CUTOFF_HOURS = 365 * 24
@@ -41,11 +42,29 @@ def create_job(
     print(job_id)
 
 
+@app.command("extend")
+def extend_job(
+    job_id: JobId, profile: Profile, cutoff: Annotated[datetime, create_time_option("--cutoff", "The later cutoff.")]
+) -> None:
+    """Postpone a cutoff that has not passed."""
+    with open_client(profile) as client:
+        client.extend_job(job_id, cutoff)
+
+
 @app.command("seal")
-def seal_job(job_id: JobId, profile: Profile) -> None:
+def seal_job(
+    job_id: JobId,
+    profile: Profile,
+    excused_holders: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--without", metavar="HOLDER", help="A required holder to start without, even after the cutoff. Repeatable."
+        ),
+    ] = None,
+) -> None:
     """Close a job to uploads and start its iterations."""
     with open_client(profile) as client:
-        client.seal_job(job_id)
+        client.seal_job(job_id, without=excused_holders or ())
 
 
 @app.command("status")

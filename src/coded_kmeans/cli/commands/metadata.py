@@ -1,5 +1,6 @@
 """`coded-kmeans metadata ...`."""
 
+import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, TypeVar
@@ -27,7 +28,7 @@ def back_up_metadata(snapshot_file: SnapshotFile, config_file: CoordinatorConfig
 
     if snapshot_file.is_dir() or not snapshot_file.parent.is_dir():
         raise InvalidInputError(f"{snapshot_file} must be a file in an existing directory")
-    snapshot = _run_with_store(config_file, lambda store, cluster: create_snapshot(store, cluster.cluster_id))
+    snapshot = _run_with_store(config_file, lambda store, cluster, _: create_snapshot(store, cluster.cluster_id))
     write_snapshot(snapshot_file, snapshot)
     print(f"Wrote {format_value(snapshot_file)}; jobs: {snapshot.job_count}")
 
@@ -37,21 +38,24 @@ def restore_metadata(snapshot_file: SnapshotFile, config_file: CoordinatorConfig
     """Replace the metadata by a snapshot. Every coordinator must be stopped."""
     from coded_kmeans.cluster.addresses import is_listening
     from coded_kmeans.coordinator.recovery.snapshot import read_snapshot, restore_snapshot
+    from coded_kmeans.coordinator.state.audit import create_entry_at
+    from coded_kmeans.net.interface import Identity
 
     snapshot = read_snapshot(snapshot_file)
 
-    async def restore(store: "MetadataStore", cluster: "ClusterConfig") -> str:
+    async def restore(store: "MetadataStore", cluster: "ClusterConfig", coordinator_index: int) -> str:
         # A paused coordinator, or one whose SQLite file was deleted, has no lease in the store.
         if indexes := [index for index, address in enumerate(cluster.coordinator_addresses) if is_listening(address)]:
             raise RefusedError(f"coordinators {indexes} are running; stop every coordinator before a restore")
-        return await restore_snapshot(store, cluster.cluster_id, snapshot)
+        entry = create_entry_at(time.time(), Identity("coordinator", str(coordinator_index)), "restore")
+        return await restore_snapshot(store, cluster.cluster_id, snapshot, entry)
 
     generation_id = _run_with_store(config_file, restore)
     print(f"Restored as generation {generation_id}; jobs: {snapshot.job_count}. Start the coordinators to reconcile.")
 
 
 def _run_with_store(
-    config_file: Path, operation: Callable[["MetadataStore", "ClusterConfig"], Awaitable[Result]]
+    config_file: Path, operation: Callable[["MetadataStore", "ClusterConfig", int], Awaitable[Result]]
 ) -> Result:
     import asyncio
 
@@ -63,6 +67,6 @@ def _run_with_store(
 
     async def run_operation() -> Result:
         async with open_configured_store(config) as store:
-            return await operation(store, cluster)
+            return await operation(store, cluster, config.index)
 
     return asyncio.run(run_operation())

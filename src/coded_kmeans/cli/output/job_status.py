@@ -62,6 +62,7 @@ def _list_rows(client: Client, status: JobStatus) -> list[tuple[str, object]]:
         ("committed iteration", format_iteration(status)),
         ("rows", status.row_count),
         ("missing holders", list(status.missing_holders) or None),
+        ("sealed without", list(status.excused_holders) or None),
         ("mask coverage", status.masks and _format_masks(status.masks)),
         ("created", format_time(status.created_at)),
         ("cutoff", format_time(status.cutoff)),

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from typing import Generic, TypeVar
 
 from coded_kmeans.api.cluster_requests import AddRevocations, ReadmitWorker, ReplaceWorker
-from coded_kmeans.api.requests import ChangeJob, CoordinatorRequest, CreateJob
+from coded_kmeans.api.requests import ChangeJob, CoordinatorRequest, CreateJob, ExtendJob
 from coded_kmeans.api.upload_requests import CommitUpload, WithdrawUpload
 from coded_kmeans.client.connections.peers import Peer, generate_backoff_delays
 from coded_kmeans.client.connections.task_scope import TaskScope
@@ -82,7 +82,14 @@ class _CoordinatorCall(Generic[R]):
         summary = f"{type(self._request).__name__} did not complete within {timeout_seconds:g} seconds"
         if self._sent_count and isinstance(
             self._request,
-            CommitUpload | CreateJob | ChangeJob | ReplaceWorker | ReadmitWorker | WithdrawUpload | AddRevocations,
+            CommitUpload
+            | CreateJob
+            | ChangeJob
+            | ExtendJob
+            | ReplaceWorker
+            | ReadmitWorker
+            | WithdrawUpload
+            | AddRevocations,
         ):
             summary += ", and its outcome is unknown"
         return UnavailableError(f"{summary}: {causes}")

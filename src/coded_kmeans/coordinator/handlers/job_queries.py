@@ -24,7 +24,7 @@ from coded_kmeans.api.upload_requests import UploadReceipt
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.handlers.upload_status import describe_job_condition, list_unfinished_uploads
 from coded_kmeans.coordinator.masks.inventory import describe_masks
-from coded_kmeans.coordinator.state import lifecycle
+from coded_kmeans.coordinator.state import audit, lifecycle
 from coded_kmeans.coordinator.state.catalog import TaskResult, format_data_prefix
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.errors import NotFoundError, PermissionDeniedError, RefusedError
@@ -51,7 +51,9 @@ class JobQueries:
             case "holder" | "admin", ListJobs(after):
                 return self._list_jobs(peer, after)
             case "holder", LocateResult(job_id, iteration):
-                return self._locate_result(peer.name, await self.get_progress(job_id), iteration)
+                location = self._locate_result(peer.name, await self.get_progress(job_id), iteration)
+                await audit.record_download_request(self._context, peer.name, job_id, location.iteration)
+                return location
             case "admin", ListTasks(job_id):
                 return await self._list_tasks(job_id)
         return None
@@ -115,6 +117,7 @@ class JobQueries:
             ended_at=job.ended_at,
             name=job.name,
             missing_holders=list_missing_holders(job, progress.manifests),
+            excused_holders=tuple(sorted(set(job.excused_holders) - {each.holder for each in progress.manifests})),
             withdrawal_count=len(job.withdrawals),
             window_seconds=job.window_seconds,
             column_digest=find_column_digest(progress.manifests),

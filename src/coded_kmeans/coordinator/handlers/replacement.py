@@ -5,9 +5,11 @@ from collections.abc import Sequence
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.state.audit import create_entry
 from coded_kmeans.coordinator.state.catalog import PLACEMENT_KEY, Placement
 from coded_kmeans.coordinator.state.cluster.suspects import format_suspect_key
 from coded_kmeans.errors import InvalidInputError, RefusedError
+from coded_kmeans.net.interface import Identity
 
 
 def assign_spare(
@@ -49,13 +51,17 @@ def _check_worker_index(context: Context, worker_index: int) -> None:
         raise InvalidInputError(f"workers are 0 to {len(context.cluster.worker_addresses) - 1}, not {worker_index}")
 
 
-async def readmit_worker(context: Context, worker_index: int) -> None:
+async def readmit_worker(context: Context, actor: Identity, worker_index: int) -> None:
     """Repair restores what the worker has missed. If it is still faulty, it is excluded again."""
     _check_worker_index(context, worker_index)
-    await context.catalog.write({}, {format_suspect_key(worker_index): None})
+    key = format_suspect_key(worker_index)
+    while stored := await context.catalog.store.get(key):
+        entry = create_entry(context, actor, "readmit_worker", worker_index=worker_index)
+        if await context.catalog.write({key: stored.revision}, {key: None, **entry}):
+            return
 
 
-async def replace_worker(context: Context, worker_index: int) -> None:
+async def replace_worker(context: Context, actor: Identity, worker_index: int) -> None:
     """A replaced worker never becomes a spare: it may still hold the shares of its position."""
     _check_worker_index(context, worker_index)
     while True:
@@ -67,6 +73,8 @@ async def replace_worker(context: Context, worker_index: int) -> None:
         if not (spares := _list_usable_spares(context, placement)):
             raise RefusedError("no spare worker is responsive and free of the shares of current jobs")
         changed = assign_spare(placement, context.cluster, worker_index, spares)
-        records = {PLACEMENT_KEY: changed, format_suspect_key(worker_index): None}
+        [spare_index] = set(placement.spare_workers) - set(changed.spare_workers)
+        entry = create_entry(context, actor, "replace_worker", worker_index=worker_index, spare_index=spare_index)
+        records = {PLACEMENT_KEY: changed, format_suspect_key(worker_index): None, **entry}
         if await context.catalog.write({PLACEMENT_KEY: revision}, records):
             return

@@ -1,11 +1,13 @@
 """A coordinator's answers to clients. Every read reflects all transactions that completed before it."""
 
+from coded_kmeans.api.audit import ListAuditEntries
 from coded_kmeans.api.cluster_requests import AddRevocations, GetClusterStatus, ReadmitWorker, ReplaceWorker
 from coded_kmeans.api.messages import Done, Message
 from coded_kmeans.api.requests import (
     ChangeJob,
     CoordinatorRequest,
     CreateJob,
+    ExtendJob,
     GetJobStatus,
     LocateResult,
 )
@@ -26,16 +28,13 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.handlers.cluster_status import get_cluster_status
 from coded_kmeans.coordinator.handlers.job_queries import JobQueries
 from coded_kmeans.coordinator.handlers.replacement import readmit_worker, replace_worker
+from coded_kmeans.coordinator.handlers.revocations import add_revocations
 from coded_kmeans.coordinator.handlers.upload_status import list_unfinished_uploads
 from coded_kmeans.coordinator.handlers.uploads import UploadService
 from coded_kmeans.coordinator.handlers.withdrawals import withdraw_upload
 from coded_kmeans.coordinator.recovery.reconciliation import Recovery
 from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
-from coded_kmeans.coordinator.state import lifecycle
-from coded_kmeans.coordinator.state.catalog import (
-    REVOCATION_PREFIX,
-    encode_records,
-)
+from coded_kmeans.coordinator.state import audit, lifecycle
 from coded_kmeans.errors import PermissionDeniedError, UnavailableError
 from coded_kmeans.net.interface import Buffer, Connection, Identity
 
@@ -70,10 +69,8 @@ class RequestHandler:
                     raise UnavailableError(f"too few workers have stored the withdrawals of job {job_id}")
             case GetUploadSettings(job_id), _:
                 await self._publisher.wait_for_copies(job_id, selection=())
-            case GetJobStatus(job_id) | ListUploads(job_id) | LocateResult(job_id) | CreateJob(job_id) | ChangeJob(
-                job_id
-            ), _:
-                await self._publisher.wait_for_copies(job_id)
+            case (GetJobStatus() | ListUploads() | LocateResult() | CreateJob() | ChangeJob() | ExtendJob()) as each, _:
+                await self._publisher.wait_for_copies(each.job_id)
             case AddRevocations(), _:
                 if not await self._publisher.wait_for_copies(job_id=""):
                     raise UnavailableError("too few workers have stored the revocations")
@@ -87,6 +84,8 @@ class RequestHandler:
         match peer.role, request:
             case "holder" | "admin", GetClusterStatus():
                 return await get_cluster_status(context, peer, self._recovery)
+            case "holder" | "admin", ListAuditEntries() as query:
+                return await audit.read_page(context, peer, query)
             case "holder" | "admin", GetUploadSettings(job_id):
                 job, _ = await lifecycle.read_current_job(context, job_id)
                 return UploadSettings(job.parameters, job.surplus_count, len(job.withdrawals))
@@ -108,22 +107,24 @@ class RequestHandler:
                 await lifecycle.create_job(context, peer, creation)
                 return self._jobs.describe_job(peer, await self._jobs.get_progress(job_id))
             case "admin", ChangeJob(job_id, "delete"):
-                await lifecycle.delete_job(context, job_id)
+                await lifecycle.delete_job(context, job_id, actor=peer)
                 return Done()
-            case "admin", ChangeJob(job_id, action):
-                if action == "seal" and await self._uploads.is_seal_pending(job_id):
+            case "admin", ChangeJob(job_id, "seal" | "cancel" | "retry" as action, excused_holders):
+                if action == "seal" and await self._uploads.is_seal_pending(job_id, excused_holders):
                     return ValidationPending(())
-                await lifecycle.change_job(context, job_id, action)
+                await lifecycle.change_job(context, peer, job_id, action, excused_holders)
+                return Done()
+            case "admin", ExtendJob(job_id, cutoff):
+                await lifecycle.extend_job(context, peer, job_id, cutoff)
                 return Done()
             case "admin", ReplaceWorker(worker_index):
-                await replace_worker(context, worker_index)
+                await replace_worker(context, peer, worker_index)
                 return await get_cluster_status(context, peer, self._recovery)
             case "admin", ReadmitWorker(worker_index):
-                await readmit_worker(context, worker_index)
+                await readmit_worker(context, peer, worker_index)
                 return await get_cluster_status(context, peer, self._recovery)
-            case "admin", AddRevocations(revocation_ids):
-                records = {REVOCATION_PREFIX + revocation_id: True for revocation_id in revocation_ids}
-                await context.catalog.write_in_chunks({}, encode_records(records))
+            case "admin", AddRevocations() as revocations:
+                await add_revocations(context, peer, revocations)
                 return Done()
         raise PermissionDeniedError(
             f"{peer.role} {peer.name!r} may not send {type(request).__name__} requests; "

@@ -182,14 +182,16 @@ class UploadService:
             )
             await context.catalog.write_job(progress.job, progress.revision, {staging.format_key(): staging})
 
-    async def is_seal_pending(self, job_id: str) -> bool:
+    async def is_seal_pending(self, job_id: str, excused_holders: Sequence[str]) -> bool:
         """Return whether, after a short wait, only the verdicts on complete uploads keep the job from being sealed.
 
         The job stays open meanwhile, so that an invalid upload refuses the seal and does not fail the job.
         """
         context, loop = self._context, asyncio.get_running_loop()
         deadline = loop.time() + VERDICT_WAIT_SECONDS
-        while stagings := _list_stagings_required_for_seal(progress := await read_progress(context, job_id)):
+        while stagings := _list_stagings_required_for_seal(
+            progress := await read_progress(context, job_id), excused_holders
+        ):
             if loop.time() >= deadline:
                 for staging in stagings:
                     if self._describe_validation(progress, staging).blocked_indexes:
@@ -212,10 +214,10 @@ class UploadService:
         return ValidationPending(tuple(index for each in blocked for index in each.segment_indexes))
 
 
-def _list_stagings_required_for_seal(progress: JobProgress) -> list[Staging]:
+def _list_stagings_required_for_seal(progress: JobProgress, excused_holders: Sequence[str]) -> list[Staging]:
     """Return the validating uploads that would allow a seal which is not allowed yet."""
     job, stagings = progress.job, progress.validating_stagings
-    missing_holders = set(list_missing_holders(job, progress.manifests))
+    missing_holders = set(list_missing_holders(job, progress.manifests)).difference(excused_holders)
     if not job.accepts_uploads or missing_holders - {each.holder for each in stagings}:
         return []
     return [each for each in stagings if each.holder in missing_holders or not job.row_count]

@@ -9,11 +9,13 @@ from msgspec.structs import replace
 from coded_kmeans.api.records import Withdrawal
 from coded_kmeans.api.upload_requests import WithdrawUpload
 from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.state.audit import create_entry
 from coded_kmeans.coordinator.state.catalog import format_manifest_key
 from coded_kmeans.coordinator.state.lifecycle import check_before_cutoff, end_stagings, read_progress
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.uploads.staging import discard_staging
 from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError
+from coded_kmeans.net.interface import Identity
 
 WITHDRAWAL_CAPACITY = 4096
 """Keeps a job's record within one metadata value. A holder may use as many entries as remain for the others."""
@@ -41,7 +43,7 @@ async def withdraw_upload(context: Context, holder: str, request: WithdrawUpload
         check_before_cutoff(context, job)
         if len(own) >= max(WITHDRAWAL_CAPACITY - len(job.withdrawals), 1):
             raise InvalidInputError(f"holder {holder!r} has reached its limit of {len(own)} withdrawals from this job")
-        records: dict[str, object | None] = {}
+        records = create_entry(context, Identity("holder", holder), "withdraw", job.job_id, name=name)
         if manifest := progress.find_manifest(holder, name):
             job = replace(job, row_count=job.row_count - manifest.row_count).add_withdrawal(Withdrawal.create(manifest))
             records[format_manifest_key(job.job_id, holder, name)] = None

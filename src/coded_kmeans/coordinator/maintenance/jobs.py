@@ -22,7 +22,7 @@ MAXIMUM_DELETIONS = 10_000
 IDLE_TIMEOUT_SECONDS = 3600.0
 """An upload expires after this time without a new share, unless its validation can proceed."""
 BLOCKED_TIMEOUT_SECONDS = 600.0
-"""The total time for which a closed job waits for a holder to store segments again."""
+"""The total time for which a closed job waits for workers that hold a segment which no repair can restore."""
 
 logger = logging.getLogger(__name__)
 

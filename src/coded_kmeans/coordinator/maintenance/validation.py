@@ -10,11 +10,13 @@ from msgspec.structs import replace
 from coded_kmeans.api.records import Manifest, Withdrawal
 from coded_kmeans.api.requests import Segment
 from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.state.audit import create_entry
 from coded_kmeans.coordinator.state.catalog import format_manifest_key
 from coded_kmeans.coordinator.state.lifecycle import end_stagings
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.uploads.staging import Staging, Validation
 from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.net.interface import Identity
 from coded_kmeans.planning.sizing import choose_validation_block_limit
 
 MINIMUM_SLOT_FRACTION = 0.25
@@ -95,5 +97,7 @@ async def acknowledge_upload(context: Context, progress: JobProgress, staging: S
         job = replace(job, row_count=job.row_count - lost.row_count)
         job = job.add_withdrawal(Withdrawal.create(lost, is_superseded=True))
     records = {staging.format_key(): None, format_manifest_key(job.job_id, staging.holder, upload.name): manifest}
-    await end_stagings(context, progress, job, [staging], records)
+    holder = Identity("holder", staging.holder)
+    entry = create_entry(context, holder, "upload", job.job_id, name=upload.name, row_count=upload.row_count)
+    await end_stagings(context, progress, job, [staging], {**records, **entry})
     return True

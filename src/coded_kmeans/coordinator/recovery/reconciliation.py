@@ -24,6 +24,7 @@ from coded_kmeans.coordinator.recovery.record_merge import (
     merge_placement,
     merge_revocations,
 )
+from coded_kmeans.coordinator.state.audit import create_entry
 from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, JOB_PREFIX, Generation, encode_records
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
@@ -173,7 +174,8 @@ class Recovery:
             logger.info("job %s: recovered from the workers' records", job_id)
         absent = {index for index in range(len(context.cluster.worker_addresses)) if not reporting >> index & 1}
         unverified = tuple(sorted(absent.union(generation.unverified_workers)))
-        await apply_writes({GENERATION_KEY: Generation(generation.generation_id, "active", unverified)}, {})
+        entry = create_entry(context, None, "reconcile", generation_id=generation.generation_id)
+        await apply_writes({GENERATION_KEY: Generation(generation.generation_id, "active", unverified), **entry}, {})
         logger.info("cluster generation %s is active", generation.generation_id)
         await view.refresh()
 

@@ -6,12 +6,14 @@ A snapshot file is a magic string, a format version byte, the SHA-256 digest of 
 import asyncio
 import hashlib
 import secrets
+from collections.abc import Mapping
 from pathlib import Path
 
 import msgspec
 
 from coded_kmeans.api.records import decode_record
 from coded_kmeans.coordinator.state.catalog import (
+    AUDIT_PREFIX,
     COORDINATOR_PREFIX,
     GENERATION_KEY,
     JOB_PREFIX,
@@ -73,15 +75,19 @@ async def _begin_restore(catalog: Catalog) -> tuple[Generation, int]:
         await asyncio.sleep(LEASE_POLL_SECONDS)
 
 
-async def restore_snapshot(store: MetadataStore, cluster_id: str, snapshot: Snapshot) -> str:
-    """Replace the store's content and return the new generation's id. Coordinators use no partial restore."""
+async def restore_snapshot(
+    store: MetadataStore, cluster_id: str, snapshot: Snapshot, audit_entry: Mapping[str, object] | None = None
+) -> str:
+    """Replace the store's content and return the new generation's id. Coordinators use no partial restore.
+
+    The store keeps its audit entries, and gains those of `snapshot`. `audit_entry` precedes the first change.
+    """
     if snapshot.cluster_id != cluster_id:
         raise InvalidInputError(f"the snapshot is of cluster {snapshot.cluster_id}, not of cluster {cluster_id}")
     catalog = Catalog(store)
     generation, revision = await _begin_restore(catalog)
-    values: dict[str, bytes | None] = dict.fromkeys(
-        entry.key for entry in await store.get_range("") if _is_snapshot_key(entry.key)
-    )
+    keys = (entry.key for entry in await store.get_range("") if not entry.key.startswith(AUDIT_PREFIX))
+    values = encode_records(audit_entry or {}) | dict.fromkeys(filter(_is_snapshot_key, keys))
     values |= snapshot.values
     values |= encode_records({GENERATION_KEY: msgspec.structs.replace(generation, state="reconciling")})
     if not await catalog.write_in_chunks({GENERATION_KEY: revision}, values):

@@ -20,6 +20,9 @@ VERSION_KEY = "version"
 """Every transaction writes it, so that one read tells whether anything has changed."""
 GENERATION_KEY = "generation"
 PLACEMENT_KEY = "placement"
+CREATION_KEY = "creation"
+"""The time of the latest creation of a job. Every creation writes it, so its revision covers the set of names."""
+AUDIT_PREFIX = "audit/"
 JOB_PREFIX = "job/"
 TOMBSTONE_PREFIX = "tombstone/"
 REVOCATION_PREFIX = "revocation/"
@@ -31,6 +34,11 @@ TRANSACTION_SIZE = 100
 def format_data_prefix(job_id: str, section: str = "") -> str:
     """Sections: `staging/`, `validation/`, `manifest/`, `copy/`, `result/` and `commit/`."""
     return f"data/{job_id}/{section}"
+
+
+def format_throttle_prefix(job_id: str) -> str:
+    """The counters that limit the job's audit entries."""
+    return f"throttle/{job_id}/"
 
 
 def format_manifest_key(job_id: str, holder: str, name: str) -> str:

@@ -1,8 +1,12 @@
-"""The state transitions of a job. Each is one transaction, conditional on the revision of the job's record."""
+"""The state transitions of a job. Each is one transaction, conditional on the revision of the job's record.
+
+The transaction includes the audit entry. An `actor` of None means that no request has caused the transition.
+"""
 
 import asyncio
+import contextlib
 import logging
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from datetime import UTC, datetime
 from typing import Literal
 
@@ -12,13 +16,16 @@ from coded_kmeans.api.objects import format_uploaded_name, parse_object_name
 from coded_kmeans.api.records import JobRecord, list_group_segments, list_missing_holders
 from coded_kmeans.api.requests import INITIAL_CENTERS_KEY, CreateJob
 from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.state.audit import Records, create_entry, create_throttled_entry
 from coded_kmeans.coordinator.state.catalog import (
+    CREATION_KEY,
     JOB_PREFIX,
     TOMBSTONE_PREFIX,
     TRANSACTION_SIZE,
     format_commit_key,
     format_data_prefix,
     format_pass_prefix,
+    format_throttle_prefix,
 )
 from coded_kmeans.coordinator.state.progress import JobProgress, ReadyTask
 from coded_kmeans.coordinator.state.uploads.staging import Staging, discard_staging
@@ -39,16 +46,21 @@ LATEST_CUTOFF = datetime(9999, 1, 1, tzinfo=UTC).timestamp()
 logger = logging.getLogger(__name__)
 
 
+def _check_new_cutoff(context: Context, cutoff: float) -> None:
+    if not cutoff < LATEST_CUTOFF:
+        raise InvalidInputError(f"cutoff must be a time before the year 9999, got {cutoff}")
+    if not cutoff > context.get_time():
+        raise InvalidInputError("the cutoff has already passed")
+
+
 async def create_job(context: Context, creator: Identity, request: CreateJob) -> None:
     cluster, job_id, parameters = context.cluster, request.job_id, request.parameters
     if (await context.catalog.read(JOB_PREFIX + job_id, JobRecord))[0]:
         return
     check_job_limits(parameters, cluster.group, row_count=1)
     layout = ShareLayout(cluster.group, parameters)
-    if request.cutoff is not None and not request.cutoff < LATEST_CUTOFF:
-        raise InvalidInputError(f"cutoff must be a time before the year 9999, got {request.cutoff}")
-    if request.cutoff is not None and not request.cutoff > context.get_time():
-        raise InvalidInputError("the cutoff has already passed")
+    if request.cutoff is not None:
+        _check_new_cutoff(context, request.cutoff)
     encodings = request.initial_centers
     if len(encodings) != cluster.group_count or not all(has_receipt_quorum(cluster, each) for each in encodings):
         raise InvalidInputError(
@@ -80,11 +92,54 @@ async def create_job(context: Context, creator: Identity, request: CreateJob) ->
         window_seconds=request.window_seconds,
         surplus_count=layout.group.surplus_count,
     )
-    await context.catalog.write_job(job, 0, fence={TOMBSTONE_PREFIX + job_id: 0})
+    await _insert_job(context, creator, job)
+
+
+async def _find_open_job_id(context: Context, name: str) -> str | None:
+    """Return the id of a job that has `name` and accepts uploads."""
+    for job in await context.catalog.read_records(JOB_PREFIX, JobRecord):
+        with contextlib.suppress(NotFoundError):
+            if job.name == name and job.accepts_uploads:
+                job, _ = await read_current_job(context, job.job_id)
+                if job.accepts_uploads:
+                    return job.job_id
+    return None
+
+
+async def _insert_job(context: Context, creator: Identity, job: JobRecord) -> None:
+    """Write a new job, unless its id exists or has existed. Refuse it if an open job has its name.
+
+    The refusal writes a tombstone. It releases the initial centers, and keeps a delayed request from succeeding later.
+    """
+    catalog, key, tombstone_key = context.catalog, JOB_PREFIX + job.job_id, TOMBSTONE_PREFIX + job.job_id
+    while not await catalog.store.get(key):
+        _, revision = await catalog.read(CREATION_KEY, float)
+        conditions = {key: 0, tombstone_key: 0}
+        is_deleted = await catalog.store.get(tombstone_key) is not None
+        if job.name and (other_id := await _find_open_job_id(context, job.name)):
+            if is_deleted or await catalog.write(conditions, {tombstone_key: context.get_time()}):
+                raise RefusedError(
+                    f"job {other_id} is open and has the name {job.name!r}; seal or cancel it, or use another name"
+                )
+        elif is_deleted:
+            return
+        else:
+            details = {"name": job.name, "cutoff": job.cutoff, "required_holders": job.required_holders}
+            entry = create_entry(context, creator, "create", job.job_id, **details)
+            conditions |= {CREATION_KEY: revision} if job.name else {}
+            if await catalog.write(conditions, {key: job, CREATION_KEY: job.created_at, **entry}):
+                return
+
+
+def _create_failure_entry(context: Context, job: JobRecord) -> Records:
+    return create_entry(context, None, "fail", job.job_id, reason=job.reason) if job.state == "failed" else {}
 
 
 def _change_state(
-    job: JobRecord, state: Literal["running", "failed", "cancelled"], ended_at: float | None, reason: str | None = None
+    job: JobRecord,
+    state: Literal["open", "running", "failed", "cancelled"],
+    ended_at: float | None,
+    reason: str | None = None,
 ) -> JobRecord:
     version = job.state_version + 1
     return replace(job, state=state, reason=reason, ended_at=ended_at, state_version=version, suspect_sequences=())
@@ -101,7 +156,8 @@ async def _seal_record(context: Context, job: JobRecord) -> JobRecord:
     now, layout = context.get_time(), job.get_layout(context.cluster)
     manifests = await context.catalog.read_manifests(job.job_id)
     if missing := list_missing_holders(job, manifests):
-        reason = f"required holders had no upload at the cutoff: {', '.join(missing)}"
+        remedy = "; the other uploads are kept, and `job seal --without` starts the job" if job.row_count else ""
+        reason = f"required holders had no upload at the cutoff: {', '.join(missing)}{remedy}"
         return _change_state(job, "failed", reason=reason, ended_at=now)
     if not job.row_count:
         return _change_state(job, "failed", reason="no rows were uploaded before the cutoff", ended_at=now)
@@ -113,7 +169,8 @@ async def _seal_record(context: Context, job: JobRecord) -> JobRecord:
 
 
 async def seal_closed_job(context: Context, progress: JobProgress) -> None:
-    await context.catalog.write_job(await _seal_record(context, progress.job), progress.revision)
+    job = await _seal_record(context, progress.job)
+    await context.catalog.write_job(job, progress.revision, _create_failure_entry(context, job))
 
 
 def is_past_cutoff(context: Context, job: JobRecord) -> bool:
@@ -132,7 +189,9 @@ async def read_current_job(context: Context, job_id: str) -> tuple[JobRecord, in
         job, revision = await context.catalog.read_job(job_id)
         if not is_past_cutoff(context, job):
             return job, revision
-        await context.catalog.write_job(await _seal_record(context, job), revision)
+        job = await _seal_record(context, job)
+        entry = _create_failure_entry(context, job) or create_entry(context, None, "seal", job_id, cutoff=job.cutoff)
+        await context.catalog.write_job(job, revision, entry)
 
 
 async def read_progress(context: Context, job_id: str) -> JobProgress:
@@ -170,28 +229,45 @@ async def reject_upload(context: Context, ready: ReadyTask, reason: str, fence: 
         staging = next((each for each in stagings if ready.key in map(each.get_task_key, each.validations)), None)
         if not progress or not staging:
             return
-        if await end_stagings(context, progress, progress.job, [staging], discard_staging(staging, reason), fence):
+        entry, _ = await create_throttled_entry(  # The job's revision covers the throttle.
+            context, staging.holder, "reject_upload", ready.key.job_id, name=staging.upload.name, reason=reason
+        )
+        records = {**discard_staging(staging, reason), **entry}
+        if await end_stagings(context, progress, progress.job, [staging], records, fence):
             logger.warning("job %s: refused an upload of holder %s: %s", ready.key.job_id, staging.holder, reason)
             return
         if (await context.catalog.read(JOB_PREFIX + ready.key.job_id, JobRecord))[1] == progress.revision:
             return  # Another coordinator has the group's lease.
 
 
-async def _apply_action(context: Context, job: JobRecord, action: str) -> JobRecord:
+async def _apply_seal(context: Context, job: JobRecord, excused_holders: Sequence[str]) -> JobRecord:
+    """Seal a job that is open, or that failed at its cutoff. The latter keeps its uploads and never accepts another."""
+    if unknown := sorted(set(excused_holders) - set(job.required_holders)):
+        raise InvalidInputError(f"job {job.job_id} does not require these holders: {', '.join(unknown)}")
+    changed = job
+    if added := tuple(sorted(set(excused_holders) - set(job.excused_holders))):
+        changed = replace(job, excused_holders=job.excused_holders + added, state_version=job.state_version + 1)
+    if job.state == "open" and job.is_closed:
+        return changed
+    if not job.row_count:
+        raise RefusedError(f"job {job.job_id} has no uploads, so it stays {job.state}")
+    if missing := list_missing_holders(changed, await context.catalog.read_manifests(job.job_id)):
+        raise RefusedError(
+            f"job {job.job_id} stays {job.state} unless it is sealed with --without (without=) for each of these "
+            f"required holders, which have no upload: {', '.join(missing)}"
+        )
+    if job.state == "failed":
+        changed = replace(_change_state(changed, "open", ended_at=None), is_closed=True)
+    return await _seal_record(context, changed)
+
+
+async def _apply_action(context: Context, job: JobRecord, action: str, excused_holders: Sequence[str]) -> JobRecord:
     is_sealed = job.sealed_at is not None
     match action, job.state:
-        case "seal", "open" if job.is_closed:
-            return job
-        case "seal", "open":
-            if missing := list_missing_holders(job, await context.catalog.read_manifests(job.job_id)):
-                raise RefusedError(
-                    f"job {job.job_id} stays open: required holders have no upload: {', '.join(missing)}"
-                )
-            if not job.row_count:
-                raise RefusedError(f"job {job.job_id} has no uploads, so it stays open")
-            return await _seal_record(context, job)
         case "seal", _ if is_sealed:
             return job
+        case "seal", "open" | "failed":
+            return await _apply_seal(context, job, excused_holders)
         case "cancel", "open" | "running":
             return _change_state(job, "cancelled", ended_at=context.get_time())
         case "retry", "failed" | "cancelled" if is_sealed:
@@ -199,7 +275,8 @@ async def _apply_action(context: Context, job: JobRecord, action: str) -> JobRec
         case ("cancel", "cancelled" | "failed") | ("retry", "running" | "succeeded"):
             return job
     detail = "" if is_sealed or job.state == "open" else " and was never sealed"
-    raise RefusedError(f"cannot {action} job {job.job_id}: its state is {job.state}{detail}")
+    reason = f" ({job.reason})" if job.reason else ""
+    raise RefusedError(f"cannot {action} job {job.job_id}: its state is {job.state}{detail}{reason}")
 
 
 async def _delete_uncommitted_results(context: Context, job: JobRecord, revision: int) -> None:
@@ -210,14 +287,44 @@ async def _delete_uncommitted_results(context: Context, job: JobRecord, revision
         await context.catalog.write_in_chunks({JOB_PREFIX + job.job_id: revision}, {each.key: None for each in entries})
 
 
-async def change_job(context: Context, job_id: str, action: str) -> None:
+async def change_job(
+    context: Context,
+    actor: Identity,
+    job_id: str,
+    action: Literal["seal", "cancel", "retry"],
+    excused_holders: Sequence[str],
+) -> None:
     """Seal, cancel or retry a job. Repeating an action that has taken effect does nothing."""
     while True:
         job, revision = await read_current_job(context, job_id)
-        changed = await _apply_action(context, job, action)
+        changed = await _apply_action(context, job, action, excused_holders)
         if job.suspect_sequences and changed.state == "running":
             await _delete_uncommitted_results(context, job, revision)
-        if changed is job or await context.catalog.write_job(changed, revision):
+        entry = create_entry(
+            context, actor, action, job_id, without=changed.excused_holders[len(job.excused_holders) :]
+        )
+        if changed is job or await context.catalog.write_job(changed, revision, entry):
+            return
+
+
+async def extend_job(context: Context, actor: Identity, job_id: str, cutoff: float) -> None:
+    """A cutoff only increases, so a delayed request cannot undo a later one. Repeating a request does nothing."""
+    while True:
+        job, revision = await read_current_job(context, job_id)
+        if job.cutoff == cutoff:
+            return
+        if job.cutoff is None:
+            raise RefusedError(f"job {job_id} has no cutoff")
+        if not job.accepts_uploads:
+            raise RefusedError(f"job {job_id} is {job.describe_closure()}, so its cutoff cannot be extended")
+        check_before_cutoff(context, job)
+        _check_new_cutoff(context, cutoff)
+        if cutoff < job.cutoff:
+            current = datetime.fromtimestamp(job.cutoff, UTC).isoformat(timespec="seconds")
+            raise InvalidInputError(f"the new cutoff must be later than that of job {job_id}, which is {current}")
+        entry = create_entry(context, actor, "extend", job_id, previous_cutoff=job.cutoff, cutoff=cutoff)
+        extended = replace(job, cutoff=cutoff, state_version=job.state_version + 1)
+        if await context.catalog.write_job(extended, revision, entry):
             return
 
 
@@ -227,13 +334,13 @@ async def fail_job(context: Context, ready: ReadyTask, reason: str, fence: Mappi
     if (progress := context.view.jobs.get(ready.key.job_id)) and progress.job.state == "running":
         failed = _change_state(progress.job, "failed", reason=reason, ended_at=context.get_time())
         failed = replace(failed, suspect_sequences=progress.list_input_sequences(ready.task))
-        await context.catalog.write_job(failed, progress.revision, fence=fence)
+        await context.catalog.write_job(failed, progress.revision, _create_failure_entry(context, failed), fence)
 
 
 async def fail_job_for_loss(context: Context, progress: JobProgress) -> None:
     """The status lists what is lost, because the names of uploads depend on who asks."""
     failed = _change_state(progress.job, "failed", context.get_time(), "inputs of the job are lost")
-    await context.catalog.write_job(failed, progress.revision)
+    await context.catalog.write_job(failed, progress.revision, _create_failure_entry(context, failed))
 
 
 async def commit_iteration(context: Context, progress: JobProgress, fence: Mapping[str, int]) -> None:
@@ -241,30 +348,34 @@ async def commit_iteration(context: Context, progress: JobProgress, fence: Mappi
     if progress.job.state != "running" or not (commit := progress.build_next_commit()):
         return
     job = replace(progress.job, committed_iteration=commit.iteration)
+    records: Records = {format_commit_key(job.job_id, commit.iteration): commit}
     if commit.iteration == job.parameters.iteration_count:
         job = replace(job, state="succeeded", ended_at=context.get_time())
-    records = {format_commit_key(job.job_id, commit.iteration): commit}
+        records |= create_entry(context, None, "succeed", job.job_id, row_count=job.row_count)
     if await context.catalog.write_job(job, progress.revision, records, fence):
         logger.info("job %s: committed iteration %d", job.job_id, commit.iteration)
 
 
-async def delete_job(context: Context, job_id: str, revision: int | None = None) -> None:
+async def delete_job(context: Context, job_id: str, revision: int | None = None, actor: Identity | None = None) -> None:
     """Replace the job by a tombstone, which releases its objects on the workers. `revision` makes it conditional.
 
     A job that was never created can be deleted too, if a worker holds shares under `job_id`.
     """
-    catalog, key = context.catalog, JOB_PREFIX + job_id
+    catalog, key, tombstone_key = context.catalog, JOB_PREFIX + job_id, TOMBSTONE_PREFIX + job_id
     # The tombstone is read second, so that a concurrent deletion cannot be missed.
-    if (is_stored := await catalog.store.get(key)) or not await catalog.store.get(TOMBSTONE_PREFIX + job_id):
+    is_stored, (_, tombstone_revision) = await catalog.store.get(key), await catalog.read(tombstone_key, float)
+    if not tombstone_revision:
         if not is_stored and not any(parse_object_name(name)[0] == job_id for name in context.registry.location_masks):
             raise NotFoundError(f"job {job_id} does not exist")
-        conditions = {} if revision is None else {key: revision}
-        if await catalog.write(conditions, {key: None, TOMBSTONE_PREFIX + job_id: context.get_time()}) is None:
+        conditions = {tombstone_key: 0} if revision is None else {key: revision}
+        records = {key: None, tombstone_key: context.get_time(), **create_entry(context, actor, "delete", job_id)}
+        if await catalog.write(conditions, records) is None:
             return
     await delete_job_data(context, job_id)
 
 
 async def delete_job_data(context: Context, job_id: str) -> None:
     """Delete the remaining records of a job that has a tombstone."""
-    keys = [entry.key for entry in await context.catalog.store.get_range(format_data_prefix(job_id))]
+    prefixes = format_data_prefix(job_id), format_throttle_prefix(job_id)
+    keys = [entry.key for prefix in prefixes for entry in await context.catalog.store.get_range(prefix)]
     await context.catalog.write_in_chunks({}, dict.fromkeys(keys))

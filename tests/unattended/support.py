@@ -1,0 +1,13 @@
+import time
+
+from msgspec.structs import replace
+
+
+def expire_cutoff(cluster, job_id):
+    """Move the job's cutoff into the past, so that no test has to finish its uploads within a fixed time."""
+
+    async def write_cutoff(catalog):
+        job, revision = await catalog.read_job(job_id)
+        assert await catalog.write_job(replace(job, cutoff=time.time() - 10), revision)
+
+    cluster.run_with_catalog(write_cutoff)
