@@ -18,6 +18,8 @@ ObjectKind: TypeAlias = Literal[
     "release",
     "labels",
     "totals",
+    "sample",
+    "seeding",
     "mask",
     "commit",
     "job",

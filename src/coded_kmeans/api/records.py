@@ -11,8 +11,9 @@ import msgspec
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.objects import compute_token, format_object_name, list_suffixes
-from coded_kmeans.api.requests import DEFAULT_WINDOW_SECONDS, Segment
+from coded_kmeans.api.requests import DEFAULT_WINDOW_SECONDS, Segment, StartKind
 from coded_kmeans.api.upload_requests import BeginUpload
+from coded_kmeans.api.warm_start import WarmStart
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.parameters import JobParameters
@@ -46,7 +47,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     job_id: str
     parameters: JobParameters
     initial_centers: tuple[str, ...]
-    """The object name in each group."""
+    """The object name in each group, if they came from a file. Without them or `warm_start`, k-means++ runs."""
     segment_row_count: int
     batch_block_limit: int
     cutoff: float | None
@@ -76,6 +77,15 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The cutoff or a seal request has come during validations. The job is sealed when they have ended."""
     excused_holders: tuple[str, ...] = ()
     """The `required_holders` that a seal request has exempted."""
+    warm_start: WarmStart | None = None
+
+    @property
+    def start(self) -> StartKind:
+        return "job" if self.warm_start else "file" if self.initial_centers else "k-means++"
+
+    @property
+    def is_copying_centers(self) -> bool:
+        return self.warm_start is not None and self.warm_start.copy_id is None and self.ended_at is None
 
     @property
     def accepts_uploads(self) -> bool:

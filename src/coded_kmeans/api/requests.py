@@ -15,7 +15,8 @@ from coded_kmeans.api.upload_requests import UnfinishedUpload, UploadReceipt, Up
 from coded_kmeans.lloyd.parameters import JobParameters
 
 JobState: TypeAlias = Literal["open", "running", "paused", "succeeded", "failed", "cancelled"]
-TaskKind: TypeAlias = Literal["assign", "gather", "update", "scatter", "validate"]
+TaskKind: TypeAlias = Literal["assign", "gather", "update", "scatter", "validate", "sample", "seed", "start", "copy"]
+StartKind: TypeAlias = Literal["file", "k-means++", "job"]
 IDENTIFIER_PATTERN = r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}"
 IDENTIFIER_RULE = "1 to 64 ASCII letters, digits, '_', '.' or '-', starting with a letter or digit"
 HolderName: TypeAlias = Annotated[str, msgspec.Meta(pattern=rf"\A{IDENTIFIER_PATTERN}\Z")]
@@ -80,6 +81,11 @@ class JobStatus(Message, frozen=True, kw_only=True):
     """The first 1,024 of the caller's, or of all holders' for an administrator."""
     masks: MaskStatus | None = None
     """None unless the job is open and has an `expected_row_count`."""
+    start: StartKind = "file"
+    """Where the initial centers come from."""
+    source_job_id: str | None = None
+    is_copying_centers: bool = False
+    """Whether the job still needs its source job."""
 
 
 class FindJob(Message, frozen=True):
@@ -144,10 +150,14 @@ class CreateJob(Message, frozen=True):
     parameters: JobParameters
     cutoff: float | None
     initial_centers: tuple[Encoding, ...]
-    """One independent encoding per group, stored with key INITIAL_CENTERS_KEY."""
+    """One independent encoding per group, stored with key INITIAL_CENTERS_KEY. Empty for k-means++ or a source job."""
     name: JobName | None = None
     required_holders: HolderNames = ()
     window_seconds: Annotated[float, msgspec.Meta(gt=0, le=MAXIMUM_WINDOW_SECONDS)] = DEFAULT_WINDOW_SECONDS
+    initial_centers_from_job: str | None = None
+    """A job id or name."""
+    requires_source_job: bool = True
+    """Otherwise the job uses k-means++ if no such job has succeeded."""
 
 
 INITIAL_CENTERS_KEY = "0" * 32

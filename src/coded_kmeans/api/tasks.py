@@ -33,6 +33,8 @@ class UpdateTask(Message, frozen=True, tag="update"):
     release: str | None
     """The release of `centers`, for its flags. None if no center is flagged."""
     minimum_release_size: int
+    flags_all_centers: bool = False
+    """Whether all `centers` are flagged, whatever `release` says."""
 
     @property
     def inputs(self) -> tuple[str, ...]:
@@ -59,6 +61,56 @@ class TransferTask(Message, frozen=True, tag="transfer"):
         return tuple(name for part in self.parts for name in part.inputs)
 
 
+class SampleTask(Message, frozen=True, tag="sample"):
+    """Extracts rows of the segments `inputs` for k-means++, and transfers them if there is a receiving group."""
+
+    parameters: JobParameters
+    inputs: tuple[str, ...]
+    block_count: int
+    row_indexes: tuple[int, ...]
+    """In the concatenation of the segments, padding rows counted."""
+    receiving_group_index: int | None
+
+
+class PackTask(Message, frozen=True, tag="pack"):
+    """Orders and packs the rows that the SampleTasks of a job have extracted."""
+
+    parameters: JobParameters
+    inputs: tuple[str, ...]
+    ranges: tuple[tuple[int, int], ...]
+    """The start and the end of each part of the sample in the concatenation of `inputs`, upload by upload."""
+    upload_row_counts: tuple[int, ...]
+    """Ascending."""
+
+
+class SeedTask(Message, frozen=True, tag="seed"):
+    """Runs rounds of k-means++. It stores their state, or after the last round the centers."""
+
+    parameters: JobParameters
+    sample_row_count: int
+    sample: str
+    state: str | None
+    """None before the first round."""
+    first_round: int
+    end_round: int
+
+    @property
+    def inputs(self) -> tuple[str, ...]:
+        return (self.sample, *filter(None, [self.state]))
+
+
+class CopyTask(Message, frozen=True, tag="copy"):
+    """Makes fresh sharings, in the layout of its job, of another job's centers and release."""
+
+    parameters: JobParameters
+    centers: str
+    release: str | None
+
+    @property
+    def inputs(self) -> tuple[str, ...]:
+        return (self.centers, *filter(None, [self.release]))
+
+
 class ValidateTask(Message, frozen=True, tag="validate"):
     """Validates the segments `inputs`, as a holder stored them. A worker whose shares pass copies them to `outputs`."""
 
@@ -82,5 +134,6 @@ class RepairTask(Message, frozen=True, tag="repair"):
     surplus_count: int
 
 
-JobTask: TypeAlias = AssignTask | UpdateTask | TransferTask | ValidateTask
+StartTask: TypeAlias = SampleTask | PackTask | SeedTask | CopyTask
+JobTask: TypeAlias = AssignTask | UpdateTask | TransferTask | ValidateTask | StartTask
 Task: TypeAlias = JobTask | PrepareTask | RepairTask

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import logging
 import os
 import resource
 from collections.abc import Callable, Mapping, Sequence
@@ -17,7 +18,7 @@ from coded_kmeans.api import requests
 from coded_kmeans.api.audit import AuditEntry, AuditPage, ListAuditEntries
 from coded_kmeans.api.cluster_requests import AddRevocations, ClusterStatus, ReadmitWorker, ReplaceWorker
 from coded_kmeans.api.config import ClusterConfig, Profile, load_config
-from coded_kmeans.api.messages import Done
+from coded_kmeans.api.messages import Done, Encoding
 from coded_kmeans.api.objects import JobId
 from coded_kmeans.api.requests import JobStatus, TaskTiming
 from coded_kmeans.api.upload_requests import (
@@ -40,7 +41,7 @@ from coded_kmeans.client.result import Result
 from coded_kmeans.client.sources.row_check import RowCheck, check_sources
 from coded_kmeans.client.sources.source_files import UploadData, open_job_sources
 from coded_kmeans.client.transfer.download import download_result
-from coded_kmeans.client.transfer.share_writer import ShareWriter, StoredEncoding
+from coded_kmeans.client.transfer.share_writer import ShareWriter
 from coded_kmeans.client.transfer.upload import upload_rows
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError, NotFoundError, UnavailableError
 from coded_kmeans.lloyd.layout import encode_centers
@@ -57,6 +58,8 @@ POLL_BACKOFF_FACTOR = 1.03
 METRICS_TIMEOUT_SECONDS = 10.0
 
 StatusCallback: TypeAlias = Callable[[JobStatus], None]
+
+logger = logging.getLogger(__name__)
 
 
 class AsyncClient:
@@ -106,30 +109,58 @@ class AsyncClient:
         self._session.close()
 
     async def create_job(self, job: JobSpec | str | os.PathLike[str]) -> str:
-        """Create a job from a JobSpec or a job.toml and return its id. For administrators."""
+        """Create a job from a JobSpec or a job.toml and return its id. For administrators.
+
+        With `initial_centers_from_job` it waits until the centers are copied, so the source job may then be deleted.
+        """
         if not isinstance(job, JobSpec):
             job = await asyncio.to_thread(load_job, job)
         check_job_limits(job.parameters, self._session.group, row_count=1)
-        assert job.initial_centers is not None
-        centers = quantize_rows(job.initial_centers, job.parameters, "initial_centers")
         job_id = os.urandom(8).hex()
-        groups = (await self._session.confirm_cluster()).groups
-        encode = functools.partial(encode_centers, centers, self._session.group)
-        stored_encodings: list[StoredEncoding] = []
-        async with self._session.watch_revocations(), TaskScope() as scope:
-            writer = ShareWriter(self._session, scope, job_id, "centers")
-            for worker_indexes in groups:
-                stored_encodings.append(
-                    await writer.store_encoding(requests.INITIAL_CENTERS_KEY, worker_indexes, encode)
-                )
-            await writer.wait_for_background_writes()
-        encodings = tuple(encoding.create_message() for encoding in stored_encodings)
+        encodings = await self._store_initial_centers(job_id, job)
         cutoff = job.cutoff.timestamp() if job.cutoff else None
         request = requests.CreateJob(
-            job_id, job.parameters, cutoff, encodings, job.name, job.required_holders, 3600 * job.window_hours
+            job_id,
+            job.parameters,
+            cutoff,
+            encodings,
+            job.name,
+            job.required_holders,
+            3600 * job.window_hours,
+            job.initial_centers_from_job,
+            job.requires_source_job,
         )
-        await self._coordinators.call(request, JobStatus, fail_fast=False)
+        status = await self._coordinators.call(request, JobStatus, fail_fast=False)
+        if job.initial_centers_from_job is not None:
+            await self._wait_for_copy(status, job.initial_centers_from_job)
         return job_id
+
+    async def _store_initial_centers(self, job_id: str, job: JobSpec) -> tuple[Encoding, ...]:
+        if job.initial_centers is None:
+            return ()
+        centers = quantize_rows(job.initial_centers, job.parameters, "initial_centers")
+        groups = (await self._session.confirm_cluster()).groups
+        encode = functools.partial(encode_centers, centers, self._session.group)
+        async with self._session.watch_revocations(), TaskScope() as scope:
+            writer = ShareWriter(self._session, scope, job_id, "centers")
+            stored = [await writer.store_encoding(requests.INITIAL_CENTERS_KEY, each, encode) for each in groups]
+            await writer.wait_for_background_writes()
+        return tuple(encoding.create_message() for encoding in stored)
+
+    async def _wait_for_copy(self, status: JobStatus, source_name: str) -> None:
+        """The job exists already, so a copy that outlasts the timeout is no error: it ends when the workers return."""
+        if status.source_job_id is None:
+            logger.warning("no job %r has succeeded, so job %s starts from k-means++", source_name, status.job_id)
+        delays = generate_backoff_delays(MAXIMUM_POLL_INTERVAL_SECONDS)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(self._session.timeout_seconds):
+                while status.is_copying_centers:
+                    await asyncio.sleep(next(delays))
+                    status = await self._poll_status(status.job_id) or status
+        if status.is_copying_centers:
+            logger.warning("job %s has not copied its centers yet: keep job %s", status.job_id, status.source_job_id)
+        elif status.state == "failed":
+            raise CodedKMeansError(f"job {status.job_id} ended in state {_describe_state(status)}")
 
     async def upload(
         self,

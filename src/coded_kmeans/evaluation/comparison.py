@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from coded_kmeans.client.job_file import JobSpec
 from coded_kmeans.client.result import Result
 from coded_kmeans.client.sources.row_source import RowSource
-from coded_kmeans.errors import CodedKMeansError
+from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 from coded_kmeans.evaluation.holders import Holder, map_holders
 from coded_kmeans.evaluation.progress import ProgressDisplay, hide_progress
 from coded_kmeans.lloyd.reference import Reference
@@ -40,6 +40,18 @@ def read_chunks(job: JobSpec, *sources: RowSource) -> Iterator[NDArray[Any]]:
         yield from source.read_chunks(CHUNK_VALUE_COUNT // job.parameters.feature_count)
 
 
+def create_reference(job: JobSpec, sources: Sequence[RowSource]) -> Reference:
+    """Return the reference at the start of `job`, if each of `sources` is one holder's upload and no job is earlier."""
+    if job.initial_centers is not None:
+        return Reference(job.parameters, job.initial_centers, holder_count=len(sources))
+    if job.initial_centers_from_job is not None and job.requires_source_job:
+        raise InvalidInputError(
+            "initial_centers_from_job needs --source-state: the file of `reference --save-state` for that job"
+        )
+    uploads = [(sum(map(len, read_chunks(job, source))), read_chunks(job, source)) for source in sources]
+    return Reference.create_from_uploads(job.parameters, uploads, len(sources))
+
+
 def compare_with_reference(
     job_id: str,
     job: JobSpec,
@@ -48,7 +60,7 @@ def compare_with_reference(
     show_progress: ProgressDisplay = hide_progress,
 ) -> list[Comparison]:
     """Compare `final_results`, and a download of each earlier iteration, with the reference."""
-    reference = Reference(job.parameters, job.initial_centers, holder_count=len(holders))
+    reference = create_reference(job, [holder.source for holder in holders])
     iteration_count = job.parameters.iteration_count
     references: dict[int, Reference] = {}
 

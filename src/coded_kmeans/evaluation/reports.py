@@ -76,7 +76,7 @@ def summarize_tasks(tasks: Sequence[TaskTiming]) -> dict[str, Any]:
     batch_seconds = [batch.finished_at - batch.started_at for batch in batches]
     return {
         "pass_seconds": _compute_spans(batches),
-        "update_seconds": _compute_spans(task for task in tasks if task.kind != "assign"),
+        "update_seconds": _compute_spans(task for task in tasks if task.kind in ("gather", "update", "scatter")),
         "batch_count": len(batches),
         "median_batch_seconds": float(np.median(batch_seconds)),
         "p99_batch_seconds": float(np.percentile(batch_seconds, 99)),

@@ -7,7 +7,7 @@ from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.fields.prime import PRIME_BITS
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.quantization import compute_step
-from coded_kmeans.lloyd.transforms import check_transforms
+from coded_kmeans.lloyd.transforms import check_transforms, have_same_units
 
 MIN_GUARD_BITS = 1
 MAX_CLUSTER_COUNT = 1024
@@ -20,6 +20,9 @@ MAX_SEED = 2**63 - 1
 MAX_FEATURE_NAME_BYTES = 2**17
 MAX_BOUND_MAGNITUDE = 1e300
 """Keeps feature ranges and dequantized centers finite in float64."""
+COORDINATE_PARAMETER_NAMES = (
+    "cluster_count", "feature_count", "feature_names", "precision_bits", "lower_bounds", "upper_bounds",
+)  # fmt: skip
 
 
 def check_parameters(parameters: JobParameters) -> None:
@@ -70,6 +73,28 @@ def check_job_limits(parameters: JobParameters, group: GroupParameters, row_coun
             f"cluster sums would overflow the {PRIME_BITS}-bit field: {row_count} rows at precision_bits "
             f"{parameters.precision_bits} need {division_bits} bits, plus {group.guard_bits} guard bits "
             f"for {threshold_description}; {advice}"
+        )
+
+
+def check_same_coordinates(parameters: JobParameters, source: JobParameters, source_name: str) -> None:
+    """Raise InvalidInputError unless the quantized centers of a job with `source` mean the same under `parameters`."""
+    for name in COORDINATE_PARAMETER_NAMES:
+        value, expected = getattr(parameters, name), getattr(source, name)
+        if value == expected:
+            continue
+        if isinstance(value, tuple) and len(value) == len(expected):
+            index = next(index for index in range(len(value)) if value[index] != expected[index])
+            name, value, expected = f"{name}[{index}]", value[index], expected[index]
+        elif isinstance(value, tuple):
+            value, expected = ("set" if each else "not set" for each in (value, expected))
+        raise InvalidInputError(
+            f"initial_centers_from_job: {name} is {value}, but {expected} in {source_name}; "
+            "use the same value, or start from k-means++"
+        )
+    if not have_same_units(parameters.transforms, source.transforms):
+        raise InvalidInputError(
+            f"initial_centers_from_job: transforms differ from those in {source_name}; "
+            "use the same ones, or start from k-means++"
         )
 
 

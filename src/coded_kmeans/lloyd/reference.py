@@ -9,15 +9,16 @@ so BLAS is exact whatever its summation order, thread count or use of fused mult
 
 import os
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from typing import Any
+from typing import Any, Self
 
 import numpy as np
 from numpy.typing import NDArray
 
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.lloyd.seeding.reference import Upload, choose_centers, draw_sample
 
 MAX_THREAD_COUNT = 8
 BLOCK_VALUE_COUNT = 1 << 20
@@ -55,6 +56,25 @@ class Reference:
             raise InvalidInputError(f"initial_centers must have shape {self._shape}, got {initial_centers.shape}")
         self._score_dtype = np.float64 if max_magnitude <= 2**53 else np.int64
         self.quantized_centers: NDArray[np.int64] = self._quantize_rows(initial_centers).astype(np.int64)
+
+    @classmethod
+    def create_from_state(
+        cls, parameters: JobParameters, quantized_centers: NDArray[Any], is_withheld: NDArray[Any], holder_count: int
+    ) -> Self:
+        """Start from `quantized_centers` and their flags, such as those of an earlier job."""
+        lower_bounds = np.tile(parameters.lower_bounds, (len(quantized_centers), 1))
+        reference = cls(parameters, lower_bounds, holder_count=holder_count)
+        reference.quantized_centers, reference.is_withheld = quantized_centers.astype(np.int64), is_withheld.copy()
+        return reference
+
+    @classmethod
+    def create_from_uploads(cls, parameters: JobParameters, uploads: Sequence[Upload], holder_count: int) -> Self:
+        """Start from k-means++ over `uploads`, in any order. Its centers are rows, so all of them are withheld."""
+        centers = np.zeros((parameters.cluster_count, parameters.feature_count), np.int64)
+        reference = cls.create_from_state(parameters, centers, np.ones(len(centers), bool), holder_count)
+        sample = draw_sample(parameters, uploads, reference._quantize_rows)
+        reference.quantized_centers = choose_centers(parameters, sample)
+        return reference
 
     @property
     def centers(self) -> NDArray[np.float64]:

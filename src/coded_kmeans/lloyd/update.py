@@ -5,6 +5,7 @@ The update also keeps one secret flag per center. It is set if the center was la
 """
 
 import functools
+from collections.abc import Iterable
 
 import numpy as np
 
@@ -19,6 +20,13 @@ from coded_kmeans.mpc.primitives.opening import open_and_compare
 from coded_kmeans.mpc.primitives.reshare import reshare
 from coded_kmeans.mpc.runtime.program import Sharing, compute, concatenate, pad_rows, rearrange
 from coded_kmeans.mpc.runtime.session import ProtocolError
+
+
+def keeps_source_flags(
+    release_size: int, source_release_size: int, holders: Iterable[str], source_holders: Iterable[str]
+) -> bool:
+    """Return whether a job may release what the job that it starts from has released. Otherwise it flags all (leak)."""
+    return release_size <= source_release_size and set(holders) <= set(source_holders)
 
 
 def recompose_bits(bits: Sharing) -> Sharing:

@@ -11,8 +11,13 @@ from typing import TypeAlias
 from coded_kmeans.api.objects import ObjectKind
 from coded_kmeans.api.tasks import (
     AssignTask,
+    CopyTask,
+    PackTask,
     PrepareTask,
     RepairTask,
+    SampleTask,
+    SeedTask,
+    StartTask,
     Task,
     TransferPart,
     TransferTask,
@@ -20,6 +25,7 @@ from coded_kmeans.api.tasks import (
     ValidateTask,
 )
 from coded_kmeans.circuits.library import build_conversion_circuit, build_division_circuit, build_unmasking_circuit
+from coded_kmeans.circuits.shallow_conversion import build_shallow_conversion_circuit
 from coded_kmeans.circuits.tournament import build_argmin_circuit
 from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import GroupParameters
@@ -40,6 +46,7 @@ from coded_kmeans.mpc.primitives.repair import repair_shares, restrict_shares
 from coded_kmeans.mpc.primitives.reshare import transfer
 from coded_kmeans.mpc.primitives.sources import encode_constant
 from coded_kmeans.mpc.runtime.program import Program, Sharing, concatenate
+from coded_kmeans.planning.seeding import add_start_task
 
 Outputs: TypeAlias = dict[ObjectKind, Sharing]
 CHECK_STAGE = "result check"
@@ -78,10 +85,10 @@ def _add_update(program: Program, task: UpdateTask) -> Outputs:
     layout = ShareLayout(program.group, task.parameters)
     totals = _read_sum(program, layout, "totals", task.totals)
     centers = _read_sum(program, layout, "centers", [task.centers])
-    if task.release:
+    if task.release and not task.flags_all_centers:
         flags = _read_sum(program, layout, "release", [task.release])[:, -1:]
     else:
-        flags = encode_constant(program, PRIME_FIELD, 0, len(centers), 1)
+        flags = encode_constant(program, PRIME_FIELD, int(task.flags_all_centers), len(centers), 1)
     centers, flags = update_centers(totals, centers, flags, task.parameters, task.row_count, task.minimum_release_size)
     release = build_release(centers, flags)
     program.stage = CHECK_STAGE
@@ -95,16 +102,29 @@ def _read_part(program: Program, layout: ShareLayout, part: TransferPart) -> Sha
     return _read_sum(program, layout, part.kind, part.inputs)
 
 
-def _add_transfer(program: Program, task: TransferTask) -> Outputs:
+def _transfer_outputs(program: Program, outputs: Outputs) -> Outputs:
     """The receiving group deals nothing, so the masks of its check travel with the values."""
-    layout = ShareLayout(program.group, task.parameters)
-    parts = [_read_part(program, layout, part) for part in task.parts]
+    parts = list(outputs.values())
     program.stage = "reshare"
     sent = [*(values.reshape(-1) for values in parts), sample_check_masks(parts[0])]
     *received, masks = _split_columns(transfer(concatenate(sent)), [len(values) for values in sent])
     program.stage = CHECK_STAGE
     verify_shares(received, masks)
-    return {part.kind: values for part, values in zip(task.parts, received, strict=True)}
+    return dict(zip(outputs, received, strict=True))
+
+
+def _add_transfer(program: Program, task: TransferTask) -> Outputs:
+    layout = ShareLayout(program.group, task.parameters)
+    return _transfer_outputs(program, {part.kind: _read_part(program, layout, part) for part in task.parts})
+
+
+def _add_start(program: Program, task: StartTask) -> Outputs:
+    outputs = add_start_task(program, task)
+    if isinstance(task, SampleTask) and task.receiving_group_index is not None:
+        return _transfer_outputs(program, outputs)
+    program.stage = CHECK_STAGE
+    verify_shares(list(outputs.values()))
+    return outputs
 
 
 def _add_repair(program: Program, task: RepairTask) -> dict[str, Sharing]:
@@ -133,6 +153,7 @@ def clear_caches() -> None:
         get_conversion_code,
         get_rotation_code,
         build_conversion_circuit,
+        build_shallow_conversion_circuit,
         build_argmin_circuit,
         build_division_circuit,
         build_unmasking_circuit,
@@ -151,6 +172,8 @@ def build_program(group: GroupParameters, task: Task, format_name: Callable[[Obj
             outputs = _add_update(program, task)
         case TransferTask():
             outputs = _add_transfer(program, task)
+        case SampleTask() | PackTask() | SeedTask() | CopyTask():
+            outputs = _add_start(program, task)
         case PrepareTask():
             masks = prepare_masks(program, task.mask_format, task.mask_count)
             program.outputs = {f"{format_name('mask')}-{index}": mask for index, mask in enumerate(masks)}

@@ -60,18 +60,28 @@ def simulate_job(
 
 @app.command("reference")
 def compute_reference(
-    job_file: options.JobFile, data_paths: HolderPaths, output_directory: options.OutputDirectory
+    job_file: options.JobFile,
+    data_paths: HolderPaths,
+    output_directory: options.OutputDirectory,
+    source_file: Annotated[
+        Path | None, typer.Option("--source-state", help="The saved state of the job in initial_centers_from_job.")
+    ] = None,
+    state_file: Annotated[
+        Path | None, typer.Option("--save-state", help="Save the final centers, withheld ones too, for --source-state.")
+    ] = None,
 ) -> None:
     """Run a job with centralized Lloyd on the plaintext rows."""
     from coded_kmeans.cli.output.progress import show_progress
-    from coded_kmeans.evaluation.comparison import read_chunks
+    from coded_kmeans.evaluation.comparison import create_reference, read_chunks
     from coded_kmeans.evaluation.local_files import create_output_directory, load_inputs, save_results
-    from coded_kmeans.lloyd.reference import Reference
+    from coded_kmeans.evaluation.reference_state import load_state, save_state
 
     job, inputs = load_inputs(job_file, data_paths, output_directory, show_progress)
+    if source_file and job.initial_centers_from_job is None:
+        raise InvalidInputError(f"--source-state needs initial_centers_from_job in {job_file}")
+    holders = [holder_input.labels_path.stem for holder_input in inputs]
+    reference = load_state(source_file, job.parameters, holders) if source_file else create_reference(job, inputs)
     create_output_directory(output_directory)
-    assert job.initial_centers is not None
-    reference = Reference(job.parameters, job.initial_centers, holder_count=len(inputs))
     iteration_count = job.parameters.iteration_count
     with show_progress("Running centralized Lloyd") as progress:
         for completed_count in range(1, iteration_count + 1):
@@ -81,6 +91,8 @@ def compute_reference(
         save_results(
             output_directory, job, reference.released_centers, reference.released_quantized_centers, inputs, labels
         )
+    if state_file:
+        save_state(state_file, job.parameters, holders, reference)
     announce_withheld_clusters(reference.is_withheld.nonzero()[0].tolist())
     print(f"Saved iteration {iteration_count} to {format_value(output_directory)}")
 

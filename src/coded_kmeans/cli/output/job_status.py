@@ -59,6 +59,7 @@ def _list_rows(client: Client, status: JobStatus) -> list[tuple[str, object]]:
         ("name", status.name),
         ("state", status.state),
         ("reason", status.reason),
+        ("initial centers", f"job {status.source_job_id}" if status.source_job_id else status.start),
         ("committed iteration", format_iteration(status)),
         ("rows", status.row_count),
         ("missing holders", list(status.missing_holders) or None),

@@ -124,6 +124,9 @@ class JobQueries:
             surplus_count=job.surplus_count,
             unfinished_uploads=list_unfinished_uploads(progress, peer)[:MAXIMUM_UNFINISHED_UPLOAD_COUNT],
             masks=describe_masks(self._context, progress),
+            start=job.start,
+            source_job_id=job.warm_start.source_job_id if job.warm_start else None,
+            is_copying_centers=job.is_copying_centers,
         )
 
     def _locate_result(self, holder: str, progress: JobProgress, iteration: int | None) -> ResultLocation:

@@ -4,7 +4,7 @@ import asyncio
 import logging
 
 from coded_kmeans.api.requests import TaskKind
-from coded_kmeans.api.tasks import AssignTask, JobTask, TransferTask
+from coded_kmeans.api.tasks import AssignTask, JobTask, SampleTask, TransferTask
 from coded_kmeans.coordinator.context import Context, Stall
 from coded_kmeans.coordinator.masks.pool import MaskPool
 from coded_kmeans.coordinator.scheduling.admission import MAXIMUM_BATCH_COUNT, BatchLoad, admits_batch
@@ -13,7 +13,7 @@ from coded_kmeans.coordinator.scheduling.attempt_state import Failure, Success
 from coded_kmeans.coordinator.scheduling.fault_handler import FaultHandler
 from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
 from coded_kmeans.coordinator.scheduling.retry_policy import FULL_SWEEP_COUNT, GiveUp, Restore, RetryPolicy, Slack
-from coded_kmeans.coordinator.state import lifecycle
+from coded_kmeans.coordinator.state import lifecycle, warm_start
 from coded_kmeans.coordinator.state.catalog import TOMBSTONE_PREFIX, TaskKey, TaskResult
 from coded_kmeans.coordinator.state.progress import ReadyTask
 from coded_kmeans.coordinator.waiting import (
@@ -58,7 +58,13 @@ class GroupDriver:
             self._tasks.create_task(self._masks.maintain_forever())
             await repeat_forever(self._schedule_tasks, self._context.view.changed, period_seconds=0.25)
 
+    async def _fail_jobs_without_source(self) -> None:
+        for progress in list(self._context.view.jobs.values()):
+            if reason := warm_start.describe_missing_source(self._context, progress):
+                await lifecycle.fail_job_for_loss(self._context, progress, reason)
+
     async def _schedule_tasks(self) -> None:
+        await self._fail_jobs_without_source()
         ready = {
             task.key: task
             for progress in self._context.view.jobs.values()
@@ -91,13 +97,11 @@ class GroupDriver:
             return admits_batch([self._get_load(key) for key in peers])
         shares_memory = kind == "validate" and any(key.kind == "assign" for key in self._attempts)
         slot_count = (1 if shares_memory else SLOT_COUNT) + any(self._get_load(key).is_blocked for key in peers)
-        return kind == "scatter" or sum(ready[key].slot_fraction for key in peers) + 1 <= slot_count
+        return kind in ("scatter", "start") or sum(ready[key].slot_fraction for key in peers) + 1 <= slot_count
 
     def _list_groups(self, ready: ReadyTask) -> list[int]:
-        return [
-            self._group_index,
-            *([ready.task.receiving_group_index] if isinstance(ready.task, TransferTask) else []),
-        ]
+        receiver = ready.task.receiving_group_index if isinstance(ready.task, TransferTask | SampleTask) else None
+        return [self._group_index] if receiver is None else [self._group_index, receiver]
 
     def _get_slacks(self, ready: ReadyTask) -> list[Slack]:
         """Return the usable workers that hold every input, and then the usable ones of a receiving group."""
@@ -271,7 +275,10 @@ class GroupDriver:
         conditions = {key: 0, TOMBSTONE_PREFIX + result.key.job_id: 0, **self._fence}
 
         async def write_result() -> None:
-            await context.catalog.write(conditions, {key: result})
+            if result.key.kind == "copy":
+                await warm_start.record_copy(context, result, self._fence)
+            else:
+                await context.catalog.write(conditions, {key: result})
             await context.view.refresh()
 
         await retry_until_available(write_result)

@@ -34,6 +34,7 @@ from coded_kmeans.coordinator.state.uploads.storage_checks import (
     find_missing_objects,
     has_receipt_quorum,
 )
+from coded_kmeans.coordinator.state.warm_start import plan_warm_start
 from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError, UnavailableError
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.limits import check_job_limits
@@ -62,7 +63,12 @@ async def create_job(context: Context, creator: Identity, request: CreateJob) ->
     if request.cutoff is not None:
         _check_new_cutoff(context, request.cutoff)
     encodings = request.initial_centers
-    if len(encodings) != cluster.group_count or not all(has_receipt_quorum(cluster, each) for each in encodings):
+    if encodings and request.initial_centers_from_job is not None:
+        raise InvalidInputError("initial_centers_from_job excludes stored initial_centers")
+    warm_start = await plan_warm_start(context, request)
+    if len(encodings) not in (0, cluster.group_count) or not all(
+        has_receipt_quorum(cluster, each) for each in encodings
+    ):
         raise InvalidInputError(
             f"the initial centers need a quorum of receipts in each of {cluster.group_count} groups"
         )
@@ -83,6 +89,7 @@ async def create_job(context: Context, creator: Identity, request: CreateJob) ->
         job_id=job_id,
         parameters=parameters,
         initial_centers=names,
+        warm_start=warm_start,
         segment_row_count=segment_block_count * cluster.group.block_row_count,
         batch_block_limit=batch_block_limit,
         cutoff=request.cutoff,
@@ -337,9 +344,11 @@ async def fail_job(context: Context, ready: ReadyTask, reason: str, fence: Mappi
         await context.catalog.write_job(failed, progress.revision, _create_failure_entry(context, failed), fence)
 
 
-async def fail_job_for_loss(context: Context, progress: JobProgress) -> None:
+async def fail_job_for_loss(
+    context: Context, progress: JobProgress, reason: str = "inputs of the job are lost"
+) -> None:
     """The status lists what is lost, because the names of uploads depend on who asks."""
-    failed = _change_state(progress.job, "failed", context.get_time(), "inputs of the job are lost")
+    failed = _change_state(progress.job, "failed", context.get_time(), reason)
     await context.catalog.write_job(failed, progress.revision, _create_failure_entry(context, failed))
 
 

@@ -2,6 +2,7 @@
 
 Pass `p` labels the rows under centers `C_p`. With `c` iterations committed, the totals of pass `c` are gathered in the
 home group, which computes `C_(c+1)` and scatters it. Pass `c + 1` follows, and then commit `c + 1`.
+`start.py` has the tasks that make `C_0`.
 
 A batch that has a copy is ready in two groups. The first result counts, and its outputs stay in the group that made it.
 """
@@ -21,12 +22,12 @@ from coded_kmeans.api.requests import Segment, TaskKind
 from coded_kmeans.api.tasks import AssignTask, JobTask, TransferPart, TransferTask, UpdateTask, ValidateTask
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.state.catalog import BatchCopy, TaskKey, TaskResult
+from coded_kmeans.coordinator.state.start import HOME_GROUP_INDEX as HOME_GROUP_INDEX
+from coded_kmeans.coordinator.state.start import JobStart
 from coded_kmeans.coordinator.state.uploads.manifest_index import ManifestIndex
 from coded_kmeans.coordinator.state.uploads.segments import iterate_segment_prefixes
 from coded_kmeans.coordinator.state.uploads.staging import Staging
 from coded_kmeans.lloyd.layout import ObjectFormat, ShareKind, ShareLayout
-
-HOME_GROUP_INDEX = 0
 
 
 @dataclass(frozen=True)
@@ -156,6 +157,10 @@ class JobProgress:
     def layout(self) -> ShareLayout:
         return self.job.get_layout(self.cluster)
 
+    @functools.cached_property
+    def start(self) -> JobStart:
+        return JobStart(self.job, self.layout, self.cluster.group_count, self.manifests, self.batches, self.results)
+
     def _get_output(self, pass_index: int, kind: TaskKind, number: int, object_kind: ObjectKind) -> str | None:
         result = self.results.get(TaskKey(self.job.job_id, pass_index, kind, number))
         if result is None or _lacks_release(result):
@@ -164,7 +169,7 @@ class JobProgress:
 
     def _get_centers(self, pass_index: int, group_index: int) -> str | None:
         if pass_index == self.job.committed_iteration:
-            return (self.commits[-1].centers if self.commits else self.job.initial_centers)[group_index]
+            return self.commits[-1].centers[group_index] if self.commits else self.start.get_centers(group_index)
         return self._get_update_output(group_index, "centers")
 
     def _get_update_output(self, group_index: int, object_kind: ObjectKind) -> str | None:
@@ -241,9 +246,12 @@ class JobProgress:
                     scatter,
                 )
         if (inputs := _require_all(home_totals)) and (centers := self._get_centers(pass_index, HOME_GROUP_INDEX)):
-            release = next(iter(self.commits[-1].releases), None) if self.commits else None
+            release = next(iter(self.commits[-1].releases), None) if self.commits else self.start.get_release()
             release_size = job.parameters.get_release_size(len({manifest.holder for manifest in self.manifests}))
-            update = UpdateTask(job.parameters, job.row_count, inputs, centers, release, release_size)
+            flags_all_centers = not self.commits and self.start.flags_all_centers(release_size)
+            update = UpdateTask(
+                job.parameters, job.row_count, inputs, centers, release, release_size, flags_all_centers
+            )
             yield ReadyTask(
                 TaskKey(job.job_id, pass_index, "update", HOME_GROUP_INDEX), HOME_GROUP_INDEX, self.layout.group, update
             )
@@ -261,10 +269,11 @@ class JobProgress:
     @functools.cached_property
     def ready_tasks(self) -> list[ReadyTask]:
         """The tasks that have no result and whose inputs exist."""
+        tasks = [ReadyTask(key, index, self.layout.group, task) for key, index, task in self.start.iterate_tasks()]
         if self.job.state != "running":
-            return list(self._iterate_validations())
+            return [*tasks, *self._iterate_validations()]
         committed = self.job.committed_iteration
-        tasks = [*self._iterate_assignments(committed), *self._iterate_update_tasks()]
+        tasks += [*self._iterate_assignments(committed), *self._iterate_update_tasks()]
         return [task for task in [*tasks, *self._iterate_assignments(committed + 1)] if task.key not in self.results]
 
     def list_input_sequences(self, task: JobTask) -> tuple[int, ...]:
@@ -278,7 +287,11 @@ class JobProgress:
 
     def list_irreplaceable_inputs(self) -> list[str]:
         """Return the objects from which all results of the remaining iterations can be computed."""
-        centers = self.commits[-1].centers + self.commits[-1].releases[:1] if self.commits else self.job.initial_centers
+        centers = (
+            self.commits[-1].centers + self.commits[-1].releases[:1]
+            if self.commits
+            else self.start.list_irreplaceable_inputs()
+        )
         return [*centers, *(segment.object_name for manifest in self.manifests for segment in manifest.segments)]
 
     def list_unusable_results(self, lost_names: Set[str]) -> list[TaskResult]:
@@ -331,8 +344,11 @@ class JobProgress:
                 add_object(name, commit.get_label_group(batch), "labels", batch.block_count)
         if job.state == "succeeded":
             return objects
-        for group_index, name in enumerate(job.initial_centers):
-            add_object(name, group_index, "centers")
+        objects |= {
+            name: LiveObject(index, object_format, job.surplus_count)
+            for name, index, object_format in self.start.iterate_objects()
+            if name
+        }
         segments = [segment for manifest in self.manifests for segment in manifest.segments]
         for number in self.finished_validations & self.validation_tasks.keys():
             group_index, task = self.validation_tasks[number]
@@ -343,7 +359,7 @@ class JobProgress:
         for index, copy in self.copies.items():
             add_object(copy.object_name, copy.group_index, "rows", self.batches[index].block_count)
         for (_, pass_index, kind, number), result in self.results.items():
-            if kind == "validate" or _lacks_release(result):
+            if kind not in ("assign", "gather", "update", "scatter") or _lacks_release(result):
                 continue
             format_name = functools.partial(format_object_name, job.job_id, suffix=result.attempt_id)
             if kind in ("update", "scatter"):

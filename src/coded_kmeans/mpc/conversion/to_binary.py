@@ -9,11 +9,13 @@ In binary, a code negates a word by NOT, which is the exact negation of a 61-bit
 partial sum is too high by a public amount, which is subtracted from the value beforehand.
 """
 
+from collections.abc import Callable
 from dataclasses import replace
 
 import numpy as np
 
 from coded_kmeans.circuits.library import build_conversion_circuit
+from coded_kmeans.circuits.schedule import Circuit
 from coded_kmeans.coding.conversion_code import ConversionCode, get_conversion_code
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.coding.rmfe import EMBED
@@ -56,11 +58,17 @@ def create_binary_direction(group: GroupParameters, word_bits: int) -> Direction
     return Direction(group.product_degree, BINARY_FIELD, word_bits, word_bits, None, translate)
 
 
-def convert_to_binary(values: Sharing, bit_count: int, code: ConversionCode | None = None) -> Sharing:
+def convert_to_binary(
+    values: Sharing,
+    bit_count: int,
+    code: ConversionCode | None = None,
+    build_circuit: Callable[[ConversionCode, int], Circuit] | None = None,
+) -> Sharing:
     """Return degree-D bits[bit, unit], lowest first, of F_p values[unit, lane] of at most the product degree.
 
     The result is exact for values below `2**bit_count - 1`. The conversion is private for all values, if `code` has
-    a distance above T over F_p (leak). By default `choose_code` picks it.
+    a distance above T over F_p (leak). By default `choose_code` picks it. `build_circuit` may replace the
+    ripple adders, and omit bits.
     """
     program, group = values.program, values.program.group
     if bit_count + group.guard_bits > PRIME_BITS:
@@ -74,12 +82,15 @@ def convert_to_binary(values: Sharing, bit_count: int, code: ConversionCode | No
             PRIME_FIELD.multiply(shares, scale).reshape(-1, offsets.shape[1]), offsets[index]
         ).ravel()
 
+    circuit = (build_circuit or build_conversion_circuit)(code, bit_count)
+    output_bits = len(circuit.outputs) // len(code.pivots)
+
     def arrange_bits(sums: Array) -> Array:
-        return sums.reshape(bit_count, -1)[:, : len(values)]
+        return sums.reshape(output_bits, -1)[:, : len(values)]
 
     program.stage = "open to binary"
     direction = replace(create_binary_direction(group, word_bits), prepare_row=scale_row)
     coordinates = exchange_coordinates(values, code, direction)
     program.stage = "adders"
-    sums = evaluate_circuit(build_conversion_circuit(code, bit_count).order_outputs_by_bit(bit_count), coordinates)
+    sums = evaluate_circuit(circuit.order_outputs_by_bit(output_bits), coordinates)
     return rearrange(arrange_bits, sums)

@@ -1,0 +1,164 @@
+"""The tasks that give a job its initial centers, as a pure function of its records.
+
+Centers from a file are in every group before the job exists. Otherwise the home group obtains them: it copies another
+job's while the job is open, or runs k-means++ after the seal. A `start` transfer then takes them to each other group.
+
+k-means++ has one `sample` task per batch. Each `seed` task has the number of centers that exist after it: task 0 packs
+the sample, and the others continue from the latest stored state. All have pass index 0, and can be recomputed.
+"""
+
+import functools
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+
+from coded_kmeans.api.objects import ObjectKind, format_object_name
+from coded_kmeans.api.records import Batch, JobRecord, Manifest
+from coded_kmeans.api.requests import TaskKind
+from coded_kmeans.api.tasks import CopyTask, JobTask, PackTask, SampleTask, SeedTask, TransferPart, TransferTask
+from coded_kmeans.coordinator.state.catalog import TaskKey, TaskResult
+from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.lloyd.layout import ObjectFormat, ShareLayout
+from coded_kmeans.lloyd.seeding.plan import SeedingPlan, choose_sampled_rows
+from coded_kmeans.lloyd.seeding.rounds import get_sample_format, get_state_format
+from coded_kmeans.lloyd.update import keeps_source_flags
+from coded_kmeans.planning.seeding import choose_round_count
+
+HOME_GROUP_INDEX = 0
+
+
+class PlacedTask(NamedTuple):
+    key: TaskKey
+    group_index: int
+    task: JobTask
+
+
+class _Sample(NamedTuple):
+    tasks: dict[int, SampleTask]
+    """By batch index. A batch may have no sampled row."""
+    ranges: tuple[tuple[int, int], ...]
+    """As in PackTask."""
+    plan: SeedingPlan
+
+
+@dataclass(frozen=True)
+class JobStart:
+    job: JobRecord
+    layout: ShareLayout
+    group_count: int
+    manifests: Sequence[Manifest]
+    batches: Sequence[Batch]
+    results: Mapping[TaskKey, TaskResult]
+
+    def _get_output(self, kind: TaskKind, number: int, object_kind: ObjectKind) -> str | None:
+        result = self.results.get(TaskKey(self.job.job_id, 0, kind, number))
+        return format_object_name(self.job.job_id, object_kind, result.attempt_id) if result else None
+
+    def _get_copy(self, kind: ObjectKind) -> str | None:
+        copy_id = self.job.warm_start and self.job.warm_start.copy_id
+        return format_object_name(self.job.job_id, kind, copy_id) if copy_id else None
+
+    def get_centers(self, group_index: int) -> str | None:
+        """Return the group's object of the initial centers, once it exists."""
+        if self.job.initial_centers:
+            return self.job.initial_centers[group_index]
+        if group_index != HOME_GROUP_INDEX:
+            return self._get_output("start", group_index, "centers")
+        return self._get_copy("centers") or self._get_output("seed", self.job.parameters.cluster_count, "centers")
+
+    def get_release(self) -> str | None:
+        """Return the home group's object with the flags that the initial centers have inherited."""
+        return self._get_copy("release") if self.job.warm_start and self.job.warm_start.release else None
+
+    def flags_all_centers(self, release_size: int) -> bool:
+        """The centers of k-means++ are records (leak), and those of a file are not."""
+        if not (source := self.job.warm_start):
+            return not self.job.initial_centers
+        holders = (manifest.holder for manifest in self.manifests)
+        return not keeps_source_flags(release_size, source.release_size, holders, source.holders)
+
+    def list_irreplaceable_inputs(self) -> tuple[str, ...]:
+        return self.job.initial_centers or tuple(filter(None, [self._get_copy("centers"), self.get_release()]))
+
+    @functools.cached_property
+    def _uploads(self) -> list[Manifest]:
+        return sorted(self.manifests, key=lambda each: (each.row_count, each.holder, each.name))
+
+    @functools.cached_property
+    def _sample(self) -> _Sample:
+        job, segment_rows = self.job, {}
+        for upload in self._uploads:
+            indexes = choose_sampled_rows(job.parameters, upload.row_count, job.row_count)
+            starts = np.cumsum([0, *(segment.row_count for segment in upload.segments)])
+            parts = np.split(indexes, np.searchsorted(indexes, starts[1:-1]))
+            for segment, start, part in zip(upload.segments, starts, parts, strict=False):
+                if len(part):
+                    segment_rows[segment.object_name] = part - start
+        tasks, ranges, row_count = {}, {}, 0
+        for batch in self.batches:
+            names, rows, block_count = [], [], 0
+            for name, count in zip(batch.object_names, batch.block_counts, strict=True):
+                if name in segment_rows:
+                    names.append(name)
+                    rows += (segment_rows[name] + block_count * self.layout.group.block_row_count).tolist()
+                    block_count += count
+                    ranges[name] = row_count, (row_count := row_count + len(segment_rows[name]))
+            if names:
+                receiver = None if batch.group_index == HOME_GROUP_INDEX else HOME_GROUP_INDEX
+                tasks[batch.index] = SampleTask(job.parameters, tuple(names), block_count, tuple(rows), receiver)
+        return _Sample(tasks, tuple(map(ranges.__getitem__, segment_rows)), SeedingPlan(job.parameters, row_count))
+
+    def _create_task(
+        self, kind: TaskKind, number: int, task: JobTask, group_index: int = HOME_GROUP_INDEX
+    ) -> PlacedTask:
+        return PlacedTask(TaskKey(self.job.job_id, 0, kind, number), group_index, task)
+
+    def _iterate_seeding_tasks(self) -> Iterator[PlacedTask]:
+        job, sample = self.job, self._sample
+        if packed := self._get_output("seed", 0, "sample"):
+            first = max(key.number for key in self.results if key.kind == "seed")
+            round_count = choose_round_count(self.layout, sample.plan, job.batch_block_limit)
+            end = min(first + round_count, job.parameters.cluster_count)
+            state = self._get_output("seed", first, "seeding") if first else None
+            yield self._create_task(
+                "seed", end, SeedTask(job.parameters, sample.plan.row_count, packed, state, first, end)
+            )
+            return
+        for index, task in sample.tasks.items():
+            yield self._create_task("sample", index, task, self.batches[index].group_index)
+        names = tuple(filter(None, (self._get_output("sample", index, "sample") for index in sample.tasks)))
+        if len(names) == len(sample.tasks):
+            row_counts = tuple(upload.row_count for upload in self._uploads)
+            yield self._create_task("seed", 0, PackTask(job.parameters, names, sample.ranges, row_counts))
+
+    def iterate_tasks(self) -> Iterator[PlacedTask]:
+        """Yield the tasks whose inputs exist. Some may have a result already."""
+        job, source = self.job, self.job.warm_start
+        if source and job.is_copying_centers:
+            yield self._create_task("copy", 0, CopyTask(job.parameters, source.centers, source.release))
+        elif job.state != "running" or job.committed_iteration or job.initial_centers:
+            return
+        elif centers := self.get_centers(HOME_GROUP_INDEX):
+            for index in range(HOME_GROUP_INDEX + 1, self.group_count):
+                transfer = TransferTask(job.parameters, (TransferPart("centers", (centers,)),), index)
+                yield self._create_task("start", index, transfer)
+        else:
+            yield from self._iterate_seeding_tasks()
+
+    def iterate_objects(self) -> Iterator[tuple[str | None, int, ObjectFormat]]:
+        """Yield the name, the group index and the format of each object. One that does not exist has no name."""
+        job, group = self.job, self.layout.group
+        for index in range(self.group_count):
+            yield self.get_centers(index), index, self.layout.get_format("centers")
+        yield self.get_release(), HOME_GROUP_INDEX, self.layout.get_format("release")
+        for _, _, kind, number in self.results:
+            if kind == "sample":
+                shape = job.parameters.feature_count, len(self._sample.tasks[number].row_indexes)
+                yield self._get_output(kind, number, "sample"), HOME_GROUP_INDEX, ObjectFormat(PRIME_FIELD, shape)
+            elif kind == "seed" and not number:
+                yield self._get_output(kind, 0, "sample"), HOME_GROUP_INDEX, get_sample_format(group, self._sample.plan)
+            elif kind == "seed" and number < job.parameters.cluster_count:
+                state_format = get_state_format(group, self._sample.plan, number)
+                yield self._get_output(kind, number, "seeding"), HOME_GROUP_INDEX, state_format

@@ -1,0 +1,12 @@
+"""Greedy k-means++ over a sample of the pooled rows. docs/protocol.md defines the result exactly.
+
+| Module | Content |
+|---|---|
+| `plan` | Everything public: sizes, bit widths, and the values that follow from the seed |
+| `sample` | On shares: the extraction of the sampled rows, their order, and their packing into slots |
+| `rounds` | On shares: the choice of one center after the other |
+| `comparison` | On shares: comparisons and bit decompositions in few hops |
+| `reference` | The same result from plaintext rows |
+
+The programs open nothing but masked checks. The positions of the sampled rows are public; the chosen ones are not.
+"""

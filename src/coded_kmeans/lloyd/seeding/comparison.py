@@ -1,0 +1,60 @@
+"""Comparisons and bit decompositions of F_p sharings, in a number of hops that is logarithmic in their width."""
+
+import functools
+from collections.abc import Callable
+
+import numpy as np
+
+from coded_kmeans.circuits.shallow_conversion import build_shallow_conversion_circuit
+from coded_kmeans.coding.conversion_code import get_conversion_code
+from coded_kmeans.coding.group import LANE_COUNT
+from coded_kmeans.fields.field import Array, Field
+from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
+from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
+from coded_kmeans.mpc.runtime.program import Program, Sharing, pad_rows
+from coded_kmeans.mpc.runtime.session import Session, Step
+
+
+def generate_constants(program: Program, field: Field, generate: Callable[[], Array]) -> Sharing:
+    """Return polynomials of degree 0 with the public values of `generate`.
+
+    The executor calls it twice and compares. A flipped bit in a stored factor would put a share into a syndrome (leak).
+    """
+
+    async def run(_session: Session, _step: Step) -> list[Array | None]:
+        return [np.asarray(generate(), field.dtype)]
+
+    program.add_operation(run, [], [output := Sharing(program, field, 0, generate().shape)], kind="function")
+    return output
+
+
+def decompose_in_binary(values: Sharing, bit_count: int, first_bit: int = 0) -> Sharing:
+    """Return the embedded bits[bit, unit] from `first_bit` up of the flat `values`, each below `2**bit_count - 1`."""
+    code = get_conversion_code(values.program.group, is_prime=True)
+    build_circuit = functools.partial(build_shallow_conversion_circuit, first_bit=first_bit)
+    return convert_to_binary(pad_rows(values, LANE_COUNT), bit_count, code, build_circuit)
+
+
+def decompose_values(values: Sharing, bit_count: int, first_bit: int = 0) -> Sharing:
+    """As `decompose_in_binary`, but return degree-D F_p bits[bit, ...] in the shape of `values`."""
+    bits = convert_to_prime(decompose_in_binary(values, bit_count, first_bit))
+    return bits[:, : values.size].reshape(len(bits), *values.shape)
+
+
+def offset_differences(differences: Sharing, bit_count: int) -> Sharing:
+    """Return values whose bit `bit_count` is set where `differences`, of integers of `bit_count` bits, are positive."""
+    return differences + ((1 << bit_count) - 1)
+
+
+def find_positive(differences: Sharing, bit_count: int) -> Sharing:
+    """Return a degree-D sharing that is 1 where `differences`, of integers of `bit_count` bits, are positive, or 0."""
+    return decompose_values(offset_differences(differences, bit_count), bit_count + 1, bit_count)[0]
+
+
+def subtract_pairs(keys: Sharing) -> Sharing:
+    """Return differences[i, j] that are positive if a stable sort puts keys[i] after keys[j].
+
+    The keys must be below `2**bit_count - 1` for the `bit_count` of the comparison.
+    """
+    is_later = generate_constants(keys.program, keys.field, functools.partial(np.tri, len(keys), k=-1))
+    return keys[:, None] + is_later - keys[None]

@@ -1,0 +1,98 @@
+"""The public values of k-means++. They depend on the job's parameters and the uploads' row counts, never on a group."""
+
+import hashlib
+import math
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coded_kmeans.lloyd.parameters import JobParameters
+
+SAMPLE_ROW_COUNT = 2**15
+SAMPLE_VALUE_COUNT = 2**21
+"""Limits the sample of a job with many features. It still has 32 rows per cluster."""
+COMPARABLE_BITS = 53
+"""A difference takes one more bit, and the highest privacy threshold 7 guard bits of the field's 61."""
+DRAW_BITS = 20
+MAXIMUM_SORTED_UPLOAD_COUNT = 128
+"""Of uploads with one row count. Sorting compares all pairs, so more of them keep the order of their names."""
+
+
+def _expand_seed(seed: int, label: str, number: int, count: int) -> NDArray[np.uint64]:
+    """Return `count` words that do not depend on the version of any library."""
+    return np.frombuffer(hashlib.shake_128(f"k-means++ {seed} {label} {number}".encode()).digest(8 * count), "<u8")
+
+
+def count_sampled_rows(parameters: JobParameters, upload_row_count: int, row_count: int) -> int:
+    """Return an upload's proportional part of the sample, rounded up, in a job of `row_count` rows."""
+    limit = min(SAMPLE_ROW_COUNT, SAMPLE_VALUE_COUNT // parameters.feature_count, row_count)
+    return -(-upload_row_count * limit // row_count)
+
+
+def choose_sampled_rows(parameters: JobParameters, upload_row_count: int, row_count: int) -> NDArray[np.int64]:
+    """Return the ascending indexes of an upload's sampled rows: one from each of equally long intervals."""
+    count = count_sampled_rows(parameters, upload_row_count, row_count)
+    starts = np.arange(count + 1) * upload_row_count // count
+    words = _expand_seed(parameters.seed, "rows", upload_row_count, count)
+    return starts[:-1] + (words >> np.uint64(1)).astype(np.int64) % np.diff(starts)
+
+
+def list_tied_uploads(upload_row_counts: Sequence[int]) -> list[range]:
+    """Return the runs of equal values in the ascending `upload_row_counts` that are sorted by their content."""
+    return [
+        range(start := upload_row_counts.index(row_count), start + count)
+        for row_count, count in Counter(upload_row_counts).items()
+        if 1 < count <= MAXIMUM_SORTED_UPLOAD_COUNT
+    ]
+
+
+def generate_sort_coefficients(parameters: JobParameters, sampled_row_count: int) -> NDArray[np.uint64]:
+    """Return coefficients[row * feature]. Their inner product with an upload's sample is its key in the sort."""
+    count = sampled_row_count * parameters.feature_count
+    bit_count = COMPARABLE_BITS - parameters.precision_bits - count.bit_length()
+    return _expand_seed(parameters.seed, "order", 0, count) >> np.uint64(64 - bit_count)
+
+
+@dataclass(frozen=True)
+class SeedingPlan:
+    parameters: JobParameters
+    row_count: int
+    """Of the sample."""
+
+    @property
+    def trial_count(self) -> int:
+        """The candidates for each center: twice scikit-learn's number, because they cost no further hop."""
+        return 2 * (2 + int(math.log(self.parameters.cluster_count)))
+
+    @property
+    def dropped_bits(self) -> int:
+        """The low bits of each sampled value that are dropped, so that a sum of distances stays comparable."""
+        return max(-((COMPARABLE_BITS - self.parameters.score_bits - self.row_count.bit_length()) // 2), 0)
+
+    @property
+    def distance_bits(self) -> int:
+        return self.parameters.score_bits - 2 * self.dropped_bits
+
+    @property
+    def initial_distance(self) -> int:
+        """Of every row before the first center. No squared distance exceeds it."""
+        return (1 << self.distance_bits) - 1
+
+    @property
+    def potential_bits(self) -> int:
+        """A potential is the sum of the rows' squared distances to their nearest centers."""
+        return self.distance_bits + self.row_count.bit_length()
+
+    def generate_draw_matrix(self, rounds: range) -> NDArray[np.uint8]:
+        """Return the F_2 matrix that maps a 1 and the bits of the secret key to draws[round * trial * bit].
+
+        The key is the sum of the sample's values. Draws from the public seed alone would predict the chosen rows
+        (leak). The first column makes the draws uniform for every key.
+        """
+        width = 1 + self.potential_bits
+        count = self.trial_count * DRAW_BITS * width
+        words = np.concatenate([_expand_seed(self.parameters.seed, "draws", index, count) for index in rounds])
+        return (words & np.uint64(1)).astype(np.uint8).reshape(-1, width)

@@ -1,0 +1,138 @@
+"""The rounds of greedy k-means++, on shares. Each chooses one center, with three comparisons in sequence.
+
+1. Each trial draws a threshold below the potential, and takes the first row whose running sum of distances exceeds it.
+2. Every row's distance is lowered to that from the trial's row.
+3. The trial with the lowest potential wins. Ties go to the first.
+
+Every selection is a product with a secret one-hot vector, so no step depends on which row is chosen (leak).
+"""
+
+import functools
+from typing import NamedTuple
+
+import numpy as np
+
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.coding.rmfe import ONES
+from coded_kmeans.fields.binary import BINARY_FIELD
+from coded_kmeans.fields.field import Array
+from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.lloyd.layout import ObjectFormat
+from coded_kmeans.lloyd.seeding.comparison import (
+    decompose_in_binary,
+    decompose_values,
+    find_positive,
+    generate_constants,
+    offset_differences,
+    subtract_pairs,
+)
+from coded_kmeans.lloyd.seeding.plan import DRAW_BITS, SeedingPlan
+from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
+from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum
+from coded_kmeans.mpc.primitives.sources import encode_constant, encode_public
+from coded_kmeans.mpc.runtime.program import Program, Sharing, compute, concatenate
+
+
+class SeedingState(NamedTuple):
+    """Flat sharings of at most degree D. It is stored as their concatenation."""
+
+    distances: Sharing
+    """Of each sampled row to its nearest center, by column of the sample."""
+    fractions: Sharing
+    """The potential shifted right by 1 to DRAW_BITS bits."""
+    centers: Sharing
+    """Those chosen so far."""
+
+    @classmethod
+    def split(cls, stored: Sharing, column_count: int) -> "SeedingState":
+        end = column_count + DRAW_BITS
+        return cls(stored[:column_count], stored[column_count:end], stored[end:])
+
+
+def get_sample_format(group: GroupParameters, plan: SeedingPlan) -> ObjectFormat:
+    return ObjectFormat(PRIME_FIELD, (plan.parameters.feature_count + 1, -(-plan.row_count // group.slot_count)))
+
+
+def get_state_format(group: GroupParameters, plan: SeedingPlan, center_count: int) -> ObjectFormat:
+    column_count = get_sample_format(group, plan).shape[1]
+    return ObjectFormat(PRIME_FIELD, (1, column_count + DRAW_BITS + center_count * plan.parameters.feature_count))
+
+
+def create_initial_state(program: Program, plan: SeedingPlan) -> SeedingState:
+    """All rows have the same distance, so the first round's trials are uniform."""
+    slot_count, column_count = program.group.slot_count, get_sample_format(program.group, plan).shape[1]
+    is_row = np.arange(slot_count * column_count).reshape(slot_count, -1) < plan.row_count
+    potential = plan.row_count * plan.initial_distance
+    return SeedingState(
+        encode_public(program, PRIME_FIELD, is_row.astype(np.uint64)) * plan.initial_distance,
+        generate_constants(program, PRIME_FIELD, lambda: potential >> np.arange(1, DRAW_BITS + 1)),
+        encode_constant(program, PRIME_FIELD, 0, 0),
+    )
+
+
+def derive_draws(sample: Sharing, plan: SeedingPlan, rounds: range) -> Sharing:
+    """Return the secret F_p bits draws[round, trial, bit], which follow from the seed and from the sample."""
+    program = sample.program
+    program.stage = "draws"
+    key = reshare_slot_sum(sample[:-1].reshape(-1, 1).sum(axis=0))
+    key_bits = decompose_in_binary(key, plan.potential_bits + 1)[:-1]
+    matrix = generate_constants(program, BINARY_FIELD, functools.partial(plan.generate_draw_matrix, rounds))
+    draws = matrix @ concatenate([encode_constant(program, BINARY_FIELD, ONES, 1, 1), key_bits])
+    return convert_to_prime(draws)[:, 0].reshape(len(rounds), plan.trial_count, DRAW_BITS)
+
+
+def _accumulate_columns(values: Array) -> Array:
+    """Return the running sums in F_p, from the empty sum to the total. Each half's sums fit a word."""
+    high, low = (np.cumulative_sum(half, include_initial=True) for half in np.divmod(values, np.uint64(1 << 31)))
+    return PRIME_FIELD.add(PRIME_FIELD.multiply(high, 1 << 31), low)
+
+
+def _add_earlier_slots(slots: Array) -> Array:
+    return PRIME_FIELD.matmul(np.tri(len(slots), k=-1, dtype=np.uint64), slots)
+
+
+def _draw_candidates(sample: Sharing, state: SeedingState, draws: Sharing, plan: SeedingPlan) -> Sharing:
+    """Return candidates[trial, feature + squared norm], each a row with a probability proportional to its distance."""
+    sums = compute(_accumulate_columns, state.distances, shape=(len(state.distances) + 1,))
+    sums += reshare(sums[-1:], _add_earlier_slots)
+    exceeds = find_positive(sums[None] - draws @ state.fractions[:, None], plan.potential_bits)
+    sample.program.stage = "trials"
+    return reshare_slot_sum((exceeds[:, 1:] - exceeds[:, :-1]) @ sample.swap_axes(0, 1))
+
+
+def _lower_distances(sample: Sharing, distances: Sharing, candidates: Sharing, plan: SeedingPlan) -> Sharing:
+    """Return distances[trial, column] to the nearest of the centers and the trial's candidate."""
+    products = candidates[:, :-1] @ sample[:-1]
+    gains = reshare(products * 2 + (distances - sample[-1]) - candidates[:, -1:])
+    is_nearer = find_positive(gains, plan.distance_bits)
+    sample.program.stage = "trials"
+    return distances - reshare(is_nearer * gains)
+
+
+def _multiply_rows(factors: Sharing) -> Sharing:
+    while (count := len(factors) // 2) > 0:
+        factors = concatenate([reshare(factors[:count] * factors[count : 2 * count]), factors[2 * count :]])
+    return factors
+
+
+def _list_shifted_powers(bit_count: int) -> Array:
+    """Return the matrix that maps the bits of a value to its right shifts by 1 to DRAW_BITS bits."""
+    return (1 << np.arange(bit_count))[:, None] >> np.arange(1, DRAW_BITS + 1)
+
+
+def choose_center(sample: Sharing, state: SeedingState, draws: Sharing, plan: SeedingPlan) -> SeedingState:
+    """Run one round with draws[trial, bit], and return the state with one more center."""
+    program, bit_count = sample.program, plan.potential_bits
+    program.stage = "trials"
+    candidates = _draw_candidates(sample, state, draws, plan)
+    distances = _lower_distances(sample, state.distances, candidates, plan)
+    potentials = reshare_slot_sum(distances.sum(axis=1))
+    # One conversion yields both the order of the potentials and their bits.
+    differences = offset_differences(subtract_pairs(potentials), bit_count)
+    bits = decompose_values(concatenate([differences, potentials[:, None]], axis=1), bit_count + 1)
+    program.stage = "trials"
+    is_winner = _multiply_rows(1 - bits[-1, :, :-1].swap_axes(0, 1))
+    powers = generate_constants(program, PRIME_FIELD, functools.partial(_list_shifted_powers, bit_count))
+    outcomes = concatenate([distances, bits[:-1, :, -1].swap_axes(0, 1) @ powers, candidates[:, :-1]], axis=1)
+    winner = SeedingState.split(reshare(is_winner @ outcomes)[0], len(state.distances))
+    return winner._replace(centers=concatenate([state.centers, winner.centers]))
