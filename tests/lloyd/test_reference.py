@@ -149,7 +149,15 @@ def test_imports_nothing_from_the_coded_path():
     script = "import sys, coded_kmeans.lloyd.reference; print(*sys.modules)"
     modules = subprocess.check_output([sys.executable, "-c", script], text=True).split()
     project_modules = {name.removeprefix("coded_kmeans.") for name in modules if name.startswith("coded_kmeans.")}
-    assert project_modules == {"errors", "lloyd", "lloyd.parameters", "lloyd.reference"}
+    assert project_modules == {
+        "errors",
+        "lloyd",
+        "lloyd.parameters",
+        "lloyd.reference",
+        "lloyd.seeding",
+        "lloyd.seeding.plan",
+        "lloyd.seeding.reference",
+    }
 
 
 def test_withheld_flag_follows_the_last_recomputation():

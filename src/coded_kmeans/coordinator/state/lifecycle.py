@@ -132,6 +132,7 @@ async def _insert_job(context: Context, creator: Identity, job: JobRecord) -> No
             return
         else:
             details = {"name": job.name, "cutoff": job.cutoff, "required_holders": job.required_holders}
+            details |= {"source_job_id": job.warm_start.source_job_id} if job.warm_start else {}
             entry = create_entry(context, creator, "create", job.job_id, **details)
             conditions |= {CREATION_KEY: revision} if job.name else {}
             if await catalog.write(conditions, {key: job, CREATION_KEY: job.created_at, **entry}):
