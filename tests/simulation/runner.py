@@ -88,7 +88,7 @@ def _patch_environment(cluster, scenario, seed, mask_monitor):
         mock.patch("os.urandom", read_random_bytes),
         mock.patch("secrets.token_bytes", read_random_bytes),
         mock.patch(
-            "coded_kmeans.coordinator.state.lifecycle.choose_batch_block_limit", lambda *_: scenario.batch_block_limit
+            "coded_kmeans.coordinator.handlers.creation.choose_batch_block_limit", lambda *_: scenario.batch_block_limit
         ),
         mask_monitor.patch_workers(),
         mock.patch.object(WorkerAttempt, "enter_stage", observe_stage),

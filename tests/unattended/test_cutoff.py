@@ -1,6 +1,7 @@
 """Extensions, seals without a required holder, and unique names, on real processes with two coordinators."""
 
-import secrets
+import asyncio
+import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from unittest import mock
@@ -8,13 +9,18 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from coded_kmeans.api.records import JobRecord
 from coded_kmeans.api.requests import CreateJob, ExtendJob, JobStatus
 from coded_kmeans.client.connections.coordinators import CoordinatorPool
+from coded_kmeans.coordinator.handlers.creation import insert_job
+from coded_kmeans.coordinator.state.catalog import JOB_PREFIX, Catalog
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError, NotFoundError, PermissionDeniedError, RefusedError
+from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.net.interface import Identity
 from tests.cli.support import CommandRunner, wait_until
 from tests.coordinator.support import ADMIN, COORDINATOR, ROWS, TIMEOUT_SECONDS, start_cluster
 from tests.coordinator.test_recovery import MetadataLoss
+from tests.simulation.metadata import MemoryDatabase, MemoryStore
 from tests.unattended.support import expire_cutoff
 
 CUTOFF = datetime(2999, 1, 1, tzinfo=UTC)
@@ -147,9 +153,29 @@ def send_creation(cluster, request, coordinator_index):
         return None
 
 
-@pytest.mark.parametrize("_repetition", range(3))
-def test_one_of_several_concurrent_creations_gets_the_name(cluster, _repetition):
-    name = f"job-{secrets.token_hex(4)}"
+@pytest.mark.parametrize("delay_step_count", range(8))
+def test_no_interleaving_of_two_creations_opens_two_jobs_with_one_name(delay_step_count):
+    parameters = JobParameters(
+        cluster_count=1, iteration_count=1, precision_bits=1, lower_bounds=(0,), upper_bounds=(1,)
+    )
+    fields = {"initial_centers": (), "segment_row_count": 1, "batch_block_limit": 1, "cutoff": None, "created_at": 0}
+    jobs = [JobRecord(job_id=job_id, parameters=parameters, name="nightly", **fields) for job_id in "01"]
+
+    async def create_both():
+        context = mock.Mock(catalog=Catalog(MemoryStore(MemoryDatabase(time.monotonic))), get_time=time.time)
+        first_creation = asyncio.create_task(insert_job(context, ADMIN, jobs[0]))
+        for _ in range(1 + delay_step_count):
+            await asyncio.sleep(0)
+        with pytest.raises(RefusedError, match="job 0 is open"):
+            await insert_job(context, ADMIN, jobs[1])
+        await first_creation
+        assert await context.catalog.read_records(JOB_PREFIX, JobRecord) == jobs[:1]
+
+    asyncio.run(create_both())
+
+
+def test_one_of_several_concurrent_creations_gets_the_name(cluster):
+    name = "contended"
     requests = [replace(prepare_creation(cluster), name=name) for _ in range(4)]
     with ThreadPoolExecutor(8) as executor:
         futures = [[executor.submit(send_creation, cluster, each, index) for index in (0, 1)] for each in requests]

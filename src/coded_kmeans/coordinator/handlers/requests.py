@@ -26,6 +26,7 @@ from coded_kmeans.api.upload_requests import (
 )
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.handlers.cluster_status import get_cluster_status
+from coded_kmeans.coordinator.handlers.creation import create_job
 from coded_kmeans.coordinator.handlers.job_queries import JobQueries
 from coded_kmeans.coordinator.handlers.replacement import readmit_worker, replace_worker
 from coded_kmeans.coordinator.handlers.revocations import add_revocations
@@ -104,7 +105,7 @@ class RequestHandler:
                 await withdraw_upload(context, peer.name, withdrawal)
                 return Done()
             case "admin", CreateJob(job_id) as creation:
-                await lifecycle.create_job(context, peer, creation)
+                await create_job(context, peer, creation)
                 return self._jobs.describe_job(peer, await self._jobs.get_progress(job_id))
             case "admin", ChangeJob(job_id, "delete"):
                 await lifecycle.delete_job(context, job_id, actor=peer)

@@ -1,0 +1,112 @@
+"""The creation of a job. At most one job with a name accepts uploads."""
+
+import asyncio
+import contextlib
+
+from coded_kmeans.api.objects import format_uploaded_name
+from coded_kmeans.api.records import JobRecord
+from coded_kmeans.api.requests import INITIAL_CENTERS_KEY, CreateJob
+from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.state.audit import create_entry
+from coded_kmeans.coordinator.state.catalog import (
+    CREATION_KEY,
+    JOB_PREFIX,
+    TOMBSTONE_PREFIX,
+)
+from coded_kmeans.coordinator.state.lifecycle import check_new_cutoff, read_current_job
+from coded_kmeans.coordinator.state.uploads.storage_checks import (
+    check_free_disk,
+    find_missing_objects,
+    has_receipt_quorum,
+)
+from coded_kmeans.coordinator.state.warm_start import plan_warm_start
+from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError
+from coded_kmeans.lloyd.layout import ShareLayout
+from coded_kmeans.lloyd.limits import check_job_limits
+from coded_kmeans.net.interface import Identity
+from coded_kmeans.planning.sizing import choose_batch_block_limit, choose_segment_block_count
+
+
+async def create_job(context: Context, creator: Identity, request: CreateJob) -> None:
+    cluster, job_id, parameters = context.cluster, request.job_id, request.parameters
+    if (await context.catalog.read(JOB_PREFIX + job_id, JobRecord))[0]:
+        return
+    check_job_limits(parameters, cluster.group, row_count=1)
+    layout = ShareLayout(cluster.group, parameters)
+    if request.cutoff is not None:
+        check_new_cutoff(context, request.cutoff)
+    encodings = request.initial_centers
+    if encodings and request.initial_centers_from_job is not None:
+        raise InvalidInputError("initial_centers_from_job excludes stored initial_centers")
+    warm_start = await plan_warm_start(context, request)
+    if len(encodings) not in (0, cluster.group_count) or not all(
+        has_receipt_quorum(cluster, each) for each in encodings
+    ):
+        raise InvalidInputError(
+            f"the initial centers need a quorum of receipts in each of {cluster.group_count} groups"
+        )
+    for group_index in range(cluster.group_count):
+        check_free_disk(context, group_index, layout, block_count=0)
+    byte_count = layout.get_format("centers").byte_count
+    names = tuple(
+        format_uploaded_name(job_id, "centers", creator, INITIAL_CENTERS_KEY, byte_count, each.encoding_id)
+        for each in encodings
+    )
+    if missing := await find_missing_objects(
+        context, [(index, names[index], each) for index, each in enumerate(encodings)]
+    ):
+        raise RefusedError(f"groups {missing} do not hold initial center shares of {byte_count} bytes on a quorum")
+    batch_block_limit = await asyncio.to_thread(choose_batch_block_limit, cluster, parameters)
+    segment_block_count = await asyncio.to_thread(choose_segment_block_count, layout, batch_block_limit)
+    job = JobRecord(
+        job_id=job_id,
+        parameters=parameters,
+        initial_centers=names,
+        warm_start=warm_start,
+        segment_row_count=segment_block_count * cluster.group.block_row_count,
+        batch_block_limit=batch_block_limit,
+        cutoff=request.cutoff,
+        created_at=context.get_time(),
+        name=request.name,
+        required_holders=request.required_holders,
+        window_seconds=request.window_seconds,
+        surplus_count=layout.group.surplus_count,
+    )
+    await insert_job(context, creator, job)
+
+
+async def _find_open_job_id(context: Context, name: str) -> str | None:
+    """Return the id of a job that has `name` and accepts uploads."""
+    for job in await context.catalog.read_records(JOB_PREFIX, JobRecord):
+        with contextlib.suppress(NotFoundError):
+            if job.name == name and job.accepts_uploads:
+                job, _ = await read_current_job(context, job.job_id)
+                if job.accepts_uploads:
+                    return job.job_id
+    return None
+
+
+async def insert_job(context: Context, creator: Identity, job: JobRecord) -> None:
+    """Write a new job, unless its id exists or has existed. Refuse it if an open job has its name.
+
+    The refusal writes a tombstone. It releases the initial centers, and keeps a delayed request from succeeding later.
+    """
+    catalog, key, tombstone_key = context.catalog, JOB_PREFIX + job.job_id, TOMBSTONE_PREFIX + job.job_id
+    while not await catalog.store.get(key):
+        _, revision = await catalog.read(CREATION_KEY, float)
+        conditions = {key: 0, tombstone_key: 0}
+        is_deleted = await catalog.store.get(tombstone_key) is not None
+        if job.name and (other_id := await _find_open_job_id(context, job.name)):
+            if is_deleted or await catalog.write(conditions, {tombstone_key: context.get_time()}):
+                raise RefusedError(
+                    f"job {other_id} is open and has the name {job.name!r}; seal or cancel it, or use another name"
+                )
+        elif is_deleted:
+            return
+        else:
+            details = {"name": job.name, "cutoff": job.cutoff, "required_holders": job.required_holders}
+            details |= {"source_job_id": job.warm_start.source_job_id} if job.warm_start else {}
+            entry = create_entry(context, creator, "create", job.job_id, **details)
+            conditions |= {CREATION_KEY: revision} if job.name else {}
+            if await catalog.write(conditions, {key: job, CREATION_KEY: job.created_at, **entry}):
+                return
