@@ -13,6 +13,11 @@ LANES = np.ones((2, 4), np.uint64)
 PRIME, ADD = _kernels.PRIME_FIELD, _kernels.ADD
 
 
+def add_rotations(sums, output_rows, row_count, width=1024):
+    inputs = [np.ones(width, np.uint64)]
+    return PRIME_FIELD.add_rotations(inputs, np.array(sums, np.int32), np.array(output_rows, np.int32), row_count)
+
+
 @pytest.mark.parametrize(
     ("message", "function"),
     [
@@ -34,6 +39,13 @@ PRIME, ADD = _kernels.PRIME_FIELD, _kernels.ADD
         ("values has shape", lambda: pack_lanes(WORDS, 0, 1)),
         ("first_bit 60", lambda: pack_lanes(LANES, 60, 5)),
         ("first_bit -1", lambda: pack_lanes(LANES, -1, 5)),
+        ("whole periods", lambda: add_rotations([], [0], 1, width=8)),
+        ("match row_count 0", lambda: add_rotations([], [0], 0)),
+        ("output 0 has a row", lambda: add_rotations([], [1], 1)),
+        *(
+            ("sum 0 has", lambda instruction=instruction: add_rotations([instruction], [1], 2))
+            for instruction in [(0, 1, 1, 0), (2, 0, 0, 0), (1, 2, 0, 0), (1, 0, -1, 0), (1, 0, 1, 0), (1, 0, 0, 512)]
+        ),
         ("unknown field", lambda: _kernels.apply_elementwise(2, ADD, bytearray(8), bytes(8), bytes(8))),
         ("divide the output", lambda: _kernels.apply_elementwise(PRIME, ADD, bytearray(8), bytes(8), b"")),
         ("whole elements", lambda: _kernels.apply_elementwise(PRIME, ADD, bytearray(8), bytes(8), bytes(4))),

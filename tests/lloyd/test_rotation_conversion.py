@@ -37,6 +37,15 @@ def test_rotation_gate(delay):
         BINARY_FIELD.run_gates(wires, np.array([(ROTATE_GATE, 2, 2, delay + 2 * ROTATION_PERIOD)], np.int32))
 
 
+def test_native_product_equals_the_definition():
+    def rotate_shares(shares, delay):
+        return rotate_units(shares, delay, lambda values: PRIME_FIELD.subtract(0, values), LANE_COUNT)
+
+    coordinates = list(np.random.default_rng(0).integers(PRIME, size=(CODE.length, 3 * SIZE), dtype=np.uint64))
+    expected = CODE.apply(coordinates, PRIME_FIELD.add, rotate_shares)
+    np.testing.assert_array_equal(CODE.multiply(PRIME_FIELD, coordinates), expected)
+
+
 def test_shape_of_the_code():
     assert (CODE.length, len(CODE.pivots), CODE.addition_count, CODE.instance_count) == (124, 79, 350, 3)
     assert abs(CODE.excesses).max() < CODE.distance  # So an offset never wraps modulo p.

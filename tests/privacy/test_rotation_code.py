@@ -12,7 +12,7 @@ import pytest
 
 from coded_kmeans.coding import rotation_code
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
-from coded_kmeans.coding.rotation_code import LOWER_LENGTH, UPPER_LENGTH, get_rotation_code, rotate_units
+from coded_kmeans.coding.rotation_code import LOWER_LENGTH, UPPER_LENGTH, get_rotation_code, rotate_units, solve_pivots
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME, PRIME_FIELD
 from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
@@ -67,7 +67,12 @@ def sample_coordinates(field, period_count, value_seed=None):
     size = period_count * PERIOD * LANE_COUNT
     coordinates = sample_elements(field, np.random.default_rng(0), CODE.length, size)
     values = sample_elements(field, np.random.default_rng(value_seed), len(CODE.pivots), size) * bool(value_seed)
-    coordinates[CODE.pivots] = CODE.solve(field, list(values), list(coordinates[CODE.free_coordinates]))
+    free = list(coordinates[CODE.free_coordinates])
+    if field is PRIME_FIELD:
+        coordinates[CODE.pivots] = CODE.solve(field, list(values), free)
+    else:  # The production kernel refuses this field.
+        rotate = functools.partial(rotate_units, negate=np.copy, unit_size=LANE_COUNT)
+        coordinates[CODE.pivots] = solve_pivots([*values, *free], field.add, rotate)
     return (
         coordinates.reshape(CODE.length, -1, PERIOD, LANE_COUNT).transpose(1, 3, 0, 2).reshape(-1, CODE.length, PERIOD)
     )

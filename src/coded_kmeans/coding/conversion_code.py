@@ -89,6 +89,10 @@ class ConversionCode:
         """Return the pivots[row, :] for which B maps the coordinates to `values`, given the `free` ones."""
         return field.matmul((self.solver % field.characteristic).astype(field.dtype), [*values, *free])
 
+    def multiply(self, field: Field, coordinates: Sequence[Array]) -> Array:
+        """Return values[row, :], the product of B and the flat `coordinates`."""
+        return np.stack(self.apply(coordinates, field.add))
+
     def count_coordinate_units(self, unit_count: int) -> int:
         """Return the units per coordinate with which all instances together hold `unit_count` units."""
         return -(-unit_count // (self.instance_count * len(self.pivots) * self.period)) * self.period

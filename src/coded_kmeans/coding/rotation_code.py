@@ -15,16 +15,20 @@ from typing import TypeAlias
 
 import numpy as np
 
+from coded_kmeans.coding.addition_network import AdditionNetwork
 from coded_kmeans.coding.conversion_code import ConversionCode, Term
-from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
+from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.fields.binary import ROTATION_PERIOD
 from coded_kmeans.fields.field import Array, Field
+from coded_kmeans.fields.prime import PRIME_FIELD
 
 SLOPES = (57, 93, 0)
 """Of the layers with strides 1, 2 and 4."""
 UPPER_LENGTH, LOWER_LENGTH = 62, 31
 CHECK_COUNT = 2 ** len(SLOPES) - 1
 MAXIMUM_BIT_COUNT = 56
+NEGATION = ROTATION_PERIOD
+"""The delay that negates every unit."""
 
 Add: TypeAlias = Callable[[Term, Term], Term]
 Rotate: TypeAlias = Callable[[Term, int], Term]
@@ -52,18 +56,29 @@ def apply_shift_code(terms: Sequence[Term], add: Add[Term], rotate: Rotate[Term]
     return list(terms)
 
 
-def _solve_shift_code(
-    field: Field, outputs: Sequence[Array], last_inputs: list[Array], rotate: Rotate[Array]
-) -> list[Array]:
+def _solve_shift_code(outputs: list[Term], last_inputs: list[Term], add: Add[Term], rotate: Rotate[Term]) -> list[Term]:
     """Return the inputs that precede `last_inputs`, by undoing one layer at a time."""
     tails, terms = [last_inputs], list(outputs)
     for layer in range(len(SLOPES) - 1):
-        tails.append(_apply_layer(tails[-1], layer, field.add, rotate, first_index=len(outputs)))
+        tails.append(_apply_layer(tails[-1], layer, add, rotate, first_index=len(outputs)))
     for layer in reversed(range(len(SLOPES))):
         terms[len(outputs) :] = tails[layer]
         for index in reversed(range(len(outputs))):
-            terms[index] = field.subtract(terms[index], rotate(terms[index + (1 << layer)], SLOPES[layer] * index))
+            terms[index] = add(terms[index], rotate(terms[index + (1 << layer)], SLOPES[layer] * index + NEGATION))
     return terms[: len(outputs)]
+
+
+def solve_pivots(terms: list[Term], add: Add[Term], rotate: Rotate[Term]) -> list[Term]:
+    """Return the pivots, for `terms` that are the values followed by the free coordinates."""
+
+    def solve_half(outputs: list[Term], last_left: list[Term], right: list[Term]) -> list[Term]:
+        sums = _solve_shift_code(outputs, list(map(add, last_left, right[-CHECK_COUNT:])), add, rotate)
+        return [add(total, rotate(term, NEGATION)) for total, term in zip(sums, right, strict=False)]
+
+    upper_count, value_count = UPPER_LENGTH - CHECK_COUNT, UPPER_LENGTH + LOWER_LENGTH - 2 * CHECK_COUNT
+    values, free = terms[:value_count], terms[value_count:]
+    lower = solve_half(values[upper_count:], free[CHECK_COUNT : 2 * CHECK_COUNT], free[2 * CHECK_COUNT :])
+    return solve_half(values[:upper_count], free[:CHECK_COUNT], [*lower, *free[CHECK_COUNT:]]) + lower
 
 
 class RotationCode(ConversionCode):
@@ -80,6 +95,8 @@ class RotationCode(ConversionCode):
         ]
         self.free_coordinates = [index for index in range(self.length) if index not in self.pivots]
         self.instance_count = group.quorum // len(self.free_coordinates)
+        self._network = AdditionNetwork(self.apply, self.length)
+        self._solver_network = AdditionNetwork(solve_pivots, self.length)
 
     def apply(self, coordinates: Sequence[Term], add: Add[Term], rotate: Rotate[Term] | None = None) -> list[Term]:
         assert rotate is not None
@@ -88,16 +105,12 @@ class RotationCode(ConversionCode):
         return apply_shift_code(upper, add, rotate) + apply_shift_code(lower, add, rotate)
 
     def solve(self, field: Field, values: Sequence[Array], free: Sequence[Array]) -> Array:
-        def rotate(shares: Array, delay: int) -> Array:
-            return rotate_units(shares, delay, functools.partial(field.subtract, 0), LANE_COUNT) if delay else shares
+        assert field is PRIME_FIELD
+        return self._solver_network.apply([*values, *free])
 
-        def solve_half(outputs: Sequence[Array], last_left: Sequence[Array], right: Sequence[Array]) -> list[Array]:
-            sums = _solve_shift_code(field, outputs, list(map(field.add, last_left, right[-CHECK_COUNT:])), rotate)
-            return list(map(field.subtract, sums, right))
-
-        upper_count, last_quarter = UPPER_LENGTH - CHECK_COUNT, free[2 * CHECK_COUNT :]
-        lower = solve_half(values[upper_count:], free[CHECK_COUNT : 2 * CHECK_COUNT], last_quarter)
-        return np.stack(solve_half(values[:upper_count], free[:CHECK_COUNT], [*lower, *free[CHECK_COUNT:]]) + lower)
+    def multiply(self, field: Field, coordinates: Sequence[Array]) -> Array:
+        assert field is PRIME_FIELD
+        return self._network.apply(coordinates)
 
     @functools.cached_property
     def excesses(self) -> Array:

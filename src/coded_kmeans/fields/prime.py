@@ -44,6 +44,16 @@ class PrimeField(Field):
         _kernels.multiply_transposed(output, left_rows, self._convert_rows(right))
         return output
 
+    def add_rotations(self, inputs: Sequence[Array], sums: Array, output_rows: Array, row_count: int) -> Array:
+        """Return the `output_rows` after the int32 `sums` (destination, left, right, delay) have run in order.
+
+        A sum adds `R**delay` times row `right` to row `left`, with the `R` of coding/rotation_code.py. The first of the
+        `row_count` rows are the flat `inputs`, which have whole periods and are no destinations.
+        """
+        output = np.empty((len(output_rows), len(inputs[0])), self.dtype)
+        _kernels.add_rotations(output, tuple(map(self._convert_operand, inputs)), sums, output_rows, row_count)
+        return output
+
     def _convert_operand(self, operand: Array | int) -> Array:
         return np.asarray(operand % PRIME if isinstance(operand, int) else operand, self.dtype, order="C")
 

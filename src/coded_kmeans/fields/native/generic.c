@@ -45,6 +45,19 @@ void reduce_rows(elementwise_kernel *kernel, uint8_t *output, const uint8_t *row
     }
 }
 
+/* Runs `sums` on rows of one period. A destination must differ from its right operand. */
+void add_rotated_periods(elementwise_kernel *const kernels[], uint8_t *const *rows, const struct rotated_sum *sums,
+                         size_t sum_count) {
+    for (const struct rotated_sum *sum = sums; sum < sums + sum_count; sum++) {
+        uint8_t *destination = rows[sum->destination];
+        const uint8_t *left = rows[sum->left], *right = rows[sum->right];
+        size_t wrapped_size = sum->delay % ROTATION_PERIOD * UNIT_SIZE, kept_size = PERIOD_SIZE - wrapped_size;
+        bool is_negated = sum->delay >= ROTATION_PERIOD;
+        kernels[is_negated ? ADD : SUBTRACT](destination, left, right + kept_size, wrapped_size);
+        kernels[is_negated ? SUBTRACT : ADD](destination + wrapped_size, left + wrapped_size, right, kept_size);
+    }
+}
+
 static uint64_t multiply_scalars(uint64_t left, uint64_t right) { return reduce_wide((wide_word)left * right); }
 
 /* Montgomery's batch inversion: prefix products, one exponentiation, and a backward pass. Zeros map to zero. */

@@ -30,6 +30,12 @@ struct gate {
     uint32_t opcode, destination, left, right;
 };
 
+/* destination = left + R**delay * right in F_p. R rotates each period by one unit and negates the unit that wraps. */
+struct rotated_sum {
+    uint32_t destination, left, right, delay;
+};
+enum { UNIT_SIZE = 8 * LANE_COUNT, PERIOD_SIZE = ROTATION_PERIOD * UNIT_SIZE };
+
 /* output = matrix @ rows. `matrix` and `output` are C-contiguous. */
 struct matmul_task {
     uint8_t *output;
@@ -61,6 +67,8 @@ extern const struct instruction_set avx512_kernels, avx2_kernels, portable_kerne
 void apply_periodic(elementwise_kernel *kernel, uint8_t *output, size_t size, const uint8_t *left, size_t left_size,
                     const uint8_t *right, size_t right_size);
 void reduce_rows(elementwise_kernel *kernel, uint8_t *output, const uint8_t *rows, size_t row_count, size_t row_size);
+void add_rotated_periods(elementwise_kernel *const kernels[], uint8_t *const *rows, const struct rotated_sum *sums,
+                         size_t sum_count);
 void invert_prime(uint8_t *output, const uint8_t *values, size_t size);
 
 static inline uint64_t load_word(const uint8_t *source) {

@@ -236,6 +236,46 @@ METHOD(run_gates) {
     Py_RETURN_NONE;
 }
 
+static void free_memory(void *pointer) { PyMem_Free(*(void **)pointer); }
+
+#define ALLOCATION(type, name, size) __attribute__((cleanup(free_memory))) type *name = PyMem_Malloc(size)
+
+METHOD(add_rotations) {
+    unsigned short row_count;
+    BUFFER(output); ROWS(inputs); BUFFER(encoded_sums); BUFFER(encoded_outputs);
+    if (!PyArg_ParseTuple(arguments, "w*O&y*y*H", &output, acquire_rows, &inputs, &encoded_sums, &encoded_outputs,
+                          &row_count))
+        return NULL;
+    size_t sum_count = encoded_sums.len / sizeof(struct rotated_sum), output_count = encoded_outputs.len / 4;
+    REQUIRE(inputs.size % PERIOD_SIZE == 0 && inputs.count <= row_count &&
+                is_product(output.len, output_count, inputs.size, 1),
+            "%zd inputs of %zd bytes must be whole periods, and match row_count %d and an output of %zd bytes",
+            inputs.count, inputs.size, row_count, output.len);
+    /* The copies are aligned, and no other thread can modify them after validation. */
+    ALLOCATION(struct rotated_sum, sums, encoded_sums.len);
+    ALLOCATION(uint32_t, output_rows, encoded_outputs.len);
+    ALLOCATION(uint8_t *, rows, row_count * sizeof(uint8_t *));
+    ALLOCATION(uint8_t, scratch, (row_count - inputs.count) * PERIOD_SIZE + 64);
+    if (!sums || !output_rows || !rows || !scratch) return PyErr_NoMemory();
+    memcpy(sums, encoded_sums.buf, encoded_sums.len);
+    memcpy(output_rows, encoded_outputs.buf, encoded_outputs.len);
+    for (const struct rotated_sum *sum = sums; sum < sums + sum_count; sum++)
+        REQUIRE(MAX(sum->destination, MAX(sum->left, sum->right)) < row_count && sum->destination >= inputs.count &&
+                    sum->destination != sum->right && sum->delay < 2 * ROTATION_PERIOD,
+                "sum %zd has an invalid row or delay", sum - sums);
+    for (size_t index = 0; index < output_count; index++)
+        REQUIRE(output_rows[index] < row_count, "output %zu has a row outside [0, %d)", index, row_count);
+    for (Py_ssize_t row = inputs.count; row < row_count; row++)
+        rows[row] = scratch + -(uintptr_t)scratch % 64 + (row - inputs.count) * PERIOD_SIZE;
+    RUN_KERNEL((double)sum_count * inputs.size, for (Py_ssize_t offset = 0; offset < inputs.size; offset += PERIOD_SIZE) {
+        for (Py_ssize_t row = 0; row < inputs.count; row++) rows[row] = (uint8_t *)inputs.starts[row] + offset;
+        add_rotated_periods(kernels->elementwise[PRIME_FIELD], rows, sums, sum_count);
+        for (size_t index = 0; index < output_count; index++)
+            memcpy((uint8_t *)output.buf + index * inputs.size + offset, rows[output_rows[index]], PERIOD_SIZE);
+    });
+    Py_RETURN_NONE;
+}
+
 METHOD(pack_lanes) {
     Py_ssize_t block_count, width, first_bit, bit_count;
     BUFFER(output); BUFFER(values);
@@ -284,7 +324,7 @@ METHOD(select_instruction_set) {
 
 static PyMethodDef methods[] = {
     EXPORT(apply_elementwise), EXPORT(reduce_axis), EXPORT(matmul), EXPORT(multiply_transposed), EXPORT(invert_words),
-    EXPORT(transpose_bits), EXPORT(apply_linear_map), EXPORT(run_gates), EXPORT(pack_lanes),
+    EXPORT(transpose_bits), EXPORT(apply_linear_map), EXPORT(run_gates), EXPORT(add_rotations), EXPORT(pack_lanes),
     EXPORT(list_instruction_sets), EXPORT(select_instruction_set), {0},
 };
 

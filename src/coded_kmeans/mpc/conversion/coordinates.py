@@ -20,7 +20,7 @@ from coded_kmeans.mpc.runtime.session import Session, Step
 
 
 class _CoordinateExchange(PivotExchange):
-    """Two operations: the local solution for the pivots, and their opening and dealing."""
+    """Three operations: the local solution for the pivots, their opening and dealing, and the assembly."""
 
     def __init__(self, values: Sharing, code: ConversionCode, direction: Direction) -> None:
         program, group = values.program, values.program.group
@@ -41,7 +41,7 @@ class _CoordinateExchange(PivotExchange):
             code.instance_count * self._target_size // direction.target_row_count,
         )
         self.coordinates = Sharing(program, direction.target_field, group.degree, shape)
-        program.add_operation(self._exchange_coordinates, [pivots], [self.coordinates], self._list_pivot_hops())
+        program.add_operation(self._assemble_coordinates, self._add_exchange(pivots), [self.coordinates])
 
     async def _solve_pivots(self, session: Session, _: Step, values: Array) -> list[Array | None]:
         code, prepare_row = self._code, self._direction.prepare_row
@@ -60,8 +60,8 @@ class _CoordinateExchange(PivotExchange):
 
         return [await session.channel.compute(solve, self._byte_count)]
 
-    async def _exchange_coordinates(self, session: Session, step: Step, source_pivots: Array) -> list[Array | None]:
-        code, pivots = self._code, await self._exchange_pivots(session, step, source_pivots)
+    async def _assemble_coordinates(self, session: Session, _: Step, *pivots: Array) -> list[Array | None]:
+        code = self._code
 
         def assemble_coordinates() -> Array:
             free_targets = self._free.take_shares(TARGET_PART)

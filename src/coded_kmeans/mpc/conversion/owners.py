@@ -13,11 +13,11 @@ from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.fields.field import Array, Field
 from coded_kmeans.fields.random import RandomStream
 from coded_kmeans.mpc.conversion.pivot_agreement import NO_OWNER, PivotAssignment, PivotDecision, PivotReport, Roles
-from coded_kmeans.mpc.runtime.codeword import receive_codeword
+from coded_kmeans.mpc.runtime.codeword import Codeword, receive_codeword
 from coded_kmeans.mpc.runtime.cost import Hop
 from coded_kmeans.mpc.runtime.dealing import Dealing, DealRound, Part, verify_polynomials
 from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
-from coded_kmeans.mpc.runtime.program import Program
+from coded_kmeans.mpc.runtime.program import Program, Sharing
 from coded_kmeans.mpc.runtime.session import Session, Step
 
 SOURCE_PART, TARGET_PART = 0, 1
@@ -91,6 +91,13 @@ class PivotExchange(CoordinateDealer):
 
     _roles: Roles
 
+    def _add_exchange(self, pivots: Sharing) -> list[Sharing]:
+        """Return the target shares of each of pivots[pivot, :]. They are views of the owners' messages."""
+        program, field = pivots.program, self._direction.target_field
+        targets = [Sharing(program, field, program.group.degree, (self._target_size,)) for _ in range(len(pivots))]
+        program.add_operation(self._exchange_pivots, [pivots], targets, self._list_pivot_hops())
+        return targets
+
     def _list_pivot_hops(self) -> list[Hop]:
         group, pivot_count = self._source.group, self._roles.instance_count * self._roles.pivot_count
         most_pivots = -(-pivot_count // group.quorum)  # An owner's pivots share one message.
@@ -101,14 +108,15 @@ class PivotExchange(CoordinateDealer):
 
     async def _serve_as_owner(self, session: Session, step: Step, round_index: int, deal_round: DealRound) -> None:
         degree = self._direction.source_degree
-        codeword = await receive_codeword(session, step, 2 * round_index, self._source, degree)
 
-        def deal_pivots() -> Dealing:
+        def deal_pivots(codeword: Codeword) -> Dealing:
             secrets = codeword.evaluate()
             verify = functools.partial(verify_polynomials, session, self._source, degree, codeword.answers, secrets)
             return self._deal_translation(deal_round, secrets, verify)
 
-        dealing = await session.channel.compute(deal_pivots, self._byte_count)
+        codeword = await receive_codeword(session, step, 2 * round_index, self._source, degree)
+        dealing = await session.channel.compute(functools.partial(deal_pivots, codeword), self._byte_count)
+        del codeword  # Sending copies the dealing, which is the peak of an attempt's memory.
         session.send(step, 2 * round_index + 1, enumerate(dealing.messages))
 
     async def _exchange_pivots(self, session: Session, step: Step, pivots: Array) -> list[Array]:

@@ -24,7 +24,7 @@ from coded_kmeans.mpc.masks.format import STORED_GUARD_BITS, MaskFormat
 from coded_kmeans.mpc.masks.packing import unpack_bits
 from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
 from coded_kmeans.mpc.primitives.opening import verify_shares
-from coded_kmeans.mpc.runtime.program import Sharing, rearrange
+from coded_kmeans.mpc.runtime.program import Sharing
 from coded_kmeans.mpc.runtime.session import Session, Step
 
 
@@ -36,7 +36,7 @@ def compute_offsets(code: ConversionCode, bit_count: int) -> Array:
 
 
 class _MaskedOpening(PivotExchange):
-    """Two operations: the local masking of the values, and their opening and dealing in Q parts."""
+    """The local masking of the values, their opening and dealing in Q parts, and the assembly of the words."""
 
     def __init__(self, values: Sharing, mask_format: MaskFormat, names: Sequence[str]) -> None:
         program, group, word_bits = values.program, values.program.group, mask_format.stored_bit_count
@@ -47,8 +47,13 @@ class _MaskedOpening(PivotExchange):
         degree = group.product_degree if mask_format.is_compact else group.degree
         self.mask_bits = Sharing(program, BINARY_FIELD, degree, (len(names), mask_format.count_binary_bytes(group)))
         program.add_operation(self._add_masks, [values], [masked, self.mask_bits])
-        self.masked_bits = Sharing(program, BINARY_FIELD, group.degree, (word_bits, len(values)))
-        program.add_operation(self._exchange_parts, [masked], [self.masked_bits], self._list_pivot_hops())
+        self.parts, self._shape = self._add_exchange(masked), (2, word_bits, len(values))
+
+    def join_words(self, mask_bits: Sharing) -> Sharing:
+        """Return words[masked value or mask, bit, unit], for the degree-D mask_bits[mask, bit * unit]."""
+        words = mask_bits.derive(shape=self._shape)
+        mask_bits.program.add_operation(self._join_words, [mask_bits, *self.parts], [words])
+        return words
 
     async def _add_masks(self, session: Session, _: Step, values: Array) -> list[Array | None]:
         group, bit_count = session.group, self._format.bit_count
@@ -68,13 +73,17 @@ class _MaskedOpening(PivotExchange):
 
         return await session.channel.compute(add_masks, self._byte_count)
 
-    async def _exchange_parts(self, session: Session, step: Step, masked: Array) -> list[Array | None]:
-        parts, (word_bits, unit_count) = await self._exchange_pivots(session, step, masked), self.masked_bits.shape
-
+    async def _join_words(self, session: Session, _: Step, mask_bits: Array, *parts: Array) -> list[Array | None]:
         def join_parts() -> Array:
-            return np.concatenate([part.reshape(word_bits, -1) for part in parts], axis=1)[:, :unit_count]
+            words = np.empty(self._shape, np.uint8)
+            for word, word_parts in zip(words, (list(parts), list(mask_bits)), strict=True):
+                for index, part in enumerate(word_parts):
+                    bits = part.reshape(len(word), -1)
+                    columns = word[:, index * bits.shape[1] :][:, : bits.shape[1]]
+                    columns[...] = bits[:, : columns.shape[1]]
+            return words
 
-        return [await session.channel.compute(join_parts, self.masked_bits.size)]
+        return [await session.channel.compute(join_parts, mask_bits.size)]
 
 
 def convert_with_masks(values: Sharing, bit_count: int, mask_format: MaskFormat, names: Sequence[str]) -> Sharing:
@@ -83,10 +92,6 @@ def convert_with_masks(values: Sharing, bit_count: int, mask_format: MaskFormat,
     if (mask_format.bit_count, mask_format.count_masks(program.group, len(values))) != (bit_count, len(set(names))):
         raise ValueError(f"{len(names)} masks of {mask_format} do not fit {len(values)} units of {bit_count} bits")
 
-    def arrange_words(masked_bits: Array, mask_bits: Array) -> Array:
-        by_bit = mask_bits.reshape(len(names), len(masked_bits), -1).swapaxes(0, 1)
-        return np.stack([masked_bits, by_bit.reshape(len(masked_bits), -1)[:, : len(values)]])
-
     program.stage = "open to binary"
     opening = _MaskedOpening(values, mask_format, names)
     mask_bits = opening.mask_bits
@@ -94,6 +99,6 @@ def convert_with_masks(values: Sharing, bit_count: int, mask_format: MaskFormat,
         program.stage = "unpack"
         mask_bits = unpack_bits(mask_bits, mask_format)
     program.stage = "subtraction"
-    words = rearrange(arrange_words, opening.masked_bits, mask_bits)
+    words = opening.join_words(mask_bits)
     verify_shares([words])  # A wrong dealt or stored share would become a factor (leak).
     return evaluate_circuit(build_unmasking_circuit(bit_count, STORED_GUARD_BITS), words)

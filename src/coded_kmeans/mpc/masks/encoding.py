@@ -4,13 +4,11 @@ It has one word per coordinate, which says whether its dealer sent a seed, then 
 arrived, and then the binary shares. Most messages are seeds, so `r = B z` is computed again when the mask is used.
 """
 
-import functools
 from collections.abc import Sequence
 
 import numpy as np
 
-from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
-from coded_kmeans.coding.rotation_code import rotate_units
+from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import SEED_BYTES
@@ -42,8 +40,4 @@ def decode_mask_shares(mask_format: MaskFormat, group: GroupParameters, data: Pa
         end = start + (SEED_BYTES if is_seed else part.byte_count)
         coordinates.append(ShareReader(part, view[start:end], is_seed).read())
         start = end
-
-    def rotate(shares: Array, delay: int) -> Array:
-        return rotate_units(shares, delay, functools.partial(PRIME_FIELD.subtract, 0), LANE_COUNT) if delay else shares
-
-    return np.stack(code.apply(coordinates, PRIME_FIELD.add, rotate)), np.frombuffer(view[start:], np.uint8)
+    return code.multiply(PRIME_FIELD, coordinates), np.frombuffer(view[start:], np.uint8)
