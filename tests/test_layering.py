@@ -26,8 +26,8 @@ LAYERS = (
 )
 LAYER_INDEXES = {package: index for index, packages in enumerate(LAYERS) for package in packages}
 PURE_MODULES = {
-    *("abc", "bisect", "collections", "concurrent", "dataclasses", "functools", "hashlib", "itertools", "math"),
-    *("typing", "cryptography", "msgspec", "numpy", "xxhash"),
+    *("abc", "bisect", "collections", "concurrent", "dataclasses", "functools", "hashlib", "heapq", "itertools"),
+    *("math", "typing", "cryptography", "msgspec", "numpy", "xxhash"),
 }
 PURE_ATTRIBUTES = {
     *("asyncio.Event", "asyncio.Queue", "asyncio.TaskGroup"),
