@@ -69,7 +69,7 @@ def sample_coordinates(field, period_count, value_seed=None):
     values = sample_elements(field, np.random.default_rng(value_seed), len(CODE.pivots), size) * bool(value_seed)
     free = list(coordinates[CODE.free_coordinates])
     if field is PRIME_FIELD:
-        coordinates[CODE.pivots] = CODE.solve(field, list(values), free)
+        coordinates[CODE.pivots] = rotation_code.RotationCode(GROUP).solve(field, list(values), free)  # Reads SLOPES.
     else:  # The production kernel refuses this field.
         rotate = functools.partial(rotate_units, negate=np.copy, unit_size=LANE_COUNT)
         coordinates[CODE.pivots] = solve_pivots([*values, *free], field.add, rotate)
