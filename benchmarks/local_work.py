@@ -8,6 +8,7 @@ import argparse
 import asyncio
 import functools
 import os
+import resource
 import time
 import tracemalloc
 from collections import Counter
@@ -17,6 +18,7 @@ import numpy as np
 
 from coded_kmeans.api.tasks import AssignTask, PrepareTask, Task
 from coded_kmeans.coding.group import GroupParameters, choose_groups
+from coded_kmeans.coordinator.scheduling.admission import BatchLoad, admits_batch
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import SEED_BYTES, RandomStream
 from coded_kmeans.lloyd.layout import ShareLayout
@@ -40,7 +42,7 @@ class EchoChannel:
     session: Session
 
     def __init__(self, group: GroupParameters, objects: dict[str, bytes]) -> None:
-        self._group, self._objects = group, objects
+        self.group, self.objects = group, objects
         self._pivot_counts: dict[int, Counter[int]] = {}
         self._stage, self._start_time = "prepare", time.thread_time()
         self.stage_seconds: Counter[str] = Counter()
@@ -48,7 +50,7 @@ class EchoChannel:
         self.peak_bytes: Counter[str] = Counter()
 
     def send(self, tag: bytes, messages: Iterable[tuple[int, Payload]], stage: str) -> None:
-        start_time, size, sent = time.thread_time(), self._group.size, dict(messages)
+        start_time, size, sent = time.thread_time(), self.group.size, dict(messages)
         step, hop = int.from_bytes(tag[DIGEST_BYTES:-HOP_BYTES]), int.from_bytes(tag[-HOP_BYTES:])
         if step == DEAL_STEP:  # Seeds go to a dealer's successors, so the mirror image has the right sizes.
             answers = {dealer: bytes(sent[-dealer % size]) for dealer in range(size)}
@@ -56,7 +58,7 @@ class EchoChannel:
             share = bytes(max(sent.values(), key=len))
             share = share[: len(share) // counts[POSITION]]
             answers = {
-                owner: os.urandom(SEED_BYTES) if -owner % size < self._group.privacy_threshold else share * count
+                owner: os.urandom(SEED_BYTES) if -owner % size < self.group.privacy_threshold else share * count
                 for owner, count in counts.items()
             }
             self.session.add_decision(PivotDecision(step, (0,) * counts.total()))
@@ -64,6 +66,8 @@ class EchoChannel:
             answers = {sender: bytes(sent[POSITION]) for sender in range(size) if POSITION in sent}
         self._start_time += time.thread_time() - start_time
         asyncio.get_running_loop().call_soon(self._deliver_answers, tag, answers)
+
+    send_to_kings = send
 
     def _deliver_answers(self, tag: bytes, answers: dict[int, bytes]) -> None:
         for sender, payload in answers.items():
@@ -74,12 +78,12 @@ class EchoChannel:
             return
         if isinstance(report, PivotReport):
             count = report.roles.instance_count * report.roles.pivot_count
-            owners = tuple(pivot % self._group.size for pivot in range(count))
+            owners = tuple(pivot % self.group.size for pivot in range(count))
             self._pivot_counts[report.step] = Counter(owners)
             self.session.add_decision(PivotAssignment(report.step, owners))
         elif is_urgent:
             self._pivot_counts[DEAL_STEP] = Counter()
-            self.session.add_decision(DealDecision(DEAL_STEP, tuple(range(self._group.quorum))))
+            self.session.add_decision(DealDecision(DEAL_STEP, tuple(range(self.group.quorum))))
 
     def create_seed(self, receiver: int, tag: bytes) -> bytes:
         return os.urandom(SEED_BYTES)
@@ -102,18 +106,29 @@ class EchoChannel:
         return result
 
     async def read_object(self, name: str, is_required: bool) -> Payload | None:
-        return self._objects[name]
+        return self.objects[name]
 
 
-async def run_task(group: GroupParameters, task: Task, objects: dict[str, bytes]) -> EchoChannel:
-    """Run `task`, and add its outputs to `objects`."""
-    channel = EchoChannel(group, objects)
+async def run_task(channel: EchoChannel, task: Task) -> EchoChannel:
+    """Run `task`, and add its outputs to the channel's objects."""
     async with asyncio.TaskGroup() as tasks:
-        channel.session = Session(group, POSITION, bytes(32), channel, tasks)
-        outputs = await run_program(build_program(group, task), channel.session)
+        channel.session = Session(channel.group, POSITION, bytes(32), channel, tasks)
+        outputs = await run_program(build_program(channel.group, task), channel.session)
         channel.enter_stage("")
-    objects |= {name: output.shares.tobytes() for name, output in outputs.items()}
+    channel.objects |= {name: output.shares.tobytes() for name, output in outputs.items()}
     return channel
+
+
+async def run_pass(create_channel: Callable[[], EchoChannel], task: Task, batch_count: int) -> None:
+    """Run overlapping batches, which take turns kernel by kernel, under the coordinator's rule of admission."""
+    running: dict[asyncio.Task[EchoChannel], EchoChannel] = {}
+    while batch_count or running:
+        loads = [BatchLoad(channel.session.remaining_fraction, False) for channel in running.values()]
+        if batch_count and admits_batch(loads):
+            batch_count, channel = batch_count - 1, create_channel()
+            running[asyncio.create_task(run_task(channel, task))] = channel
+        await asyncio.sleep(0)
+        running = {each: channel for each, channel in running.items() if not (each.done() and each.result())}
 
 
 def create_task(kind: str, layout: ShareLayout, row_count: int, objects: dict[str, bytes]) -> Task:
@@ -133,7 +148,7 @@ def create_task(kind: str, layout: ShareLayout, row_count: int, objects: dict[st
     preparation = PrepareTask(mask_format, mask_format.count_masks(group, unit_count))
     if "prepare" in kind:
         return preparation
-    asyncio.run(run_task(group, preparation, objects))
+    asyncio.run(run_task(EchoChannel(group, objects), preparation))
     masks = tuple(name for name in objects if name.startswith("mask"))
     return AssignTask(parameters, segments, block_count, "centers", False, True, masks, mask_format)
 
@@ -145,6 +160,7 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=150)
     parser.add_argument("--threshold", type=int, default=15)
     parser.add_argument("--repeats", type=int, default=3, help="The fastest run is reported.")
+    parser.add_argument("--batches", type=int, default=0, help="Then run a pass of this many, for its memory.")
     parser.add_argument("--kernels", action="store_true", help="List the kernels of each stage.")
     arguments = parser.parse_args()
     retain_heap()
@@ -154,10 +170,14 @@ def main() -> None:
     )
     objects: dict[str, bytes] = {}
     task = create_task(arguments.kind, ShareLayout(group, parameters), arguments.rows, objects)
+
+    def create_channel() -> EchoChannel:
+        return EchoChannel(group, dict(objects))
+
     tracemalloc.start()
-    peak_bytes = asyncio.run(run_task(group, task, dict(objects))).peak_bytes
+    peak_bytes = asyncio.run(run_task(create_channel(), task)).peak_bytes
     tracemalloc.stop()
-    runs = [asyncio.run(run_task(group, task, dict(objects))) for _ in range(arguments.repeats)]
+    runs = [asyncio.run(run_task(create_channel(), task)) for _ in range(arguments.repeats)]
     fastest = min(runs, key=lambda run: run.stage_seconds.total())
     print(f"{'stage':<36}{'CPU s':>8}{'peak MiB':>10}")
     for stage, seconds in fastest.stage_seconds.items():
@@ -166,6 +186,8 @@ def main() -> None:
             if arguments.kernels and kernel_stage == stage and kernel_seconds > 0.005:
                 print(f"  {name:<34}{kernel_seconds:8.3f}")
     print(f"{'total':<36}{fastest.stage_seconds.total():8.3f}{max(peak_bytes.values()) / 2**20:10.0f}")
+    asyncio.run(run_pass(create_channel, task, arguments.batches))
+    print(f"peak resident MiB, inputs included: {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1024}")
 
 
 if __name__ == "__main__":
