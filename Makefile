@@ -19,6 +19,7 @@ demo: install
 
 test: install
 	scripts/install-etcd
+	scripts/install-promtool
 	$(BIN)/python -m pytest --numprocesses $(TEST_WORKER_COUNT) --dist worksteal $(PYTEST_ARGUMENTS)
 
 lint: install
