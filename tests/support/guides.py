@@ -34,7 +34,12 @@ class Shell:
         """Return stdout and stderr, interleaved."""
         arguments = ["bash", "-aeo", "pipefail", "-c", f"{script}\nprintf '\\0'; env -0"]
         process = subprocess.run(
-            arguments, cwd=self.directory, env=self.environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+            arguments,
+            cwd=self.directory,
+            env=self.environment,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            text=True,
         )
         output, *variables = process.stdout.split("\0")
         assert process.returncode == 0, output

@@ -95,7 +95,9 @@ def test_upgrade_from_the_release_keeps_its_jobs_and_refuses_mixed_versions(shel
     assert get_refusal(2, PROTOCOL_VERSION) in shell.read_error(f"{OLD_COMMAND} {upload}")
     shell.run_script(f"coded-kmeans cluster down hosts/$NETWORK.4; {OLD_COMMAND} cluster up hosts/$NETWORK.4 --detach")
     assert_worker_is_refused(shell, "$NETWORK.4", get_refusal(2, PROTOCOL_VERSION))
-    output = shell.run_script(f"coded-kmeans {upload}; coded-kmeans job seal open $ADMIN; coded-kmeans job status open $ADMIN")
+    output = shell.run_script(
+        f"coded-kmeans {upload}; coded-kmeans job seal open $ADMIN; coded-kmeans job status open $ADMIN"
+    )
     assert re.search(r"rows +1,?300", output)
     assert_result_equals_reference(shell, "open")
 
