@@ -1,7 +1,7 @@
 # Every target creates .venv on first use. It needs Python 3.11 or later, a C compiler and the OpenSSL 3 headers.
 PYTHON ?= python3
-# One pytest worker per 4 cores, because the cluster tests start many processes each.
-TEST_WORKER_COUNT ?= $(shell cores=$$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN); echo $$((cores < 4 ? 1 : cores / 4)))
+# One pytest worker per 2 cores, because the cluster tests start many processes each.
+TEST_WORKER_COUNT ?= $(shell cores=$$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN); echo $$((cores < 2 ? 1 : cores / 2)))
 PYTEST_ARGUMENTS ?=
 
 BIN := .venv/bin
@@ -17,7 +17,9 @@ install: $(PACKAGE_STAMP)
 demo: install
 	$(BIN)/coded-kmeans demo
 
+# With PYTHONDONTWRITEBYTECODE set, every process that a test starts would compile the package again.
 test: install
+	$(BIN)/python -m compileall -q src
 	scripts/install-etcd
 	scripts/install-promtool
 	$(BIN)/python -m pytest --numprocesses $(TEST_WORKER_COUNT) --dist worksteal $(PYTEST_ARGUMENTS)

@@ -22,5 +22,16 @@ launcher also started etcd first, so that error kept the host's workers stopped.
 
 etcd 3.5.0 to 3.5.7 cap TLS at 1.2. So do builds with Go 1.12, unless TLS 1.3 is switched on in the environment. Allowing
 TLS 1.2 for them was rejected, because every other link requires 1.3. The launcher reads `etcd --version` and refuses
-them, and a coordinator names the cause when a server answers with a protocol version alert. No such binary was available:
-the tests use stubs that print these versions, and a real TLS 1.2 server.
+them, and a coordinator names the cause when a server answers with a protocol version alert. The tests use
+stubs that print these versions, and a real TLS 1.2 server.
+
+## Checks with real old binaries
+
+| Binary | Result |
+|---|---|
+| conda-forge 3.3.15, Go 1.12.5 | `cluster up` exits with status 1, names both versions, and starts no process. |
+| conda-forge 3.4.3, Go 1.13.10, and 3.4.16, Go 1.13.15 | Accepted. Both tests of two lost disks pass. |
+| 3.5.0 to 3.5.7 | **Not checked.** Debian 12 has 3.4.23, and the newest release that conda-forge offered was 3.4.16. |
+
+So the version parser, the refusal and the recovery before 3.5.30 have run against real releases. That 3.5.0 to 3.5.7 lack
+TLS 1.3 has not been observed here. Nor has the refusal of a 3.4 built with Go 1.12, because 3.3.15 is refused for its release too.

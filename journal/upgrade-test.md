@@ -24,3 +24,15 @@ every quorum includes a repaired worker. The archive has no etcd data directory;
 
 Two guesses in the first version were wrong, both without metadata: reconciliation removes a superseded job record from
 the workers, and an unfinished upload can be planned again in another group.
+
+## The procedure needs the release's code
+
+An archive cannot show what two releases do to each other, or that the guide's commands work on an old installation. So
+`test_procedure.py` does build the release, from `git archive`. It needs no network: the second environment borrows the
+libraries and setuptools of the tests' environment. It is skipped in a clone without that commit, where the archive test
+still runs.
+
+The release runs a night by its own guide, on three etcd members, with its own keys and signed certificates. The test then
+runs the section "Upgrade" of today's guide, which installs today's source over the release with pip. Clients and workers
+are tried on the wrong side of the upgrade in both directions. Coordinators of two releases on one etcd are not tried: no
+handshake separates them, and the guide forbids it. On a busy machine the test took 112 s, 12 s of it for the release's build.

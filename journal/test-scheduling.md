@@ -1,0 +1,37 @@
+# The wall time of the test suite
+
+## Problem
+
+CI took 16.5 minutes on 32 cores, against a budget of 20, and every feature adds tests.
+
+## Measurements
+
+One run of 2,952 tests with 16 pytest workers took 706 s, and all passed. It ran at the lowest priority beside other work
+(load average up to 160), so its durations are longer than in CI. They sum to 9,670 s: 40% in the 37 fault scenarios, the
+longest of which took 252 s, and 13% in the simulated schedules. In a fresh clone on the same busy machine, `make install`
+took 69 s and `make lint` 10 s.
+
+So the number of workers decides the time, and then the tail. The table replays those durations, each varied by ±20%,
+through a model of `--dist worksteal`. These are predictions: the median and maximum of 30 replays, in seconds.
+
+| Workers | Sum / workers | Collection order | Long tests first |
+|---|---|---|---|
+| 8 | 1,208 | 1,325 and 1,441 | 1,265 and 1,313 |
+| 12 | 806 | 950 and 1,100 | 860 and 908 |
+| 16 | 604 | 794 and 868 | 660 and 691 |
+| 20 | 483 | 678 and 799 | 539 and 579 |
+
+## Decision
+
+| Change | Gain by itself |
+|---|---|
+| One worker per 2 cores instead of 4 | Predicted: 40%. The model ignores contention. A 2-core machine already had that ratio, so no test gets less CPU than it had to pass with. |
+| `tests/conftest.py` puts the long tests at the start of the workers' slices | Predicted: 17% at 16 workers, and 5% at 8. |
+| `make test` compiles the package first | CI sets `PYTHONDONTWRITEBYTECODE`, so each process compiled the editable package again. Importing the worker took 0.56 to 0.61 core-seconds without bytecode and 0.34 to 0.48 with it; the coordinator 0.61 to 0.67 and 0.34 to 0.41. |
+
+Rejected:
+
+- `pip install --no-compile` took 39 s instead of 59 s, but every process would then compile numpy and the other libraries.
+- `--dist load --maxschedchunk 1` also starts long tests first. It spreads each module over all workers, and each of them
+  would start the module's cluster. Not measured.
+- 20 workers would leave a fault scenario less CPU than it has been run with on a small machine.

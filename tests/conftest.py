@@ -1,0 +1,33 @@
+"""Starts the longest tests first, so that no pytest worker runs one alone at the end (journal/test-scheduling.md)."""
+
+import pytest
+
+LONG_TEST_PREFIXES = (
+    "tests/cli/test_bank_guide.py",
+    "tests/cli/test_operator_guide.py",
+    "tests/cli/test_plan.py::test_plan_matches_a_local_run",
+    "tests/faults/test_planted_bugs.py",
+    "tests/faults/test_scenarios.py",
+    "tests/simulation/test_schedules.py::test_planted_bug_is_detected",
+    "tests/simulation/test_schedules.py::test_schedules_with_stored_masks",
+    "tests/upgrade/test_procedure.py",
+)
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(config, items):
+    """`--dist worksteal` gives each worker one consecutive slice, and idle workers steal from the end of a slice."""
+    worker_count = getattr(config, "workerinput", {}).get("workercount")
+    if worker_count is None:
+        return
+    long_items = [item for item in items if item.nodeid.startswith(LONG_TEST_PREFIXES)]
+    short_items = [item for item in items if not item.nodeid.startswith(LONG_TEST_PREFIXES)]
+    ordered_items = []
+    for index in range(worker_count):
+        slice_size = (len(items) - len(ordered_items)) // (worker_count - index)
+        own_long_items = long_items[index::worker_count]
+        short_count = max(0, slice_size - len(own_long_items))
+        ordered_items += own_long_items + short_items[:short_count]
+        del short_items[:short_count]
+    assert len(ordered_items) == len(items)
+    items[:] = ordered_items
