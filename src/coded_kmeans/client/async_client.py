@@ -9,7 +9,7 @@ import resource
 from collections.abc import Callable, Mapping, Sequence
 from datetime import datetime
 from pathlib import Path
-from typing import Any, Literal, Self, TypeAlias
+from typing import TYPE_CHECKING, Any, Literal, Self, TypeAlias
 
 import msgspec
 import numpy as np
@@ -37,10 +37,12 @@ from coded_kmeans.client.connections.session import ProgressCallback, Session
 from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.client.fingerprint_key import load_fingerprint_key
 from coded_kmeans.client.job_file import JobSpec, load_job
+from coded_kmeans.client.report.summary import Report, create_report
 from coded_kmeans.client.result import Result
 from coded_kmeans.client.sources.row_check import RowCheck, check_sources
 from coded_kmeans.client.sources.source_files import UploadData, open_job_sources
 from coded_kmeans.client.transfer.download import download_result
+from coded_kmeans.client.transfer.history import download_history
 from coded_kmeans.client.transfer.share_writer import ShareWriter
 from coded_kmeans.client.transfer.upload import upload_rows
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError, NotFoundError, UnavailableError
@@ -50,6 +52,9 @@ from coded_kmeans.lloyd.quantization import quantize_rows
 from coded_kmeans.net.interface import Network
 from coded_kmeans.net.proxy import select_proxy
 from coded_kmeans.net.tls import TlsNetwork
+
+if TYPE_CHECKING:
+    from coded_kmeans.client.verification import Verification
 
 DEFAULT_TIMEOUT_SECONDS = 60.0
 MAXIMUM_POLL_INTERVAL_SECONDS = 0.2
@@ -222,12 +227,30 @@ class AsyncClient:
 
         With `output_directory`, then save `result` with labels.parquet, which includes `id_column` of `data`.
         """
-        from coded_kmeans.client.verification import Verification  # Importing pyarrow is slow.
-
-        uploads = await self.list_uploads(result.job_id)
-        sources = await asyncio.to_thread(open_job_sources, data, result.parameters)
-        verification = Verification(result, sources, uploads, self._fingerprint_key, id_column)
+        verification = await self._prepare_verification(result, data, id_column)
         return await asyncio.to_thread(verification.run, output_directory)
+
+    async def create_report(
+        self,
+        job_id: str,
+        data: UploadData | None = None,
+        *,
+        iteration: int | None = None,
+        on_progress: ProgressCallback | None = None,
+    ) -> Report:
+        """Return this holder's cluster sizes and the convergence up to `iteration`, by default the latest one.
+
+        `data` is one of this holder's uploads. It is verified as by `verify_result`, and adds its inertia.
+        """
+        job_id = await self._resolve_job(job_id)
+        iteration = None if iteration is None else _convert_index("iteration", iteration)
+        upload_name = totals = None
+        if data is not None:
+            result = await self.download(job_id, iteration=iteration)
+            verification, iteration = await self._prepare_verification(result, data, None), result.iteration
+            upload_name, totals = await asyncio.to_thread(verification.compute_totals)
+        history = await download_history(self._session, job_id, iteration, on_progress or _ignore_progress)
+        return create_report(history, upload_name, totals)
 
     async def download(
         self, job_id: str, *, iteration: int | None = None, on_progress: ProgressCallback | None = None
@@ -365,6 +388,13 @@ class AsyncClient:
             timeout_seconds = min(METRICS_TIMEOUT_SECONDS, self._session.timeout_seconds)
             await scope.wait_while_progressing(lambda: scope.task_count == 0, lambda: len(metrics), timeout_seconds)
         return dict(sorted(metrics.items()))
+
+    async def _prepare_verification(self, result: Result, data: UploadData, id_column: str | None) -> "Verification":
+        from coded_kmeans.client.verification import Verification  # Importing pyarrow is slow.
+
+        uploads = await self.list_uploads(result.job_id)
+        sources = await asyncio.to_thread(open_job_sources, data, result.parameters)
+        return Verification(result, sources, uploads, self._fingerprint_key, id_column)
 
     async def _resolve_job(self, id_or_name: str) -> str:
         """Return the job id. A name means the newest job that has it, and `latest` otherwise the newest job."""

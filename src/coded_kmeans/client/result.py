@@ -13,11 +13,13 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from coded_kmeans.client.distances import compute_distances
 from coded_kmeans.client.sources.scanned_rows import read_quantized_chunks
 from coded_kmeans.client.sources.source_files import UploadData, open_job_sources
 from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.lloyd.layout import WITHHELD
 from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.lloyd.quantization import compute_step
 from coded_kmeans.lloyd.reference import Reference
 from coded_kmeans.lloyd.transforms import invert_transforms
 from coded_kmeans.storage.files import open_atomic_file
@@ -52,6 +54,11 @@ class Result:
         return list_withheld_clusters(self.quantized_centers)
 
     @property
+    def duplicate_clusters(self) -> list[list[int]]:
+        """Each set of two or more clusters whose released centers are equal."""
+        return list_duplicate_clusters(self.quantized_centers)
+
+    @property
     def centers_in_input_units(self) -> NDArray[np.float64]:
         """`cluster_centers_` with the job's transforms inverted: for display, not for `initial_centers`."""
         return invert_transforms(self.cluster_centers_, self.parameters.transforms)
@@ -68,13 +75,26 @@ class Result:
 
     def predict(self, data: UploadData) -> NDArray[np.int32]:
         """Return each row's nearest released center, locally, with the job's transforms, validation and tie rule."""
+        return np.concatenate([np.empty(0, np.int32), *(labels for _, labels in self._assign_chunks(data))])
+
+    def compute_distances(self, data: UploadData) -> NDArray[np.float64]:
+        """Return each row's Euclidean distance to the center that `predict` selects, in transformed units.
+
+        Values are not clipped for the distance, so an outlier keeps its full score.
+        """
+        centers, step = self.cluster_centers_, compute_step(self.parameters)
+        chunks = (compute_distances(rows, centers, labels, step) for rows, labels in self._assign_chunks(data))
+        return np.concatenate([np.empty(0), *chunks])
+
+    def _assign_chunks(self, data: UploadData) -> Iterator[tuple[NDArray[Any], NDArray[np.int32]]]:
+        """Return chunks of transformed rows, each with its nearest released centers."""
         if len(withheld_clusters := self.withheld_clusters) == len(self.quantized_centers):
             raise CodedKMeansError(f"cannot predict: every center of iteration {self.iteration} is withheld")
         if withheld_clusters:
-            warnings.warn(f"clusters {withheld_clusters} are withheld, so no row is assigned to them", stacklevel=2)
+            warnings.warn(f"clusters {withheld_clusters} are withheld, so no row is assigned to them", stacklevel=3)
         sources = open_job_sources(data, self.parameters, self.column_digest)
         chunks, assign_rows = read_quantized_chunks(sources, self.parameters), self.create_labeler()
-        return np.concatenate([np.empty(0, np.int32), *(assign_rows(rows) for rows, _ in chunks)])
+        return ((rows, assign_rows(rows)) for rows, _ in chunks)
 
     def save(self, output_directory: str | os.PathLike[str], *, label_table: Path | None = None) -> None:
         """Write the centers, labels.npy and result.json.
@@ -98,6 +118,29 @@ def list_withheld_clusters(quantized_centers: NDArray[np.int64]) -> list[int]:
     return [int(index) for index in np.flatnonzero(quantized_centers[:, 0] == WITHHELD)]
 
 
+def list_duplicate_clusters(quantized_centers: NDArray[np.int64]) -> list[list[int]]:
+    indexes_by_center: dict[bytes, list[int]] = {}
+    for index, center in enumerate(quantized_centers):
+        if center[0] != WITHHELD:
+            indexes_by_center.setdefault(center.tobytes(), []).append(index)
+    return [indexes for indexes in indexes_by_center.values() if len(indexes) > 1]
+
+
+def describe_duplicate_clusters(duplicate_clusters: list[list[int]]) -> str:
+    return (
+        f"Clusters {' and '.join(map(str, duplicate_clusters))} have duplicate centers. "
+        "In each set, only the lowest index gets rows."
+    )
+
+
+@contextmanager
+def report_write_errors(directory: Path) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise CodedKMeansError(f"{directory}: cannot write the result: {error.strerror or error}") from error
+
+
 @contextmanager
 def replace_result_files(
     directory: Path,
@@ -118,8 +161,9 @@ def replace_result_files(
         "iteration": iteration,
         "is_final": iteration == parameters.iteration_count,
         "withheld_clusters": list_withheld_clusters(quantized_centers),
+        "duplicate_clusters": list_duplicate_clusters(quantized_centers),
     }
-    try:
+    with report_write_errors(directory):
         directory.mkdir(parents=True, exist_ok=True)
         (directory / "result.json").unlink(missing_ok=True)
         yield
@@ -131,8 +175,6 @@ def replace_result_files(
             (directory / INPUT_UNIT_CENTERS_NAME).unlink(missing_ok=True)
         with open_atomic_file(directory / "result.json") as file:
             file.write(f"{json.dumps(summary | details, indent=2)}\n".encode())
-    except OSError as error:
-        raise CodedKMeansError(f"{directory}: cannot write the result: {error.strerror or error}") from error
 
 
 def _save_array(path: Path, array: NDArray[Any]) -> None:

@@ -75,6 +75,7 @@ class Client:
     list_unfinished_uploads = _create_blocking_method(AsyncClient.list_unfinished_uploads)
     withdraw_upload = _create_blocking_method(AsyncClient.withdraw_upload)
     verify_result = _create_blocking_method(AsyncClient.verify_result)
+    create_report = _create_blocking_method(AsyncClient.create_report)
     download = _create_blocking_method(AsyncClient.download)
     wait_for_job = _create_blocking_method(AsyncClient.wait_for_job)
     get_status = _create_blocking_method(AsyncClient.get_status)

@@ -6,7 +6,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -14,7 +14,8 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from coded_kmeans.api.upload_requests import StoredUpload
-from coded_kmeans.client.result import LABEL_TABLE_NAME, Result
+from coded_kmeans.client.distances import DistanceTotals, compute_distances
+from coded_kmeans.client.result import LABEL_TABLE_NAME, Result, report_write_errors
 from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sources.scanned_rows import (
     RowHasher,
@@ -26,10 +27,22 @@ from coded_kmeans.client.sources.scanned_rows import (
 )
 from coded_kmeans.client.sources.tables import TableSource
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
-from coded_kmeans.lloyd.quantization import quantize_rows
+from coded_kmeans.lloyd.layout import WITHHELD
+from coded_kmeans.lloyd.quantization import compute_step, quantize_rows
 from coded_kmeans.storage.files import create_synced_file
 
-LABEL_COLUMN_NAMES = ("cluster_label", "source_file", "source_row")
+LABEL_COLUMN_NAMES = ("cluster_label", "source_file", "source_row", "center_distance", "is_center_withheld")
+
+
+class _Block(NamedTuple):
+    source_name: str
+    row_index: int
+    """Of the first row, in its source."""
+    ids: pa.Array | None
+    quantized_rows: NDArray[Any]
+    labels: NDArray[np.int32]
+    distances: NDArray[np.float64]
+    """To the nearest released center. NaN if all are withheld."""
 
 
 @dataclass(frozen=True)
@@ -45,51 +58,73 @@ class Verification:
         if self.id_column is not None and (output_directory is None or self.id_column in LABEL_COLUMN_NAMES):
             raise InvalidInputError(f"id_column needs an output_directory and must not be one of {LABEL_COLUMN_NAMES}")
         if output_directory is None:
-            return self._verify_rows(None)
-        try:
+            return self._verify_rows(None, None)
+        with report_write_errors(Path(output_directory)):
             Path(output_directory).mkdir(parents=True, exist_ok=True)
             with tempfile.TemporaryDirectory(prefix=".", dir=output_directory) as directory:
                 table_path = Path(directory, LABEL_TABLE_NAME)
                 with create_synced_file(table_path) as file:
-                    upload_name = self._verify_rows(file)
+                    upload_name = self._verify_rows(file, None)
                 self.result.save(output_directory, label_table=table_path)
-        except OSError as error:
-            raise CodedKMeansError(f"{output_directory}: cannot write the result: {error.strerror or error}") from error
         return upload_name
 
-    def _verify_rows(self, table_file: Any) -> str:
+    def compute_totals(self) -> tuple[str, DistanceTotals]:
+        """Verify as `run` does. Return the upload's name and the totals of its rows whose center is released."""
+        totals = DistanceTotals(self.result.parameters.cluster_count)
+        return self._verify_rows(None, totals), totals
+
+    def _verify_rows(self, table_file: Any, totals: DistanceTotals | None) -> str:
         """Hash, label and write in one pass, so that every id belongs to the row that was verified.
 
         A label that names a withheld center is accepted as downloaded. Any other must be the nearest released center.
+        The upload is known only after the last row, so each block is compared with every upload that is long enough.
         """
-        parameters, assign_rows = self.result.parameters, self.result.create_labeler()
-        withheld_clusters = self.result.withheld_clusters
-        remaining_labels = self._find_downloaded_labels() if withheld_clusters else np.empty(0, np.int32)
-        hasher, digest, blocks, writer = RowHasher(), b"", [np.empty(0, np.int32)], None
+        withheld_clusters, labels_by_upload = self.result.withheld_clusters, self.result.labels_by_upload
+        downloaded_labels = self._find_downloaded_labels() if withheld_clusters else np.empty(0, np.int32)
+        mismatch_counts = dict.fromkeys(labels_by_upload, 0)
+        hasher, digest, end, writer = RowHasher(), b"", 0, None
         with ExitStack() as stack:
-            for source in self.sources:
-                row_index, transformer = 0, create_transformer(source, parameters)
-                for input_rows, ids in self._read_blocks(source):
-                    rows = transformer.transform_rows(input_rows)
-                    digest = hasher.add_rows(quantize_rows(rows, parameters, source.name, row_index))
-                    blocks.append(assign_rows(rows))
-                    downloaded, remaining_labels = remaining_labels[: len(rows)], remaining_labels[len(rows) :]
-                    np.copyto(blocks[-1][: len(downloaded)], downloaded, where=np.isin(downloaded, withheld_clusters))
-                    if table_file is not None:
-                        table = self._build_table(blocks[-1], ids, source.name, row_index)
-                        writer = writer or stack.enter_context(pq.ParquetWriter(table_file, table.schema))
-                        if table.schema != writer.schema:
-                            raise InvalidInputError(f"{source.name}: the id column's type differs from earlier files'")
-                        writer.write_table(table)
-                    row_index += len(rows)
-        labels = np.concatenate(blocks)
-        upload_name = self._find_upload(digest, len(labels))
-        if mismatch_count := np.count_nonzero(labels != self.result.labels_by_upload[upload_name]):
+            for block in self._score_blocks():
+                digest, labels = hasher.add_rows(block.quantized_rows), block.labels
+                start, end = end, end + len(labels)
+                downloaded = downloaded_labels[start:end]
+                np.copyto(labels[: len(downloaded)], downloaded, where=np.isin(downloaded, withheld_clusters))
+                is_withheld = np.isin(labels, [WITHHELD, *withheld_clusters])
+                mismatch_counts = {
+                    name: count + int(np.count_nonzero(labels != labels_by_upload[name][start:end]))
+                    for name, count in mismatch_counts.items()
+                    if len(labels_by_upload[name]) >= end
+                }
+                if totals is not None:
+                    totals.add_rows(labels[~is_withheld], block.distances[~is_withheld])
+                if table_file is not None:
+                    table = self._build_table(block, is_withheld)
+                    writer = writer or stack.enter_context(
+                        pq.ParquetWriter(table_file, table.schema, use_dictionary=list(LABEL_COLUMN_NAMES[:2]))
+                    )
+                    if table.schema != writer.schema:
+                        raise InvalidInputError(
+                            f"{block.source_name}: the id column's type differs from earlier files'"
+                        )
+                    writer.write_table(table)
+        upload_name = self._find_upload(digest, end)
+        if mismatch_count := mismatch_counts.get(upload_name, end) + abs(len(labels_by_upload[upload_name]) - end):
             raise CodedKMeansError(
-                f"verification failed: {mismatch_count} of {len(labels)} downloaded labels of upload {upload_name!r} "
+                f"verification failed: {mismatch_count} of {end} downloaded labels of upload {upload_name!r} "
                 f"are not the nearest center of iteration {self.result.iteration}"
             )
         return upload_name
+
+    def _score_blocks(self) -> Iterator[_Block]:
+        parameters, assign_rows = self.result.parameters, self.result.create_labeler()
+        for source in self.sources:
+            row_index, transformer = 0, create_transformer(source, parameters)
+            for input_rows, ids in self._read_blocks(source):
+                rows = transformer.transform_rows(input_rows)
+                quantized_rows, labels = quantize_rows(rows, parameters, source.name, row_index), assign_rows(rows)
+                distances = compute_distances(rows, self.result.cluster_centers_, labels, compute_step(parameters))
+                yield _Block(source.name, row_index, ids, quantized_rows, labels, distances)
+                row_index += len(rows)
 
     def _find_downloaded_labels(self) -> NDArray[np.int32]:
         """Among several uploads, that of the rows is found by an additional pass."""
@@ -107,10 +142,10 @@ class Verification:
             raise InvalidInputError(f"{source.name}: an array has no id column {self.id_column!r}")
         return ((rows, None) for rows in source.read_chunks(get_chunk_row_count(self.result.parameters)))
 
-    def _build_table(self, labels: NDArray[np.int32], ids: pa.Array | None, name: str, row_index: int) -> pa.Table:
-        names = pa.repeat(name.encode(errors="backslashreplace").decode(), len(labels))
-        values = labels, names, np.arange(row_index, row_index + len(labels))
-        id_columns = {} if self.id_column is None else {self.id_column: ids}
+    def _build_table(self, block: _Block, is_withheld: NDArray[np.bool_]) -> pa.Table:
+        names = pa.repeat(block.source_name.encode(errors="backslashreplace").decode(), len(block.labels))
+        values = block.labels, names, block.row_index + np.arange(len(block.labels)), block.distances, is_withheld
+        id_columns = {} if self.id_column is None else {self.id_column: block.ids}
         metadata = {"job_id": self.result.job_id, "iteration": str(self.result.iteration)}
         return pa.table(id_columns | dict(zip(LABEL_COLUMN_NAMES, values, strict=True)), metadata=metadata)
 

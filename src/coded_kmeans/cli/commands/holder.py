@@ -1,5 +1,6 @@
-"""`coded-kmeans upload`, `uploads`, `withdraw` and `download`."""
+"""`coded-kmeans upload`, `uploads`, `withdraw`, `download` and `report`."""
 
+import sys
 from dataclasses import astuple
 from pathlib import Path
 from typing import Annotated
@@ -8,6 +9,7 @@ import typer
 
 from coded_kmeans.cli.options import AsJson, DataPaths, JobId, OutputDirectory, Profile, open_client
 from coded_kmeans.cli.output.formatting import announce_withheld_clusters, format_value, print_json, print_table
+from coded_kmeans.cli.output.holder_report import print_holder_report
 from coded_kmeans.errors import InvalidInputError
 
 app = typer.Typer()
@@ -91,7 +93,8 @@ def download_result(
         typer.Option(
             "--verify",
             metavar="PATH",
-            help="Recompute the labels of one upload and write labels.parquet. Repeat it for each uploaded path.",
+            help="Recompute the labels of one upload and write them to labels.parquet, with each row's distance to "
+            "its center. Repeat it for each uploaded path.",
         ),
     ] = None,
     id_column: Annotated[
@@ -100,6 +103,7 @@ def download_result(
 ) -> None:
     """Download the centers and this holder's labels."""
     from coded_kmeans.cli.output.progress import show_progress
+    from coded_kmeans.client.result import describe_duplicate_clusters
 
     if id_column is not None and not data_paths:
         raise InvalidInputError("--id-column needs --verify with the uploaded files, which contain the ids")
@@ -116,5 +120,34 @@ def download_result(
         else:
             result.save(output_directory)
     announce_withheld_clusters(result.withheld_clusters)
+    if duplicate_clusters := result.duplicate_clusters:
+        print(describe_duplicate_clusters(duplicate_clusters), file=sys.stderr)
     finality = "final" if result.is_final else "not final"
     print(f"Saved iteration {result.iteration} ({finality}) of job {result.job_id} to {format_value(output_directory)}")
+
+
+@app.command("report")
+def report_quality(
+    job_id: JobId,
+    profile: Profile,
+    data_paths: Annotated[
+        list[Path] | None,
+        typer.Argument(metavar="[PATH...]", help="The paths of one upload. They add its inertia and distances."),
+    ] = None,
+    output_directory: Annotated[
+        Path | None, typer.Option(help="The directory for report.json, convergence.csv and convergence.svg.")
+    ] = None,
+    iteration: Annotated[int | None, typer.Option(min=1, help="Default: the latest committed iteration.")] = None,
+    as_json: AsJson = False,
+) -> None:
+    """Print this holder's cluster sizes and inertia, and how far the centers and its labels have converged."""
+    from coded_kmeans.cli.output.progress import show_progress
+
+    with open_client(profile) as client, show_progress("Comparing the iterations") as progress:
+        report = client.create_report(job_id, data_paths or None, iteration=iteration, on_progress=progress.update)
+    if output_directory is not None:
+        report.save(output_directory)
+    if as_json:
+        print_json(report)
+    else:
+        print_holder_report(report)

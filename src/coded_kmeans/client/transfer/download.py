@@ -35,55 +35,73 @@ class _LabelTarget(NamedTuple):
 async def download_result(
     session: Session, job_id: str, iteration: int | None, on_progress: ProgressCallback
 ) -> Result:
+    location = await locate_result(session, job_id, iteration)
+    download, parameters = Download(session, job_id, location), location.parameters
+    row_counts = [sum(segment.row_count for segment in segments) for segments in location.uploads.values()]
+    on_progress(0, sum(row_counts))
+    quantized_centers = await download.read_centers()
+    labels = await download.read_labels(list_segments(location), on_progress)
+    return Result(
+        column_digest=location.column_digest,
+        job_id=job_id,
+        parameters=parameters,
+        iteration=location.iteration,
+        is_final=location.iteration == parameters.iteration_count,
+        cluster_centers_=np.where(
+            quantized_centers == WITHHELD, np.nan, dequantize_centers(quantized_centers, parameters)
+        ),
+        quantized_centers=quantized_centers,
+        labels_=labels,
+        labels_by_upload=dict(zip(location.uploads, _split_labels(labels, row_counts), strict=True)),
+    )
+
+
+async def locate_result(session: Session, job_id: str, iteration: int | None) -> ResultLocation:
+    """Return a location whose `unverified_workers` include the excluded ones."""
     cluster_status = await session.confirm_cluster()
     location = await session.coordinator_pool.call(LocateResult(job_id, iteration), ResultLocation)
     unverified_workers = location.unverified_workers + cluster_status.excluded_workers
-    location = msgspec.structs.replace(location, unverified_workers=unverified_workers)
-    return await _Download(session, job_id, location, on_progress).run()
+    return msgspec.structs.replace(location, unverified_workers=unverified_workers)
 
 
-class _Download:
-    def __init__(self, session: Session, job_id: str, location: ResultLocation, on_progress: ProgressCallback) -> None:
-        self._session, self._job_id, self._location, self._on_progress = session, job_id, location, on_progress
-        self._segments = [segment for segments in location.uploads.values() for segment in segments]
-        self._row_count = sum(segment.row_count for segment in self._segments)
-        self._decoded_row_count = 0
+def list_segments(location: ResultLocation) -> list[Segment]:
+    return [segment for segments in location.uploads.values() for segment in segments]
+
+
+class Download:
+    def __init__(self, session: Session, job_id: str, location: ResultLocation) -> None:
+        self._session, self._job_id, self._location = session, job_id, location
         self._layout = ShareLayout(session.cluster.get_group(location.surplus_count), location.parameters)
 
-    async def run(self) -> Result:
-        location = self._location
-        self._on_progress(0, self._row_count)
-        quantized_centers = await self._read_centers()
-        labels = np.zeros(self._row_count, np.int32)
-        if location.parameters.label_bits == 0:
-            self._on_progress(self._row_count, self._row_count)
-        else:
-            async with TaskScope() as scope:
-                for targets in self._plan_label_reads(labels):
-                    await scope.wait_for_tasks(remaining_count=CONCURRENT_READ_COUNT - 1)
-                    scope.start_task(self._read_labels(targets))
-                await scope.wait_for_tasks()
-        row_counts = [sum(segment.row_count for segment in segments) for segments in location.uploads.values()]
-        centers = dequantize_centers(quantized_centers, location.parameters)
-        return Result(
-            column_digest=location.column_digest,
-            job_id=self._job_id,
-            parameters=location.parameters,
-            iteration=location.iteration,
-            is_final=location.iteration == location.parameters.iteration_count,
-            cluster_centers_=np.where(quantized_centers == WITHHELD, np.nan, centers),
-            quantized_centers=quantized_centers,
-            labels_=labels,
-            labels_by_upload=dict(zip(location.uploads, _split_labels(labels, row_counts), strict=True)),
-        )
+    async def read_labels(
+        self, segments: list[Segment], on_progress: ProgressCallback = lambda *_: None
+    ) -> NDArray[np.int32]:
+        """Return the concatenated labels of `segments`."""
+        labels, decoded_row_count = np.zeros(sum(segment.row_count for segment in segments), np.int32), 0
+        if self._location.parameters.label_bits == 0:
+            on_progress(len(labels), len(labels))
+            return labels
 
-    async def _read_centers(self) -> Array:
+        async def read_targets(targets: list[_LabelTarget]) -> None:
+            nonlocal decoded_row_count
+            await self._read_targets(targets)
+            decoded_row_count += sum(segment.row_count for segment, _ in targets)
+            on_progress(decoded_row_count, len(labels))
+
+        async with TaskScope() as scope:
+            for targets in self._plan_label_reads(segments, labels):
+                await scope.wait_for_tasks(remaining_count=CONCURRENT_READ_COUNT - 1)
+                scope.start_task(read_targets(targets))
+            await scope.wait_for_tasks()
+        return labels
+
+    async def read_centers(self) -> Array:
         """Return the centers from the first group that delivers them, starting with one that has the caller's rows."""
         layout, group_count, has_release = self._layout, len(self._location.groups), self._location.has_release
         request = ReadCenters(self._job_id, self._location.iteration)
         share_format = layout.get_format("release" if has_release else "centers")
         decode_centers = layout.decode_release if has_release else layout.decode_centers
-        first_group_index = self._segments[0].group_index if self._segments else 0
+        first_group_index = next((segment.group_index for segment in list_segments(self._location)), 0)
         results: list[Array] = []
         errors: list[CodedKMeansError] = []
 
@@ -103,22 +121,22 @@ class _Download:
                     return results[0]
         raise errors[0]
 
-    def _plan_label_reads(self, labels: NDArray[np.int32]) -> Iterator[list[_LabelTarget]]:
+    def _plan_label_reads(self, segments: list[Segment], labels: NDArray[np.int32]) -> Iterator[list[_LabelTarget]]:
         """Yield the segments of each read. They belong to one group."""
         layout = self._layout
-        row_counts = [segment.row_count for segment in self._segments]
+        row_counts = [segment.row_count for segment in segments]
         segment_bytes = (
             layout.group.size * layout.get_format("labels", layout.count_blocks(max([1, *row_counts]))).byte_count
         )
         segment_count = max(1, min(MAXIMUM_READ_BYTES // segment_bytes, MAXIMUM_READ_SEGMENT_COUNT))
         targets_by_group: dict[int, list[_LabelTarget]] = {}
-        for target in map(_LabelTarget, self._segments, _split_labels(labels, row_counts)):
+        for target in map(_LabelTarget, segments, _split_labels(labels, row_counts)):
             targets_by_group.setdefault(target.segment.group_index, []).append(target)
         for targets in targets_by_group.values():
             for start in range(0, len(targets), segment_count):
                 yield targets[start : start + segment_count]
 
-    async def _read_labels(self, targets: list[_LabelTarget]) -> None:
+    async def _read_targets(self, targets: list[_LabelTarget]) -> None:
         layout, group = self._layout, self._layout.group
         request = ReadLabels(
             self._job_id, self._location.iteration, tuple(segment.object_name for segment, _ in targets)
@@ -130,8 +148,6 @@ class _Download:
         padded_row_counts = [block_count * group.block_row_count for block_count in block_counts]
         for (segment, labels), values in zip(targets, _split_labels(padded_labels, padded_row_counts), strict=True):
             labels[:] = values[: segment.row_count]
-            self._decoded_row_count += segment.row_count
-        self._on_progress(self._decoded_row_count, self._row_count)
 
 
 def _split_labels(labels: NDArray[np.int32], row_counts: list[int]) -> list[NDArray[np.int32]]:
