@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from coded_kmeans.client.job_file import JobSpec
 from coded_kmeans.client.result import Result
 from coded_kmeans.client.sources.row_source import RowSource
+from coded_kmeans.client.sources.scanned_rows import create_transformer
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 from coded_kmeans.evaluation.holders import Holder, map_holders
 from coded_kmeans.evaluation.progress import ProgressDisplay, hide_progress
@@ -35,9 +36,10 @@ class Comparison:
 
 
 def read_chunks(job: JobSpec, *sources: RowSource) -> Iterator[NDArray[Any]]:
-    """Yield the rows of `sources` in chunks of bounded size."""
+    """Yield the rows of `sources` in transformed units, in chunks of bounded size."""
     for source in sources:
-        yield from source.read_chunks(CHUNK_VALUE_COUNT // job.parameters.feature_count)
+        chunks = source.read_chunks(CHUNK_VALUE_COUNT // job.parameters.feature_count)
+        yield from map(create_transformer(source, job.parameters).transform_rows, chunks)
 
 
 def create_reference(job: JobSpec, sources: Sequence[RowSource]) -> Reference:

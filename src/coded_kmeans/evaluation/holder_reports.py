@@ -50,6 +50,7 @@ class HolderReport(msgspec.Struct, frozen=True, kw_only=True):
 
 def verify_holder(job_id: str, job: JobSpec, data: SyntheticData, holder: Holder, holder_index: int) -> HolderReport:
     """Download every iteration, keep its labels in a temporary file, and make one pass over the holder's rows."""
+    assert job.initial_centers is not None
     references = [Reference(job.parameters, job.initial_centers) for _ in range(job.parameters.iteration_count + 1)]
     with ExitStack() as stack:
         label_files = [stack.enter_context(tempfile.TemporaryFile()) for _ in references[1:]]
@@ -99,6 +100,7 @@ def combine_reports(data: SyntheticData, reports: Sequence[HolderReport]) -> dic
     missing_holders = sorted(set(range(data.holder_count)) - set(holder_indexes))
 
     job = data.create_job(len(reports[0].iterations), reports[0].precision_bits)
+    assert job.initial_centers is not None
     reference = Reference(job.parameters, job.initial_centers, holder_count=data.holder_count)
     center_mismatch_counts, label_mismatch_counts = [], []
     for iterations in zip(*(report.iterations for report in reports), strict=True):

@@ -14,7 +14,7 @@ from coded_kmeans.client.result import replace_result_files
 from coded_kmeans.client.sources.chunking import rechunk_rows
 from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sources.scanned_rows import count_upload_rows
-from coded_kmeans.client.sources.source_files import check_column_names, open_sources
+from coded_kmeans.client.sources.source_files import check_column_names, open_job_sources
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.evaluation.comparison import read_chunks
 from coded_kmeans.evaluation.progress import ProgressDisplay
@@ -60,7 +60,7 @@ def load_inputs(
     inputs: list[HolderInput] = []
     with show_progress("Validating the input files") as progress:
         for labels_path, path in data_paths_by_labels_path.items():
-            sources = open_sources(path, job.parameters.feature_names)
+            sources = open_job_sources(path, job.parameters)
             inputs.append(HolderInput(str(path), sources, _count_valid_rows(job, sources), labels_path))
             progress.update(len(inputs), len(data_paths))
     check_column_names([source for each in inputs for source in each.sources], job.parameters.feature_names)
