@@ -30,6 +30,7 @@ class LagrangeCode:
         self.get_parity_checks = functools.lru_cache(256)(self._build_parity_checks)
         self.get_stripe_encoder = functools.lru_cache(32)(self._build_stripe_encoder)
         self.get_stripe_decoder = functools.lru_cache(64)(self._build_stripe_decoder)
+        self._get_base_stripe_decoder = functools.cache(self._build_base_stripe_decoder)
 
     def _build_interpolation(self, sources: Points, targets: Points) -> Array:
         """Return the matrix from a polynomial's values at `sources` to its values at `targets` (barycentric form)."""
@@ -69,11 +70,10 @@ class LagrangeCode:
             columns.append(self.field.multiply(columns[-1], points))
         return np.stack(columns, axis=1)
 
-    @functools.cached_property
-    def _base_stripe_decoder(self) -> Array:
-        """The matrix from the values at points `0 .. T + K - 1` to the K high coefficients."""
-        field, size = self.field, self.group.product_degree + 1
-        matrix = np.hstack([self.vandermonde[:size], np.eye(size, dtype=field.dtype)])
+    def _build_base_stripe_decoder(self, size: int) -> Array:
+        """Return the matrix from the values at points `0 .. size - 1` to the `size - T` high coefficients."""
+        field = self.field
+        matrix = np.hstack([self.vandermonde[:size, :size], np.eye(size, dtype=field.dtype)])
         for index in range(size):  # The leading minors are Vandermonde determinants, so no pivot is zero.
             pivot_row = field.multiply(matrix[index], field.invert(matrix[index, index : index + 1]))
             matrix = field.subtract(matrix, field.matmul(matrix[:, index, None], pivot_row[None]))
@@ -81,10 +81,10 @@ class LagrangeCode:
         return matrix[self.group.privacy_threshold :, size:]
 
     def _build_stripe_decoder(self, quorum: Points) -> Array:
-        """Return the matrix from the values at the sorted `quorum` to the K high coefficients."""
-        base = self._base_stripe_decoder
-        present = [point for point in quorum if point <= self.group.product_degree]
-        erased = tuple(sorted(set(range(self.group.product_degree + 1)).difference(present)))
+        """Return the matrix from the values at the sorted `quorum` to the `len(quorum) - T` high coefficients."""
+        base = self._get_base_stripe_decoder(len(quorum))
+        present = [point for point in quorum if point < len(quorum)]
+        erased = tuple(sorted(set(range(len(quorum))).difference(present)))
         if not erased:
             return base
         decoder = self.field.matmul(base[:, erased], self._build_interpolation(quorum, erased))

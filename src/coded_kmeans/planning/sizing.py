@@ -1,7 +1,9 @@
 """Segment and batch sizes, from the workers' memory budget."""
 
+import bisect
 import functools
 import itertools
+import math
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.tasks import AssignTask, ValidateTask
@@ -19,6 +21,11 @@ BATCH_BUDGET_FRACTION = 0.55
 MAXIMUM_SEGMENT_BLOCKS = 1024
 MAXIMUM_SEGMENT_BYTES = 2**20
 """Of one worker's share."""
+TAPER_FRACTIONS = (0.25, 0.5)
+"""The sizes of a pass's first batches, and in reverse of its last ones. The links are idle during the first batch's
+local work, and nearly so during the last one's small hops (journal/admission.md)."""
+MINIMUM_TAPERED_BLOCKS = 4096
+"""A smaller batch's time depends on its hop count more than on its size."""
 _PROBE_BLOCK_COUNT = 2**16
 
 
@@ -90,11 +97,20 @@ def count_batches(block_count: int, largest_segment_block_count: int, block_limi
     return -(-block_count // (block_limit - largest_segment_block_count + 1))
 
 
+def list_batch_intervals(block_count: int, largest_segment_block_count: int, block_limit: int) -> list[float]:
+    """Return the nominal block count of each batch of one group's pass."""
+    is_tapered = block_limit >= MINIMUM_TAPERED_BLOCKS and block_count > 3 * block_limit
+    first = [fraction * block_limit for fraction in TAPER_FRACTIONS if is_tapered]
+    middle_block_count = round(block_count - 2 * sum(first))
+    middle_count = count_batches(middle_block_count, largest_segment_block_count, block_limit)
+    return [*first, *[middle_block_count / middle_count] * middle_count, *reversed(first)]
+
+
 def choose_batch_sizes(block_counts: list[int], block_limit: int) -> tuple[int, ...]:
-    """Return the segment counts of consecutive batches of similar size, none above `block_limit` blocks."""
-    total = sum(block_counts)
-    if not total:
+    """Return the segment counts of consecutive batches, none above `block_limit` blocks."""
+    if not sum(block_counts):
         return ()
-    batch_count = count_batches(total, max(block_counts), block_limit)
+    intervals = list_batch_intervals(sum(block_counts), max(block_counts), block_limit)
+    ends = [math.ceil(round(end, 6)) for end in itertools.accumulate(intervals[:-1])]
     starts = itertools.accumulate(block_counts[:-1], initial=0)
-    return tuple(len(list(run)) for _, run in itertools.groupby(starts, lambda start: start * batch_count // total))
+    return tuple(len(list(run)) for _, run in itertools.groupby(starts, lambda start: bisect.bisect(ends, start)))

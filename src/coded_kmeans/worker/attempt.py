@@ -4,17 +4,14 @@ import asyncio
 import errno
 import functools
 import hashlib
-import itertools
 import logging
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from typing import TypeVar
 
 import msgspec
-import xxhash
 
 from coded_kmeans.api.control import Failed, Finished, Plan, Reported, WorkerMessage
-from coded_kmeans.api.frames import format_header
 from coded_kmeans.api.objects import format_object_name, is_mask_name
 from coded_kmeans.api.tasks import AssignTask
 from coded_kmeans.api.worker_requests import StageMetrics
@@ -27,6 +24,7 @@ from coded_kmeans.net.diagnostics import describe_exception
 from coded_kmeans.net.mesh import Mesh
 from coded_kmeans.planning.programs import build_program, clear_caches
 from coded_kmeans.worker.pair_keys import PairKeys
+from coded_kmeans.worker.sender import AttemptSender
 from coded_kmeans.worker.shares import ShareStore
 
 Result = TypeVar("Result")
@@ -34,13 +32,8 @@ Result = TypeVar("Result")
 THREAD_THRESHOLD_BYTES = 256 * 1024
 """Smaller kernels run on the event loop, where they cost less than a thread switch."""
 MINIMUM_REPORT_DELAY_SECONDS = 0.01
-LAG_STEP_COUNT = 6
-REPLAY_PRIORITY = 2**30
-"""Frames for a worker that lags by LAG_STEP_COUNT steps follow those of all attempts in which it keeps up."""
 
 logger = logging.getLogger(__name__)
-_priorities = itertools.count(1)
-"""A connection sends pair keys first, and then the frames of the oldest attempt."""
 
 
 class WorkerAttempt:
@@ -58,14 +51,14 @@ class WorkerAttempt:
         stages: defaultdict[str, StageMetrics],
     ) -> None:
         self.plan = plan
-        self._mesh, self._store, self._notify, self._stages = mesh, store, notify, stages
-        self._keys, self._priority = keys, next(_priorities)
+        self._keys, self._store, self._notify, self._stages = keys, store, notify, stages
         keys.send_keys(mesh, plan, position, group.size)
         self._positions = {worker: index for index, worker in enumerate(plan.workers) if plan.incarnations[index]}
         self._loop = asyncio.get_running_loop()
         self._tasks = asyncio.TaskGroup()
         digest = hashlib.sha256(msgspec.msgpack.encode(plan)).digest()
         self.session = Session(group, position, digest, self, self._tasks)
+        self._sender = AttemptSender(plan, self.session, mesh, self._count_sent_bytes)
         self._progress = self._kernel_count = 0
         self._stage: tuple[str, float] | None = None
         self._first_report_times: dict[int, float] = {}
@@ -77,7 +70,10 @@ class WorkerAttempt:
     def receive(self, worker_index: int, tag: bytes, payload: Payload) -> None:
         if self._is_active and (position := self._positions.get(worker_index)) is not None:
             self._progress += 1
-            self.session.add_message(position, tag, payload)
+            if self._sender.handle_frame(position, tag):
+                self.session.add_message(position, tag, payload)
+            else:
+                self.session.record_progress(position, tag)
 
     def measure_progress(self) -> int:
         self._progress += self._kernel_count
@@ -97,7 +93,7 @@ class WorkerAttempt:
     def end(self) -> None:
         self._is_active = False
         self._task.cancel()
-        self._mesh.discard(self.plan.attempt_id)
+        self._sender.close()
         # Not at once: a background task that is already runnable reads its inbox before the cancellation reaches it.
         self._task.add_done_callback(lambda _: self._close_inboxes())
 
@@ -108,29 +104,16 @@ class WorkerAttempt:
             inbox.close()
 
     def send(self, tag: bytes, messages: Iterable[tuple[int, Payload]], stage: str) -> None:
-        if not self._is_active:
-            return
-        plan, header, session = self.plan, format_header(self.plan.attempt_id, tag), self.session
-        frames, byte_count, lagging = [], 0, session.list_lagging_positions(LAG_STEP_COUNT)
-        for position, payload in messages:
-            if plan.incarnations[position]:
-                byte_count += len(payload) * (position != session.position)
-                if position in lagging:
-                    self._mesh.send(
-                        plan.workers[position], header, payload, header, self._get_replay_priority(position)
-                    )
-                else:
-                    frames.append((plan.workers[position], payload))
-        self._mesh.send_hop(header, frames, header, self._priority)
-        self._get_stage_metrics(stage).sent_bytes += byte_count
+        if self._is_active:
+            self._sender.send(tag, messages, stage)
 
-    def _get_replay_priority(self, position: int) -> int:
-        """Order the attempts differently for each lagging worker, but alike on all senders (journal/catching-up.md).
+    def send_to_kings(self, tag: bytes, messages: Iterable[tuple[int, Payload]], stage: str) -> None:
+        if self._is_active:
+            self._sender.send_to_kings(tag, messages, stage)
 
-        A blocked attempt usually needs only a few of the resumed workers. If each begins with another attempt, all
-        attempts go on before any worker has received everything that it missed.
-        """
-        return REPLAY_PRIORITY + xxhash.xxh32_intdigest(self.plan.attempt_id, position) % 2**16
+    def _count_sent_bytes(self, stage: str, byte_count: int) -> None:
+        if byte_count:
+            self._get_stage_metrics(stage).sent_bytes += byte_count
 
     def create_seed(self, receiver: int, tag: bytes) -> bytes:
         return self._keys.create_seed(self.plan, self.session.position, receiver, tag)

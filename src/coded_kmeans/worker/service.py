@@ -7,7 +7,7 @@ import secrets
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import msgspec
 
@@ -219,7 +219,7 @@ class Worker:
                 self._broadcast_failure(stale)
                 if stale is plan:
                     return
-        group = self._cluster.get_group(plan.surplus_count)
+        group = replace(self._cluster.get_group(plan.surplus_count), spare_king_count=plan.spare_king_count or 0)
         self._router.add_attempt(
             WorkerAttempt(plan, group, position, self._mesh, self._router.keys, self._store, link.send, self._stages)
         )

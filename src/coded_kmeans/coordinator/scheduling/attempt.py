@@ -22,6 +22,7 @@ from coded_kmeans.api.tasks import Task
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.scheduling.admission import BatchLoad
 from coded_kmeans.coordinator.scheduling.attempt_state import AttemptState, Disconnect, Failure, Received, Success, Tick
+from coded_kmeans.coordinator.scheduling.spare_kings import choose_spare_king_count
 from coded_kmeans.coordinator.state.cluster.registry import RESPONSIVE_SECONDS, WorkerLink, WorkerRegistry
 from coded_kmeans.coordinator.waiting import ChangeSignal
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
@@ -29,9 +30,6 @@ from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
 TICK_SECONDS = 0.05
 BLOCKED_SECONDS = 1.25
 """Without progress for this long, an attempt is not using the links."""
-DEAL_BLOCKED_SECONDS = 4.0
-"""The same before its first hop, which follows the deal and its largest local computations. It must be below
-`STALL_SECONDS`, so that other batches start before a blocked one is abandoned."""
 MISSED_HEARTBEAT_SECONDS = 1.2 * HEARTBEAT_SECONDS
 LINGER_SECONDS = 1.0
 
@@ -77,18 +75,31 @@ class Attempt:
             late_positions=self._find_late_positions(),
             follows_failure=follows_failure,
             ignored_senders=tuple(iterate_mask(self._get_positions(ignored_senders))),
+            spare_king_count=self._choose_spare_king_count(),
         )
         self._changed, self._started_at = ChangeSignal(), self._loop.time()
-        self._remaining_fraction, self._advanced_at = 1.0, self._started_at
+        self._remaining_fraction, self._deal_progress, self._advanced_at = 1.0, 0, self._started_at
         self.state = AttemptState(self.plan, group, timeout_factor, self._started_at)
 
     def get_load(self) -> BatchLoad:
-        """Follow the median worker. One that replays missed messages advances even while the others wait for it."""
-        fractions = [link.heartbeat.remaining_fractions.get(self.plan.attempt_id, 1.0) for link in self._links.values()]
-        if (fraction := statistics.median_low(fractions or [1.0])) < self._remaining_fraction:
-            self._remaining_fraction, self._advanced_at = fraction, self._loop.time()
-        timeout_seconds = BLOCKED_SECONDS if self._remaining_fraction < 1 else DEAL_BLOCKED_SECONDS
-        return BatchLoad(self._remaining_fraction, self._loop.time() > self._advanced_at + timeout_seconds)
+        """Follow the median worker. One that replays missed messages advances even while the others wait for it.
+
+        The first hop follows the deal and the largest local computations, so until then any activity counts.
+        """
+        attempt_id, heartbeats = self.plan.attempt_id, [link.heartbeat for link in self._links.values()]
+        fraction = statistics.median_low(
+            [each.remaining_fractions.get(attempt_id, 1.0) for each in heartbeats] or [1.0]
+        )
+        progress = statistics.median_low([each.progress.get(attempt_id, 0) for each in heartbeats] or [0])
+        if fraction < self._remaining_fraction or (fraction == 1 and progress > self._deal_progress):
+            self._remaining_fraction, self._deal_progress = min(fraction, self._remaining_fraction), progress
+            self._advanced_at = self._loop.time()
+        return BatchLoad(self._remaining_fraction, self._loop.time() > self._advanced_at + BLOCKED_SECONDS)
+
+    def _choose_spare_king_count(self) -> int | None:
+        now, links = self._loop.time(), [link for position, link in self._links.items() if position < self._group.size]
+        pauses = [pause for link in links for pause in link.list_pauses(now)]
+        return choose_spare_king_count(self._group, pauses, self._group.size - len(links), now)
 
     def _find_late_positions(self) -> tuple[int, ...]:
         """Return the members that have missed a heartbeat, and then those that have received the least."""

@@ -83,9 +83,10 @@ class GroupDriver:
             return False
         return not (ready.key.kind == "validate" or ready.reads_copy) or self._has_quorums(ready)
 
-    def _get_load(self, key: TaskKey) -> BatchLoad:
-        attempt = self._attempts.get(key)
-        return attempt.get_load() if attempt else BatchLoad(1.0, is_blocked=key in self._waiting)
+    def _get_load(self, ready: ReadyTask) -> BatchLoad:
+        attempt = self._attempts.get(ready.key)
+        load = attempt.get_load() if attempt else BatchLoad(1.0, is_blocked=ready.key in self._waiting)
+        return load._replace(size=ready.slot_fraction)
 
     def _has_capacity(self, kind: TaskKind, ready: dict[TaskKey, ReadyTask]) -> bool:
         """Each kind has its own slots, so validations and a running job cannot starve each other.
@@ -94,9 +95,9 @@ class GroupDriver:
         """
         peers = [key for key in self._running if key.kind == kind]
         if kind == "assign":
-            return admits_batch([self._get_load(key) for key in peers])
+            return admits_batch([self._get_load(ready[key]) for key in peers])
         shares_memory = kind == "validate" and any(key.kind == "assign" for key in self._attempts)
-        slot_count = (1 if shares_memory else SLOT_COUNT) + any(self._get_load(key).is_blocked for key in peers)
+        slot_count = (1 if shares_memory else SLOT_COUNT) + any(self._get_load(ready[key]).is_blocked for key in peers)
         return kind in ("scatter", "start") or sum(ready[key].slot_fraction for key in peers) + 1 <= slot_count
 
     def _list_groups(self, ready: ReadyTask) -> list[int]:

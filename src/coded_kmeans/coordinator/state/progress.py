@@ -41,7 +41,7 @@ class ReadyTask:
     """Another group has a task with the same key."""
     reads_copy: bool = False
     slot_fraction: float = 1.0
-    """The part of a scheduler slot that a validation occupies."""
+    """The part of a scheduler slot that a validation or a batch occupies."""
 
 
 @dataclass(frozen=True)
@@ -221,8 +221,8 @@ class JobProgress:
                 needs_labels, needs_totals = pass_index > 0, pass_index < parameters.iteration_count
                 task = AssignTask(parameters, segments, batch.block_count, centers, needs_labels, needs_totals)
                 key = TaskKey(self.job.job_id, pass_index, "assign", batch.index)
-                is_shared = batch.index in self.copies
-                yield ReadyTask(key, group_index, self.layout.group, task, batch.row_count, is_shared, bool(copy))
+                is_shared, size = batch.index in self.copies, min(batch.block_count / self.job.batch_block_limit, 1)
+                yield ReadyTask(key, group_index, self.layout.group, task, batch.row_count, is_shared, bool(copy), size)
 
     def _iterate_update_tasks(self) -> Iterator[ReadyTask]:
         job, pass_index = self.job, self.job.committed_iteration

@@ -2,7 +2,8 @@
 
 A worker cuts its shares into K stripes. They are the high coefficients of a polynomial whose values at the T anchors
 are pads, and king `j` gets the value at `j`. What a king decodes is therefore uniform. Whatever linear map the kings
-apply, their answers to one worker lie on such a polynomial again, of degree `T + K - 1`.
+apply, their answers to one worker lie on such a polynomial again, of degree `T + K - 1`. Each stripe fewer lowers that
+degree, so that one more king may be missing.
 """
 
 from collections.abc import Callable
@@ -19,25 +20,39 @@ TO_KINGS, FROM_KINGS = 0, 1
 
 
 class StripeExchange:
-    """The hops that carry `values` to the kings and back. Pads have `degree`, which must not be below the values'."""
+    """The hops that carry `values` to the kings and back. Pads have `degree`, which must not be below the values'.
 
-    def __init__(self, values: Sharing, degree: int, pool_type: type[PadPool], bit_transposed: bool) -> None:
+    If `has_spare_kings`, there are `group.spare_king_count` stripes fewer, and lagging workers need not serve as kings.
+    """
+
+    def __init__(
+        self,
+        values: Sharing,
+        degree: int,
+        pool_type: type[PadPool],
+        bit_transposed: bool,
+        has_spare_kings: bool = False,
+    ) -> None:
         self._values, self._pool_type, self._bit_transposed = values, pool_type, bit_transposed
         if values.degree > degree:
             raise ValueError(f"pads of degree {degree} cannot mask values of degree {values.degree}")
         self.group, self.degree = values.program.group, degree
         self.code = get_code(values.field, self.group)
+        self._has_spare_kings = has_spare_kings
+        self._stripe_count = self.group.stripe_count - has_spare_kings * self.group.spare_king_count
+        self.answer_degree = self.group.privacy_threshold + self._stripe_count - 1
         alignment = 8 // values.field.dtype.itemsize
-        self.width = max(-(-values.size // (self.group.stripe_count * alignment)), 1) * alignment
+        self.width = max(-(-values.size // (self._stripe_count * alignment)), 1) * alignment
         self.message_bytes = self.width * values.field.dtype.itemsize
         self.hops: list[Hop] = []
 
-    def declare_padded_hop(self) -> Callable[[], Pads]:
+    def declare_padded_hop(self, is_answer: bool = False) -> Callable[[], Pads]:
         """Append a hop in which every worker sends to all but the dealing anchors. Return the source of its pads."""
         size = self.group.size
         receiver_count = size - self._pool_type.are_anchors_dealers * self.group.privacy_threshold
         self.hops.append(Hop(receiver_count * (1 - 1 / size), self.message_bytes))
-        return self._values.program.deal.reserve_pads(self._pool_type, self.code.field, self.degree, self.width)
+        degree = self.answer_degree if is_answer else self.degree
+        return self._values.program.deal.reserve_pads(self._pool_type, self.code.field, degree, self.width)
 
     async def send_to_kings(self, session: Session, step: Step, pads: Pads, shares: Array) -> None:
         """Send each king `width` combinations of the stripes of this worker's `shares` and of its pads.
@@ -48,11 +63,12 @@ class StripeExchange:
         kings = {king: row for row, king in enumerate(pads.receivers) if king not in answered}
 
         def encode_stripes() -> Array:
-            rows = [*pads.shares, *split_rows(shares, self.width, self.group.stripe_count)]
-            encoder = self.code.get_stripe_encoder(pads.anchors, pads.receivers)[list(kings.values())]
+            rows = [*pads.shares, *split_rows(shares, self.width, self._stripe_count)]
+            encoder = self.code.get_stripe_encoder(pads.anchors, pads.receivers)[list(kings.values()), : len(rows)]
             return self.code.field.matmul(encoder, rows, bit_transposed=self._bit_transposed)
 
-        session.send(step, TO_KINGS, zip(kings, await self.compute(session, encode_stripes), strict=True))
+        messages = zip(kings, await self.compute(session, encode_stripes), strict=True)
+        session.send(step, TO_KINGS, messages, is_deferrable=self._has_spare_kings)
 
     async def receive_as_king(self, session: Session, step: Step, pads: Pads) -> Codeword:
         """Return shares of this king's `width` uniform polynomials. An anchor has dealt them itself."""
@@ -64,7 +80,7 @@ class StripeExchange:
         self, session: Session, step: Step, hop: int = FROM_KINGS, own_inbox: Shares | None = None
     ) -> Array:
         """Return this worker's new shares, in the shape of the values. An anchor of `hop` passes its `own_inbox`."""
-        code, degree = self.code, self.group.product_degree
+        code, degree = self.code, self.answer_degree
         if own_inbox:
             answers = Codeword(code, degree, own_inbox, step.stage)
         else:

@@ -42,6 +42,9 @@ class Channel(Protocol):
     def send(self, tag: bytes, messages: Iterable[tuple[int, Payload]], stage: str) -> None:
         """Send payloads to positions without blocking."""
 
+    def send_to_kings(self, tag: bytes, messages: Iterable[tuple[int, Payload]], stage: str) -> None:
+        """The same for the first hop of a reshare. Payloads for lagging workers may be held until they are needed."""
+
     def report(self, report: Report, is_urgent: bool) -> None:
         """Tell the arbiter. A report may be delayed unless it is urgent."""
 
@@ -71,6 +74,11 @@ class Step(NamedTuple):
     def get_tag(self, hop: int) -> bytes:
         """Return the tag of the messages of `hop`."""
         return self.prefix + hop.to_bytes(HOP_BYTES)
+
+
+def get_step_number(tag: bytes) -> int:
+    """Return the number of the step that `tag` belongs to."""
+    return int.from_bytes(tag[DIGEST_BYTES:-HOP_BYTES])
 
 
 class Inbox:
@@ -132,7 +140,8 @@ class Session:
         """Checks of answers that may still arrive, in a group with fewer than two surplus answers."""
         self.remaining_fraction = 1.0
         """Of the traffic of the program's operations. It depends on no secret."""
-        self._latest_steps = [b""] * (2 * group.size)
+        self.latest_steps = [-1] * (2 * group.size)
+        """The latest step that each position is known to have begun."""
         self._plan_digest, self._digest = plan_digest, plan_digest[:DIGEST_BYTES]
         self._stage = ""
         self._tasks = tasks
@@ -152,28 +161,26 @@ class Session:
 
     def begin_step(self, number: int) -> Step:
         """Return the context of step `number`. Steps begin in the order of their numbers."""
-        self._latest_steps[self.position] = number.to_bytes(STEP_BYTES)
-        return Step(number, self._digest + self._latest_steps[self.position], self._stage)
+        self.latest_steps[self.position] = number
+        return Step(number, self._digest + number.to_bytes(STEP_BYTES), self._stage)
 
     def create_challenge_stream(self, step: Step) -> RandomStream:
         """Return public random bytes that all workers share. Nobody can predict them before the attempt is planned."""
         return RandomStream(hashlib.sha256(self._plan_digest + step.number.to_bytes(STEP_BYTES)).digest())
 
+    def record_progress(self, sender: int, tag: bytes) -> None:
+        """Record that the position `sender` has begun the step of `tag`."""
+        if (number := get_step_number(tag)) > self.latest_steps[sender]:
+            self.latest_steps[sender] = number
+
     def add_message(self, sender: int, tag: bytes, payload: Payload) -> None:
         """Deliver a message from the position `sender`."""
-        if (step := tag[DIGEST_BYTES:-HOP_BYTES]) > self._latest_steps[sender]:
-            self._latest_steps[sender] = step
+        self.record_progress(sender, tag)
         self.inboxes[tag].add(sender, payload)
 
     def has_passed(self, position: int, step: Step) -> bool:
         """Return whether that worker is known to have begun a later step."""
-        return self._latest_steps[position] > step.prefix[DIGEST_BYTES:]
-
-    def list_lagging_positions(self, step_count: int) -> set[int]:
-        """Return the members of this worker's group from which it has nothing of its last `step_count` steps."""
-        oldest = max(int.from_bytes(self._latest_steps[self.position]) - step_count, 0)
-        limit = oldest.to_bytes(STEP_BYTES) if oldest else b""
-        return {position for position in self.members if self._latest_steps[position] < limit}
+        return self.latest_steps[position] > step.number
 
     def start_background_task(self, task: Coroutine[Any, Any, None]) -> None:
         """Run work that only other workers wait for, until the attempt ends."""
@@ -194,11 +201,11 @@ class Session:
             self._digest = hashlib.sha256(self._digest + msgspec.msgpack.encode(decision)).digest()[:DIGEST_BYTES]
         return decision
 
-    def send(self, step: Step, hop: int, messages: Iterable[tuple[int, Array]]) -> None:
+    def send(self, step: Step, hop: int, messages: Iterable[tuple[int, Array]], is_deferrable: bool = False) -> None:
         """Send contiguous arrays to positions. Each sender starts at another receiver, which avoids incast."""
         ordered = sorted(messages, key=lambda message: (message[0] - self.position - 1) % self.group.size)
         payloads = [(receiver, values.reshape(-1).view("u1").data) for receiver, values in ordered]
-        self.channel.send(step.get_tag(hop), payloads, step.stage)
+        (self.channel.send_to_kings if is_deferrable else self.channel.send)(step.get_tag(hop), payloads, step.stage)
 
     def create_self_check_error(self, subject: str) -> ProtocolError:
         """Return the error for a fault that this worker found in its own computation of `subject`."""
