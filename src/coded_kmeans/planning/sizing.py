@@ -21,7 +21,7 @@ BATCH_BUDGET_FRACTION = 0.55
 MAXIMUM_SEGMENT_BLOCKS = 1024
 MAXIMUM_SEGMENT_BYTES = 2**20
 """Of one worker's share."""
-TAPER_FRACTIONS = (0.25, 0.5)
+TAPER_FRACTIONS = (0.3,)
 """The sizes of a pass's first batches, and in reverse of its last ones. The links are idle during the first batch's
 local work, and nearly so during the last one's small hops (journal/admission.md)."""
 MINIMUM_TAPERED_BLOCKS = 4096
