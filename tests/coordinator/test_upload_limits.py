@@ -37,7 +37,7 @@ def list_unfinished(cluster, holder, job_id):
 def test_same_rows_under_a_second_name_count_twice_only_on_request(cluster):
     job_id, holder = cluster.create_job(1, holders="a"), cluster.clients["a"]
     with pytest.raises(InvalidInputError, match="upload 'copy' has the same rows as upload 'rows'"):
-        holder.upload(job_id, ROWS["a"], name="copy")
+        holder.upload(job_id, ROWS["a"][::-1], name="copy")
     cluster.clients["b"].upload(job_id, ROWS["a"], name="copy")
     receipt = holder.upload(job_id, ROWS["a"], name="copy", allow_duplicate=True)
     assert holder.upload(job_id, ROWS["a"], name="copy") == receipt

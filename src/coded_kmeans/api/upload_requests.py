@@ -18,6 +18,8 @@ class UploadReceipt(Message, frozen=True):
     row_count: int
     clipped_value_count: int = 0
     """Set by the uploading client in its return value. It is never sent to the service."""
+    null_value_count: int = 0
+    """The nulls that the job's `null_value` replaced. Set like `clipped_value_count`."""
 
 
 class GetUploadSettings(Message, frozen=True):
@@ -45,7 +47,7 @@ class BeginUpload(Message, frozen=True):
     column_digest: Token | None = None
     """Of the ordered column names, if the rows are from tables and the job has no `feature_names`."""
     content_digest: Token | None = None
-    """As `fingerprint`, without the name. It shows only whether two uploads of a holder to a job have equal rows."""
+    """As `fingerprint`, without name and row order. It shows only whether a holder's uploads to a job are equal."""
     allow_duplicate: bool = False
 
 
@@ -85,7 +87,7 @@ class ValidationPending(Message, frozen=True):
     """
 
     blocked_indexes: tuple[int, ...]
-    """The segments that too few responsive workers hold. A repeated request may give them new encodings."""
+    """The segments that too few responsive workers hold, if the job is not closed. They may get new encodings."""
 
 
 class ListUploads(Message, frozen=True):

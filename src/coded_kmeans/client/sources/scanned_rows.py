@@ -13,6 +13,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from coded_kmeans.client.sources.chunking import rechunk_rows
+from coded_kmeans.client.sources.row_multiset import HASH_WORD_COUNT, sum_row_hashes
 from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.parameters import JobParameters
@@ -39,7 +40,7 @@ class UploadScan:
     """One pass that applies the rules of an upload. The counts are complete once `read_chunks` is exhausted.
 
     It refuses an invalid value, an upload without rows, a feature with more than `maximum_clipped_fraction` of its
-    values clipped and, unless `allow_duplicate` is set, two sources with the same quantized rows.
+    values clipped and, unless `allow_duplicate` is set, two sources with the same quantized rows in any order.
     """
 
     def __init__(
@@ -49,6 +50,7 @@ class UploadScan:
         self._is_comparing_sources = len(sources) > 1 and not allow_duplicate
         self.row_counts = dict.fromkeys((source.name for source in sources), 0)
         self.clipped_counts, self.null_counts = np.zeros((2, parameters.feature_count), np.int64)
+        self.hash_sum = np.zeros(HASH_WORD_COUNT, np.uint64)
 
     @property
     def row_count(self) -> int:
@@ -58,22 +60,22 @@ class UploadScan:
         """Yield the quantized rows."""
         names_by_digest: dict[bytes, str] = {}
         for source in self._sources:
-            hasher, digest, transformer = RowHasher(), None, create_transformer(source, self._parameters)
+            hash_sum, transformer = np.zeros_like(self.hash_sum), create_transformer(source, self._parameters)
             for rows, quantized_rows in _quantize_source(source, transformer, self._parameters):
                 self.row_counts[source.name] += len(rows)
                 if self._parameters.clip:
                     self.clipped_counts += _count_clipped_values(rows, self._parameters)
-                if self._is_comparing_sources:
-                    digest = hasher.add_rows(quantized_rows)
+                hash_sum += sum_row_hashes(quantized_rows)
                 yield quantized_rows
             if self._parameters.transforms:
                 self.null_counts += transformer.null_counts
-            if digest in names_by_digest:
+            self.hash_sum += hash_sum
+            if (digest := hash_sum.tobytes()) in names_by_digest:
                 raise InvalidInputError(
                     f"{names_by_digest[digest]} and {source.name} have the same rows, which would count twice; "
                     "remove one, or pass --allow-duplicate (allow_duplicate=True) if they are different records"
                 )
-            if digest:
+            if self._is_comparing_sources and self.row_counts[source.name]:
                 names_by_digest[digest] = source.name
         if self.row_count == 0:
             raise InvalidInputError(f"{format_source_names(self._sources)}: there are no rows")
@@ -105,6 +107,7 @@ class ScannedRows:
     null_value_count: int
     digests: list[bytes] = field(repr=False)
     """The digest at the end of each chunk. The last one depends on no name and on no chunk or file boundary."""
+    unordered_digest: bytes = field(repr=False)
 
     @classmethod
     async def scan_sources(
@@ -115,13 +118,12 @@ class ScannedRows:
         chunk_digests = map(hasher.add_rows, scan.read_chunks())
         while (digest := await asyncio.to_thread(lambda: next(chunk_digests, None))) is not None:
             digests.append(digest)
-        return cls(
-            sources, parameters, scan.row_count, int(scan.clipped_counts.sum()), int(scan.null_counts.sum()), digests
-        )
+        counts = scan.row_count, int(scan.clipped_counts.sum()), int(scan.null_counts.sum())
+        return cls(sources, parameters, *counts, digests, scan.hash_sum.astype("<u8").tobytes())
 
     def compute_content_fingerprint(self, key: bytes, job_id: str) -> str:
-        """Return a MAC of the quantized rows that, unlike `compute_fingerprint`, is independent of the upload name."""
-        return compute_mac(key, "content", job_id, self.digests[-1])
+        """Return a MAC of the quantized rows that, unlike `compute_fingerprint`, ignores their order and the name."""
+        return compute_mac(key, "content", job_id, self.unordered_digest)
 
     def read_segments(self, segment_row_count: int) -> Iterator[NDArray[np.uint32]]:
         """Yield the quantized rows again, raising before the first segment that differs from the scan.

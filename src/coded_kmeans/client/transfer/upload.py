@@ -22,7 +22,7 @@ from coded_kmeans.api.upload_requests import (
 from coded_kmeans.client.connections.session import ProgressCallback, Session
 from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.client.sources.scanned_rows import ScannedRows, compute_fingerprint, compute_mac
-from coded_kmeans.client.sources.source_files import UploadData, check_column_names, get_default_name, open_sources
+from coded_kmeans.client.sources.source_files import UploadData, check_column_names, get_default_name, open_job_sources
 from coded_kmeans.client.transfer.share_writer import ShareWriter, StoredEncoding
 from coded_kmeans.errors import InvalidInputError, UnavailableError
 from coded_kmeans.fields.field import Array
@@ -53,7 +53,7 @@ async def upload_rows(
     if name is not None:
         _check_name(name)
     settings = await session.coordinator_pool.call(GetUploadSettings(job_id), UploadSettings)
-    sources = await asyncio.to_thread(open_sources, data, settings.parameters.feature_names)
+    sources = await asyncio.to_thread(open_job_sources, data, settings.parameters)
     rows = await ScannedRows.scan_sources(sources, settings.parameters, allow_duplicate=allow_duplicate)
     if name is None:
         name = f"array-{compute_mac(fingerprint_key, 'name', job_id, rows.digests[-1])}"
@@ -73,7 +73,9 @@ async def upload_rows(
     layout = ShareLayout(session.cluster.get_group(settings.surplus_count), settings.parameters)
     receipt = await _Upload(session, layout, request, rows, on_progress).run()
     on_progress(rows.row_count, rows.row_count)
-    return msgspec.structs.replace(receipt, clipped_value_count=rows.clipped_value_count)
+    return msgspec.structs.replace(
+        receipt, clipped_value_count=rows.clipped_value_count, null_value_count=rows.null_value_count
+    )
 
 
 class _Upload:
