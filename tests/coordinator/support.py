@@ -174,7 +174,7 @@ class RunningCluster:
         (segment,) = plan.segments
         request = StoreShare(job_id, "upload", segment.key, secrets.token_hex(16))
         shares = encode_rows(ROWS[holder.name], self.config.group)
-        for index, share in zip(plan.groups[segment.group_index], shares, strict=True):
+        for index, share in zip(plan.groups[segment.group_index], shares, strict=False):
             self.send_request(holder, Identity("worker", str(index)), request, payload=change_share(share.tobytes()))
         return Encoding(request.encoding_id, b"\xff")
 

@@ -7,6 +7,7 @@ from datetime import UTC, datetime, timedelta
 import numpy as np
 import psutil
 import pytest
+from msgspec import structs
 
 from coded_kmeans.api.requests import ChangeJob
 from coded_kmeans.api.upload_requests import CommitUpload, MissingSegments, UploadReceipt, ValidationPending
@@ -125,9 +126,13 @@ def submit_upload(cluster, commit):
     """Send `commit` once, while its group has no quorum."""
     with contextlib.suppress(UnavailableError):
         cluster.send_request(HOLDER_A, COORDINATOR, commit, ValidationPending)
-    prefix = format_data_prefix(commit.upload.job_id, "staging/")
+    assert read_staging(cluster, commit.upload.job_id).state == "validating"
+
+
+def read_staging(cluster, job_id):
+    prefix = format_data_prefix(job_id, "staging/")
     (staging,) = cluster.run_with_catalog(lambda catalog: catalog.read_records(prefix, Staging))
-    assert staging.state == "validating"
+    return staging
 
 
 def read_job(cluster, job_id):
@@ -198,27 +203,68 @@ def test_withdrawal_ends_a_validation(cluster):
     cluster.finish_job(job_id, {"b": ROWS["b"]})
 
 
-def test_client_stores_a_segment_again_that_workers_lost_before_its_validation(cluster, monkeypatch):
+def delete_staged_shares(cluster, commit, *worker_indexes):
+    for index in worker_indexes:
+        pattern = f"{commit.upload.job_id}/upload-*{commit.encodings[0].encoding_id}"
+        (path,) = cluster.get_data_directory(index).glob(pattern)
+        path.unlink()
+
+
+@pytest.mark.parametrize(
+    ("is_closed", "worker_indexes", "expected_encoding_count"), [(True, (2, 3), 1), (False, (1, 2, 3), 2)]
+)
+def test_lost_staged_shares_are_repaired_or_else_stored_again(
+    cluster, monkeypatch, is_closed, worker_indexes, expected_encoding_count
+):
     job_id, wait_for_verdict, commits = cluster.create_job(1, holders="b"), upload_module._Upload._wait_for_verdict, []
 
     async def lose_first_encoding(upload, commit):
         commits.append(commit)
         if len(commits) == 1:
-            with pause_workers(cluster, 2, 3):
-                with ThreadPoolExecutor() as executor:
-                    executor.submit(submit_upload, cluster, commit).result()
+            with pause_workers(cluster, *worker_indexes), ThreadPoolExecutor() as executor:
+                executor.submit(submit_upload, cluster, commit).result()
+                if is_closed:
                     executor.submit(cluster.admin.seal_job, job_id).result()
-                for index in (2, 3):
-                    for path in cluster.get_data_directory(index).glob(
-                        f"{job_id}/upload-*{commit.encodings[0].encoding_id}"
-                    ):
-                        path.unlink()
+                delete_staged_shares(cluster, commit, *worker_indexes)
         return await wait_for_verdict(upload, commit)
 
     monkeypatch.setattr(upload_module._Upload, "_wait_for_verdict", lose_first_encoding)
     cluster.clients["a"].upload(job_id, ROWS["a"], name="rows")
-    assert commits[0].encodings[0].encoding_id != commits[-1].encodings[0].encoding_id
+    assert len({commit.encodings[0].encoding_id for commit in commits}) == expected_encoding_count
     cluster.finish_job(job_id)
+
+
+def test_closed_job_takes_no_other_rows_for_a_blocked_segment(cluster, monkeypatch):
+    job_id = cluster.create_job(1, holders="b")
+    upload, plan = cluster.begin_upload(HOLDER_A, job_id)
+    commit = CommitUpload(upload, (cluster.store_segment(HOLDER_A, job_id, plan),))
+    with pause_workers(cluster, 1, 2, 3):
+        submit_upload(cluster, commit)
+        delete_staged_shares(cluster, commit, 1, 2, 3)
+
+    def list_blocked_indexes(request):
+        with contextlib.suppress(UnavailableError):  # Until the resumed workers count as responsive.
+            return cluster.send_request(HOLDER_A, COORDINATOR, request, ValidationPending)[0].blocked_indexes
+
+    wait_until(lambda: list_blocked_indexes(commit) == (0,))
+    cluster.admin.seal_job(job_id)
+    monkeypatch.setitem(ROWS, "a", 255 - ROWS["a"])
+    assert list_blocked_indexes(CommitUpload(upload, (cluster.store_segment(HOLDER_A, job_id, plan),))) == ()
+    assert read_staging(cluster, job_id).encoding_ids == (commit.encodings[0].encoding_id,)
+    cluster.admin.delete_job(job_id)
+
+
+def test_claimed_receipts_do_not_complete_a_segment_that_later_writes_could_change(cluster):
+    """Workers 0 and 1 hold it. A quorum of 0, 2 and 3 would accept any line through the share of worker 0."""
+    job_id = cluster.create_job(1, holders="b")
+    upload, plan = cluster.begin_upload(HOLDER_A, job_id)
+    encoding = cluster.store_segment(HOLDER_A, job_id, structs.replace(plan, groups=(plan.groups[0][:2],)))
+    cluster.kill_processes("workers", 2)
+    try:
+        wait_until(lambda: 2 not in cluster.admin.get_cluster_status().responsive_workers)
+        assert cluster.commit_upload(HOLDER_A, CommitUpload(upload, (encoding,))) == MissingSegments((0,))
+    finally:
+        cluster.start_processes()
 
 
 @pytest.mark.parametrize("method", ["restore", "wipe"])

@@ -22,7 +22,7 @@ def _describe_losses(context: Context, progress: JobProgress, peer: Identity) ->
     lost_names = context.lost_objects and context.lost_objects & progress.live_objects.keys()
     if not lost_names:
         return None
-    are_centers_lost = not progress.commits and not lost_names.isdisjoint(job.initial_centers)
+    are_centers_lost = not progress.commits and not lost_names.isdisjoint(progress.start.list_irreplaceable_inputs())
     items = ["the initial centers"] if are_centers_lost else []
     items += [
         f"upload {manifest.name!r} of holder {manifest.holder}"

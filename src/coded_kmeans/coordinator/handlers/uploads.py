@@ -27,7 +27,7 @@ from coded_kmeans.coordinator.maintenance.losses import find_lost_objects
 from coded_kmeans.coordinator.maintenance.validation import list_blocked_validations, plan_validations
 from coded_kmeans.coordinator.state.lifecycle import check_before_cutoff, end_stagings, read_progress
 from coded_kmeans.coordinator.state.progress import JobProgress
-from coded_kmeans.coordinator.state.uploads.staging import STAGING_ID_LENGTH, Staging, discard_staging
+from coded_kmeans.coordinator.state.uploads.staging import STAGING_ID_LENGTH, Staging, Validation, discard_staging
 from coded_kmeans.coordinator.state.uploads.storage_checks import find_missing_objects, has_receipt_quorum
 from coded_kmeans.errors import InvalidInputError, RefusedError, UnavailableError
 from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
@@ -140,10 +140,14 @@ class UploadService:
             return list(range(len(encodings)))
         return [
             index
-            for validation in list_blocked_validations(self._context, progress, staging)
+            for validation in self._list_replaceable_validations(progress, staging)
             if all(encodings[each].encoding_id != staging.encoding_ids[each] for each in validation.segment_indexes)
             for index in validation.segment_indexes
         ]
+
+    def _list_replaceable_validations(self, progress: JobProgress, staging: Staging) -> list[Validation]:
+        """A new encoding may have other rows, so a closed job takes none. Only a repair can then unblock its tasks."""
+        return list_blocked_validations(self._context, progress, staging) if progress.job.accepts_uploads else []
 
     async def _find_missing_segments(
         self, progress: JobProgress, staging: Staging, encodings: Sequence[Encoding], indexes: list[int]
@@ -154,17 +158,20 @@ class UploadService:
         for index in indexes:
             name = staging.format_staged_name(progress.layout, index, encodings[index].encoding_id)
             objects.append((staging.segments[index][0], name, encodings[index]))
-        return tuple(indexes[each] for each in await find_missing_objects(context, objects))
+        # The holder can still write to the workers that lack a segment. Any Q workers must include D + 1 confirmed
+        # ones, or such writes could change the rows after the cutoff.
+        minimum_count = progress.layout.group.degree + 1 + context.cluster.fault_threshold
+        return tuple(indexes[each] for each in await find_missing_objects(context, objects, minimum_count))
 
     async def _submit_segments(self, staging: Staging, encodings: Sequence[Encoding], indexes: list[int]) -> None:
         """Start the validation of the segments `indexes`, unless `staging` has changed."""
         context, submitted = self._context, set(indexes)
         async with self._lock:
             progress = await read_progress(context, staging.upload.job_id)
-            if staging not in progress.active_stagings:
+            if staging not in progress.active_stagings or not progress.job.accepts_uploads:
                 return
+            check_before_cutoff(context, progress.job)
             if staging.state == "storing":
-                check_before_cutoff(context, progress.job)
                 try:
                     check_admission(progress, staging.holder, staging.upload)
                 except InvalidInputError:
@@ -210,7 +217,7 @@ class UploadService:
                     f"the validation of upload {staging.upload.name!r} needs {context.cluster.group.quorum} workers of "
                     f"group {group_index}, and {context.count_responsive(group_index)} are responsive"
                 )
-        blocked = list_blocked_validations(context, progress, staging)
+        blocked = self._list_replaceable_validations(progress, staging)
         return ValidationPending(tuple(index for each in blocked for index in each.segment_indexes))
 
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from coded_kmeans.api.records import Manifest, Withdrawal
 from coded_kmeans.api.requests import Segment
+from coded_kmeans.api.tasks import ValidateTask
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.audit import create_entry
 from coded_kmeans.coordinator.state.catalog import format_manifest_key
@@ -19,17 +20,14 @@ from coded_kmeans.mpc.runtime.messages import build_mask
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.planning.sizing import choose_validation_block_limit
 
-MINIMUM_SLOT_FRACTION = 0.25
-"""Small validations wait for their hops, so several share a slot. Each also has messages of a fixed size."""
-
 
 async def plan_validations(
     context: Context, progress: JobProgress, staging: Staging, indexes: Sequence[int]
 ) -> list[Validation]:
     """Return tasks for the segments `indexes`.
 
-    A task needs Q workers that hold all its inputs, which are never repaired. So it only combines segments that are
-    on the same workers.
+    A task needs Q workers that hold all its inputs. It combines only segments that are on the same workers, so that
+    it needs no repair.
     """
     layout = progress.layout  # The first call for a layout builds circuits.
     block_limit = await asyncio.to_thread(choose_validation_block_limit, layout, progress.job.batch_block_limit)
@@ -41,7 +39,7 @@ async def plan_validations(
 
     def create_validation(segment_indexes: list[int]) -> Validation:
         block_count = sum(layout.count_blocks(staging.segments[index][1]) for index in segment_indexes)
-        slot_fraction = min(max(block_count / block_limit, MINIMUM_SLOT_FRACTION), 1.0)
+        slot_fraction = min(block_count / block_limit, 1.0)
         return Validation(int.from_bytes(secrets.token_bytes(7)), tuple(segment_indexes), slot_fraction)
 
     return [
@@ -51,19 +49,27 @@ async def plan_validations(
     ]
 
 
+def get_input_holders(context: Context, group_index: int, task: ValidateTask) -> int:
+    """Return the mask of the usable workers that hold every input of `task`."""
+    workers = build_mask(context.list_usable_workers(group_index))
+    for name in task.inputs:
+        workers &= context.registry.location_masks.get(name, 0)
+    return workers
+
+
+def has_input_quorum(context: Context, group_index: int, task: ValidateTask) -> bool:
+    return get_input_holders(context, group_index, task).bit_count() >= context.cluster.group.quorum
+
+
 def list_blocked_validations(context: Context, progress: JobProgress, staging: Staging) -> list[Validation]:
     """Return the validations that cannot lead to an acknowledgement now, although their group has a quorum."""
-    blocked, registry = [], context.registry
+    blocked = []
     for validation in staging.validations:
         group_index, task = progress.validation_tasks[validation.number]
         if validation.number in progress.finished_validations:
             is_blocked = not context.lost_objects.isdisjoint(task.outputs)
         else:
-            workers = registry.get_responsive_mask(context.get_members(group_index))
-            workers &= ~build_mask(context.suspects.excluded_workers)
-            for name in task.inputs:
-                workers &= registry.location_masks.get(name, 0)
-            is_blocked = workers.bit_count() < context.cluster.group.quorum
+            is_blocked = not has_input_quorum(context, group_index, task)
         if is_blocked and context.has_quorum(group_index):
             blocked.append(validation)
     return blocked

@@ -13,7 +13,9 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure, Success
 from coded_kmeans.coordinator.scheduling.retry_policy import Exclude, Restore, RetryPolicy, Slack, Verdict
+from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.cluster.suspects import SuspectRecord
+from coded_kmeans.coordinator.state.progress import ReadyTask
 from coded_kmeans.coordinator.waiting import wait_until
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.fields.binary import BINARY_FIELD
@@ -68,6 +70,10 @@ class FaultHandler:
                 case Exclude(index) if await suspects.write_record(index, SuspectRecord("excluded"), self._fence):
                     logger.warning("worker %d is excluded: its shares stayed wrong after their repair", index)
         return verdict
+
+    async def reject_upload(self, validation: ReadyTask, reason: str) -> None:
+        with contextlib.suppress(UnavailableError):  # The next series of failures repeats it.
+            await lifecycle.reject_upload(self._context, validation, reason, self._fence)
 
     async def _record_suspect(self, worker_index: int) -> bool:
         if is_recorded := await self._context.suspects.write_record(

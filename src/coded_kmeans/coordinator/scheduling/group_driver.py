@@ -3,6 +3,8 @@
 import asyncio
 import logging
 
+from msgspec.structs import replace
+
 from coded_kmeans.api.requests import TaskKind
 from coded_kmeans.api.tasks import AssignTask, JobTask, SampleTask, TransferTask
 from coded_kmeans.coordinator.context import Context, Stall
@@ -13,6 +15,7 @@ from coded_kmeans.coordinator.scheduling.attempt_state import Failure, Success
 from coded_kmeans.coordinator.scheduling.fault_handler import FaultHandler
 from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
 from coded_kmeans.coordinator.scheduling.retry_policy import FULL_SWEEP_COUNT, GiveUp, Restore, RetryPolicy, Slack
+from coded_kmeans.coordinator.scheduling.validation_merger import ValidationMerger
 from coded_kmeans.coordinator.state import lifecycle, warm_start
 from coded_kmeans.coordinator.state.catalog import TOMBSTONE_PREFIX, TaskKey, TaskResult
 from coded_kmeans.coordinator.state.progress import ReadyTask
@@ -42,6 +45,7 @@ class GroupDriver:
         self._faults = FaultHandler(context, group_index, fence)
         self._repairer = GroupRepairer(context, group_index, self._fence_revision, self._faults)
         self._masks = MaskPool(context, group_index, self._fence_revision, lambda: bool(self._running))
+        self._merger = ValidationMerger(context)
         self._tasks = asyncio.TaskGroup()
         self._running: dict[TaskKey, asyncio.Task[None]] = {}
         self._attempts: dict[TaskKey, Attempt] = {}
@@ -55,6 +59,7 @@ class GroupDriver:
         async with self._tasks:
             self._tasks.create_task(self._repairer.repair_needed_forever())
             self._tasks.create_task(self._repairer.repair_background_forever())
+            self._tasks.create_task(self._repairer.repair_staged_forever())
             self._tasks.create_task(self._masks.maintain_forever())
             await repeat_forever(self._schedule_tasks, self._context.view.changed, period_seconds=0.25)
 
@@ -71,6 +76,7 @@ class GroupDriver:
             for task in progress.ready_tasks
             if task.group_index == self._group_index
         }
+        ready = self._merger.merge_validations(ready, self._running)
         for key in [key for key, task in self._running.items() if key not in ready or task.done()]:
             self._running.pop(key).cancel()
         for key, task in ready.items():
@@ -78,7 +84,7 @@ class GroupDriver:
                 self._running[key] = self._tasks.create_task(self._run_task(task))
 
     def _can_start(self, ready: ReadyTask) -> bool:
-        """Staged inputs are never repaired and a copy is optional, so neither occupies a slot without a quorum."""
+        """A validation, whose inputs may never arrive, and an optional copy occupy no slot without a quorum."""
         if ready.is_shared and self._context.view.is_claimed(ready.key, self._group_index):
             return False
         return not (ready.key.kind == "validate" or ready.reads_copy) or self._has_quorums(ready)
@@ -193,10 +199,13 @@ class GroupDriver:
                             self._group_index,
                             *timing,
                             used_masks=task is not ready.task,
-                        )
+                        ),
+                        ready.merged_keys or (key,),
                     )
                     return
                 logger.warning("%s: attempt abandoned: %s", key, outcome.reason)
+                if ready.merged_keys:  # Each of its validations now runs alone.
+                    return
                 match await self._faults.handle_failure(
                     policy, outcome, slacks, omitted, ready.group, ready.task.inputs
                 ):
@@ -270,16 +279,16 @@ class GroupDriver:
         if policy.is_validated:
             await self._faults.clear_suspects(attempt.list_workers(attempt.state.finished & ~attempt.state.failed))
 
-    async def _record_result(self, result: TaskResult) -> None:
-        """Select `result` unless the task has one. Finished work outlasts a metadata outage."""
-        context, key = self._context, result.key.format_key()
-        conditions = {key: 0, TOMBSTONE_PREFIX + result.key.job_id: 0, **self._fence}
+    async def _record_result(self, result: TaskResult, keys: tuple[TaskKey, ...]) -> None:
+        """Select `result` for the tasks `keys` unless one has a result. Finished work outlasts a metadata outage."""
+        context, records = self._context, {key.format_key(): replace(result, key=key) for key in keys}
+        conditions = {**dict.fromkeys(records, 0), TOMBSTONE_PREFIX + result.key.job_id: 0, **self._fence}
 
         async def write_result() -> None:
             if result.key.kind == "copy":
                 await warm_start.record_copy(context, result, self._fence)
             else:
-                await context.catalog.write(conditions, {key: result})
+                await context.catalog.write(conditions, records)
             await context.view.refresh()
 
         await retry_until_available(write_result)

@@ -1,28 +1,37 @@
-"""Chooses and runs the repairs of one group: first what tasks need, then the least redundant objects."""
+"""Chooses and runs the repairs of one group: first what tasks need, then the least redundant objects.
+
+Staged shares are repaired only if their validation lacks a quorum. They are evidence against no worker, and the
+repaired ones are staged too, so the validation still checks every share.
+"""
 
 import asyncio
+import itertools
 import logging
 import math
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 
 from msgspec.structs import replace
 
 from coded_kmeans.api.objects import parse_object_name
-from coded_kmeans.api.tasks import RepairTask
+from coded_kmeans.api.requests import Segment
+from coded_kmeans.api.tasks import RepairTask, ValidateTask
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.maintenance.validation import has_input_quorum
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Success
 from coded_kmeans.coordinator.scheduling.fault_handler import FaultHandler
 from coded_kmeans.coordinator.scheduling.retry_policy import GiveUp, RetryPolicy, Slack
-from coded_kmeans.coordinator.state.progress import LiveObject
+from coded_kmeans.coordinator.state.catalog import TaskKey
+from coded_kmeans.coordinator.state.progress import LiveObject, ReadyTask
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.mpc.runtime.messages import build_mask
 
 NEEDED_SCAN_SECONDS = 0.05
 NEEDED_DELAY_SECONDS = 0.5
+STAGED_SCAN_SECONDS = 0.25
 BACKGROUND_SCAN_SECONDS = 1.0
 BACKGROUND_DELAY_SECONDS = 2.0
 """A missing copy is often still in flight, from an upload or from a slow member of an attempt."""
@@ -65,8 +74,14 @@ class GroupRepairer:
         progress = self._context.view.jobs.get(parse_object_name(name)[0])
         return progress.live_objects.get(name) if progress else None
 
-    def _choose_task(self, names: Iterable[str], missing_since: dict[str, float], delay: float) -> RepairTask | None:
-        """Return a repair of objects that the same senders hold. Update `missing_since`."""
+    def _choose_task(
+        self,
+        names: Iterable[str],
+        missing_since: dict[str, float],
+        delay: float,
+        staged_objects: Mapping[str, LiveObject] = {},
+    ) -> RepairTask | None:
+        """Return a repair of live or `staged_objects` that the same senders hold. Update `missing_since`."""
         context, group, now = self._context, self._context.cluster.group, self._loop.time()
         members = context.get_members(self._group_index)
         responsive = build_mask(context.list_usable_workers(self._group_index))
@@ -84,7 +99,7 @@ class GroupRepairer:
         senders, byte_count = responsive, 0
         byte_limit = min(MAXIMUM_REPAIR_BYTES, context.cluster.worker_memory_budget_bytes // 32)
         for name in due:
-            if not (live_object := self._get_live_object(name)):
+            if not (live_object := staged_objects.get(name) or self._get_live_object(name)):
                 continue
             if not live_object.surplus_count and now < self._failure_times.get(name, -math.inf) + GIVE_UP_DELAY_SECONDS:
                 continue
@@ -138,12 +153,17 @@ class GroupRepairer:
             context.list_dispensable_workers(group_index),
         )
 
-    async def _run_task(self, task: RepairTask, policy: RetryPolicy | None) -> RetryPolicy | None:
-        """Run one attempt. `policy` and the result are those of a series of failed repairs, or None outside one."""
+    async def _run_task(
+        self, task: RepairTask, policy: RetryPolicy | None, validation: ReadyTask | None = None
+    ) -> RetryPolicy | None:
+        """Run one attempt. `policy` and the result are those of a series of failed repairs, or None outside one.
+
+        If the objects are the inputs of `validation`, and stay inconsistent, its upload is refused.
+        """
         context, members = self._context, self._context.get_members(self._group_index)
-        group, is_validated = context.cluster.get_group(task.surplus_count), task.surplus_count > 0
+        group, is_validated = context.cluster.get_group(task.surplus_count), task.surplus_count > 0 and not validation
         if policy is None or policy.is_validated != is_validated:
-            policy = self._faults.create_policy(group)
+            policy = self._faults.create_policy(group, is_validation=bool(validation))
         senders, ignored_senders = self._find_senders(task, group)
         slacks = [self._get_slack(task, policy, senders, group.decoding_count)]
         omitted = policy.choose_omitted(slacks)
@@ -174,7 +194,9 @@ class GroupRepairer:
             return None
         logger.warning("repair abandoned: %s", outcome.reason)
         verdict = await self._faults.handle_failure(policy, outcome, slacks, omitted, group, task.element_counts)
-        if verdict == GiveUp() or (is_validated and outcome.kind == "inconsistent" and not policy.is_sweeping):
+        if verdict == GiveUp() and validation:
+            await self._faults.reject_upload(validation, outcome.reason)
+        elif verdict == GiveUp() or (is_validated and outcome.kind == "inconsistent" and not policy.is_sweeping):
             self._failure_times = {
                 name: time for name, time in self._failure_times.items() if self._get_live_object(name)
             }
@@ -193,6 +215,31 @@ class GroupRepairer:
             else:
                 policy = policy if missing_since else None
                 await asyncio.sleep(NEEDED_SCAN_SECONDS)
+
+    def _list_blocked_inputs(self) -> Iterator[tuple[ReadyTask, dict[str, LiveObject]]]:
+        """Yield each validation of this group that too few workers can run, with its inputs."""
+        for progress in self._context.view.jobs.values():
+            for ready in progress.ready_tasks if progress.validating_stagings else ():
+                task = ready.task
+                if (
+                    ready.group_index == self._group_index
+                    and isinstance(task, ValidateTask)
+                    and not has_input_quorum(self._context, ready.group_index, task)
+                ):
+                    segments = map(Segment, task.inputs, itertools.repeat(ready.group_index), task.row_counts)
+                    yield ready, {each.object_name: progress.describe_segment(each) for each in segments}
+
+    async def repair_staged_forever(self) -> None:
+        """Each repair serves one validation, so that a failure is attributed to one upload."""
+        states: dict[TaskKey, tuple[dict[str, float], RetryPolicy | None]] = {}
+        while True:
+            blocked = list(self._list_blocked_inputs())
+            states = {ready.key: states.get(ready.key, ({}, None)) for ready, _ in blocked}
+            for ready, objects in blocked:
+                missing_since, policy = states[ready.key]
+                if task := self._choose_task(objects, missing_since, NEEDED_DELAY_SECONDS, objects):
+                    states[ready.key] = missing_since, await self._run_task(task, policy, ready)
+            await asyncio.sleep(STAGED_SCAN_SECONDS)
 
     async def repair_background_forever(self) -> None:
         missing_since: dict[str, float] = {}

@@ -10,7 +10,8 @@ from coded_kmeans.coordinator.maintenance.jobs import MAXIMUM_DELETIONS
 from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher, has_durable_records
 from coded_kmeans.coordinator.state.cluster.leases import format_group_resource
 from coded_kmeans.coordinator.state.cluster.registry import WorkerLink
-from coded_kmeans.coordinator.state.progress import HOME_GROUP_INDEX, JobProgress
+from coded_kmeans.coordinator.state.progress import JobProgress
+from coded_kmeans.coordinator.state.start import HOME_GROUP_INDEX
 from coded_kmeans.coordinator.state.uploads.staging import parse_staging_id
 from coded_kmeans.mpc.runtime.messages import iterate_mask
 

@@ -42,6 +42,8 @@ class ReadyTask:
     reads_copy: bool = False
     slot_fraction: float = 1.0
     """The part of a scheduler slot that a validation or a batch occupies."""
+    merged_keys: tuple[TaskKey, ...] = ()
+    """The validations that this task runs in one attempt. They get its result, and `key` is never stored."""
 
 
 @dataclass(frozen=True)

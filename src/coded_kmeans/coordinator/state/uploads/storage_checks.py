@@ -42,7 +42,7 @@ def has_receipt_quorum(cluster: ClusterConfig, encoding: Encoding) -> bool:
     return (decode_mask(encoding.receipts) & (1 << cluster.group_size) - 1).bit_count() >= cluster.group.quorum
 
 
-def _is_stored(context: Context, group_index: int, name: str, encoding: Encoding) -> bool:
+def _is_stored(context: Context, group_index: int, name: str, encoding: Encoding, minimum_count: int) -> bool:
     """Return whether Q workers hold `name`. A receipt counts only while its worker's inventory is not known.
 
     Receipts are the client's claim, so inventories must confirm the copies from which repair restores the rest.
@@ -51,15 +51,22 @@ def _is_stored(context: Context, group_index: int, name: str, encoding: Encoding
     members = context.get_members(group_index)
     confirmed_count = sum(name in links[index].objects for index in members if index in links)
     claimed_count = sum(receipts >> position & 1 for position, index in enumerate(members) if index not in links)
-    return confirmed_count >= group.decoding_count and confirmed_count + claimed_count >= group.quorum
+    return (
+        confirmed_count >= max(group.decoding_count, minimum_count) and confirmed_count + claimed_count >= group.quorum
+    )
 
 
-async def find_missing_objects(context: Context, objects: Sequence[tuple[int, str, Encoding]]) -> list[int]:
-    """Return the indexes of the `objects` (group index, name, encoding) that fewer than Q workers hold."""
+async def find_missing_objects(
+    context: Context, objects: Sequence[tuple[int, str, Encoding]], minimum_count: int = 0
+) -> list[int]:
+    """Return the indexes of the `objects` (group index, name, encoding) that fewer than Q workers hold.
+
+    Inventories must confirm at least `minimum_count` copies of each.
+    """
     loop = asyncio.get_running_loop()
     deadline, missing = loop.time() + INVENTORY_WAIT_SECONDS, list(range(len(objects)))
     while True:
-        missing = [index for index in missing if not _is_stored(context, *objects[index])]
+        missing = [index for index in missing if not _is_stored(context, *objects[index], minimum_count)]
         if not missing or loop.time() > deadline:
             return missing
         await asyncio.sleep(0.02)
