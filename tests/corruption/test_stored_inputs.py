@@ -41,7 +41,7 @@ def test_validation_needs_its_degree_check():
     (name,) = scenario.task.inputs
     with mock.patch.object(scenario, "max_delay_ticks", 0):
         assert scenario.is_exact(run_with_wrong_share(scenario, name, GROUP.size - 1))
-        with plant_bug(validate_rows, {"verify_shares([rows], answer_count=layout.group.quorum)": "pass"}):
+        with plant_bug(validate_rows, {"_check_degree(rows)": "pass"}):
             assert not scenario.is_exact(run_with_wrong_share(scenario, name, GROUP.size - 1))
 
 

@@ -124,11 +124,38 @@ def test_one_wrong_share_is_located(position):
     assert error.value.suspect_position == position
 
 
+def test_two_wrong_shares_are_located_and_give_no_verdict():
+    segments = encode_altered_rows({}, 7)
+    segments[1][[2, 6], 5] ^= 1
+    with pytest.raises(ProtocolError) as error:
+        validate_shares(segments)
+    assert error.value.suspect_position in (2, 6)
+
+
+@pytest.mark.parametrize(("is_mask_verified", "expected_error"), [(True, ProtocolError), (False, InvalidUploadError)])
+def test_inconsistent_mask_gives_no_verdict_against_a_valid_upload(monkeypatch, is_mask_verified, expected_error):
+    sample_masks, verify_shares = validation.sample_check_masks, validation.verify_shares
+
+    def sample_inconsistent_masks(rows):
+        async def add_error(session, _, shares):
+            return [PRIME_FIELD.add(shares, session.position**9)]
+
+        masks = sample_masks(rows)
+        rows.program.add_operation(add_error, [masks], [output := masks.derive()])
+        return output
+
+    monkeypatch.setattr(validation, "sample_check_masks", sample_inconsistent_masks)
+    if not is_mask_verified:
+        monkeypatch.setattr(validation, "verify_shares", lambda *args, **_: len(args) > 1 and verify_shares(*args))
+    with pytest.raises(expected_error):
+        validate_shares(encode_altered_rows({}, 7))
+
+
 def test_shares_of_a_higher_degree_are_refused():
     segments = encode_altered_rows({}, 7)
     secrets = get_code(PRIME_FIELD, GROUP).decode(dict(enumerate(segments[0])), GROUP.degree)
     segments[0] = share_secrets(PRIME_FIELD, GROUP, GROUP.degree + 1, secrets, np.random.default_rng(0))
-    with pytest.raises(ProtocolError, match="degree check"):
+    with pytest.raises(InvalidUploadError, match="more than 2 workers are inconsistent"):
         validate_shares(segments)
 
 
@@ -138,7 +165,7 @@ def test_two_encodings_are_refused_even_if_the_first_answers_agree():
     split = GROUP.decoding_count
     runner = TaskRunner(GROUP, create_parameters())
     names = [runner.store_shares(np.vstack([a[:split], b[split:]])) for a, b in zip(first, second, strict=True)]
-    with pytest.raises(ProtocolError, match="answers are inconsistent in stage 'degree check'"):
+    with pytest.raises(InvalidUploadError, match="more than 2 workers are inconsistent"):
         runner.run_validation(names, ROW_COUNTS)
 
 

@@ -20,16 +20,19 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from coded_kmeans.coding.group import LANE_COUNT
+from coded_kmeans.coding.error_location import find_wrong_positions
+from coded_kmeans.coding.group import LANE_COUNT, SURPLUS_COUNT
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.update import recompose_bits
 from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
-from coded_kmeans.mpc.primitives.opening import require_zero, verify_shares
+from coded_kmeans.mpc.primitives.opening import require_zero, sample_check_masks, verify_shares
 from coded_kmeans.mpc.primitives.sources import encode_public, sample_challenge
+from coded_kmeans.mpc.runtime.codeword import Codeword
 from coded_kmeans.mpc.runtime.program import Sharing, compute, concatenate, pad_rows
+from coded_kmeans.mpc.runtime.session import ProtocolError, Session
 
 SUBSET_SUM_COUNT = 44
 MAXIMUM_SET_BITS = 14
@@ -37,7 +40,31 @@ MAXIMUM_SET_BITS = 14
 
 
 class InvalidUploadError(InvalidInputError):
-    """The checked verdict on an upload whose shares are consistent."""
+    """A worker's verdict against an upload, which another attempt would not change."""
+
+
+def _check_degree(rows: Sharing) -> None:
+    """Raise InvalidUploadError if too many shares are wrong for workers to be the cause, and ProtocolError if some are.
+
+    The mask is verified first, so that a faulty dealer cannot make the holder's shares look wrong.
+    """
+    group, masks = rows.program.group, sample_check_masks(rows)
+    tolerated_count = max(group.fault_threshold, SURPLUS_COUNT)
+    can_locate = group.quorum - group.degree - 1 >= 2 * tolerated_count
+
+    def diagnose_answers(session: Session, codeword: Codeword) -> None:
+        if not can_locate or codeword.code.is_consistent(codeword.answers, group.degree):
+            return
+        positions = find_wrong_positions(codeword.code, codeword.answers, group.degree)
+        if not positions or len(positions) > tolerated_count:
+            raise InvalidUploadError(f"the shares of more than {tolerated_count} workers are inconsistent")
+        # A report names one position, so the workers name different ones.
+        suspect_position = sorted(positions)[session.position % len(positions)]
+        raise ProtocolError(f"the answers are inconsistent in stage {codeword.stage!r}", suspect_position)
+
+    if can_locate:
+        verify_shares([masks], answer_count=group.quorum)
+    verify_shares([rows], masks, group.quorum, diagnose_answers)
 
 
 def _list_pattern_errors(rows: Sharing, layout: ShareLayout, row_counts: Sequence[int]) -> list[Sharing]:
@@ -61,11 +88,11 @@ def _compute_subset_sums(sets: Sharing) -> Sharing:
 def validate_rows(rows: Sharing, layout: ShareLayout, row_counts: Sequence[int]) -> None:
     """Check rows[feature + weight, block * lane], which are segments of `row_counts` rows laid end to end.
 
-    A worker raises ProtocolError if the shares are inconsistent, and InvalidUploadError if their secrets are invalid.
+    A worker raises InvalidUploadError for an invalid upload, and ProtocolError if workers may be at fault instead.
     """
     program, precision_bits = rows.program, layout.parameters.precision_bits
     program.stage = "degree check"
-    verify_shares([rows], answer_count=layout.group.quorum)
+    _check_degree(rows)
     program.stage = "range check"
     values = rows[:-1].reshape(-1, LANE_COUNT)
     set_bits = min((values.size - 1).bit_length(), MAXIMUM_SET_BITS)

@@ -104,12 +104,18 @@ def sample_check_masks(values: Sharing) -> Sharing:
     return sample_polynomials(values.program, values.field, count_combinations(values.field))
 
 
-def verify_shares(arrays: Sequence[Sharing], masks: Sharing | None = None, answer_count: int = 0) -> None:
+def verify_shares(
+    arrays: Sequence[Sharing],
+    masks: Sharing | None = None,
+    answer_count: int = 0,
+    diagnose: Callable[[Session, Codeword], None] = lambda *_: None,
+) -> None:
     """Raise ProtocolError on a worker whose shares of the degree-D `arrays`, or whose answers, are inconsistent.
 
     The group opens combinations of the polynomials plus `masks`, which are uniform polynomials of degree D that serve
     nothing else (leak). Each worker compares its own shares of those with the first `D + 1 + E` answers, or with
     `answer_count`. If that is Q, any two workers that pass have shares of the same polynomials, whoever encoded them.
+    `diagnose` sees the answers first, and may raise a more specific error.
     """
     field, degree = arrays[0].field, arrays[0].program.group.degree
     if masks is not None and (masks.degree, masks.shape) != (degree, (count_combinations(field),)):
@@ -117,6 +123,7 @@ def verify_shares(arrays: Sequence[Sharing], masks: Sharing | None = None, answe
     flat = concatenate([values.reshape(values.size) for values in arrays]) if len(arrays) > 1 else arrays[0]
 
     def compare_shares(session: Session, codeword: Codeword, shares: Array) -> None:
+        diagnose(session, codeword)
         if not np.array_equal(codeword.evaluate((session.members.index(session.position),))[0], shares):
             raise session.create_self_check_error(f"a share in the {field.name} field")
 
