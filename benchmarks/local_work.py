@@ -145,6 +145,7 @@ def create_task(kind: str, layout: ShareLayout, row_count: int, objects: dict[st
     unit_count = block_count * parameters.cluster_count
     mask_format = choose_mask_format(group, parameters.score_bits, unit_count, MASK_COUNT, "compact" in kind)
     assert mask_format is not None
+    mask_format = mask_format.add_label_masks(group, parameters.cluster_count, parameters.label_bits)
     preparation = PrepareTask(mask_format, mask_format.count_masks(group, unit_count))
     if "prepare" in kind:
         return preparation

@@ -2,8 +2,11 @@
 
 import functools
 
+import numpy as np
+
 from coded_kmeans.api.tasks import PrepareTask
-from coded_kmeans.mpc.masks.consumption import convert_with_masks
+from coded_kmeans.coding.group import LANE_COUNT
+from coded_kmeans.mpc.masks.consumption import MaskedConversions
 from coded_kmeans.planning.programs import build_program
 from tests.support.protocol import Input, bind_function
 
@@ -20,7 +23,20 @@ def collect_objects(outputs):
 
 def bind_conversion(group, shares, mask_format, names):
     """`shares` are shares[worker, unit, lane] of the product degree."""
-    convert = functools.partial(
-        convert_with_masks, bit_count=mask_format.bit_count, mask_format=mask_format, names=list(names)
-    )
+
+    def convert(values):
+        return MaskedConversions(mask_format, list(names)).convert_to_binary(values, mask_format.bit_count)
+
     return bind_function(convert, Input(shares, group.product_degree))
+
+
+def bind_label_conversion(group, shares, mask_format, names):
+    """`shares` are embedded shares[worker, unit] of degree D. The masks of the scores hide zeros."""
+
+    def convert(values, bits):
+        conversions = MaskedConversions(mask_format, list(names))
+        conversions.convert_to_binary(values, mask_format.bit_count)
+        return conversions.convert_to_prime(bits)
+
+    zeros = np.zeros((group.size, len(names) * mask_format.count_units(group), LANE_COUNT), np.uint64)
+    return bind_function(convert, zeros, shares)

@@ -7,6 +7,7 @@ each is reshared as a few parts, which hold different slots. `sum_clusters` take
 """
 
 import functools
+from collections.abc import Callable
 
 import numpy as np
 
@@ -115,13 +116,15 @@ def sum_triple_products(rows: Sharing, bits: Sharing, cluster_count: int) -> Sha
     return (encode_public(program, PRIME_FIELD, is_own_slot)[None] @ part_totals).reshape(cluster_count, -1)
 
 
-def sum_clusters(rows: Sharing, labels: Sharing, parameters: JobParameters) -> Sharing:
+def sum_clusters(
+    rows: Sharing, labels: Sharing, parameters: JobParameters, convert: Callable[[Sharing], Sharing] = convert_to_prime
+) -> Sharing:
     """Return the degree-D totals[center, feature + count] of the rows and weights, the same in every slot."""
     program, cluster_count = rows.program, parameters.cluster_count
     if not parameters.label_bits:
         program.stage = "sums"
         return reshare_slot_sum(rows.sum(axis=1)[None])
-    bits = convert_to_prime(labels)
+    bits = convert(labels)
     program.stage = "one-hot"
     if prefers_triple_products(program.group, cluster_count, *rows.shape):
         return reshare_slot_sum(sum_triple_products(rows, bits, cluster_count))

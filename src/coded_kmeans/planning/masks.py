@@ -59,4 +59,7 @@ def plan_masks(cluster: ClusterConfig, layout: ShareLayout, batch_block_limit: i
     unit_count = parameters.cluster_count * -(-block_count // batch_count)
     mask_count = min(-(-unit_count // MINIMUM_MASK_UNITS), MASKS_PER_BATCH)
     mask_format = choose_mask_format(layout.group, parameters.score_bits, unit_count, mask_count, cluster.compact_masks)
-    return None if mask_format is None else MaskPlan(layout, mask_format, batch_block_limit)
+    if mask_format is None:
+        return None
+    mask_format = mask_format.add_label_masks(layout.group, parameters.cluster_count, parameters.label_bits)
+    return MaskPlan(layout, mask_format, batch_block_limit)

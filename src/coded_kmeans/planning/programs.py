@@ -39,7 +39,8 @@ from coded_kmeans.lloyd.sums import sum_clusters
 from coded_kmeans.lloyd.update import build_release, update_centers
 from coded_kmeans.lloyd.validation import validate_rows
 from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
-from coded_kmeans.mpc.masks.consumption import convert_with_masks
+from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
+from coded_kmeans.mpc.masks.consumption import MaskedConversions
 from coded_kmeans.mpc.masks.preparation import prepare_masks
 from coded_kmeans.mpc.primitives.opening import sample_check_masks, verify_shares
 from coded_kmeans.mpc.primitives.repair import repair_shares, restrict_shares
@@ -64,17 +65,16 @@ def _split_columns(values: Sharing, widths: Sequence[int]) -> list[Sharing]:
 def _add_assignment(program: Program, task: AssignTask) -> Outputs:
     layout = ShareLayout(program.group, task.parameters)
     centers = _read_sum(program, layout, "centers", [task.centers])
-    rows = program.read_objects(task.segments, *layout.get_format("rows", task.block_count))
-
-    def convert_scores(scores: Sharing, bit_count: int) -> Sharing:
-        if task.mask_format is None:
-            return convert_to_binary(scores, bit_count)
-        return convert_with_masks(scores, bit_count, task.mask_format, task.masks)
-
-    labels = assign_labels(rows, centers, task.parameters, convert_scores)
+    read_rows = functools.partial(program.read_objects, task.segments, *layout.get_format("rows", task.block_count))
+    masks = task.mask_format and MaskedConversions(task.mask_format, task.masks)
+    labels = assign_labels(
+        read_rows(), centers, task.parameters, masks.convert_to_binary if masks else convert_to_binary
+    )
     outputs: Outputs = {"labels": labels} if task.needs_labels else {}
     if task.needs_totals:
-        outputs["totals"] = sum_clusters(rows, labels, task.parameters)
+        program.stage = "read"  # Again, so that the rows do not occupy memory during the conversion.
+        convert_labels = masks.convert_to_prime if masks else convert_to_prime
+        outputs["totals"] = sum_clusters(read_rows(), labels, task.parameters, convert_labels)
     program.stage = CHECK_STAGE
     for values in outputs.values():
         verify_shares([values])

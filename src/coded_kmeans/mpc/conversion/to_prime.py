@@ -10,7 +10,7 @@ from collections import defaultdict
 import numpy as np
 
 from coded_kmeans.coding.conversion_code import ConversionCode, get_conversion_code
-from coded_kmeans.coding.group import LANE_COUNT
+from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.coding.rmfe import EMBED, extract_lanes
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.field import Array
@@ -47,13 +47,8 @@ def _subtract_terms(pairs: list[tuple[TermIndex, TermIndex]], *levels: Array) ->
     return PRIME_FIELD.subtract(*(_gather_terms([pair[side] for pair in pairs], *levels) for side in range(2)))
 
 
-def convert_to_prime(bits: Sharing, code: ConversionCode | None = None) -> Sharing:
-    """Return degree-D F_p bits[..., unit * lane] of the degree-D embedded bits[..., unit].
-
-    `code` must have a distance above T over F_2, which the codes of the other direction lack (leak).
-    """
-    program, group = bits.program, bits.program.group
-    code = code or get_conversion_code(group, is_prime=False)
+def create_prime_direction(group: GroupParameters) -> Direction:
+    """Return the direction in which owners see embedded bits of degree D, and deal each lane as a polynomial."""
 
     def sample_secrets(count: int, stream: RandomStream) -> Array:
         return BINARY_FIELD.apply_linear_map(EMBED, BINARY_FIELD.sample(stream, group.slot_count, count))
@@ -61,13 +56,27 @@ def convert_to_prime(bits: Sharing, code: ConversionCode | None = None) -> Shari
     def translate(embedded: Array) -> Array:
         return extract_lanes(embedded).astype(np.uint64)
 
-    program.stage = "convert to prime"
-    direction = Direction(group.degree, PRIME_FIELD, LANE_COUNT, 1, sample_secrets, translate)
-    levels = [exchange_coordinates(bits.reshape(bits.size, 1), code, direction).reshape(code.length, -1)]
-    width = levels[0].shape[1]
+    return Direction(group.degree, PRIME_FIELD, LANE_COUNT, 1, sample_secrets, translate)
+
+
+def add_coordinate_bits(code: ConversionCode, coordinates: Sharing) -> Sharing:
+    """Return bits[row of the code, :], the product over F_2 of B and the F_p bits coordinates[coordinate, :]."""
+    levels, width = [coordinates], coordinates.shape[1]
     additions, outputs = _schedule_additions(code)
     for pairs in additions:
         differences = compute(functools.partial(_subtract_terms, pairs), *levels, shape=(len(pairs), width))
         levels.append(reshare(differences * differences))
-    rows = compute(functools.partial(_gather_terms, outputs), *levels, shape=(len(outputs), width))
+    return compute(functools.partial(_gather_terms, outputs), *levels, shape=(len(outputs), width))
+
+
+def convert_to_prime(bits: Sharing, code: ConversionCode | None = None) -> Sharing:
+    """Return degree-D F_p bits[..., unit * lane] of the degree-D embedded bits[..., unit].
+
+    `code` must have a distance above T over F_2, which the codes of the other direction lack (leak).
+    """
+    program, group = bits.program, bits.program.group
+    code = code or get_conversion_code(group, is_prime=False)
+    program.stage = "convert to prime"
+    coordinates = exchange_coordinates(bits.reshape(bits.size, 1), code, create_prime_direction(group))
+    rows = add_coordinate_bits(code, coordinates.reshape(code.length, -1))
     return rows.reshape(-1)[: bits.size * LANE_COUNT].reshape(*bits.shape[:-1], -1)

@@ -1,7 +1,8 @@
 """One worker's share of a mask as the bytes of an object.
 
 It has one word per coordinate, which says whether its dealer sent a seed, then those dealers' F_p messages as they
-arrived, and then the binary shares. Most messages are seeds, so `r = B z` is computed again when the mask is used.
+arrived, the binary shares, and the label masks in GF(2**8) and in F_p. Most messages are seeds, so `r = B z` is
+computed again when the mask is used.
 """
 
 from collections.abc import Sequence

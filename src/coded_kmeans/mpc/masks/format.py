@@ -21,6 +21,17 @@ class MaskFormat(msgspec.Struct, frozen=True):
     uses_rotation_code: bool = False
     is_compact: bool = False
     """Whether the bits are stored at the product degree, eight to a coefficient."""
+    label_unit_count: int = 0
+    """The units of label bits that a mask also hides."""
+
+    def add_label_masks(self, group: GroupParameters, cluster_count: int, label_bits: int) -> "MaskFormat":
+        """Return the format with masks for the labels of its scores. A compact one saves more with further masks."""
+        count = 0 if self.is_compact else -(-self.count_units(group) * label_bits // cluster_count)
+        return msgspec.structs.replace(self, label_unit_count=count)
+
+    @property
+    def label_byte_count(self) -> int:
+        return self.label_unit_count * (1 + LANE_COUNT * PRIME_FIELD.dtype.itemsize)
 
     @property
     def stored_bit_count(self) -> int:
@@ -61,11 +72,15 @@ class MaskFormat(msgspec.Struct, frozen=True):
     def _count_bytes(self, group: GroupParameters, unseeded_count: float) -> int:
         length, share_bytes = self.get_code(group).length, self.get_prime_part(group).byte_count
         coordinate_bytes = length * (WORD_BYTES + SEED_BYTES) + round(min(unseeded_count, length) * share_bytes)
-        return coordinate_bytes + self.count_binary_bytes(group)
+        return coordinate_bytes + self.count_binary_bytes(group) + self.label_byte_count
 
     def estimate_bytes(self, group: GroupParameters) -> int:
         """Return the mean size of a worker's share. It depends on which dealers gave that worker a seed."""
         return self._count_bytes(group, self.get_code(group).length * (1 - (group.product_degree + 1) / group.size))
+
+    def estimate_largest_bytes(self, group: GroupParameters) -> int:
+        """Return the mean size over many masks on the workers that get the fewest seeds. It limits a disk budget."""
+        return self._count_bytes(group, group.size - group.product_degree - 1)
 
     def count_maximum_bytes(self, group: GroupParameters) -> int:
         """Return the largest size of a share. The T late dealers of a plan may all send explicit shares to it."""

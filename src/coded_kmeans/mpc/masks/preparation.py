@@ -4,8 +4,6 @@ Each coordinate of `z` comes from another dealer, and B has a distance above T. 
 of the product degree, even given T coordinates (leak).
 """
 
-import functools
-
 import numpy as np
 
 from coded_kmeans.circuits.library import build_conversion_circuit
@@ -18,6 +16,7 @@ from coded_kmeans.mpc.conversion.owners import SOURCE_PART, TARGET_PART, Coordin
 from coded_kmeans.mpc.conversion.to_binary import create_binary_direction
 from coded_kmeans.mpc.masks.encoding import EncodedShares, decode_mask_shares, encode_coordinates
 from coded_kmeans.mpc.masks.format import MaskFormat
+from coded_kmeans.mpc.masks.labels import prepare_label_masks
 from coded_kmeans.mpc.masks.packing import pack_bits
 from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
 from coded_kmeans.mpc.primitives.opening import compress, verify_shares
@@ -40,7 +39,9 @@ class _RandomCoordinates(CoordinateDealer):
         ]
         shape = mask_format.get_code(group).length, word_bits, mask_count * unit_count
         self.words = Sharing(program, BINARY_FIELD, group.degree, shape)
-        byte_count = mask_format.estimate_bytes(group) - mask_format.count_binary_bytes(group)
+        byte_count = (
+            mask_format.estimate_bytes(group) - mask_format.count_binary_bytes(group) - mask_format.label_byte_count
+        )
         self.encodings = [EncodedShares(program, BINARY_FIELD, 0, (byte_count,)) for _ in range(mask_count)]
         program.add_operation(self._collect_shares, [], [self.words, *self.encodings])
         mask_size = mask_format.count_units(group) * LANE_COUNT
@@ -87,8 +88,19 @@ def verify_product_shares(values: Sharing) -> None:
     program.add_operation(run, [combinations], [], [Hop(group.size - 1, len(combinations) * field.dtype.itemsize)])
 
 
-def _join_bytes(index: int, coordinates: Array, bits: Array) -> Array:
-    return np.concatenate([coordinates, bits[index]])
+def _join_bytes(*parts: Array) -> Array:
+    return np.concatenate(parts)
+
+
+def _view_bytes(values: Sharing) -> Sharing:
+    """Return the bytes[mask, :] of the shares of values[mask, :]."""
+
+    async def run(_session: Session, _step: Step, shares: Array) -> list[Array | None]:
+        return [np.ascontiguousarray(shares).view(np.uint8)]
+
+    output = Sharing(values.program, BINARY_FIELD, 0, (len(values), values.shape[1] * values.field.dtype.itemsize))
+    values.program.add_operation(run, [values], [output], kind="function")
+    return output
 
 
 def prepare_masks(program: Program, mask_format: MaskFormat, mask_count: int) -> list[Sharing]:
@@ -109,12 +121,17 @@ def prepare_masks(program: Program, mask_format: MaskFormat, mask_count: int) ->
     if mask_format.is_compact:
         program.stage = "pack"
         bits = pack_bits(bits, mask_format)
+    parts = [bits]
+    if mask_format.label_unit_count:
+        program.stage = "label masks"
+        binary, prime = prepare_label_masks(program, mask_count * mask_format.label_unit_count)
+        parts += binary.reshape(mask_count, -1), _view_bytes(prime.reshape(mask_count, -1))
     program.stage = "result check"
     if mask_format.is_compact:
         verify_product_shares(bits)
     else:
         verify_shares([bits])
     return [
-        compute(functools.partial(_join_bytes, index), encoding, bits, shape=(mask_format.estimate_bytes(group),))
+        compute(_join_bytes, encoding, *(part[index] for part in parts), shape=(mask_format.estimate_bytes(group),))
         for index, encoding in enumerate(coordinates.encodings)
     ]
