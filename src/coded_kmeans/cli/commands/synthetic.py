@@ -1,6 +1,7 @@
 """`coded-kmeans synthetic ...`: the steps of a benchmark whose holders run on separate machines."""
 
 import time
+from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -32,13 +33,17 @@ def create_job(
     profile_directory: options.ProfileDirectory,
     data_options: DataOptions,
     job_options: JobOptions,
+    uses_masks: Annotated[bool, typer.Option("--stored-masks", help="Prepare masks while the job is open.")] = False,
 ) -> None:
     """Create the job and print its id."""
     from coded_kmeans.evaluation.holders import ADMINISTRATOR_PROFILE_NAME
 
     data = data_options.create_data()
+    job = data.create_job(job_options.iteration_count, job_options.precision_bits)
+    if uses_masks:
+        job = replace(job, parameters=msgspec.structs.replace(job.parameters, expected_row_count=data.row_count))
     with options.open_client(profile_directory / ADMINISTRATOR_PROFILE_NAME) as client:
-        print(client.create_job(data.create_job(job_options.iteration_count, job_options.precision_bits)))
+        print(client.create_job(job))
 
 
 @app.command("upload")
@@ -106,7 +111,8 @@ def verify_labels(
     holder = _create_holder(profile_directory, data, holder_index)
     status = _get_job_status(holder, job_id)
     job = data.create_job(status.parameters.iteration_count, status.parameters.precision_bits)
-    if (job.parameters, data.row_count) != (status.parameters, status.row_count):
+    parameters = msgspec.structs.replace(status.parameters, expected_row_count=None)
+    if (job.parameters, data.row_count) != (parameters, status.row_count):
         raise InvalidInputError(
             f"job {status.job_id}, with {status.row_count} rows, {status.parameters.feature_count} features and "
             f"{status.parameters.cluster_count} clusters, is not a job of {data}"
