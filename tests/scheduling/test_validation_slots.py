@@ -19,7 +19,8 @@ TASK_COUNT = 20
 def create_job(kind, input_name):
     task = mock.Mock(inputs=(input_name,))
     return mock.Mock(
-        ready_tasks=[ReadyTask(TaskKey(input_name, 0, kind, index), 0, GROUP, task) for index in range(TASK_COUNT)]
+        **{"job.warm_start": None},
+        ready_tasks=[ReadyTask(TaskKey(input_name, 0, kind, index), 0, GROUP, task) for index in range(TASK_COUNT)],
     )
 
 

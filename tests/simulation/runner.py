@@ -77,7 +77,8 @@ def _patch_environment(cluster, scenario, seed, mask_monitor):
         if (plan.attempt_id, stage) not in entered_stages:
             entered_stages.add((plan.attempt_id, stage))
             phase = TASK_PHASES.get(type(plan.task), "protocol")
-            if phase == "validation":
+            is_staged_repair = phase == "repair" and all("/upload-" in name for name in plan.task.element_counts)
+            if phase == "validation" or is_staged_repair:  # Only these read shares that a holder may have got wrong.
                 log_monitor.validation_ids.add(plan.attempt_id.hex())
             description = f"{phase}:{plan.task.__struct_config__.tag}/{stage}"
             cluster.log_event(f"group {plan.group_index} attempt {plan.attempt_id.hex()[:6]} {description}")
