@@ -150,7 +150,7 @@ def test_report_matches_the_downloads_of_all_iterations(cluster, clients, monkey
     assert report.converged_iteration is None and report.notes == [report.notes[0]]
     assert report.notes[0].startswith("Not converged")
 
-    monkeypatch.setattr(history, "WINDOW_ROW_COUNT", 1)
+    monkeypatch.setattr(history, "WINDOW_ROW_COUNT", 1000)
     with ExitStack() as stack:
         pid, progress = cluster.get_processes()["workers"][0].pid, []
         os.kill(pid, signal.SIGSTOP)
@@ -197,7 +197,11 @@ def test_withheld_centers(clients, tmp_path, rows, withheld_clusters, inertia, d
     job_id = run_job(clients, create_integer_job([0, 200], 2), ("a", rows), ("b", np.array([10])))
     report = clients["a"].create_report(job_id, rows)
     assert (report.withheld_clusters, report.inertia) == (withheld_clusters, inertia)
-    assert (report.converged_iteration, report.duplicate_clusters, report.inertia_row_count) == (None, [], len(rows) - 1)
+    assert (report.converged_iteration, report.duplicate_clusters, report.inertia_row_count) == (
+        None,
+        [],
+        len(rows) - 1,
+    )
     assert msgspec.structs.astuple(report.clusters[1]) == (1, 1, None, None, None, None)
     assert "unknown" in report.notes[0] and "withheld" in report.notes[-1]
     report.save(tmp_path)

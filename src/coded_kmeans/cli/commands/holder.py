@@ -47,7 +47,8 @@ def upload_rows(
             job_id, data_paths, name=name, allow_duplicate=allow_duplicate, on_progress=progress.update
         )
     clipping = f"; clipped {receipt.clipped_value_count} values" if receipt.clipped_value_count else ""
-    print(f"Saved {receipt.row_count} rows of holder {receipt.holder} as {format_value(receipt.name)}{clipping}")
+    nulls = f"; replaced {receipt.null_value_count} nulls" if receipt.null_value_count else ""
+    print(f"Saved {receipt.row_count} rows of holder {receipt.holder} as {format_value(receipt.name)}{clipping}{nulls}")
 
 
 @app.command("uploads")
