@@ -13,7 +13,7 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.maintenance.losses import find_lost_objects
 from coded_kmeans.coordinator.maintenance.validation import acknowledge_upload, list_blocked_validations
 from coded_kmeans.coordinator.state import lifecycle
-from coded_kmeans.coordinator.state.catalog import BatchCopy, TaskResult, format_copy_key
+from coded_kmeans.coordinator.state.catalog import JOB_PREFIX, BatchCopy, TaskResult, format_copy_key
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.uploads.staging import discard_staging, parse_staging_id
 
@@ -102,17 +102,18 @@ class JobMaintenance:
                 await lifecycle.fail_job_for_loss(context, progress)
                 continue
             for result in progress.list_unusable_results(lost_names):
-                await self._delete_record(result.key.format_key(), result)
+                await self._delete_record(progress, result.key.format_key(), result)
             for copy in progress.copies.values():
                 if copy.object_name in lost_names:
-                    await self._delete_record(format_copy_key(progress.job.job_id, copy.batch_index), copy)
+                    await self._delete_record(progress, format_copy_key(progress.job.job_id, copy.batch_index), copy)
 
-    async def _delete_record(self, key: str, record: TaskResult | BatchCopy) -> None:
+    async def _delete_record(self, progress: JobProgress, key: str, record: TaskResult | BatchCopy) -> None:
         """Have the task run again. Its new outputs share the same values, so the later results remain valid."""
         catalog = self._context.catalog
         current, revision = await catalog.read(key, type(record))
         if current and _identify_outputs(current) == _identify_outputs(record):
-            await catalog.write({key: revision}, {key: None})
+            # The view may be stale: the objects of a job that has succeeded are released, not lost.
+            await catalog.write({key: revision, JOB_PREFIX + progress.job.job_id: progress.revision}, {key: None})
 
 
 def _identify_outputs(record: TaskResult | BatchCopy) -> str:
