@@ -33,7 +33,7 @@ from coded_kmeans.worker.heap import retain_heap
 
 POSITION = 0
 SEGMENT_BLOCK_COUNT = 960
-MASK_COUNT = 16
+MASK_COUNT = 32
 
 
 class EchoChannel:

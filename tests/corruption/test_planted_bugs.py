@@ -128,7 +128,7 @@ BUGS = {
         Injections("update", "receiver", "decode_stripes", stage="release"),
     ),
     "result check of a transfer": Bug(
-        programs._add_transfer,
+        programs._transfer_outputs,
         {"verify_shares(received, masks)": "pass"},
         Injections("transfer", "receiver in the receiving group", "decode_stripes"),
     ),

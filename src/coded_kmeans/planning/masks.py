@@ -10,7 +10,7 @@ from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.mpc.masks.format import MaskFormat, choose_mask_format
 from coded_kmeans.planning.sizing import choose_batch_sizes, count_batches
 
-MASKS_PER_BATCH = 16
+MASKS_PER_BATCH = 32
 """A batch discards half a mask on average. More masks would mean more files, and more names in every inventory."""
 MINIMUM_MASK_UNITS = 4096
 MAXIMUM_MASKS_PER_BATCH = 128
