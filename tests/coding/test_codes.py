@@ -58,7 +58,13 @@ def test_interpolation_and_stripe_decoding_match_horner_evaluation(field, group,
     values = evaluate_horner(field, coefficients, quorum)
     np.testing.assert_array_equal(code.evaluate(quorum, targets, values), evaluate_horner(field, coefficients, targets))
     stripes = field.matmul(code.get_stripe_decoder(quorum), values)
-    np.testing.assert_array_equal(stripes, coefficients[group.privacy_threshold :])
+    anchors = choose_positions(generator, group, group.privacy_threshold)
+    rows = [*evaluate_horner(field, coefficients, anchors), *stripes]
+    encoded = field.matmul(code.get_stripe_encoder(anchors, code.worker_points), rows)
+    np.testing.assert_array_equal(encoded, evaluate_horner(field, coefficients, code.worker_points))
+    coefficients[: group.privacy_threshold] = 0  # The stripes depend only on the high coefficients.
+    values = evaluate_horner(field, coefficients, quorum)
+    np.testing.assert_array_equal(field.matmul(code.get_stripe_decoder(quorum), values), stripes)
 
 
 @parametrize_fields

@@ -181,6 +181,15 @@ class TestMatmul:
         assert_identical(np.vstack(results), field.matmul(matrix.reshape(-1, 30), rows))
 
 
+@pytest.mark.parametrize("field", [BINARY_FIELD, PRIME_FIELD], ids=lambda field: field.name)
+@pytest.mark.parametrize(("output_count", "input_count", "width"), [(1, 1, 8), (118, 15, 9000), (250, 200, 232)])
+def test_matmul_adds_its_addends(field, output_count, input_count, width):
+    matrix, rows = generate_elements(field, output_count, input_count), generate_elements(field, input_count, width)
+    addends = generate_elements(field, output_count, width)
+    expected = field.add(field.matmul(matrix, rows, bit_transposed=True), addends)
+    np.testing.assert_array_equal(field.matmul(matrix, rows, bit_transposed=True, addends=list(addends)), expected)
+
+
 def test_matmul_releases_the_gil():
     matrix, rows = generate_elements(BINARY_FIELD, 64, 64), generate_elements(BINARY_FIELD, 64, 20_000)
     main_thread_progress = []

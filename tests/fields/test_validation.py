@@ -27,6 +27,8 @@ def add_rotations(sums, output_rows, row_count, width=1024):
         ("2 dimensions", lambda: PRIME_FIELD.matmul(WORDS, WORDS[0])),
         ("row 1 has 8 bytes, expected 16", lambda: PRIME_FIELD.matmul(WORDS, [bytes(16), bytes(8)])),
         ("whole elements", lambda: PRIME_FIELD.matmul(WORDS, [bytes(9)] * 2)),
+        ("1 addends of 16", lambda: PRIME_FIELD.matmul(WORDS, WORDS, addends=[bytes(16)])),
+        ("2 addends of 8", lambda: PRIME_FIELD.matmul(WORDS, WORDS, addends=[bytes(8)] * 2)),
         ("step 2", lambda: PRIME_FIELD.matmul(WORDS, WORDS, columns=slice(None, None, 2))),
         ("multiple of 8", lambda: BINARY_FIELD.matmul(BYTES, BYTES, bit_transposed=True)),
         ("multiple of 8", lambda: BINARY_FIELD.transpose_bits(BYTES)),

@@ -30,7 +30,6 @@ class LagrangeCode:
         self.get_parity_checks = functools.lru_cache(256)(self._build_parity_checks)
         self.get_stripe_encoder = functools.lru_cache(32)(self._build_stripe_encoder)
         self.get_stripe_decoder = functools.lru_cache(64)(self._build_stripe_decoder)
-        self._get_base_stripe_decoder = functools.cache(self._build_base_stripe_decoder)
 
     def _build_interpolation(self, sources: Points, targets: Points) -> Array:
         """Return the matrix from a polynomial's values at `sources` to its values at `targets` (barycentric form)."""
@@ -70,30 +69,25 @@ class LagrangeCode:
             columns.append(self.field.multiply(columns[-1], points))
         return np.stack(columns, axis=1)
 
-    def _build_base_stripe_decoder(self, size: int) -> Array:
-        """Return the matrix from the values at points `0 .. size - 1` to the `size - T` high coefficients."""
-        field = self.field
-        matrix = np.hstack([self.vandermonde[:size, :size], np.eye(size, dtype=field.dtype)])
-        for index in range(size):  # The leading minors are Vandermonde determinants, so no pivot is zero.
-            pivot_row = field.multiply(matrix[index], field.invert(matrix[index, index : index + 1]))
-            matrix = field.subtract(matrix, field.matmul(matrix[:, index, None], pivot_row[None]))
-            matrix[index] = pivot_row
-        return matrix[self.group.privacy_threshold :, size:]
+    def get_stripe_offsets(self, stripe_count: int) -> Array:
+        """Return the matrix from the values at the first T points to those of degree T - 1 at the next `stripe_count`.
+
+        Stripe `i` of a polynomial of degree `T + stripe_count - 1` is its value at point `T + i`, less that offset. So
+        the stripes determine the polynomial up to one of degree below T, as its high coefficients would.
+        """
+        count = self.group.privacy_threshold
+        return self.get_interpolation(self.worker_points[:count], self.worker_points[count : count + stripe_count])
 
     def _build_stripe_decoder(self, quorum: Points) -> Array:
-        """Return the matrix from the values at the sorted `quorum` to the `len(quorum) - T` high coefficients."""
-        base = self._get_base_stripe_decoder(len(quorum))
-        present = [point for point in quorum if point < len(quorum)]
-        erased = tuple(sorted(set(range(len(quorum))).difference(present)))
-        if not erased:
-            return base
-        decoder = self.field.matmul(base[:, erased], self._build_interpolation(quorum, erased))
-        decoder[:, : len(present)] = self.field.add(decoder[:, : len(present)], base[:, present])
-        return decoder
+        """Return the matrix from the values at `quorum` to the `len(quorum) - T` stripes."""
+        count, values = self.group.privacy_threshold, self._build_interpolation(quorum, tuple(range(len(quorum))))
+        offsets = self.field.matmul(self.get_stripe_offsets(len(quorum) - count), values[:count])
+        return self.field.subtract(values[count:], offsets)
 
-    def _build_stripe_encoder(self, anchors: Points, targets: Points) -> Array:
-        """Return the matrix from the values at T `anchors`, followed by the K high coefficients, to `targets`."""
-        high = self.vandermonde[:, len(anchors) :]
+    def _build_stripe_encoder(self, anchors: Points, targets: Points, stripe_count: int | None = None) -> Array:
+        """Return the matrix from the values at T `anchors`, followed by the stripes, by default K, to `targets`."""
+        points = self.worker_points[: len(anchors) + (stripe_count or self.group.stripe_count)]
+        high = self.get_interpolation(points, self.worker_points)[:, len(anchors) :]
         low = self._build_interpolation(anchors, targets)
         return np.hstack([low, self.field.subtract(high[list(targets)], self.field.matmul(low, high[list(anchors)]))])
 

@@ -42,9 +42,10 @@ def matmul(
     first_byte: int,
     row_size: int,
     bit_transposed: bool,
+    addends: _Rows = (),
     /,
 ) -> None:
-    """Multiply `matrix` by the `row_size` bytes of each row that start at `first_byte`."""
+    """Multiply `matrix` by the `row_size` bytes of each row that start at `first_byte`, and add `addends`."""
 
 def multiply_transposed(output: _Buffer, left: _Rows, right: _Rows, /) -> None: ...
 def invert_words(output: _Buffer, values: _Buffer, /) -> None: ...

@@ -13,7 +13,8 @@ from coded_kmeans.fields import _kernels
 from coded_kmeans.fields.random import RandomStream
 
 Array: TypeAlias = npt.NDArray[Any]
-Rows: TypeAlias = Array | Sequence[Array | bytes | bytearray | memoryview]
+Buffer: TypeAlias = Array | bytes | bytearray | memoryview
+Rows: TypeAlias = Array | Sequence[Buffer]
 
 # A reduction makes several kernel calls per leading index. Below this many bytes per index, a transposition is cheaper.
 _MIN_REDUCTION_BYTES = 256
@@ -46,12 +47,20 @@ class Field(ABC):
     def product(self, a: Array, axis: int) -> Array:
         return self._reduce_axis(_kernels.MULTIPLY, a, axis, identity=1)
 
-    def matmul(self, matrix: Array, rows: Rows, *, bit_transposed: bool = False, columns: slice | None = None) -> Array:
-        """Return `matrix @ rows[:, columns]`.
+    def matmul(
+        self,
+        matrix: Array,
+        rows: Rows,
+        *,
+        bit_transposed: bool = False,
+        columns: slice | None = None,
+        addends: Sequence[Buffer] = (),
+    ) -> Array:
+        """Return `matrix @ rows[:, columns]`, plus one of the contiguous `addends`, if there are any, in each row.
 
         `rows` is a 2-D array, or a sequence of equally long buffers whose bytes are read in place as `dtype`.
         `columns` must have step 1. With `bit_transposed`, `transpose_bits` is applied to the selected columns and
-        to the result.
+        to the product.
         """
         matrix = self._convert_operand(matrix)
         if matrix.ndim != 2 or matrix.shape[1] != len(rows):
@@ -67,7 +76,7 @@ class Field(ABC):
         if step != 1:
             raise ValueError(f"columns has step {step}, expected 1")
         output = np.empty((len(matrix), max(stop - start, 0)), self.dtype)
-        layout = (len(matrix), start * itemsize, output.shape[1] * itemsize, bit_transposed)
+        layout = (len(matrix), start * itemsize, output.shape[1] * itemsize, bit_transposed, tuple(addends))
         try:
             _kernels.matmul(self._kernel_field, output, matrix, rows, *layout)
         except BufferError:  # A buffer in the sequence is strided.

@@ -36,13 +36,14 @@ struct rotated_sum {
 };
 enum { UNIT_SIZE = 8 * LANE_COUNT, PERIOD_SIZE = ROTATION_PERIOD * UNIT_SIZE };
 
-/* output = matrix @ rows. `matrix` and `output` are C-contiguous. */
+/* output = matrix @ rows + addends. `addends` may be NULL. `matrix` and `output` are C-contiguous. */
 struct matmul_task {
     uint8_t *output;
     const uint8_t *matrix;
     const uint8_t *const *rows;
     size_t output_count, input_count, row_size;
     bool bit_transposed;
+    const uint8_t *const *addends;
 };
 
 /* `output` may equal `left` or `right`. */

@@ -31,7 +31,7 @@ struct tiling {
 
 struct block {
     uint8_t *output;
-    const uint8_t *const *rows;
+    const uint8_t *const *rows, *const *addends;
     size_t output_count, input_count, depth, row_size;
     bool bit_transposed, accumulate;
     uint8_t *prepared;
@@ -92,6 +92,10 @@ INLINE void multiply_strip(struct block block, struct tiling tiling, size_t offs
                     uint8_t *destination = output + row * block.row_size + column * VECTOR_SIZE;
                     vector value = block.bit_transposed ? transpose_words(result[row][column]) : result[row][column];
                     if (block.accumulate) value = tiling.add(value, load_vector(destination, size));
+                    else if (block.addends) {
+                        const uint8_t *addend = block.addends[first + row] + offset + panel * panel_size;
+                        value = tiling.add(value, load_vector(addend + column * VECTOR_SIZE, size));
+                    }
                     store_vector(destination, value, size);
                 }
             }
@@ -127,6 +131,7 @@ INLINE bool multiply_blocks(const struct matmul_task *task, struct tiling tiling
         for (size_t first_input = 0; first_input < task->input_count; first_input += BLOCK_INPUTS) {
             block.output = task->output + first_output * task->row_size;
             block.rows = task->rows + first_input;
+            block.addends = task->addends ? task->addends + first_output : NULL;
             block.output_count = MIN(task->output_count - first_output, BLOCK_OUTPUTS);
             block.input_count = MIN(task->input_count - first_input, BLOCK_INPUTS);
             block.depth = round_up(block.input_count, tiling.depth_multiple);

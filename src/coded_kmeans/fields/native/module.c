@@ -142,9 +142,9 @@ METHOD(matmul) {
     unsigned char field;
     int bit_transposed;
     Py_ssize_t output_count, first_byte, row_size;
-    BUFFER(output); BUFFER(matrix); ROWS(rows);
-    if (!PyArg_ParseTuple(arguments, "bw*y*O&nnnp", &field, &output, &matrix, acquire_rows, &rows, &output_count,
-                          &first_byte, &row_size, &bit_transposed))
+    BUFFER(output); BUFFER(matrix); ROWS(rows); ROWS(addends);
+    if (!PyArg_ParseTuple(arguments, "bw*y*O&nnnp|O&", &field, &output, &matrix, acquire_rows, &rows, &output_count,
+                          &first_byte, &row_size, &bit_transposed, acquire_rows, &addends))
         return NULL;
     REQUIRE(field < FIELD_COUNT, "unknown field %d", field);
     Py_ssize_t element_size = element_sizes[field], size_multiple = bit_transposed ? 8 : element_size;
@@ -157,12 +157,15 @@ METHOD(matmul) {
     REQUIRE(rows.size % element_size == 0 && row_size % size_multiple == 0,
             "rows of %zd bytes must be whole elements, and row_size %zd a multiple of %zd", rows.size, row_size,
             size_multiple);
+    REQUIRE(!addends.count || (addends.count == output_count && addends.size == row_size && rows.count),
+            "%zd addends of %zd bytes do not match the output, or there are no rows", addends.count, addends.size);
     if (output.len == 0 || rows.count == 0) {
         memset(output.buf, 0, output.len);
         Py_RETURN_NONE;
     }
     for (Py_ssize_t index = 0; index < rows.count; index++) rows.starts[index] += first_byte;
-    struct matmul_task task = {output.buf, matrix.buf, rows.starts, output_count, rows.count, row_size, bit_transposed};
+    struct matmul_task task = {output.buf, matrix.buf, rows.starts, output_count, rows.count, row_size, bit_transposed,
+                               addends.count ? addends.starts : NULL};
     bool succeeded;
     RUN_KERNEL(output.len / PRODUCTS_PER_WORK_UNIT * rows.count, succeeded = kernels->matmul[field](&task));
     return succeeded ? Py_NewRef(Py_None) : PyErr_NoMemory();

@@ -1,4 +1,4 @@
-"""The compact form of a mask's bits: eight to a byte, in the K high coefficients of a product-degree polynomial.
+"""The compact form of a mask's bits: eight to a byte, in the K stripes of a product-degree polynomial.
 
 It takes `L / (2 K)` of the space of degree-D shares. Both directions are reshares in which the kings decode one form
 and encode the other. They move whole words only, so that their maps commute with the stripe code.

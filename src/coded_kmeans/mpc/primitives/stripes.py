@@ -1,11 +1,15 @@
 """The stripe code, which lets n kings share the work on K stripes and lets any Q of them answer.
 
-A worker cuts its shares into K stripes. They are the high coefficients of a polynomial whose values at the T anchors
-are pads, and king `j` gets the value at `j`. What a king decodes is therefore uniform. Whatever linear map the kings
-apply, their answers to one worker lie on such a polynomial again, of degree `T + K - 1`. Each stripe fewer lowers that
-degree, so that one more king may be missing.
+A worker cuts its shares into K stripes. They and the pads at the T anchors determine a polynomial, and king `j` gets
+its value at `j`. What a king decodes is therefore uniform. Whatever linear map the kings apply, their answers to one
+worker lie on such a polynomial again, of degree `T + K - 1`. Each stripe fewer lowers that degree, so that one more
+king may be missing.
+
+A stripe differs from one king's value by a combination of only T values (`get_stripe_offsets`), so encoding and
+decoding take a third of the multiplications of a dense matrix.
 """
 
+import functools
 from collections.abc import Callable
 
 from coded_kmeans.coding.lagrange import Shares, get_code
@@ -60,14 +64,23 @@ class StripeExchange:
         A king that has answered needs nothing more, so a worker that is behind sends very little.
         """
         answered = session.inboxes[step.get_tag(FROM_KINGS)].messages
-        kings = {king: row for row, king in enumerate(pads.receivers) if king not in answered}
+        kings = [king for king in pads.receivers if king not in answered]
 
-        def encode_stripes() -> Array:
-            rows = [*pads.shares, *split_rows(shares, self.width, self._stripe_count)]
-            encoder = self.code.get_stripe_encoder(pads.anchors, pads.receivers)[list(kings.values()), : len(rows)]
-            return self.code.field.matmul(encoder, rows, bit_transposed=self._bit_transposed)
+        def encode_stripes() -> list[tuple[int, Array]]:
+            code, count = self.code, self.group.privacy_threshold
+            stripes = split_rows(shares, self.width, self._stripe_count)
+            dense_points = code.worker_points[:count] + code.worker_points[count + len(stripes) :]
+            multiply = functools.partial(code.field.matmul, bit_transposed=self._bit_transposed)
+            dense = multiply(
+                code.get_stripe_encoder(pads.anchors, dense_points, len(stripes)), [*pads.shares, *stripes]
+            )
+            rows = [king - count for king in kings if 0 <= king - count < len(stripes)]
+            offsets = code.get_stripe_offsets(len(stripes))[rows]
+            sums = multiply(offsets, dense[:count], addends=[stripes[row] for row in rows])
+            values = dict(zip([*dense_points, *(count + row for row in rows)], [*dense, *sums], strict=True))
+            return [(king, values[king]) for king in kings]
 
-        messages = zip(kings, await self.compute(session, encode_stripes), strict=True)
+        messages = await self.compute(session, encode_stripes) if kings else []
         session.send(step, TO_KINGS, messages, is_deferrable=self._has_spare_kings)
 
     async def receive_as_king(self, session: Session, step: Step, pads: Pads) -> Codeword:
@@ -87,7 +100,11 @@ class StripeExchange:
             answers = await receive_codeword(session, step, hop, code, degree, bit_transposed=self._bit_transposed)
 
         def decode_stripes() -> Array:
-            stripes = answers.decode(code.get_stripe_decoder)
+            count, values = self.group.privacy_threshold, answers.complete(code.worker_points[: degree + 1])
+            offsets = code.field.subtract(0, code.get_stripe_offsets(self._stripe_count))
+            stripes = code.field.matmul(
+                offsets, values[:count], bit_transposed=answers.bit_transposed, addends=values[count:]
+            )
             # The kings would have sent an anchor's inbox bit-transposed.
             return code.field.transpose_bits(stripes) if own_inbox else stripes
 

@@ -15,7 +15,7 @@ import numpy as np
 
 from coded_kmeans.coding.group import SURPLUS_COUNT
 from coded_kmeans.coding.lagrange import LagrangeCode, Points, Shares
-from coded_kmeans.fields.field import Array
+from coded_kmeans.fields.field import Array, Buffer
 from coded_kmeans.mpc.runtime.session import ProtocolError, Session, Step
 
 PENDING_CHECK_COUNT = 2
@@ -59,6 +59,13 @@ class Codeword:
     def evaluate(self, targets: Points | None = None) -> Array:
         """Return values[target, column] of the polynomials, by default in the slots."""
         return self.decode(lambda points: self.code.get_interpolation(points, targets or self.code.slot_points))
+
+    def complete(self, targets: Points) -> list[Buffer]:
+        """As `evaluate`, but the checked answers themselves stand for their points."""
+        values: dict[int, Buffer] = dict(zip(self.points, self.answers.values(), strict=True))
+        missing = tuple(point for point in targets if point not in values)
+        values |= zip(missing, self.decode(lambda points: self.code.get_interpolation(points, missing)), strict=True)
+        return [values[point] for point in targets]
 
 
 async def receive_codeword(
