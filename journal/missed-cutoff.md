@@ -16,6 +16,9 @@ Only the chosen one was built.
 | Reopen the job with a new cutoff | An upload that was refused as late could then succeed through a delayed request. |
 | **Fail as before, and let `job seal --without` start the failed job** | No new state. The holders must run `job wait` again. |
 
+A failure used to delete the stored masks, so one late holder would still have cost the night their gain. A job that fails
+at its cutoff now keeps them for `window_hours`. Keeping them until its deletion would take the next night's disk budget.
+
 An extension only increases the cutoff, so a delayed request cannot undo a later one. It increments `state_version`, which
 names the workers' copy of the job. Without that, a loss of the metadata restores the old cutoff; the test fails with that
 bug planted.

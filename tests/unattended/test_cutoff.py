@@ -15,11 +15,14 @@ from coded_kmeans.client.connections.coordinators import CoordinatorPool
 from coded_kmeans.coordinator.handlers.creation import insert_job
 from coded_kmeans.coordinator.state.catalog import JOB_PREFIX, Catalog
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError, NotFoundError, PermissionDeniedError, RefusedError
+from coded_kmeans.evaluation.holders import wait_for_masks
+from coded_kmeans.evaluation.progress import hide_progress
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.net.interface import Identity
 from tests.cli.support import CommandRunner, wait_until
 from tests.coordinator.support import ADMIN, COORDINATOR, ROWS, TIMEOUT_SECONDS, start_cluster
 from tests.coordinator.test_recovery import MetadataLoss
+from tests.masks.test_processes import ROW_COUNT, WORKER_COUNT, list_mask_uses, list_masks
 from tests.simulation.metadata import MemoryDatabase, MemoryStore
 from tests.unattended.support import expire_cutoff
 
@@ -67,6 +70,20 @@ def test_job_that_failed_at_its_cutoff_starts_without_the_missing_holder(cluster
     assert (status.missing_holders, status.excused_holders, status.reason) == ((), ("b", "c"), None)
     assert "sealed without       b, c" in runner.run_command("job", "status", job_id, *admin)
     cluster.assert_result(job_id, 2, {"a": ROWS["a"]})
+
+
+def test_job_that_failed_at_its_cutoff_keeps_its_masks_for_one_window():
+    with start_cluster(worker_count=WORKER_COUNT) as cluster:
+        options = {"required_holders": ["c"], "cutoff": CUTOFF, "expected_row_count": ROW_COUNT}
+        job_id, expiring_job = (cluster.create_job(window_hours=hours, **options) for hours in (1, 1e-6))
+        for each in (job_id, expiring_job):
+            assert wait_for_masks(cluster.admin, each, hide_progress).coverage == 1
+        for each in (job_id, expiring_job):
+            expire_cutoff(cluster, each)
+            assert cluster.admin.get_status(each).state == "failed"
+        wait_until(lambda: not list_masks(cluster, expiring_job))
+        cluster.admin.seal_job(job_id, without=["c"])
+        assert list_mask_uses(cluster, cluster.finish_job(job_id)) == [True] * 3
 
 
 def test_seal_before_the_cutoff_keeps_an_upload_of_an_excused_holder(cluster):

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from coded_kmeans.api.control import DeleteObjects
 from coded_kmeans.api.objects import format_object_name, is_mask_name, parse_object_name
+from coded_kmeans.api.records import JobRecord
 from coded_kmeans.api.tasks import AssignTask, PrepareTask
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.maintenance.jobs import MAXIMUM_DELETIONS
@@ -45,6 +46,13 @@ class _Preparation:
     attempt: Attempt
     names: list[str]
     has_succeeded: bool = False
+
+
+def _may_be_sealed(context: Context, job: JobRecord) -> bool:
+    """A job that failed at its cutoff has used no mask. It keeps them for one window, for `job seal --without`."""
+    if job.state == "failed" and job.sealed_at is None and job.row_count and job.ended_at is not None:
+        return not context.clock.has_time_passed(job.ended_at + job.window_seconds)
+    return job.state == "open"
 
 
 class MaskPool:
@@ -203,7 +211,7 @@ class MaskPool:
             progress = context.view.jobs.get(parse_object_name(name)[0])
             if progress and progress.job.state == "running":
                 continue
-            if progress is None or progress.job.state != "open" or name in self._spent_names:
+            if progress is None or not _may_be_sealed(context, progress.job) or name in self._spent_names:
                 useless_names.add(name)
             elif name not in pending and not members.can_use(locations[name]):
                 self._unusable_since[name] = previous_times.get(name, now)
