@@ -1,0 +1,108 @@
+"""The programs of k-means++ on the in-memory network choose the reference's centers."""
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from coded_kmeans.api.tasks import SeedTask
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.coding.lagrange import get_code
+from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.fields.random import RandomStream
+from coded_kmeans.lloyd.seeding import plan
+from coded_kmeans.lloyd.seeding.comparison import decompose_values
+from coded_kmeans.planning.programs import build_program
+from tests.starts.support import create_job, create_reference, create_uploads, run_seeding
+from tests.support.protocol import ALL_FAULTS, NO_FAULTS, Faults, Network, stop_first_pivot_owners
+from tests.support.tasks import TaskRunner
+
+PACKED_GROUP = GroupParameters(5, 1, 0)
+CHECKED_GROUP = GroupParameters(10, 2, 1, 2)
+
+
+def check_seeding(group, parameters, uploads, faults=NO_FAULTS, configure_network=lambda network: None, **options):
+    runner = TaskRunner(group, parameters, faults=faults)
+    runner.configure_network = configure_network
+    _, outputs = run_seeding(runner, uploads, **options)[-1]
+    centers = runner.layout.decode_centers(runner.objects[outputs["centers"]])
+    np.testing.assert_array_equal(centers, create_reference(parameters, uploads).quantized_centers)
+    return centers
+
+
+@settings(max_examples=20, deadline=None, derandomize=True)
+@given(
+    cluster_count=st.integers(1, 5),
+    feature_count=st.integers(1, 3),
+    precision_bits=st.sampled_from([1, 2, 8, 16, 27]),
+    row_counts=st.lists(st.sampled_from([1, 2, 9, 30]), min_size=1, max_size=5),
+    seed=st.integers(0, 2**63 - 1),
+    round_count=st.integers(1, 3),
+)
+def test_any_job(cluster_count, feature_count, precision_bits, row_counts, seed, round_count):
+    parameters = create_job(cluster_count, feature_count, precision_bits, seed=seed).parameters
+    check_seeding(PACKED_GROUP, parameters, create_uploads(parameters, row_counts, seed), round_count=round_count)
+
+
+@pytest.mark.parametrize(("feature_count", "precision_bits"), [(1, 24), (2, 29), (32, 26)])
+def test_corners_at_the_widest_distances(feature_count, precision_bits):
+    """The first case has exactly 53 bits in a potential. The others drop bits."""
+    parameters = create_job(3, feature_count, precision_bits).parameters
+    rows = np.repeat([[0], [2**precision_bits - 1]], [1, 30], axis=0).repeat(feature_count, axis=1)
+    assert plan.SeedingPlan(parameters, len(rows)).potential_bits in (52, 53)
+    check_seeding(PACKED_GROUP, parameters, [rows])
+
+
+def test_centers_beyond_the_distinct_rows_are_zero():
+    centers = check_seeding(PACKED_GROUP, create_job().parameters, [np.array([[5, 6], [7, 8]] * 4)] * 2)
+    assert sorted(centers[:2].tolist()) == [[5, 6], [7, 8]] and not centers[2:].any()
+
+
+def test_sample_of_several_runs_of_equally_long_uploads(monkeypatch):
+    """The four longest uploads are too many to be sorted, so they keep their order."""
+    monkeypatch.setattr(plan, "SAMPLE_ROW_COUNT", 40)
+    monkeypatch.setattr(plan, "MAXIMUM_SORTED_UPLOAD_COUNT", 3)
+    parameters = create_job().parameters
+    check_seeding(PACKED_GROUP, parameters, create_uploads(parameters, [50, 9, 31, 9, 20, 31, 9, 50, 50, 50]))
+
+
+@pytest.mark.parametrize("faults", [ALL_FAULTS, Faults(stopped_positions=frozenset([0]))], ids=["all", "stopped"])
+def test_faults_do_not_change_the_centers(faults):
+    parameters = create_job(2).parameters
+    check_seeding(CHECKED_GROUP, parameters, create_uploads(parameters, [12, 12]), faults, round_count=1)
+
+
+def test_pivot_owner_that_stops_does_not_change_the_centers():
+    parameters = create_job(2).parameters
+    uploads = create_uploads(parameters, [20])
+
+    def stop_owner(network):
+        if len(network.objects) == 3:  # The rows and both samples: this is the attempt of the rounds.
+            stopped_owners.append(stop_first_pivot_owners(network))
+
+    stopped_owners = []
+    check_seeding(CHECKED_GROUP, parameters, uploads, configure_network=stop_owner)
+    assert list(map(len, stopped_owners)) == [1]
+
+
+@pytest.mark.parametrize("privacy_threshold", [1, 2, 4, 8])
+@pytest.mark.parametrize(("bit_count", "first_bit"), [(2, 0), (54, 0), (54, 53)])
+def test_shallow_adders_at_every_code_distance(privacy_threshold, bit_count, first_bit):
+    group = GroupParameters(2 * privacy_threshold + 1, privacy_threshold, 0)
+    edges = [0, 1, 2 ** (bit_count - 1) - 1, 2 ** (bit_count - 1), 2**bit_count - 2]
+    values = np.append(edges, np.random.default_rng(0).integers(2**bit_count - 1, size=20)).astype(np.uint64)
+    code = get_code(PRIME_FIELD, group)
+    shares = Network(group).run_function(
+        lambda sharing: decompose_values(sharing, bit_count, first_bit), code.encode(values[None], RandomStream())
+    )
+    bits = code.decode({position: share.ravel() for position, share in shares.items()}, group.degree)
+    np.testing.assert_array_equal(
+        bits[0], (values >> np.arange(first_bit, bit_count, dtype=np.uint64)[:, None] & 1).ravel()
+    )
+
+
+def test_rounds_at_the_consortiums_size_fit_half_of_five_minutes():
+    """At 13 ms per hop and 200 MB/s. The other half is for the deals, the agreements and paused workers."""
+    task = SeedTask(create_job(64, 32, 16).parameters, 32800, "sample", "state", 8, 16)
+    cost = build_program(GroupParameters(150, 15, 15, 2), task).predict_cost()
+    assert 8 * (cost.hop_count * 0.013 + cost.sent_bytes / 200e6) < 150

@@ -1,0 +1,183 @@
+"""`initial_centers_from_job` on real processes, and in `reference`."""
+
+import shutil
+from contextlib import ExitStack
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from coded_kmeans import Client, JobSpec
+from coded_kmeans.errors import CodedKMeansError, InvalidInputError, NotFoundError, RefusedError
+from coded_kmeans.lloyd.reference import Reference
+from tests.cli.support import CommandRunner, wait_until
+from tests.cluster.test_exactness import pause_workers
+from tests.coordinator.support import start_cluster
+from tests.starts.support import JOB_TIMEOUT_SECONDS, create_job, create_reference, finish_job
+from tests.upgrade.test_upgrade import ITERATION_COUNT, UpgradedCluster
+
+GROUP_SIZE = 6
+SOURCE_ROWS = {"a": np.array([[0, 0], [2, 4], [100, 100], [104, 100]]), "b": np.array([[250, 240], [1, 2]])}
+"""Their clusters have 3, 2 and 1 rows."""
+NEXT_ROWS = {"a": np.array([[5, 5], [9, 1], [3, 3]]), "b": np.array([[7, 7], [8, 0]])}
+"""All are in one of those clusters, so the others inherit their centers and flags."""
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with start_cluster(2 * GROUP_SIZE, GROUP_SIZE) as running_cluster:
+        yield running_cluster
+
+
+def run_source(cluster, uploads=SOURCE_ROWS, **options):
+    job = create_job(3, **options)
+    job_id = cluster.admin.create_job(job)
+    return job_id, finish_job(cluster, job_id, uploads, create_reference(job.parameters, uploads.values()))
+
+
+def continue_reference(job, source, uploads, flags_all_centers=False):
+    is_withheld = source.is_withheld | flags_all_centers
+    return Reference.create_from_state(job.parameters, source.quantized_centers, is_withheld, len(uploads))
+
+
+def wait_for_deletion(cluster, job_id):
+    indexes = range(len(cluster.config.worker_addresses))
+    wait_until(lambda: not any(cluster.list_objects(index, job_id) for index in indexes))
+
+
+@pytest.fixture(scope="module")
+def source(cluster):
+    return run_source(cluster)
+
+
+@pytest.mark.parametrize(("release_size", "withheld_count"), [(1, 1), (2, 1), (3, 2)])
+def test_flags_are_inherited_and_a_higher_threshold_flags_all(cluster, source, release_size, withheld_count):
+    job = create_job(3, initial_centers_from_job=source[0], minimum_release_size=release_size)
+    expected = continue_reference(job, source[1], NEXT_ROWS, flags_all_centers=release_size > 2)
+    assert finish_job(cluster, cluster.admin.create_job(job), NEXT_ROWS, expected).is_withheld.sum() == withheld_count
+
+
+def test_withheld_center_continues_its_cluster(cluster, source):
+    job, uploads = create_job(3, initial_centers_from_job=source[0]), {"b": np.array([[240, 240], [255, 230], [0, 0]])}
+    expected = continue_reference(job, source[1], uploads)
+    finish_job(cluster, cluster.admin.create_job(job), uploads, expected)
+    assert expected.released_quantized_centers[source[1].is_withheld].tolist() == [[248, 235]]
+
+
+def test_new_holder_does_not_receive_the_records_that_a_sole_holder_could_download(cluster):
+    source_id, source = run_source(cluster, {"a": np.array([[0, 0], [100, 100], [250, 240]])})
+    assert not source.is_withheld.any()
+    job, uploads = create_job(3, initial_centers_from_job=source_id), {"b": NEXT_ROWS["b"]}
+    expected = continue_reference(job, source, uploads, flags_all_centers=True)
+    assert finish_job(cluster, cluster.admin.create_job(job), uploads, expected).is_withheld.sum() == 2
+
+
+def test_name_means_the_newest_job_that_has_succeeded(cluster):
+    options = {"name": "nightly", "initial_centers_from_job": "nightly"}
+    with pytest.raises(NotFoundError, match="no job with the id or name 'nightly' has succeeded"):
+        cluster.admin.create_job(create_job(3, **options))
+    job = create_job(3, initial_centers="k-means++", **options)
+    previous_id, reference = run_source(cluster, initial_centers="k-means++", **options)
+    assert cluster.admin.get_status(previous_id).start == "k-means++"
+    for uploads in (NEXT_ROWS, SOURCE_ROWS):
+        cluster.admin.cancel_job(cancelled_id := cluster.admin.create_job(job))
+        status = cluster.admin.get_status(cluster.admin.create_job(job))
+        assert (status.start, status.source_job_id, status.is_copying_centers) == ("job", previous_id, False)
+        previous_id = status.job_id
+        reference = finish_job(cluster, previous_id, uploads, continue_reference(job, reference, uploads))
+    with pytest.raises(RefusedError, match="has no final centers; its state is cancelled"):
+        cluster.admin.create_job(create_job(3, initial_centers_from_job=cancelled_id))
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ({"cluster_count": 4}, "cluster_count is 4, but 3 in job"),
+        ({"feature_count": 3}, "feature_count is 3, but 2 in job"),
+        ({"feature_names": ["x", "y"]}, "feature_names is set, but not set in job"),
+        ({"precision_bits": 9, "upper_bounds": 255}, "precision_bits is 9, but 8 in job"),
+        ({"lower_bounds": [0, -1]}, r"lower_bounds\[1\] is -1.0, but 0.0 in job"),
+        ({"upper_bounds": 254}, r"upper_bounds\[0\] is 254.0, but 255.0 in job"),
+        ({"transforms": {"0": {"function": "log1p"}}}, "transforms differ"),
+    ],
+)
+@pytest.mark.parametrize("initial_centers", [None, "k-means++"])
+def test_other_coordinates_are_refused(cluster, source, options, message, initial_centers):
+    job = create_job(
+        initial_centers=initial_centers, initial_centers_from_job=source[0], **{"cluster_count": 3} | options
+    )
+    job_count = len(cluster.admin.list_jobs())
+    with pytest.raises(InvalidInputError, match=message):
+        cluster.admin.create_job(job)
+    assert len(cluster.admin.list_jobs()) == job_count
+
+
+def test_copy_outlasts_its_source_the_metadata_and_workers_that_were_down():
+    with start_cluster(2 * GROUP_SIZE, GROUP_SIZE) as cluster:
+        cluster.kill_processes("workers", 0)
+        source_id, source = run_source(cluster)
+        cluster.kill_processes("workers", 1)
+        cluster.start_processes(except_workers=[1])  # Worker 0 is needed, and has no share of the source.
+        job = create_job(3, initial_centers_from_job=source_id)
+        job_id = cluster.admin.create_job(job)
+        cluster.admin.delete_job(source_id)
+        cluster.start_processes()
+        wait_for_deletion(cluster, source_id)
+        cluster.kill_processes("coordinators")
+        shutil.rmtree(cluster.directory / "metadata/sqlite")
+        cluster.start_processes()
+        cluster.kill_processes("workers", 2)  # Worker 1 is needed, and has no share of the copy.
+        finish_job(cluster, job_id, NEXT_ROWS, continue_reference(job, source, NEXT_ROWS))
+
+
+def test_job_without_a_quorum_copies_later_or_fails_if_its_source_is_deleted_first(cluster, caplog):
+    (kept_id, kept), (deleted_id, _) = run_source(cluster), run_source(cluster)
+    jobs = [create_job(3, initial_centers_from_job=job_id) for job_id in (kept_id, deleted_id)]
+    with Client(cluster.directory / "profiles/admin.toml", 8) as admin, pause_workers(cluster.launcher, [0, 1]):
+        job_ids = list(map(admin.create_job, jobs))
+        assert caplog.text.count("has not copied its centers yet") == 2
+        cluster.admin.delete_job(deleted_id)
+        with pytest.raises(CodedKMeansError, match=f"job {deleted_id} was deleted before its centers were copied"):
+            cluster.admin.wait_for_job(job_ids[1], timeout_seconds=JOB_TIMEOUT_SECONDS)
+    finish_job(cluster, job_ids[0], NEXT_ROWS, continue_reference(jobs[0], kept, NEXT_ROWS))
+
+
+def test_source_in_the_layout_of_the_previous_release(tmp_path):
+    """Its shares have a higher degree and it has no flags, so a center that is not recomputed is withheld."""
+    upgraded = UpgradedCluster(tmp_path)
+    bounds = {"lower_bounds": -1, "upper_bounds": 1, "precision_bits": 12, "iteration_count": 1}
+    job = JobSpec.create(cluster_count=3, feature_count=2, initial_centers_from_job=upgraded.jobs["finished"], **bounds)
+    centers = upgraded.expected[f"centers-{ITERATION_COUNT}"]
+    uploads = {"a": centers[[0, 1]] * 0.9, "b": centers[[0, 1]] * 0.8}
+    expected = continue_reference(job, Reference(job.parameters, centers), uploads, flags_all_centers=True)
+    with ExitStack() as stack:
+        stack.callback(upgraded.launcher.stop)
+        upgraded.start()
+        profiles = {name: upgraded.launcher.directory / f"profiles/{name}.toml" for name in ("admin", "a", "b")}
+        clients = {name: stack.enter_context(Client(path, JOB_TIMEOUT_SECONDS)) for name, path in profiles.items()}
+        cluster = SimpleNamespace(admin=clients["admin"], clients=clients)
+        finish_job(cluster, cluster.admin.create_job(job), uploads, expected)
+    assert expected.is_withheld.tolist() == [False, False, True]
+
+
+def test_command_line_and_reference_follow_one_job_file_over_two_nights(cluster, tmp_path):
+    runner, profiles = CommandRunner(tmp_path), cluster.directory / "profiles"
+    keys = "cluster_count = 3\nfeature_count = 2\niteration_count = 2\nlower_bounds = 0\nupper_bounds = 255\n"
+    keys += 'name = "daily"\ninitial_centers_from_job = "daily"\n'
+    (tmp_path / "strict.toml").write_text(keys)
+    (tmp_path / "job.toml").write_text(keys + 'initial_centers = "k-means++"\n')
+    reference, start = ("a.npy", "b.npy", "--output-directory", "plain"), "k-means++"
+    for uploads, state_options in ((SOURCE_ROWS, ("--save-state", "state")), (NEXT_ROWS, ("--source-state", "state"))):
+        job_id = runner.run_command("job", "create", "job.toml", "--profile", profiles / "admin.toml").strip()
+        assert start in runner.run_command("job", "status", job_id, "--profile", profiles / "a.toml")
+        for holder, rows in uploads.items():
+            np.save(tmp_path / f"{holder}.npy", rows)
+            cluster.clients[holder].upload(job_id, rows)
+        cluster.admin.seal_job(job_id)
+        cluster.admin.wait_for_job(job_id, timeout_seconds=JOB_TIMEOUT_SECONDS)
+        runner.run_command("reference", "job.toml", *reference, *state_options)
+        result, start = cluster.clients["a"].download(job_id), f"job {job_id}"
+        np.testing.assert_array_equal(result.cluster_centers_, np.load(tmp_path / "plain/centers.npy"))
+        assert len(result.withheld_clusters) == 1
+    assert "needs --source-state" in runner.read_error("reference", "strict.toml", *reference)
+    assert "is not a file of" in runner.read_error("reference", "job.toml", *reference, "--source-state", "job.toml")
