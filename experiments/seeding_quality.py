@@ -1,4 +1,4 @@
-"""Compare the inertia after k-means++ on the pooled sample with scikit-learn's on all rows, and with one holder's start.
+"""Compare the inertia after k-means++ on the sample with scikit-learn's on all rows, and with one holder's start.
 
 The service's centers equal the reference's, so this runs the reference. Usage: python experiments/seeding_quality.py
 """

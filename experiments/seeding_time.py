@@ -36,7 +36,7 @@ def measure_seeding(worker_count: int, threshold: int, cluster_count: int) -> No
         for task in sorted(admin.list_tasks(job_id), key=lambda task: task.started_at):
             print(f"{task.kind:8}{task.finished_at - task.started_at:8.2f} s")
         for name, stage in sorted(admin.get_worker_metrics()[0].stages.items()):
-            if name.startswith("seed/"):
+            if name.startswith(("seed/", "update/")):
                 print(f"{name:24}{stage.seconds:8.2f} s{stage.sent_bytes / 1e6:8.1f} MB")
         with Client(cluster.directory / "profiles" / f"{HOLDERS[0]}.toml") as holder:
             centers = holder.download(job_id).quantized_centers

@@ -105,7 +105,7 @@ def test_fault_between_rounds_does_not_change_the_result(inject_fault):
     uploads = dict(zip("ab", create_uploads(job.parameters, [150, 150]), strict=True))
     with start_cluster(GROUP_SIZE, GROUP_SIZE) as cluster:
         start_job(cluster, job_id := cluster.admin.create_job(job), uploads)
-        wait_until(lambda: any(cluster.list_objects(index, job_id, "seeding") for index in range(GROUP_SIZE)))
+        wait_until(lambda: cluster.admin.get_status(job_id).chosen_center_count)
         cluster.admin.cancel_job(job_id)
         inject_fault(cluster, job_id)
         cluster.admin.retry_job(job_id)

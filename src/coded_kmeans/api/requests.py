@@ -86,6 +86,8 @@ class JobStatus(Message, frozen=True, kw_only=True):
     source_job_id: str | None = None
     is_copying_centers: bool = False
     """Whether the job still needs its source job."""
+    chosen_center_count: int | None = None
+    """None unless k-means++ is running."""
 
 
 class FindJob(Message, frozen=True):

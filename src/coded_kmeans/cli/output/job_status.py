@@ -48,6 +48,12 @@ def format_iteration(status: JobStatus) -> str:
     return f"{status.committed_iteration} of {status.parameters.iteration_count}"
 
 
+def _format_start(status: JobStatus) -> str:
+    if status.chosen_center_count is not None:
+        return f"{status.start}, {status.chosen_center_count} of {status.parameters.cluster_count} chosen"
+    return f"job {status.source_job_id}" if status.source_job_id else status.start
+
+
 def _format_masks(masks: MaskStatus) -> str:
     limit = f"; at most {masks.maximum_coverage:.1%} is possible" if masks.maximum_coverage < 1 else ""
     return f"{masks.coverage:.1%} in {masks.worker_bytes / 2**20:.0f} MiB per worker{limit}"
@@ -59,7 +65,7 @@ def _list_rows(client: Client, status: JobStatus) -> list[tuple[str, object]]:
         ("name", status.name),
         ("state", status.state),
         ("reason", status.reason),
-        ("initial centers", f"job {status.source_job_id}" if status.source_job_id else status.start),
+        ("initial centers", _format_start(status)),
         ("committed iteration", format_iteration(status)),
         ("rows", status.row_count),
         ("missing holders", list(status.missing_holders) or None),

@@ -127,6 +127,7 @@ class JobQueries:
             start=job.start,
             source_job_id=job.warm_start.source_job_id if job.warm_start else None,
             is_copying_centers=job.is_copying_centers,
+            chosen_center_count=progress.start.get_seeding_progress(),
         )
 
     def _locate_result(self, holder: str, progress: JobProgress, iteration: int | None) -> ResultLocation:

@@ -79,6 +79,15 @@ class JobStart:
         holders = (manifest.holder for manifest in self.manifests)
         return not keeps_source_flags(release_size, source.release_size, holders, source.holders)
 
+    def _count_chosen_centers(self) -> int:
+        return max((key.number for key in self.results if key.kind == "seed"), default=0)
+
+    def get_seeding_progress(self) -> int | None:
+        """Return how many centers k-means++ has chosen, or None unless it is running."""
+        job = self.job
+        is_seeding = job.state == "running" and not job.committed_iteration and job.start == "k-means++"
+        return self._count_chosen_centers() if is_seeding and not self.get_centers(HOME_GROUP_INDEX) else None
+
     def list_irreplaceable_inputs(self) -> tuple[str, ...]:
         return self.job.initial_centers or tuple(filter(None, [self._get_copy("centers"), self.get_release()]))
 
@@ -118,7 +127,7 @@ class JobStart:
     def _iterate_seeding_tasks(self) -> Iterator[PlacedTask]:
         job, sample = self.job, self._sample
         if packed := self._get_output("seed", 0, "sample"):
-            first = max(key.number for key in self.results if key.kind == "seed")
+            first = self._count_chosen_centers()
             round_count = choose_round_count(self.layout, sample.plan, job.batch_block_limit)
             end = min(first + round_count, job.parameters.cluster_count)
             state = self._get_output("seed", first, "seeding") if first else None
@@ -148,17 +157,17 @@ class JobStart:
             yield from self._iterate_seeding_tasks()
 
     def iterate_objects(self) -> Iterator[tuple[str | None, int, ObjectFormat]]:
-        """Yield the name, the group index and the format of each object. One that does not exist has no name."""
+        """Yield the name, the group index and the format of each needed object. One that does not exist has no name."""
         job, group = self.job, self.layout.group
         for index in range(self.group_count):
             yield self.get_centers(index), index, self.layout.get_format("centers")
         yield self.get_release(), HOME_GROUP_INDEX, self.layout.get_format("release")
-        for _, _, kind, number in self.results:
+        for _, _, kind, number in () if self.get_centers(HOME_GROUP_INDEX) else self.results:
             if kind == "sample":
                 shape = job.parameters.feature_count, len(self._sample.tasks[number].row_indexes)
                 yield self._get_output(kind, number, "sample"), HOME_GROUP_INDEX, ObjectFormat(PRIME_FIELD, shape)
             elif kind == "seed" and not number:
                 yield self._get_output(kind, 0, "sample"), HOME_GROUP_INDEX, get_sample_format(group, self._sample.plan)
-            elif kind == "seed" and number < job.parameters.cluster_count:
+            elif kind == "seed":
                 state_format = get_state_format(group, self._sample.plan, number)
                 yield self._get_output(kind, number, "seeding"), HOME_GROUP_INDEX, state_format
