@@ -6,6 +6,7 @@ LONG_TEST_PREFIXES = (
     "tests/cli/test_bank_guide.py",
     "tests/cli/test_operator_guide.py",
     "tests/cli/test_plan.py::test_plan_matches_a_local_run",
+    "tests/cli/test_three_nights.py",
     "tests/faults/test_planted_bugs.py",
     "tests/faults/test_scenarios.py",
     "tests/simulation/test_schedules.py::test_planted_bug_is_detected",

@@ -1,11 +1,7 @@
 """Runs the commands of docs/bank-guide.md, and verifies downloads against files that differ from the upload."""
 
-import os
 import re
-import subprocess
-import sys
 from dataclasses import replace
-from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -15,27 +11,21 @@ import pytest
 from coded_kmeans import Client, CodedKMeansError, InvalidInputError
 from coded_kmeans.cluster.launcher import LocalCluster
 from tests.cli.support import SMALL_CLUSTER
+from tests.support.guides import ROOT, Shell, parse_sections, read_timer_command
 
-GUIDE = (Path(__file__).parents[2] / "docs/bank-guide.md").read_text()
+GUIDE = ROOT / "docs/bank-guide.md"
 NORTH, SOUTH = (("--profile", f"practice/profiles/{name}.toml") for name in ("north", "south"))
 
 
 @pytest.fixture
-def run_script(tmp_path):
-    def run_commands(commands):
-        environment = {**os.environ, "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
-        arguments = ["bash", "-ec", "".join(commands)]
-        process = subprocess.run(arguments, cwd=tmp_path, env=environment, capture_output=True, text=True)
-        assert process.returncode == 0, process.stderr
-        return process.stdout
-
-    yield run_commands
+def shell(tmp_path):
+    yield Shell(tmp_path)
     LocalCluster(tmp_path / "practice").stop()
 
 
 def assert_other_rows_are_refused(client, result, accounts, output_directory):
     contents = {path: path.read_bytes() for path in output_directory.iterdir()}
-    shifted = accounts.set_column(1, "balance_scaled", pa.array(accounts[1].to_numpy() + (np.arange(10_000) == 9) / 99))
+    shifted = accounts.set_column(1, "balance", pa.array(accounts[1].to_numpy() * (1 + (np.arange(10_000) == 9) / 99)))
     for data, message in (
         (accounts.slice(1), "there are 9999 rows"),
         (accounts.take(np.arange(10_000)[::-1]), "the row count matches"),
@@ -49,18 +39,17 @@ def assert_other_rows_are_refused(client, result, accounts, output_directory):
     assert {path: path.read_bytes() for path in output_directory.iterdir()} == contents
 
 
-def test_guide_runs_as_written(runner, run_script, tmp_path):
-    *commands, last_commands = re.findall(r"```sh\n(.*?)```", GUIDE, re.DOTALL)
-    output = run_script(commands)
-    assert re.search(r"```\n(FILE .*?)```", GUIDE, re.DOTALL)[1] in output
+def test_guide_runs_as_written(runner, shell, tmp_path):
+    *scripts, last_script = filter(None, parse_sections(GUIDE).values())
+    assert re.findall(r"coded-kmeans job create [^)\n]*", GUIDE.read_text()) == [read_timer_command()] * 2
+    output = shell.run_script("".join(scripts))
+    assert re.search(r"```\n(FILE .*?)```", GUIDE.read_text(), re.DOTALL)[1] in output
     assert re.search(r"missing holders +north, south", output) and re.search(r"accounts; clipped \d+ values", output)
 
-    runner.run_command(
-        "reference", "job.toml", *sorted(tmp_path.glob("accounts/*")), "south.csv", "--output-directory", "ref"
-    )
-    expected_labels = np.concatenate([np.load(tmp_path / f"ref/labels/{stem}.npy") for stem in ("business", "retail")])
+    runner.run_command("reference", "practice/job.toml", "accounts", "south.csv", "--output-directory", "ref")
+    expected_labels = np.load(tmp_path / "ref/labels/accounts.npy")
     accounts, labels = pq.read_table(tmp_path / "accounts"), pq.read_table(tmp_path / "result/labels.parquet")
-    assert labels.to_pydict() == {
+    assert labels.drop_columns(["center_distance", "is_center_withheld"]).to_pydict() == {
         "account_id": accounts["account_id"].to_pylist(),
         "cluster_label": expected_labels.tolist(),
         "source_file": ["accounts/business.parquet"] * 3000 + ["accounts/retail.parquet"] * 7000,
@@ -80,5 +69,5 @@ def test_guide_runs_as_written(runner, run_script, tmp_path):
     assert "needs --verify" in runner.read_error(*download, "--id-column", "account_id")
     runner.run_command(*download, "--iteration", 1)
     assert not (tmp_path / "south/labels.parquet").exists()
-    run_script([last_commands])
-    runner.run_command("simulate", "next.toml", "south.csv", *SMALL_CLUSTER, "--output-directory", "simulated")
+    assert re.search(f"initial centers +job {result.job_id}", shell.run_script(last_script))
+    runner.run_command("simulate", "practice/job.toml", "south.csv", *SMALL_CLUSTER, "--output-directory", "simulated")

@@ -1,15 +1,10 @@
 """Runs the commands of docs/operator-guide.md, and checks what they promise."""
 
 import json
-import os
 import re
-import secrets
 import ssl
-import subprocess
-import sys
 import urllib.error
 import urllib.request
-from pathlib import Path
 
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
@@ -17,26 +12,19 @@ from prometheus_client.parser import text_string_to_metric_families
 from coded_kmeans.cluster.launcher import LocalCluster
 from coded_kmeans.net.tls import create_ssl_context
 from tests.cli.support import wait_until
+from tests.support.guides import ROOT, Shell, choose_network, parse_sections, read_timer_command
 
-GUIDE = (Path(__file__).parents[2] / "docs/operator-guide.md").read_text()
 ADMIN = ("--profile", "cluster/profiles/admin.toml")
 
 
 @pytest.fixture
 def network(tmp_path):
-    yield f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(250)}"
+    yield choose_network()
     for bundle in tmp_path.glob("hosts/*"):
         LocalCluster(bundle).stop()
 
 
 def test_guide_runs_as_written(runner, network, tmp_path):
-    def run_script(blocks):
-        path = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
-        environment, arguments = {**os.environ, "PATH": path, "NETWORK": network}, ["bash", "-ec", "".join(blocks)]
-        process = subprocess.run(arguments, cwd=tmp_path, env=environment, capture_output=True, text=True)
-        assert process.returncode == 0, process.stderr
-        return process.stdout
-
     def fetch_page(path, credential="cluster/profiles/monitoring/monitor"):
         context = create_ssl_context(
             tmp_path / "cluster/ca.crt", *(tmp_path / f"{credential}.{each}" for each in ("crt", "key"))
@@ -51,8 +39,22 @@ def test_guide_runs_as_written(runner, network, tmp_path):
         with response:
             return response.status, response.read().decode()
 
-    *blocks, last_block = re.findall(r"```sh\n(.*?)```", GUIDE, re.DOTALL)
-    output = run_script(blocks)
+    sections, shell = parse_sections(ROOT / "docs/operator-guide.md"), Shell(tmp_path, NETWORK=network)
+    del sections["Upgrade"]  # It installs a package, so tests/upgrade/test_procedure.py runs it in its own environment.
+    *scripts, last_script = sections.values()
+    assert re.findall(r"coded-kmeans job create [^)\n]*", "".join(scripts)) == [read_timer_command()] * 2
+    output = shell.run_script("".join(scripts))
+    first_job, second_job = runner.read_json("job", "list", *ADMIN)
+    assert (first_job["start"], first_job["state"]) == ("k-means++", "succeeded")
+    assert (second_job["source_job_id"], second_job["state"]) == (first_job["job_id"], "succeeded")
+    assert second_job["cutoff"] - second_job["created_at"] > 7.9 * 3600
+    for pattern in (
+        "sealed without +south",
+        "holder south +upload",
+        "admin admin +extend",
+        "admin admin +seal .*south",
+    ):
+        assert re.search(pattern, output), pattern
     for pattern in ("missing holders +south", "quorum margin +group 0: 1", "progress +100.0%", "window ends", "EXPIRE"):
         assert re.search(pattern, output), pattern
     assert re.search(r'coded_kmeans_stage_sent_bytes_total\{stage="assign/', output)
@@ -84,5 +86,5 @@ def test_guide_runs_as_written(runner, network, tmp_path):
     for index in (3, 4):
         LocalCluster(tmp_path / f"hosts/{network}.{index}").stop()
     wait_until(lambda: fetch_page("/health") == (503, "groups [0] have fewer than 3 responsive workers\n"))
-    run_script([last_block])
+    shell.run_script(last_script)
     runner.assert_no_leftovers()

@@ -11,10 +11,16 @@ ROOT = Path(__file__).parents[2]
 
 
 def parse_sections(path):
-    """Return the `sh` blocks of each second-level section as one script, by title, in the order of the page."""
-    _, *parts = re.split(r"^## (.*)\n", path.read_text(), flags=re.MULTILINE)
+    """Return the `sh` blocks of each second-level section as one script, in order, by title without its number."""
+    _, *parts = re.split(r"^## (?:\d+\. )?(.*)\n", path.read_text(), flags=re.MULTILINE)
     scripts = ("".join(re.findall(r"```sh\n(.*?)```", text, re.DOTALL)) for text in parts[1::2])
     return dict(zip(parts[::2], scripts, strict=True))
+
+
+def read_timer_command():
+    """Return the nightly unit's command, which runs in the directory of job.toml and profiles/."""
+    unit = (ROOT / "deploy/coded-kmeans-nightly.service").read_text()
+    return re.search(r"^ExecStart=/opt/coded-kmeans/bin/(.*)", unit, re.MULTILINE)[1]
 
 
 def choose_network():

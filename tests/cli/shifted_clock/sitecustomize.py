@@ -1,0 +1,22 @@
+"""Adds the seconds in the file $CLOCK_OFFSET_FILE to the wall clock of each process that has this directory on its path."""
+
+import os
+import sys
+import time
+from datetime import datetime
+from pathlib import Path
+
+read_system_time, offset_file = time.time, Path(os.environ["CLOCK_OFFSET_FILE"])
+time.time = lambda: read_system_time() + float(offset_file.read_text())
+
+
+class ShiftedDatetime(datetime):
+    @classmethod
+    def now(cls, tz=None):
+        return datetime.fromtimestamp(time.time(), tz)
+
+
+if "--cutoff-after" in sys.orig_argv:
+    from coded_kmeans.cli.commands import job
+
+    job.datetime = ShiftedDatetime
