@@ -43,7 +43,7 @@ class Consortium:
     def start_evening(self, night_index):
         """Advance the clocks, and wait until the coordinator has every worker's new time."""
         self.set_clock_offset(hours=24 * night_index)
-        wait_until(lambda: not self.read_json(f"cluster status {ADMIN}")["clock_skews"])
+        wait_until(lambda: not self.read_json(f"cluster status {ADMIN}")["clock_skew_seconds"])
 
     def assert_result_equals_reference(self, night_index, paths):
         source = f"--source-state state-{night_index - 1}" if night_index else ""

@@ -1,4 +1,4 @@
-"""Adds the seconds in the file $CLOCK_OFFSET_FILE to the wall clock of each process that has this directory on its path."""
+"""Adds the seconds in $CLOCK_OFFSET_FILE to the wall clock of each process with this directory on its PYTHONPATH."""
 
 import os
 import sys
