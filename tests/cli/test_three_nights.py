@@ -51,23 +51,23 @@ class Consortium:
             f"coded-kmeans reference practice/job.toml {paths} --output-directory reference {source} "
             f"--save-state state-{night_index}"
         )
-        centers, labels = np.load(self.directory / "reference/centers.npy"), self.read_expected_labels()
+        centers, labels = (np.load(self.directory / f"reference/{name}.npy") for name in ("centers", "labels/accounts"))
         assert np.isfinite(centers).all()
         assert np.load(self.directory / "result/centers.npy").tobytes() == centers.tobytes()
         downloaded = pq.read_table(self.directory / "result/labels.parquet")
         np.testing.assert_array_equal(downloaded["cluster_label"], labels)
 
-        # The job file's transforms, computed without the client. A distance has the error of the quantization.
+        # The job file's transforms, computed without the client. Distances are those of the unclipped values.
         accounts = pq.read_table(self.directory / "accounts")
-        balances = np.arcsinh(accounts["balance"].to_numpy() / 1000).clip(-8, 8)
-        counts = np.log1p(accounts["transaction_count"].fill_null(0).to_numpy()).clip(0, 8)
+        balances = np.arcsinh(accounts["balance"].to_numpy() / 1000)
+        counts = np.log1p(accounts["transaction_count"].fill_null(0).to_numpy())
         distances = np.linalg.norm(np.stack([balances, counts, accounts["is_business"]], 1) - centers[labels], axis=1)
-        np.testing.assert_allclose(downloaded["center_distance"], distances, atol=1e-3)
+        np.testing.assert_allclose(downloaded["center_distance"], distances, atol=1e-9)
         report = json.loads((self.directory / "report/report.json").read_text())
-        print(report)
-
-    def read_expected_labels(self):
-        return np.load(self.directory / "reference/labels/accounts.npy")
+        assert report["inertia"] == pytest.approx((distances**2).sum())
+        assert [cluster["row_count"] for cluster in report["clusters"]] == np.bincount(labels).tolist()
+        assert [row["iteration"] for row in report["convergence"]] == [1, 2, 3]
+        assert "<svg" in (self.directory / "report/convergence.svg").read_text()
 
 
 @pytest.fixture
