@@ -16,34 +16,40 @@ if TYPE_CHECKING:
     from coded_kmeans.client.async_client import AsyncClient
     from coded_kmeans.client.initial_centers import fit_initial_centers
     from coded_kmeans.client.job_file import JobSpec, load_job
+    from coded_kmeans.client.report.summary import Report
     from coded_kmeans.client.result import Result
     from coded_kmeans.client.sync_client import Client
+    from coded_kmeans.lloyd.parameters import FeatureTransform
 else:
-    _CLIENT_MODULES = {
-        "AsyncClient": "async_client",
-        "Client": "sync_client",
-        "JobSpec": "job_file",
-        "Result": "result",
-        "fit_initial_centers": "initial_centers",
-        "load_job": "job_file",
+    _LAZY_MODULES = {
+        "AsyncClient": "client.async_client",
+        "Client": "client.sync_client",
+        "FeatureTransform": "lloyd.parameters",
+        "JobSpec": "client.job_file",
+        "Report": "client.report.summary",
+        "Result": "client.result",
+        "fit_initial_centers": "client.initial_centers",
+        "load_job": "client.job_file",
     }
 
     def __getattr__(name: str) -> object:
         """Import the client on first use, so that workers and coordinators never do."""
-        if name not in _CLIENT_MODULES:
+        if name not in _LAZY_MODULES:
             raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
-        return getattr(importlib.import_module(f"{__name__}.client.{_CLIENT_MODULES[name]}"), name)
+        return getattr(importlib.import_module(f"{__name__}.{_LAZY_MODULES[name]}"), name)
 
 
 __all__ = [
     "AsyncClient",
     "Client",
     "CodedKMeansError",
+    "FeatureTransform",
     "InvalidInputError",
     "JobSpec",
     "NotFoundError",
     "PermissionDeniedError",
     "RefusedError",
+    "Report",
     "Result",
     "UnavailableError",
     "fit_initial_centers",

@@ -165,6 +165,28 @@ def test_jobs_of_the_release_download_and_run_beside_a_new_job(cluster, metadata
         assert [cluster.read_surplus_count(job_id) for job_id in jobs.values()] == [0, 0, 0, 2]
 
 
+def test_new_job_starts_from_the_shared_centers_of_a_job_of_the_release(cluster):
+    """The copy changes the share layout, because only the new job has surplus answers."""
+    job_file, centers = cluster.directory / "job.toml", cluster.expected[f"centers-{ITERATION_COUNT}"]
+    start = f'initial_centers_from_job = "{cluster.jobs["finished"]}"\nfeature_count = 2'
+    (warm_file := job_file.with_stem("warm")).write_text(re.sub("initial_centers = .*", start, job_file.read_text()))
+    np.save(cluster.directory / "centers.npy", centers)
+    CommandRunner(cluster.directory).run_command("reference", job_file, "b.npy", "--output-directory", "reference")
+    cluster.start()
+    profiles = cluster.launcher.directory / "profiles"
+    with (
+        Client(profiles / "admin.toml", TIMEOUT_SECONDS) as admin,
+        Client(profiles / "b.toml", TIMEOUT_SECONDS) as holder,
+    ):
+        job_id = admin.create_job(warm_file)
+        holder.upload(job_id, cluster.data["b"])
+        admin.seal_job(job_id)
+        admin.wait_for_job(job_id, timeout_seconds=TIMEOUT_SECONDS)
+        result = holder.download(job_id)
+    assert cluster.read_surplus_count(job_id) == 2
+    assert result.cluster_centers_.tobytes() == np.load(cluster.directory / "reference/centers.npy").tobytes()
+
+
 def test_fingerprint_key_is_derived_as_in_the_release(tmp_path):
     (tmp_path / "a.key").write_text("any key file\n")
     assert (
