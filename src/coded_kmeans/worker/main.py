@@ -7,7 +7,7 @@ from coded_kmeans.api.config import ClusterConfig, WorkerConfig, load_config
 from coded_kmeans.net.tls import TlsNetwork
 from coded_kmeans.service.process import run_service, start_monitoring
 from coded_kmeans.storage.objects import ObjectStore
-from coded_kmeans.worker.heap import retain_heap_while_busy
+from coded_kmeans.worker.heap import manage_heap
 from coded_kmeans.worker.service import Worker
 
 
@@ -20,6 +20,7 @@ def run_worker(config_path: Path) -> None:
     async def serve() -> None:
         worker = Worker(cluster, config.index, network, objects)
         async with start_monitoring(config, network, worker):
-            await asyncio.gather(retain_heap_while_busy(worker.get_sent_bytes), worker.serve(config.listen_address))
+            heap_task = manage_heap(worker.get_sent_bytes, cluster.worker_memory_budget_bytes)
+            await asyncio.gather(heap_task, worker.serve(config.listen_address))
 
     run_service(f"worker {config.index}", serve)
