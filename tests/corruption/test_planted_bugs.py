@@ -104,6 +104,12 @@ BUGS = {
         Injections("assign", "local", "Field.matmul", stage="scores"),
         has_sent_wrong_message,
     ),
+    "check of the triple products": Bug(
+        _Execution._run_kernel,
+        {"if not operation.check(output, *inputs):": "if False:"},
+        Injections("triple-product assign", "local", "_multiply_triples", stage="sums"),
+        has_sent_wrong_message,
+    ),
     "checksums of the factors": Bug(
         _Execution._verify_operation,
         {"for each in operation.inputs)": "for each in ())"},

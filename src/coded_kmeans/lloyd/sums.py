@@ -6,14 +6,13 @@ products `u_a * v_b * x`. Those fit the product degree if `u` and `v` have about
 each is reshared as a few parts, which hold different slots. `sum_clusters` takes the faster form.
 """
 
-import functools
 from collections.abc import Callable
 
 import numpy as np
 
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.fields.field import Array
-from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.fields.prime import PRIME, PRIME_FIELD
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
 from coded_kmeans.mpc.primitives.reshare import reshare, reshare_in_parts, reshare_slot_sum
@@ -26,6 +25,7 @@ MINIMUM_SAVING_BYTES = 2**24
 """Per worker and batch. Below it, the many small operations of triple products take longer than the bytes."""
 TRIPLE_COLUMN_COUNT = 2**14
 """The one-hot vectors of this many rows exist at a time."""
+CHECK_BASE = 0x1E3779B97F4A7C15
 
 
 def expand_one_hot(bits: Sharing, value_count: int, reshares_last_level: bool = True) -> Sharing:
@@ -77,22 +77,39 @@ def prefers_triple_products(group: GroupParameters, cluster_count: int, column_c
     total_count = cluster_count * column_count
     saved_count = (2 * count_products(cluster_count) - sum(digit_costs)) * row_count - 2 * part_count * total_count
     element_bytes = PRIME_FIELD.dtype.itemsize * (group.size - group.privacy_threshold) / group.stripe_count
-    multiplication_count = 2 * (part_count - 1) * total_count * row_count  # The executor repeats each product.
+    multiplication_count = 2 * (part_count - 1) * total_count * row_count  # An upper bound, checks included.
     return saved_count * element_bytes - multiplication_count / MULTIPLICATIONS_PER_BYTE > MINIMUM_SAVING_BYTES
 
 
-def _multiply_triples(cluster_count: int, low: Array, high: Array, rows: Array) -> Array:
-    """Return totals[center, feature + count] for one-hot vectors `low` and `high` that lack their first entries."""
-    field, totals = PRIME_FIELD, np.zeros((cluster_count, len(rows)), np.uint64)
+def _complete_one_hot(entries: Array) -> Array:
+    """Prepend the first entry of each one-hot vector."""
+    return np.vstack([PRIME_FIELD.subtract(1, PRIME_FIELD.sum(entries, axis=0)), entries])
+
+
+def _multiply_triples(low: Array, high: Array, rows: Array) -> Array:
+    """Return totals[high * low, feature + count] for one-hot vectors `low` and `high` that lack their first entries."""
+    field, totals = PRIME_FIELD, np.zeros(((len(high) + 1) * (len(low) + 1), len(rows)), np.uint64)
     for start in range(0, rows.shape[1], TRIPLE_COLUMN_COUNT):
         columns = slice(start, start + TRIPLE_COLUMN_COUNT)
-        low_entries, high_entries = (
-            np.vstack([field.subtract(1, field.sum(each[:, columns], axis=0)), each[:, columns]])
-            for each in (low, high)
-        )
+        low_entries, high_entries = (_complete_one_hot(each[:, columns]) for each in (low, high))
         one_hot = [row for entry in high_entries for row in field.multiply(low_entries, entry)]
-        totals = field.add(totals, field.multiply_transposed(one_hot[:cluster_count], rows[:, columns]))
+        totals = field.add(totals, field.multiply_transposed(one_hot, rows[:, columns]))
     return totals
+
+
+def _check_triples(totals: Array, low: Array, high: Array, rows: Array) -> bool:
+    """Freivalds's test: compare one combination of the `totals` with the product of the combined factors.
+
+    The coefficients are powers of a constant. They are nonzero and distinct, which suffices against accidents.
+    """
+    field, low_count = PRIME_FIELD, len(low) + 1
+    powers = np.array([[pow(CHECK_BASE, exponent, PRIME) for exponent in range(len(totals))]], np.uint64)
+    low_sum, high_sum = (  # The first entry is one less the others, and its coefficient is one.
+        field.add(field.matmul(field.subtract(coefficients, 1), entries), 1)
+        for coefficients, entries in ((powers[:, 1:low_count], low), (powers[:, low_count::low_count], high))
+    )
+    expected = field.multiply_transposed(rows, field.multiply(low_sum, high_sum))
+    return np.array_equal(field.matmul(powers, totals), expected.T) and bool((totals < PRIME).all())
 
 
 def sum_triple_products(rows: Sharing, bits: Sharing, cluster_count: int) -> Sharing:
@@ -107,10 +124,13 @@ def sum_triple_products(rows: Sharing, bits: Sharing, cluster_count: int) -> Sha
     high = expand_one_hot(bits[len(bits) // 2 :], high_count, reshares_last_level=False)
     digit_parts = reshare_in_parts(concatenate([low[1:], high[1:]]), parts)
     program.stage, totals = "sums", []
-    kernel = functools.partial(_multiply_triples, cluster_count)
+    shape = low_count * high_count, len(rows)
     for digits in digit_parts:
         factors = digits[: low_count - 1], digits[low_count - 1 :], rows
-        totals.append(compute(kernel, *factors, shape=(cluster_count, len(rows)), is_product=True, factor_count=3))
+        products = compute(
+            _multiply_triples, *factors, shape=shape, is_product=True, factor_count=3, check=_check_triples
+        )
+        totals.append(products[:cluster_count])
     is_own_slot = np.array([[slot in part for part in parts] for slot in range(program.group.slot_count)], np.uint64)
     part_totals = reshare(concatenate(totals)).reshape(len(parts), -1)
     return (encode_public(program, PRIME_FIELD, is_own_slot)[None] @ part_totals).reshape(cluster_count, -1)

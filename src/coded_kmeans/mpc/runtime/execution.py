@@ -6,7 +6,8 @@ its factors must still have the checksums that they had when they were made. The
 on the way to a factor, back to the disk or to the last message, and for the results. Boolean circuits have checksums of
 their own, and are not repeated. A worker whose error escapes this, as in the decoding of a message, counts towards T.
 
-A view of most of an array inherits that array's checksum, so a reshape reads no memory.
+A large product may bring a cheaper check than a second run. A view of most of an array inherits that array's
+checksum, so a reshape reads no memory.
 """
 
 import functools
@@ -138,6 +139,11 @@ class _Execution:
                 raise self._session.create_self_check_error("a view")
             self.shares[operation.outputs[0]] = output
             self.guards[operation.outputs[0]] = self.guards[operation.inputs[0]]
+        elif operation.check and output is not None:
+            self._save_outputs(operation, [output])
+            if not operation.check(output, *inputs):
+                raise self._session.create_self_check_error("a product")
+            self._verify_operation(operation, ())
         else:
             self._save_outputs(operation, [output])
             self._verify_operation(operation, operation.kernel(*inputs) if self._is_repeated(operation) else ())

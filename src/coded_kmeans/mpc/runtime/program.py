@@ -116,6 +116,8 @@ class Operation:
     outputs: Sequence[Sharing]
     hops: Sequence[Hop] = ()
     kernel: Callable[..., Sequence[Array | None]] | None = None
+    check: Callable[..., bool] | None = None
+    """Takes the kernel's output and inputs, and returns whether they match. It replaces the kernel's second run."""
 
     @property
     def sent_bytes(self) -> float:
@@ -174,7 +176,12 @@ class Program:
 
 
 def compute(
-    kernel: Callable[..., Array], *inputs: Sharing, shape: Shape, is_product: bool = False, factor_count: int = 2
+    kernel: Callable[..., Array],
+    *inputs: Sharing,
+    shape: Shape,
+    is_product: bool = False,
+    factor_count: int = 2,
+    check: Callable[..., bool] | None = None,
 ) -> Sharing:
     """Return `kernel` of each worker's shares of `inputs`, which have one field.
 
@@ -192,7 +199,9 @@ def compute(
     degrees = sorted(each.degree for each in inputs)
     output = inputs[0].derive(degree=sum(degrees[-factor_count:]) if is_product else degrees[-1], shape=shape)
     kind: OperationKind = "product" if is_product else "function"
-    output.program.operations.append(Operation(output.program.stage, kind, None, inputs, [output], kernel=run_kernel))
+    output.program.operations.append(
+        Operation(output.program.stage, kind, None, inputs, [output], kernel=run_kernel, check=check)
+    )
     return output
 
 
