@@ -68,6 +68,8 @@ def test_every_host_reports_the_rates_of_its_group_despite_stray_connections(bun
         assert 0 < sent[0] == summary["minimum"] <= summary["percentile_10"] <= sent[1] <= summary["percentile_50"]
         assert sum(sent) == pytest.approx(sum(received), abs=0.1)
         assert f"--hop-milliseconds {group['hop_milliseconds']}" in table
+        assert f"--network-core-seconds-per-gigabyte {group['core_seconds_per_gigabyte']}" in table
+        assert group["core_seconds_per_gigabyte"] > 0  # The other three processes run on this machine too.
 
 
 def test_local_cluster_is_measured_per_group_on_the_ports_of_its_stopped_workers(tmp_path):

@@ -8,11 +8,11 @@ from typer.testing import CliRunner
 
 from coded_kmeans.cli.main import app
 from coded_kmeans.coding import group
-from coded_kmeans.planning import prediction as prediction_model
 from coded_kmeans.planning import sizing
 
 REPORT_PATH = Path(__file__).parents[2] / "benchmarks" / "results" / "150-machines.json"
 RECORDED_ROW_COUNT, RECORDED_BYTES_PER_ROW = 42_000_000, 40_100
+RECORDED_NETWORK = "--worker-megabytes-per-second 193 --hop-milliseconds 17.5"
 LARGE_GROUP = "--workers 150 --privacy-threshold 15 --fault-threshold 15"
 
 
@@ -28,9 +28,13 @@ def assert_predictions(prediction, measurements, tolerance=0.2):
 
 
 @pytest.fixture
-def recorded_settings(monkeypatch):
-    """The runs of release 0.1.0 had two batches in flight and no surplus answers, and fit without a link efficiency."""
-    monkeypatch.setattr(prediction_model, "LINK_EFFICIENCY", 1.0)
+def equal_batches(monkeypatch):
+    monkeypatch.setattr(sizing, "TAPER_FRACTIONS", ())
+
+
+@pytest.fixture
+def recorded_settings(monkeypatch, equal_batches):
+    """The runs of release 0.1.0 had two batches in flight and no surplus answers."""
     monkeypatch.setattr(sizing, "BATCH_BUDGET_FRACTION", 0.45)
     monkeypatch.setattr(sizing, "BATCHES_IN_FLIGHT", 2)
     monkeypatch.setattr(group, "SURPLUS_COUNT", 0)
@@ -39,7 +43,7 @@ def recorded_settings(monkeypatch):
 def test_plan_matches_150_machines(recorded_settings):
     report = json.loads(REPORT_PATH.read_text())
     # This budget gives the recorded 6 batches. The run rounded the batch count of its 5632 MiB up to an even number.
-    options = f"--iterations 5 {LARGE_GROUP} --worker-memory 4608"
+    options = f"--iterations 5 {LARGE_GROUP} {RECORDED_NETWORK} --worker-memory 4608"
     same_rows = predict(f"--rows {RECORDED_ROW_COUNT} {options}")
     assert_predictions(same_rows, {"upload_seconds": [14.8]})
     # The recorded protocol sent more per row. Times and memory are compared for a job with the same traffic per pass.
@@ -59,23 +63,31 @@ def test_plan_matches_150_machines(recorded_settings):
     assert_predictions(prediction, measurements)
 
 
-def test_plan_matches_150_machines_under_pauses():
+def test_plan_matches_150_machines_under_pauses(equal_batches):
     report = json.loads(REPORT_PATH.with_name("150-machines-pauses.json").read_text())
     rate, passes = report["plain_tcp_received_megabytes_per_second"]["percentile_10"], report["passes"]
     network = f"--worker-megabytes-per-second {rate} --hop-milliseconds {report['hop_milliseconds']}"
-    prediction = predict(f"--rows {report['row_count']} --holders {report['holder_count']} {LARGE_GROUP} {network}")
+    job = f"--rows {report['row_count']} --holders {report['holder_count']} {LARGE_GROUP} {network}"
+    prediction = predict(job)
     assert prediction["batches_per_group"] == len(passes[0]["batch_seconds"])
     measurements = {
         "pass_seconds": [passes[0]["seconds"]],
-        "paused_pass_seconds": [each["seconds"] for each in passes[1:3]],
+        "paused_pass_seconds": [passes[1]["seconds"]],
         "full_pass_bytes_per_row": [report["payload_bytes_per_row_pass_with_sums"]],
     }
     assert_predictions(prediction, measurements, tolerance=0.1)
+    assert_predictions(predict(f"{job} --paused-workers 15"), {"paused_pass_seconds": [passes[3]["seconds"]]}, 0.1)
+    assert_predictions(prediction, {"paused_pass_seconds": [passes[2]["seconds"]]})  # The model has no pause length.
+    upload_seconds = prediction["upload_seconds"] + prediction["validation_seconds"]
+    assert upload_seconds == pytest.approx(report["upload_and_validation_seconds"], rel=0.1)
     assert prediction["paused_peak_worker_bytes"] > report["peak_worker_mebibytes"]["maximum"] * 2**20
 
 
 def test_plan_matches_50_machines(recorded_settings):
-    prediction = predict("--rows 3260000 --workers 50 --privacy-threshold 5 --fault-threshold 5 --worker-memory 2600")
+    network = "--worker-megabytes-per-second 294 --hop-milliseconds 10.4"  # Measured on 50 other machines of that kind.
+    prediction = predict(
+        f"--rows 3260000 --workers 50 --privacy-threshold 5 --fault-threshold 5 --worker-memory 2600 {network}"
+    )
     assert (prediction["batches_per_group"], prediction["batch_row_count"]) == (2, 1_630_000)
     assert_predictions(prediction, {"pass_seconds": [12.7], "peak_worker_bytes": [2**30]})
 
@@ -94,12 +106,14 @@ def test_plan_matches_a_local_run(runner):
     assert_predictions(prediction, {"bytes_per_row_pass": [report["bytes_per_row_pass"]]}, tolerance=0.1)
 
 
-def test_network_options_scale_time_but_not_traffic():
+def test_machine_options_scale_time_but_not_traffic():
     job = f"--rows 100000000 {LARGE_GROUP}"
-    fast = predict(f"{job} --worker-megabytes-per-second 200 --hop-milliseconds 10")
-    slow = predict(f"{job} --worker-megabytes-per-second 100 --hop-milliseconds 20")
+    options = "--worker-megabytes-per-second {} --hop-milliseconds {} --worker-core-seconds-per-gigabyte {}"
+    options += " --network-core-seconds-per-gigabyte {}"
+    fast, slow = (predict(f"{job} {options.format(*values)}") for values in ((200, 10, 4, 3), (100, 20, 8, 6)))
     for key, value in fast.items():
-        assert slow[key] == pytest.approx(value * (2 if key.endswith("_seconds") else 1)), key
+        if not key.startswith("ten_gigabit"):
+            assert slow[key] == (pytest.approx(value * 2) if key.endswith("_seconds") else value), key
 
 
 def test_masks_meet_the_traffic_targets_and_follow_the_disk_budget():
@@ -110,6 +124,26 @@ def test_masks_meet_the_traffic_targets_and_follow_the_disk_budget():
     assert 39 * 2**30 < half["mask_worker_bytes"] <= 40 * 2**30 and 0.4 < half["mask_coverage"] < 0.5
     assert full["masked_job_seconds"] < compact["masked_job_seconds"] < half["masked_job_seconds"] < full["job_seconds"]
     assert compact["mask_worker_bytes"] < full["mask_worker_bytes"] / 3
+
+
+def test_ten_gigabit_links_leave_the_cpu_as_the_limit():
+    night = f"--rows 300000000 --iterations 20 {LARGE_GROUP} --hop-milliseconds 2"
+    two, four = (predict(f"{night} --worker-cores {count}") for count in (2, 4))
+    explicit = predict(f"{night} --worker-megabytes-per-second 1175 --network-core-seconds-per-gigabyte 1")
+    assert (four["bottleneck"], two["bottleneck"], two["ten_gigabit_bottleneck"]) == ("link", "cpu", "cpu")
+    assert explicit["paused_job_seconds"] == pytest.approx(four["ten_gigabit_paused_job_seconds"])
+    assert four["paused_job_seconds"] / 3 < explicit["paused_job_seconds"] < four["paused_job_seconds"] / 1.5
+    assert two["ten_gigabit_paused_job_seconds"] > 1.5 * four["ten_gigabit_paused_job_seconds"]
+
+
+def test_traffic_within_an_operator_is_not_counted():
+    separate, three = (
+        predict(f"--workers 8 --privacy-threshold 3 --fault-threshold 0 {option}") for option in ("", "--operators 3")
+    )
+    worker_bytes = separate["job_bytes"] + separate["validation_bytes"]
+    assert separate["inter_operator_bytes"] == separate["upload_bytes"] + worker_bytes
+    # Operators with 3, 3 and 2 workers have 7 of the 28 pairs to themselves.
+    assert three["inter_operator_bytes"] == pytest.approx(three["upload_bytes"] + worker_bytes * 21 / 28, abs=1)
 
 
 def test_table_shows_units(runner):
@@ -130,6 +164,10 @@ def test_table_shows_units(runner):
         (("--holders", 5000), "--holders must be at most 4096"),
         (("--worker-megabytes-per-second", 0), "--worker-megabytes-per-second"),
         (("--hop-milliseconds", "inf"), "--hop-milliseconds"),
+        (("--worker-cores", "nan"), "--worker-cores"),
+        (("--paused-workers", 4), "at most 3 paused workers"),
+        (("--operators", 7), "at least 8 operators"),
+        (("--rows", 10**12, "--worker-memory", 1), "batches per pass"),
     ],
 )
 def test_plan_refuses_an_invalid_job(runner, arguments, expected):

@@ -1,11 +1,12 @@
 """Measures plain TCP between the workers of a group: the duration of a small hop, and all-to-all throughput.
 
 Every worker's host runs this at about the same time. The connections have no TLS, and carry only the public cluster
-id, a worker index, zero bytes and byte counts. They never reach a worker process.
+id, a worker index, zero bytes and measurements. They never reach a worker process.
 """
 
 import asyncio
 import contextlib
+import functools
 import hashlib
 import selectors
 import socket
@@ -18,6 +19,7 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+import psutil
 
 from coded_kmeans.api.config import ClusterConfig, WorkerConfig, load_config
 from coded_kmeans.errors import InvalidInputError, UnavailableError
@@ -54,7 +56,15 @@ class GroupRates(msgspec.Struct):
     received_megabytes_per_second: Percentiles
     hop_milliseconds: float
     """The median over hops and then over workers."""
+    core_seconds_per_gigabyte: float
+    """The median host's CPU time outside this process, per GB sent: interrupts, a tunnel, and any other load."""
     workers: list[WorkerRates]
+
+
+def _read_other_core_seconds() -> float:
+    """Return the host's CPU time outside this process. `user` and `nice` include the time of guests."""
+    times = psutil.cpu_times()._asdict()
+    return sum(times.get(name, 0.0) for name in ("user", "nice", "system", "irq", "softirq")) - time.process_time()
 
 
 class _Participant:
@@ -64,6 +74,8 @@ class _Participant:
         cluster = load_config(config.cluster, ClusterConfig)
         self._index, self._duration_seconds, self._timeout_seconds = config.index, duration_seconds, timeout_seconds
         self._group_index = config.index // cluster.group_size
+        hosts = [parse_address(address)[0] for address in cluster.worker_addresses]
+        self._host_worker_count = max(hosts[: cluster.group_count * cluster.group_size].count(hosts[config.index]), 1)
         self.is_spare = self._group_index >= cluster.group_count
         first_index = self._group_index * cluster.group_size
         self._addresses = {
@@ -80,8 +92,9 @@ class _Participant:
             asyncio.run(self._connect_peers())
             hop_seconds = statistics.median([self._run_hop() for _ in range(1 + HOP_COUNT)][1:])
             results = self._measure_throughput(hop_seconds)
-        rates, hop_milliseconds = results[:, :-1] / 1e6, results[:, -1] * 1e3
+        rates, core_counts, hop_milliseconds = results[:, :-2] / 1e6, results[:, -2], results[:, -1] * 1e3
         sent, received = rates.sum(axis=0), rates.sum(axis=1)
+        core_seconds = round(float(np.median(core_counts) / np.median(sent)) * 1e3, 2)
         rows = np.column_stack([sent, received, hop_milliseconds]).round(2).tolist()
         workers = [
             WorkerRates(index, host, *row)
@@ -91,7 +104,7 @@ class _Participant:
             Percentiles(*np.percentile(each, [0, 10, 50]).round(2).tolist()) for each in (sent, received)
         )
         median_milliseconds = round(float(np.median(hop_milliseconds)), 2)
-        return GroupRates(self._group_index, sent_summary, received_summary, median_milliseconds, workers)
+        return GroupRates(self._group_index, sent_summary, received_summary, median_milliseconds, core_seconds, workers)
 
     async def _connect_peers(self) -> None:
         """The worker with the higher index dials."""
@@ -184,20 +197,23 @@ class _Participant:
         return time.monotonic() - start_time
 
     def _measure_throughput(self, hop_seconds: float) -> np.ndarray:
-        """Return one row per worker: the bytes per second that it received from each, and its `hop_seconds`.
+        """Return one row per worker: its bytes per second from each, the host's other busy cores, and `hop_seconds`.
 
         Each stream is zero bytes until the end time, and then the sender's row.
         """
-        start_time = time.monotonic() + WARM_UP_FRACTION * self._duration_seconds
+        initial_time, initial_core_seconds = time.monotonic(), _read_other_core_seconds()
+        start_time = initial_time + WARM_UP_FRACTION * self._duration_seconds
         end_time = start_time + self._duration_seconds
         zeros, buffer = bytes(CHUNK_BYTES), memoryview(bytearray(CHUNK_BYTES))
         received_bytes = dict.fromkeys(self._addresses, 0)
-        row_bytes = 8 * (len(self._addresses) + 1)
+        row_bytes = 8 * (len(self._addresses) + 2)
         stream_ends, unsent_rows = dict.fromkeys(self._addresses, b""), dict[int, bytes]()
 
+        @functools.cache
         def encode_row() -> bytes:
             rates = [count / self._duration_seconds for count in received_bytes.values()]
-            return np.array([*rates, hop_seconds], "<f8").tobytes()
+            core_count = max(_read_other_core_seconds() - initial_core_seconds, 0) / (time.monotonic() - initial_time)
+            return np.array([*rates, core_count / self._host_worker_count, hop_seconds], "<f8").tobytes()
 
         def send_chunk(index: int, tcp_socket: socket.socket) -> bool:
             if time.monotonic() < end_time:

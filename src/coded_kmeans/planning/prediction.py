@@ -1,54 +1,21 @@
-"""Predicts a job's time, traffic, memory and disk from the costs and sizes that the coordinator itself uses."""
+"""Predicts a job's time, traffic, memory and disk."""
 
-from collections.abc import Sequence
-from dataclasses import dataclass, replace
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
 from typing import NamedTuple
 
-import msgspec
-
 from coded_kmeans.api.config import BACKLOG_BUDGET_FRACTION, ClusterConfig
-from coded_kmeans.api.frames import MESSAGE_OVERHEAD_BYTES
-from coded_kmeans.api.tasks import AssignTask, JobTask, PrepareTask, TransferPart, TransferTask, UpdateTask
-from coded_kmeans.lloyd.layout import ShareLayout
+from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import check_job_limits
-from coded_kmeans.lloyd.parameters import JobParameters
-from coded_kmeans.mpc.runtime.cost import Cost
 from coded_kmeans.planning import sizing
-from coded_kmeans.planning.masks import MAXIMUM_MASKS_PER_GROUP, plan_masks
-from coded_kmeans.planning.programs import build_program
+from coded_kmeans.planning.timing import Attempts, Machine, Pauses, Resource
+from coded_kmeans.planning.workload import Workload, count_bytes
 
 BASE_MEMORY_BYTES = 90 * 2**20
-"""This and the next four constants are fitted to measurements (journal/cost-model.md)."""
 WORKING_SET_FRACTION = 0.52
-"""A worker's memory for one batch, relative to the bytes that it sends for that batch."""
-DRAIN_FRACTION = 0.7
-"""Batches are spread in time, so fewer overlap at both ends of a pass. This is the loss per further batch in flight."""
-LINK_EFFICIENCY = 0.82
-"""The rate of an attempt's messages, relative to plain TCP."""
-PAUSED_PASS_FACTOR = 1.37
-"""The slowdown of a pass while 5% of the workers are paused, in rotation."""
-
-
-@dataclass(frozen=True)
-class NetworkModel:
-    worker_bytes_per_second: float
-    """What one worker or holder sends while all do."""
-    hop_seconds: float
-
-    def predict_seconds(self, cost: Cost, attempt_count: int = 1) -> float:
-        """Return the time for `attempt_count` attempts of one group, by mean value analysis.
-
-        Attempts in flight queue for the link, while their hop latencies overlap.
-        """
-        link_seconds = cost.sent_bytes / (LINK_EFFICIENCY * self.worker_bytes_per_second)
-        latency_seconds = cost.hop_count * self.hop_seconds
-        concurrency, queue_length = min(attempt_count, sizing.BATCHES_IN_FLIGHT), 0.0
-        for count in range(1, concurrency + 1):
-            queue_seconds = link_seconds * (1 + queue_length)
-            attempt_seconds = queue_seconds + latency_seconds
-            queue_length = count * queue_seconds / attempt_seconds
-        drain_count = DRAIN_FRACTION * (concurrency - 1) if attempt_count > concurrency else 0
-        return attempt_seconds * (attempt_count + drain_count) / concurrency
+"""A worker's memory for one batch, relative to the bytes that it sends for it (fitted: journal/cost-model.md)."""
+DEFAULT_PAUSED_FRACTION = 0.05
 
 
 @dataclass(frozen=True)
@@ -61,15 +28,21 @@ class Prediction:
     batch_row_count: int
     batch_hop_count: int
     update_hop_count: int
+    bottleneck: Resource
     upload_seconds: float
+    validation_seconds: float
     pass_seconds: float
     last_pass_seconds: float
     update_seconds: float
     job_seconds: float
+    paused_worker_count: int
     paused_pass_seconds: float
+    paused_last_pass_seconds: float
     paused_job_seconds: float
     upload_bytes: int
+    validation_bytes: int
     job_bytes: int
+    inter_operator_bytes: int
     bytes_per_row_pass: float
     full_pass_bytes_per_row: float
     peak_worker_bytes: int
@@ -78,139 +51,171 @@ class Prediction:
     mask_coverage: float
     mask_worker_bytes: int
     preparation_seconds: float
+    paused_preparation_seconds: float
     preparation_bytes_per_row_pass: float
+    masked_pass_seconds: float
+    paused_masked_pass_seconds: float
     masked_job_seconds: float
     paused_masked_job_seconds: float
     masked_bytes_per_row_pass: float
+    masked_inter_operator_bytes: int
+    ten_gigabit_bottleneck: Resource
+    ten_gigabit_paused_job_seconds: float
+    ten_gigabit_paused_masked_job_seconds: float
 
 
-class _MaskEffect(NamedTuple):
-    """For one group, and for one of its workers."""
+class _Totals(NamedTuple):
+    """Seconds or bytes."""
 
-    coverage: float = 0.0
-    disk_bytes: int = 0
-    preparation_seconds: float = 0.0
-    preparation_bytes: float = 0.0
-    saved_seconds: float = 0.0
-    saved_bytes: float = 0.0
-
-
-def _add_framing(cost: Cost) -> Cost:
-    return replace(cost, sent_bytes=cost.sent_bytes + cost.message_count * MESSAGE_OVERHEAD_BYTES)
+    full_pass: float
+    last_pass: float
+    masked_pass: float
+    update: float
+    preparation: float
+    job: float
+    masked_job: float
 
 
-def _predict_update_costs(cluster: ClusterConfig, parameters: JobParameters, row_count: int) -> list[Cost]:
-    """Include the gather of the totals and the scatter of the centers, which run for all other groups at once."""
-    tasks: list[JobTask] = [UpdateTask(parameters, row_count, ("",), "", None, parameters.get_release_size(2))]
-    if cluster.group_count > 1:
-        gather, scatter = (
-            [TransferPart("totals", ("",))],
-            [TransferPart("centers", ("",)), TransferPart("release", ("",))],
+class _Job:
+    """The attempts of one group from the first preparation to the last commit."""
+
+    def __init__(self, workload: Workload) -> None:
+        plan, needed_count, mask_count = workload.count_masks()
+        self.passes = [workload.predict_pass(needs_totals) for needs_totals in (True, False)]
+        self.update, self._iteration_count = workload.predict_update(), workload.parameters.iteration_count
+        self._masked_passes, self.mask_coverage, self.mask_bytes = self.passes, 0.0, 0
+        self._preparation: Attempts = {}
+        if plan:
+            self._masked_passes = [workload.predict_pass(needs_totals, plan) for needs_totals in (True, False)]
+            self._preparation = workload.predict_preparation(plan, mask_count)
+            self.mask_coverage = mask_count / needed_count
+            self.mask_bytes = mask_count * plan.mask_format.estimate_bytes(workload.layout.group)
+
+    def add_attempts(self, measure: Callable[[Attempts], float], update: float) -> _Totals:
+        """`measure` gives the seconds or bytes of concurrent attempts, and `update` those of one update."""
+        full, last, masked, masked_last = map(measure, self.passes + self._masked_passes)
+        job = self._iteration_count * (full + update) + last
+        saving = self._iteration_count * (full - masked) + last - masked_last
+        preparation = measure(self._preparation) if self._preparation else 0.0
+        return _Totals(full, last, masked, update, preparation, job, job - self.mask_coverage * saving)
+
+    def predict_seconds(self, machine: Machine, pauses: Pauses) -> _Totals:
+        """An update has too few bytes to leave a paused worker behind."""
+        update_seconds = sum(machine.predict_seconds({cost: 1}) for cost in self.update)
+        return self.add_attempts(lambda attempts: pauses.predict_seconds(machine, attempts), update_seconds)
+
+
+def _create_pauses(cluster: ClusterConfig, paused_count: int | None) -> Pauses:
+    maximum_count = cluster.group_count * cluster.fault_threshold
+    if paused_count is None:
+        paused_count = min(math.ceil(DEFAULT_PAUSED_FRACTION * cluster.group_count * cluster.group_size), maximum_count)
+    if paused_count > maximum_count:
+        raise InvalidInputError(
+            f"{cluster.group_count} groups with fault threshold {cluster.fault_threshold} tolerate at most "
+            f"{maximum_count} paused workers, got {paused_count}"
         )
-        tasks += [TransferTask(parameters, tuple(parts), 0) for parts in (gather, scatter)]
-    return [_add_framing(build_program(cluster.group, task).predict_cost()) for task in tasks]
+    return Pauses(cluster.group, cluster.group_count, paused_count)
 
 
-def _predict_masks(
-    cluster: ClusterConfig, layout: ShareLayout, batch_count: int, block_count: int, network: NetworkModel
-) -> _MaskEffect:
-    """`block_count` is that of one batch. Without a configured budget, the masks are assumed to fit."""
-    group, parameters = layout.group, layout.parameters
-    if (plan := plan_masks(cluster, layout, sizing.choose_batch_block_limit(cluster, parameters))) is None:
-        return _MaskEffect()
-    mask_count, mask_bytes = plan.count_batch_masks(block_count), plan.mask_format.estimate_bytes(group)
-    total_count = batch_count * (parameters.iteration_count + 1)
-    covered_count = min(MAXIMUM_MASKS_PER_GROUP // mask_count, total_count)
-    if cluster.mask_storage_bytes is not None:
-        covered_count = min(cluster.mask_storage_bytes // (mask_count * mask_bytes), covered_count)
-    if not covered_count:
-        return _MaskEffect()
-    attempt_count = -(-covered_count * mask_count // plan.count_attempt_masks())
-    attempt_mask_count = -(-covered_count * mask_count // attempt_count)
-    names = tuple(map(str, range(mask_count)))
-    preparation, masked = (
-        _add_framing(build_program(group, task).predict_cost())
-        for task in (
-            PrepareTask(plan.mask_format, attempt_mask_count),
-            AssignTask(parameters, (), block_count, "", True, True, names, plan.mask_format),
+def _compute_inter_operator_fraction(cluster: ClusterConfig, operator_count: int | None) -> float:
+    """Return the fraction of a group's pairs of workers that have different operators, if these have equal parts."""
+    size, minimum_count = cluster.group_size, -(-cluster.group_size // cluster.privacy_threshold)
+    if operator_count is not None and operator_count < minimum_count:
+        raise InvalidInputError(
+            f"groups of {size} workers with privacy threshold {cluster.privacy_threshold} need at least "
+            f"{minimum_count} operators, got {operator_count}"
         )
+    worker_count, larger_count = divmod(size, operator_count or size)
+    pair_count = (operator_count or size) * math.comb(worker_count, 2) + larger_count * worker_count
+    return 1 - pair_count / math.comb(size, 2)
+
+
+def _predict_upload_seconds(workload: Workload, machine: Machine) -> tuple[float, float]:
+    """Return the time until the last share is stored, and from then to the last acknowledgement.
+
+    All holders upload at once. The limit is the largest one's link and then its validation, or the workers' links.
+    """
+    cluster, largest_count = workload.cluster, max(workload.holder_block_counts)
+    block_seconds = workload.layout.get_format("rows").byte_count / machine.bytes_per_second
+    holder_seconds, worker_seconds = (
+        largest_count * cluster.group_size * block_seconds,
+        workload.block_count * block_seconds,
     )
-    direct = _add_framing(sizing.predict_batch_cost(layout, block_count))
-    saved_pass_seconds = network.predict_seconds(direct, batch_count) - network.predict_seconds(masked, batch_count)
-    return _MaskEffect(
-        coverage=covered_count / total_count,
-        disk_bytes=covered_count * mask_count * mask_bytes,
-        preparation_seconds=network.predict_seconds(preparation, attempt_count),
-        preparation_bytes=preparation.sent_bytes * covered_count * mask_count / attempt_mask_count,
-        saved_seconds=saved_pass_seconds * covered_count / batch_count,
-        saved_bytes=(direct.sent_bytes - masked.sent_bytes) * covered_count,
+    total_seconds = max(
+        holder_seconds + machine.predict_seconds(workload.predict_validation(-(-largest_count // cluster.group_count))),
+        worker_seconds + machine.predict_seconds(workload.predict_validation(workload.block_count)),
     )
+    return max(holder_seconds, worker_seconds), total_seconds - max(holder_seconds, worker_seconds)
 
 
 def predict_job(
-    cluster: ClusterConfig, parameters: JobParameters, holder_row_counts: Sequence[int], network: NetworkModel
+    workload: Workload, machine: Machine, paused_count: int | None = None, operator_count: int | None = None
 ) -> Prediction:
-    """Raise InvalidInputError if the job would be refused. The rows are assumed to spread evenly over the groups."""
-    group, row_count, iteration_count = cluster.group, sum(holder_row_counts), parameters.iteration_count
-    check_job_limits(parameters, group, row_count)
-    layout = ShareLayout(group, parameters)
-    holder_block_counts = [layout.count_blocks(count) for count in holder_row_counts]
-    block_count, block_bytes = -(-sum(holder_block_counts) // cluster.group_count), layout.get_format("rows").byte_count
-    block_limit = sizing.choose_batch_block_limit(cluster, parameters)
-    segment_block_count = min(sizing.choose_segment_block_count(layout, block_limit), max(holder_block_counts))
-    batch_count = sizing.count_batches(block_count, segment_block_count, block_limit)
-    batch_block_count, concurrency = -(-block_count // batch_count), min(batch_count, sizing.BATCHES_IN_FLIGHT)
+    """Raise InvalidInputError if the job would be refused. By default, each worker has its own operator."""
+    cluster, layout, row_count = workload.cluster, workload.layout, sum(workload.holder_row_counts)
+    check_job_limits(workload.parameters, cluster.group, row_count)
+    pauses = _create_pauses(cluster, paused_count)
+    inter_operator_fraction = _compute_inter_operator_fraction(cluster, operator_count)
+    job, batch_count = _Job(workload), sum(workload.batches.values())
+    batch = max(job.passes[0], key=lambda cost: cost.sent_bytes)
 
-    batch, last_batch = (
-        _add_framing(sizing.predict_batch_cost(layout, batch_block_count, needs_totals))
-        for needs_totals in (True, False)
-    )
-    update_costs = _predict_update_costs(cluster, parameters, row_count)
-    pass_seconds, last_pass_seconds = (network.predict_seconds(cost, batch_count) for cost in (batch, last_batch))
-    update_seconds = sum(map(network.predict_seconds, update_costs))
-    assignment_seconds = iteration_count * pass_seconds + last_pass_seconds
+    seconds = job.predict_seconds(machine, _create_pauses(cluster, 0))
+    paused, fast = (job.predict_seconds(each, pauses) for each in (machine, machine.replace_link()))
+    upload_seconds, validation_seconds = _predict_upload_seconds(workload, machine)
 
-    pass_bytes, last_pass_bytes = (
-        cluster.group_count * group.size * batch_count * cost.sent_bytes for cost in (batch, last_batch)
+    worker_count = cluster.group_count * cluster.group_size
+    row_pass_count = row_count * (workload.parameters.iteration_count + 1)
+    update_bytes = cluster.group_size * sum(cost.sent_bytes for cost in job.update)
+    traffic = job.add_attempts(lambda attempts: worker_count * count_bytes(attempts), update_bytes)
+    upload_bytes = sum(workload.holder_block_counts) * layout.get_format("rows").byte_count * cluster.group_size
+    validation_bytes = worker_count * count_bytes(workload.predict_validation(workload.block_count))
+    inter_operator_bytes, masked_inter_operator_bytes = (
+        upload_bytes + round(inter_operator_fraction * (validation_bytes + byte_count))
+        for byte_count in (traffic.job, traffic.preparation + traffic.masked_job)
     )
-    job_bytes = (
-        iteration_count * (pass_bytes + group.size * sum(cost.sent_bytes for cost in update_costs)) + last_pass_bytes
-    )
-    # Holders upload concurrently, so the link of the largest holder or of each worker is the limit.
-    upload_link_bytes = max(max(holder_block_counts) * group.size, block_count) * block_bytes
 
-    memory_bytes = BASE_MEMORY_BYTES + WORKING_SET_FRACTION * concurrency * batch.sent_bytes
-    backlog_bytes = min(cluster.worker_memory_budget_bytes * BACKLOG_BUDGET_FRACTION, concurrency * batch.sent_bytes)
-    masked_layout = ShareLayout(group, msgspec.structs.replace(parameters, expected_row_count=row_count))
-    masks = _predict_masks(cluster, masked_layout, batch_count, batch_block_count, network)
-    masked_seconds, worker_count = assignment_seconds - masks.saved_seconds, cluster.group_count * group.size
-    row_pass_count = row_count * (iteration_count + 1)
+    in_flight_bytes = min(batch_count, sizing.BATCHES_IN_FLIGHT) * batch.sent_bytes
+    memory_bytes = BASE_MEMORY_BYTES + WORKING_SET_FRACTION * in_flight_bytes
+    backlog_bytes = min(cluster.worker_memory_budget_bytes * BACKLOG_BUDGET_FRACTION, in_flight_bytes)
     return Prediction(
-        group_size=group.size,
+        group_size=cluster.group_size,
         group_count=cluster.group_count,
         batches_per_group=batch_count,
         batch_row_count=-(-row_count // (cluster.group_count * batch_count)),
         batch_hop_count=batch.hop_count,
-        update_hop_count=sum(cost.hop_count for cost in update_costs),
-        upload_seconds=upload_link_bytes / network.worker_bytes_per_second,
-        pass_seconds=pass_seconds,
-        last_pass_seconds=last_pass_seconds,
-        update_seconds=update_seconds,
-        job_seconds=assignment_seconds + iteration_count * update_seconds,
-        paused_pass_seconds=PAUSED_PASS_FACTOR * pass_seconds,
-        paused_job_seconds=PAUSED_PASS_FACTOR * assignment_seconds + iteration_count * update_seconds,
-        upload_bytes=sum(holder_block_counts) * block_bytes * group.size,
-        job_bytes=job_bytes,
-        bytes_per_row_pass=job_bytes / row_pass_count,
-        full_pass_bytes_per_row=pass_bytes / row_count,
+        update_hop_count=sum(cost.hop_count for cost in job.update),
+        bottleneck=machine.find_bottleneck(job.passes[0]),
+        upload_seconds=upload_seconds,
+        validation_seconds=validation_seconds,
+        pass_seconds=seconds.full_pass,
+        last_pass_seconds=seconds.last_pass,
+        update_seconds=seconds.update,
+        job_seconds=seconds.job,
+        paused_worker_count=pauses.paused_count,
+        paused_pass_seconds=paused.full_pass,
+        paused_last_pass_seconds=paused.last_pass,
+        paused_job_seconds=paused.job,
+        upload_bytes=upload_bytes,
+        validation_bytes=validation_bytes,
+        job_bytes=round(traffic.job),
+        inter_operator_bytes=inter_operator_bytes,
+        bytes_per_row_pass=traffic.job / row_pass_count,
+        full_pass_bytes_per_row=traffic.full_pass / row_count,
         peak_worker_bytes=round(memory_bytes),
         paused_peak_worker_bytes=round(memory_bytes + backlog_bytes),
-        worker_disk_bytes=sizing.count_disk_bytes(layout, block_count),
-        mask_coverage=masks.coverage,
-        mask_worker_bytes=masks.disk_bytes,
-        preparation_seconds=masks.preparation_seconds,
-        preparation_bytes_per_row_pass=worker_count * masks.preparation_bytes / row_pass_count,
-        masked_job_seconds=masked_seconds + iteration_count * update_seconds,
-        paused_masked_job_seconds=PAUSED_PASS_FACTOR * masked_seconds + iteration_count * update_seconds,
-        masked_bytes_per_row_pass=(job_bytes - worker_count * masks.saved_bytes) / row_pass_count,
+        worker_disk_bytes=sizing.count_disk_bytes(layout, workload.block_count),
+        mask_coverage=job.mask_coverage,
+        mask_worker_bytes=job.mask_bytes,
+        preparation_seconds=seconds.preparation,
+        paused_preparation_seconds=paused.preparation,
+        preparation_bytes_per_row_pass=traffic.preparation / row_pass_count,
+        masked_pass_seconds=seconds.masked_pass,
+        paused_masked_pass_seconds=paused.masked_pass,
+        masked_job_seconds=seconds.masked_job,
+        paused_masked_job_seconds=paused.masked_job,
+        masked_bytes_per_row_pass=traffic.masked_job / row_pass_count,
+        masked_inter_operator_bytes=masked_inter_operator_bytes,
+        ten_gigabit_bottleneck=machine.replace_link().find_bottleneck(job.passes[0]),
+        ten_gigabit_paused_job_seconds=fast.job,
+        ten_gigabit_paused_masked_job_seconds=fast.masked_job,
     )

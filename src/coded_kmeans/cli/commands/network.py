@@ -57,5 +57,6 @@ def show_network_rates(
         print(
             f"Options of `plan` for group {group.group_index}: "
             f"--worker-megabytes-per-second {min(sent.percentile_10, received.percentile_10)} "
-            f"--hop-milliseconds {group.hop_milliseconds}"
+            f"--hop-milliseconds {group.hop_milliseconds} "
+            f"--network-core-seconds-per-gigabyte {group.core_seconds_per_gigabyte}"
         )

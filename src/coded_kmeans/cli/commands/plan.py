@@ -2,7 +2,7 @@
 
 import dataclasses
 import math
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
@@ -16,10 +16,10 @@ from coded_kmeans.cli.option_groups import (
 from coded_kmeans.cli.output.formatting import format_value, print_json, print_table
 from coded_kmeans.errors import InvalidInputError
 
+if TYPE_CHECKING:
+    from coded_kmeans.planning.timing import Machine
+
 MAXIMUM_HOLDER_COUNT = 4096
-DEFAULT_MEGABYTES_PER_SECOND = 193.0
-DEFAULT_HOP_MILLISECONDS = 17.5
-"""Both were measured on 150 four-core virtual machines."""
 
 _UNITS = {
     "_seconds": ((3600, "h"), (60, "min"), (1, "s")),
@@ -29,18 +29,52 @@ _UNITS = {
 app = typer.Typer()
 
 
+@dataclasses.dataclass(kw_only=True)
+class MachineOptions:
+    """The defaults were measured on 150 four-core virtual machines."""
+
+    worker_megabytes_per_second: Annotated[
+        float, typer.Option(min=0.001, max=1e6, help="What each worker sends while all send to each other.")
+    ] = 217.0
+    hop_milliseconds: Annotated[
+        float, typer.Option(min=0.001, max=1e6, help="The duration of one all-to-all exchange of small messages.")
+    ] = 20.0
+    worker_cores: Annotated[float, typer.Option(min=0.001, max=1e6, help="The cores of one worker.")] = 4.0
+    worker_core_seconds_per_gigabyte: Annotated[
+        float, typer.Option(min=0, max=1e6, help="The worker's CPU time per GB that it sends.")
+    ] = 7.1
+    network_core_seconds_per_gigabyte: Annotated[
+        float, typer.Option(min=0, max=1e6, help="The host's further CPU time per GB, such as that of a tunnel.")
+    ] = 8.9
+
+    def create_machine(self) -> "Machine":
+        from coded_kmeans.planning.timing import Machine
+
+        for name, value in dataclasses.asdict(self).items():
+            if math.isnan(value):
+                raise InvalidInputError(f"--{name.replace('_', '-')} must be a number, got nan")
+        return Machine(
+            bytes_per_second=self.worker_megabytes_per_second * 1e6,
+            hop_seconds=self.hop_milliseconds / 1000,
+            core_count=self.worker_cores,
+            worker_core_seconds_per_byte=self.worker_core_seconds_per_gigabyte / 1e9,
+            network_core_seconds_per_byte=self.network_core_seconds_per_gigabyte / 1e9,
+        )
+
+
 @app.command("plan")
 @expand_option_groups
 def plan_job(
     shape: ShapeOptions,
     job_options: JobOptions,
     cluster_options: DefaultClusterOptions,
-    worker_megabytes_per_second: Annotated[
-        float, typer.Option(min=0.001, help="What each worker sends while all send to each other.")
-    ] = DEFAULT_MEGABYTES_PER_SECOND,
-    hop_milliseconds: Annotated[
-        float, typer.Option(min=0.001, help="The duration of one all-to-all exchange of small messages.")
-    ] = DEFAULT_HOP_MILLISECONDS,
+    machine_options: MachineOptions,
+    paused_count: Annotated[
+        int | None, typer.Option("--paused-workers", min=0, help="How many are paused, in rotation. Default: 5%.")
+    ] = None,
+    operator_count: Annotated[
+        int | None, typer.Option("--operators", min=1, help="They run equal parts. Default: one per worker.")
+    ] = None,
     as_json: options.AsJson = False,
 ) -> None:
     """Predict a job's time, traffic, memory and disk. It assumes one machine per worker, and starts nothing."""
@@ -48,7 +82,8 @@ def plan_job(
     from coded_kmeans.coding.group import choose_groups
     from coded_kmeans.lloyd.limits import MAX_FEATURE_COUNT
     from coded_kmeans.lloyd.parameters import JobParameters
-    from coded_kmeans.planning.prediction import NetworkModel, predict_job
+    from coded_kmeans.planning.prediction import predict_job
+    from coded_kmeans.planning.workload import Workload
 
     for option, value, maximum in (
         ("--features", shape.feature_count, MAX_FEATURE_COUNT),
@@ -56,8 +91,7 @@ def plan_job(
     ):
         if value > maximum:
             raise InvalidInputError(f"{option} must be at most {maximum}, got {value}")
-    if not math.isfinite(worker_megabytes_per_second + hop_milliseconds):
-        raise InvalidInputError("--worker-megabytes-per-second and --hop-milliseconds must be finite")
+    machine = machine_options.create_machine()
     group, group_count = choose_groups(
         cluster_options.worker_count,
         cluster_options.privacy_threshold,
@@ -84,8 +118,8 @@ def plan_job(
         lower_bounds=(0.0,) * shape.feature_count,
         upper_bounds=(1.0,) * shape.feature_count,
     )
-    network = NetworkModel(worker_megabytes_per_second * 1e6, hop_milliseconds / 1000)
-    prediction = dataclasses.asdict(predict_job(cluster, parameters, data.holder_row_counts, network))
+    workload = Workload(cluster, parameters, data.holder_row_counts)
+    prediction = dataclasses.asdict(predict_job(workload, machine, paused_count, operator_count))
     if as_json:
         print_json(prediction)
     else:

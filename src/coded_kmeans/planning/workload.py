@@ -1,0 +1,119 @@
+"""The attempts of one group in a job, with the costs and sizes that the coordinator itself uses."""
+
+from collections import Counter
+from collections.abc import Mapping
+from dataclasses import dataclass, replace
+from functools import cached_property
+
+import msgspec
+
+from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.frames import MESSAGE_OVERHEAD_BYTES
+from coded_kmeans.api.tasks import AssignTask, JobTask, PrepareTask, Task, TransferPart, TransferTask, UpdateTask
+from coded_kmeans.errors import InvalidInputError
+from coded_kmeans.lloyd.layout import ShareLayout
+from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.mpc.runtime.cost import Cost
+from coded_kmeans.planning import sizing
+from coded_kmeans.planning.masks import MAXIMUM_MASKS_PER_GROUP, MaskPlan, plan_masks
+from coded_kmeans.planning.programs import build_program
+from coded_kmeans.planning.timing import Attempts
+
+MAXIMUM_BATCH_COUNT = 1_000_000
+
+
+def _add_framing(cost: Cost) -> Cost:
+    return replace(cost, sent_bytes=cost.sent_bytes + cost.message_count * MESSAGE_OVERHEAD_BYTES)
+
+
+def count_bytes(attempts: Attempts) -> int:
+    """Return what one worker sends in `attempts`."""
+    return sum(cost.sent_bytes * count for cost, count in attempts.items())
+
+
+@dataclass(frozen=True)
+class Workload:
+    """The rows are assumed to spread evenly over the groups."""
+
+    cluster: ClusterConfig
+    parameters: JobParameters
+    holder_row_counts: tuple[int, ...]
+
+    @cached_property
+    def layout(self) -> ShareLayout:
+        parameters = msgspec.structs.replace(self.parameters, expected_row_count=sum(self.holder_row_counts))
+        return ShareLayout(self.cluster.group, parameters)
+
+    @cached_property
+    def holder_block_counts(self) -> list[int]:
+        return [self.layout.count_blocks(count) for count in self.holder_row_counts]
+
+    @property
+    def block_count(self) -> int:
+        return -(-sum(self.holder_block_counts) // self.cluster.group_count)
+
+    @cached_property
+    def _block_limit(self) -> int:
+        return sizing.choose_batch_block_limit(self.cluster, self.parameters)
+
+    @cached_property
+    def batches(self) -> Mapping[int, int]:
+        """The number of a pass's batches of each block count."""
+        if self.block_count > MAXIMUM_BATCH_COUNT * self._block_limit:
+            raise InvalidInputError(
+                f"a group would have more than {MAXIMUM_BATCH_COUNT} batches per pass; add workers or worker memory"
+            )
+        segment_block_count = sizing.choose_segment_block_count(self.layout, self._block_limit)
+        segment_block_count = min(segment_block_count, max(self.holder_block_counts))
+        intervals = sizing.list_batch_intervals(self.block_count, segment_block_count, self._block_limit)
+        return Counter(max(round(interval), 1) for interval in intervals)
+
+    def _predict_cost(self, task: Task) -> Cost:
+        return _add_framing(build_program(self.layout.group, task).predict_cost())
+
+    def predict_pass(self, needs_totals: bool, plan: MaskPlan | None = None) -> Attempts:
+        """Return the batches of one pass, on the masks of `plan` if there is one."""
+        attempts = Counter[Cost]()
+        for block_count, count in self.batches.items():
+            task = AssignTask(self.parameters, (), block_count, "", True, needs_totals)
+            if plan:
+                names = tuple(map(str, range(plan.count_batch_masks(block_count))))
+                task = msgspec.structs.replace(task, masks=names, mask_format=plan.mask_format)
+            attempts[self._predict_cost(task)] += count
+        return attempts
+
+    def predict_update(self) -> list[Cost]:
+        """Include the gather of the totals and the scatter of the centers, which run for all other groups at once."""
+        parameters, row_count = self.parameters, sum(self.holder_row_counts)
+        tasks: list[JobTask] = [UpdateTask(parameters, row_count, ("",), "", None, parameters.get_release_size(2))]
+        if self.cluster.group_count > 1:
+            gather = (TransferPart("totals", ("",)),)
+            scatter = TransferPart("centers", ("",)), TransferPart("release", ("",))
+            tasks += [TransferTask(parameters, parts, 0) for parts in (gather, scatter)]
+        return list(map(self._predict_cost, tasks))
+
+    def predict_validation(self, block_count: int) -> Attempts:
+        attempt_count = -(-block_count // sizing.choose_validation_block_limit(self.layout, self._block_limit))
+        cost = sizing.predict_validation_cost(self.layout, -(-block_count // attempt_count))
+        return {_add_framing(cost): attempt_count}
+
+    def count_masks(self) -> tuple[MaskPlan | None, int, int]:
+        """Return the masks' plan, how many the job needs, and how many fit. Without a configured budget, all do."""
+        if (plan := plan_masks(self.cluster, self.layout, self._block_limit)) is None:
+            return None, 0, 0
+        pass_count = sum(plan.count_batch_masks(block_count) * count for block_count, count in self.batches.items())
+        needed_count = pass_count * (self.parameters.iteration_count + 1)
+        count = min(needed_count, MAXIMUM_MASKS_PER_GROUP)
+        if (budget_bytes := self.cluster.mask_storage_bytes) is not None:
+            count = min(budget_bytes // plan.mask_format.estimate_largest_bytes(self.layout.group), count)
+        return (plan, needed_count, count) if count >= plan.count_batch_masks(min(self.batches)) else (None, 0, 0)
+
+    def predict_preparation(self, plan: MaskPlan, mask_count: int) -> Attempts:
+        attempt_mask_count = plan.count_attempt_masks()
+        full_count, remainder = divmod(mask_count, attempt_mask_count)
+        sizes = {attempt_mask_count: full_count, remainder: 1}
+        return {
+            self._predict_cost(PrepareTask(plan.mask_format, size)): count
+            for size, count in sizes.items()
+            if size * count
+        }
