@@ -9,6 +9,7 @@ import pytest
 
 from coded_kmeans.client.sync_client import Client
 from coded_kmeans.cluster.temporary import start_temporary_cluster
+from coded_kmeans.coordinator.scheduling.retry_policy import RETEST_COUNT, SUSPECT_COUNT
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import RandomStream
 from coded_kmeans.lloyd.layout import encode_rows
@@ -81,10 +82,11 @@ def test_faulty_worker_is_excluded_across_a_restart_until_the_operator_acts(clus
     cluster.wait_for_status(lambda status: len(status.ready_workers) == 7)
     job_id = cluster.create_job()
     wait_until(lambda: all(len(cluster.list_objects(index, job_id, "rows")) == 2 for index in range(6)))
-    cluster.kill_processes("workers", 5)
     marker.touch()
-    cluster.admin.seal_job(job_id)
+    cluster.finish_job(cluster.create_job())
     cluster.wait_for_status(lambda status: status.excluded_workers)
+    cluster.kill_processes("workers", 5)
+    cluster.admin.seal_job(job_id)
 
     marker.unlink()
     cluster.restart_process("coordinator", 0)
@@ -97,6 +99,26 @@ def test_faulty_worker_is_excluded_across_a_restart_until_the_operator_acts(clus
 
     assert not getattr(cluster.admin, remedy)(FAULTY_WORKER).excluded_workers
     cluster.finish_job(job_id)
+
+
+def test_fault_with_s_workers_down_pauses_the_job_only_while_it_lasts(cluster, tmp_path):
+    marker, log_path = tmp_path / "faulty", cluster.directory / "coordinators/0/process.log"
+    cluster.restart_process("worker", FAULTY_WORKER, FAULTY_SENDER_PATCH.format(marker=str(marker)))
+    cluster.wait_for_status(lambda status: len(status.ready_workers) == 7)
+    job_id = cluster.create_job()
+    wait_until(lambda: all(len(cluster.list_objects(index, job_id, "rows")) == 2 for index in range(6)))
+    cluster.kill_processes("workers", 5)
+    marker.touch()
+    cluster.admin.seal_job(job_id)
+    wait_until(
+        lambda: log_path.read_text().count("abandoned: shares failed a check") > SUSPECT_COUNT + RETEST_COUNT + 2
+    )
+    wait_until(lambda: f"workers [{FAULTY_WORKER}] are suspected" in (cluster.admin.get_status(job_id).reason or ""))
+    status = cluster.admin.get_status(job_id)
+    assert (status.state, status.committed_iteration) == ("paused", 0)
+    marker.unlink()
+    cluster.finish_job(job_id)
+    cluster.wait_for_status(lambda status: not status.suspect_workers and not status.excluded_workers)
 
 
 def test_fast_coordinator_clock_neither_seals_nor_deletes(cluster):

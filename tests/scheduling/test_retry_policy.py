@@ -142,11 +142,17 @@ def test_wrong_stored_share_is_restored(down_count):
 
 
 @pytest.mark.parametrize("get_reports", [report_faulty_sender, report_self_check])
-@pytest.mark.parametrize(("down_count", "expected_outcome"), [(0, "succeeded"), (14, "succeeded"), (15, "paused")])
-def test_worker_that_stays_wrong_is_excluded(get_reports, down_count, expected_outcome):
+@pytest.mark.parametrize("down_count", [0, 14])
+def test_worker_that_stays_wrong_is_excluded(get_reports, down_count):
     run = Run(get_reports, down_count=down_count)
     assert [type(verdict) for verdict in run.verdicts] == [Restore, Exclude]
-    assert (run.outcome, run.list_excluded()) == (expected_outcome, [FAULTY])
+    assert (run.outcome, run.list_excluded()) == ("succeeded", [FAULTY])
+
+
+@pytest.mark.parametrize("get_reports", [report_faulty_sender, report_self_check, *MISLEADING_FAULTS])
+def test_task_with_s_workers_down_succeeds_as_soon_as_a_fault_ends(get_reports):
+    run = Run(lambda run, workers: get_reports(run, workers) if run.attempt_count < 100 else {}, down_count=15)
+    assert (run.outcome, run.attempt_count, run.list_excluded()) == ("succeeded", 100, [])
 
 
 def test_suspect_whose_inputs_cannot_be_restored_is_only_omitted():

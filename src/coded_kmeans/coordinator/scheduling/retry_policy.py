@@ -12,7 +12,8 @@ reports point at, or whose omission helped an earlier task, and then all others 
 *The test of a suspect* finds out who is at fault. A worker that is named in SUSPECT_COUNT attempts discards the task's
 inputs, and repair restores them. The sweep then keeps it in and omits the others, because a faulty dealer, king or
 receiver can make it look wrong. It is excluded only if it is still named after each other worker has been omitted
-CROSS_CHECK_COUNT times, or if S workers are down, so that nobody can be omitted.
+CROSS_CHECK_COUNT times. With S workers down nobody can be omitted, so its inputs are only restored again: an exclusion
+would pause the job even after a transient fault has ended, and could not help it to advance.
 
 Unvalidated inputs may be wrong through a holder's fault. They are evidence against nobody and are never discarded, and
 their task is given up after the same sweeps. With E = 0 the answers beyond the quorum are the only check, so a sweep
@@ -211,6 +212,8 @@ class RetryPolicy:
                 if count >= SUSPECT_COUNT and 2 * count > self._naming_attempt_count:
                     return Restore(index)
             elif unchecked <= {index} and index == self._leading_worker and self._has_failed_retest(index):
+                if not dispensable_workers:
+                    return Restore(index)
                 self._naming_counts.clear()
                 self._naming_attempt_count = 0
                 return Exclude(index)
