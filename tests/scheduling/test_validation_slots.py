@@ -17,7 +17,7 @@ TASK_COUNT = 20
 
 
 def create_job(kind, input_name):
-    task = mock.Mock(inputs=(input_name,))
+    task = mock.Mock(inputs=(input_name,), row_counts=(1,))
     return mock.Mock(
         **{"job.warm_start": None},
         ready_tasks=[ReadyTask(TaskKey(input_name, 0, kind, index), 0, GROUP, task) for index in range(TASK_COUNT)],

@@ -20,9 +20,13 @@ from coded_kmeans.coordinator.state.progress import ReadyTask
 MAXIMUM_MERGED_COUNT = 48
 """Their results, and a condition on each, must fit in one transaction."""
 MINIMUM_SLOT_FRACTION = 0.25
-"""A smaller task is *small*: its hops take about as long as its bytes, and their messages have a fixed size."""
-UPLOAD_WAIT_SECONDS_PER_WORKER = 0.01
-"""How long a small task waits for uploads that are being stored: about the time of an attempt's hops."""
+"""Some messages have a fixed size."""
+SMALL_INPUT_BYTES = 6 * 2**20
+"""Of one worker. A task sends about 15 times its input, so the hops of a smaller one cost more than its bytes."""
+FULL_SLOT_FRACTION = 0.75
+"""From this size on, a task does not wait for others."""
+UPLOAD_WAIT_SECONDS_PER_WORKER = 0.03
+"""How long a small task waits for uploads that are being stored: about twice the CPU time of an attempt's hops."""
 ATTEMPT_WAIT_SECONDS_PER_WORKER = 0.1
 """The same for the end of another small task."""
 
@@ -87,7 +91,7 @@ class ValidationMerger:
         selected = [task for task in started if task.key in running_keys and validations.keys() >= {*task.merged_keys}]
         merged_keys = {key for task in selected for key in task.merged_keys}
         selected += [task for key, task in validations.items() if key in self._started_keys and key not in merged_keys]
-        is_busy = any(task.key in running_keys and task.slot_fraction < MINIMUM_SLOT_FRACTION for task in selected)
+        is_busy = any(task.key in running_keys and self._is_small([task]) for task in selected)
         waiting = [task for key, task in validations.items() if key not in self._started_keys]
         selected += [_merge_tasks(part) for part in self._iterate_parts(waiting) if not self._must_wait(part, is_busy)]
         self._merged = {task.key: task for task in selected if task.merged_keys}
@@ -105,8 +109,14 @@ class ValidationMerger:
         for located in tasks_by_location.values():
             yield from _partition_tasks(located)
 
+    def _is_small(self, part: Sequence[ReadyTask]) -> bool:
+        layout = self._context.view.jobs[part[0].key.job_id].layout
+        row_count = sum(sum(cast(ValidateTask, each.task).row_counts) for each in part)
+        has_room = sum(task.slot_fraction for task in part) < FULL_SLOT_FRACTION
+        return has_room and layout.count_segment_bytes(row_count) < SMALL_INPUT_BYTES
+
     def _must_wait(self, part: Sequence[ReadyTask], is_busy: bool) -> bool:
-        if sum(task.slot_fraction for task in part) >= MINIMUM_SLOT_FRACTION or len(part) == MAXIMUM_MERGED_COUNT:
+        if len(part) == MAXIMUM_MERGED_COUNT or not self._is_small(part):
             return False
         progress = self._context.view.jobs[part[0].key.job_id]
         seconds_per_worker = (self._loop.time() - self._ready_times[part[0].key]) / part[0].group.size
