@@ -130,6 +130,22 @@ def test_commands_apply_the_transforms_and_report_on_the_result(cluster, clients
     assert "not the rows uploaded" in runner.read_error("report", job_id, "b.parquet", *holder)
 
 
+def test_widest_job_with_transforms(clients):
+    rows = np.random.default_rng(0).exponential(50, (6, 4096))
+    transform = {"function": "log1p", "offset": -0.5, "scale": 1.5, "weight": 0.5, "null_value": 0}
+    transformed_rows = np.log1p((rows + 0.5) / 1.5) / 2
+    job = JobSpec.create(
+        initial_centers=transformed_rows[:1],
+        lower_bounds=0,
+        upper_bounds=8,
+        iteration_count=1,
+        feature_names=[f"{index:032}" for index in range(4096)],
+        transforms=[transform] * 4096,
+    )
+    report = clients["a"].create_report(run_job(clients, job, ("a", rows)), rows)
+    assert report.inertia == pytest.approx(6 * transformed_rows.var(axis=0).sum())
+
+
 def test_report_matches_the_downloads_of_all_iterations(cluster, clients, monkeypatch):
     generator = np.random.default_rng(3)
     first, second, other = (generator.integers(256, size=(row_count, 3)) for row_count in (2500, 301, 977))

@@ -3,12 +3,14 @@
 import json
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
-from coded_kmeans import CodedKMeansError, JobSpec, Result
+from coded_kmeans import CodedKMeansError, InvalidInputError, JobSpec, Result
 from coded_kmeans.api.upload_requests import StoredUpload
+from coded_kmeans.client import scoring
 from coded_kmeans.client.sources.scanned_rows import RowHasher, compute_fingerprint
 from coded_kmeans.client.sources.source_files import open_sources
 from coded_kmeans.client.verification import Verification
@@ -67,3 +69,16 @@ def test_verification_finds_a_wrong_label_beside_a_withheld_center(tmp_path, wro
     with pytest.raises(CodedKMeansError, match="1 of 3 downloaded labels"):
         verify_second_upload(result, tmp_path)
     assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize("unit", [1e-300, 1.0, 1e297])
+def test_distances_across_blocks_at_any_magnitude(monkeypatch, unit):
+    monkeypatch.setattr(scoring, "BLOCK_VALUE_COUNT", 200)
+    monkeypatch.setattr(scoring, "CHUNK_VALUE_COUNT", 1)
+    parameters = msgspec.structs.replace(JOB.parameters, upper_bounds=(255 * unit,))
+    result, rows = replace(create_result([]), parameters=parameters), np.arange(1001) % 256
+    expected = np.abs(rows[:, np.newaxis] - [0, 100, 200]).min(axis=1)
+    np.testing.assert_allclose(result.compute_distances(rows * unit) / unit, expected, atol=1e-9)
+    rows[777] = 256
+    with pytest.raises(InvalidInputError, match="row 777,"):
+        result.compute_distances(rows * unit)

@@ -149,7 +149,7 @@ print(max(process.memory_info().rss for _ in source.read_chunks(10_000)) - initi
 
 @pytest.mark.parametrize("name", ["C.npy", "F.npy", "one_row_group.parquet"])
 def test_resident_memory_is_independent_of_file_size(tmp_path, name):
-    path, rows = tmp_path / name, np.random.default_rng(0).random((6_000_000, 4))
+    path, rows = tmp_path / name, np.random.default_rng(0).random((12_000_000, 4))
     if path.suffix == ".npy":
         np.save(path, np.asarray(rows, order=path.stem))
     else:

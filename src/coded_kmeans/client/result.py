@@ -3,7 +3,7 @@
 import json
 import os
 import warnings
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -13,14 +13,11 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from coded_kmeans.client.distances import compute_distances
-from coded_kmeans.client.sources.scanned_rows import read_quantized_chunks
+from coded_kmeans.client.scoring import ScoredBlock, Scorer
 from coded_kmeans.client.sources.source_files import UploadData, open_job_sources
 from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.lloyd.layout import WITHHELD
 from coded_kmeans.lloyd.parameters import JobParameters
-from coded_kmeans.lloyd.quantization import compute_step
-from coded_kmeans.lloyd.reference import Reference
 from coded_kmeans.lloyd.transforms import invert_transforms
 from coded_kmeans.storage.files import open_atomic_file
 
@@ -63,38 +60,24 @@ class Result:
         """`cluster_centers_` with the job's transforms inverted: for display, not for `initial_centers`."""
         return invert_transforms(self.cluster_centers_, self.parameters.transforms)
 
-    def create_labeler(self) -> Callable[[NDArray[Any]], NDArray[np.int32]]:
-        """Return a function from valid transformed rows to their nearest released center, or WITHHELD if none is."""
-        indexes = np.delete(np.arange(len(self.quantized_centers), dtype=np.int32), self.withheld_clusters)
-        if len(indexes) == 0:
-            return lambda rows: np.full(len(rows), WITHHELD, np.int32)
-        parameters = msgspec.structs.replace(self.parameters, cluster_count=len(indexes))
-        reference = Reference(parameters, np.tile(parameters.lower_bounds, (len(indexes), 1)))
-        reference.quantized_centers = self.quantized_centers[indexes]
-        return lambda rows: indexes[reference.assign(rows)]
-
     def predict(self, data: UploadData) -> NDArray[np.int32]:
         """Return each row's nearest released center, locally, with the job's transforms, validation and tie rule."""
-        return np.concatenate([np.empty(0, np.int32), *(labels for _, labels in self._assign_chunks(data))])
+        return np.concatenate([np.empty(0, np.int32), *(block.labels for block in self._score_rows(data))])
 
     def compute_distances(self, data: UploadData) -> NDArray[np.float64]:
         """Return each row's Euclidean distance to the center that `predict` selects, in transformed units.
 
         Values are not clipped for the distance, so an outlier keeps its full score.
         """
-        centers, step = self.cluster_centers_, compute_step(self.parameters)
-        chunks = (compute_distances(rows, centers, labels, step) for rows, labels in self._assign_chunks(data))
-        return np.concatenate([np.empty(0), *chunks])
+        return np.concatenate([np.empty(0), *(block.distances for block in self._score_rows(data))])
 
-    def _assign_chunks(self, data: UploadData) -> Iterator[tuple[NDArray[Any], NDArray[np.int32]]]:
-        """Return chunks of transformed rows, each with its nearest released centers."""
+    def _score_rows(self, data: UploadData) -> Iterator[ScoredBlock]:
         if len(withheld_clusters := self.withheld_clusters) == len(self.quantized_centers):
             raise CodedKMeansError(f"cannot predict: every center of iteration {self.iteration} is withheld")
         if withheld_clusters:
             warnings.warn(f"clusters {withheld_clusters} are withheld, so no row is assigned to them", stacklevel=3)
         sources = open_job_sources(data, self.parameters, self.column_digest)
-        chunks, assign_rows = read_quantized_chunks(sources, self.parameters), self.create_labeler()
-        return ((rows, assign_rows(rows)) for rows, _ in chunks)
+        return Scorer(self.parameters, self.quantized_centers).score_sources(sources)
 
     def save(self, output_directory: str | os.PathLike[str], *, label_table: Path | None = None) -> None:
         """Write the centers, labels.npy and result.json.

@@ -2,11 +2,11 @@
 
 import os
 import tempfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -14,35 +14,20 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from coded_kmeans.api.upload_requests import StoredUpload
-from coded_kmeans.client.distances import DistanceTotals, compute_distances
 from coded_kmeans.client.result import LABEL_TABLE_NAME, Result, report_write_errors
+from coded_kmeans.client.scoring import DistanceTotals, ScoredBlock, Scorer
 from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sources.scanned_rows import (
     RowHasher,
     compute_fingerprint,
-    create_transformer,
     format_source_names,
-    get_chunk_row_count,
     read_quantized_chunks,
 )
-from coded_kmeans.client.sources.tables import TableSource
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 from coded_kmeans.lloyd.layout import WITHHELD
-from coded_kmeans.lloyd.quantization import compute_step, quantize_rows
 from coded_kmeans.storage.files import create_synced_file
 
 LABEL_COLUMN_NAMES = ("cluster_label", "source_file", "source_row", "center_distance", "is_center_withheld")
-
-
-class _Block(NamedTuple):
-    source_name: str
-    row_index: int
-    """Of the first row, in its source."""
-    ids: pa.Array | None
-    quantized_rows: NDArray[Any]
-    labels: NDArray[np.int32]
-    distances: NDArray[np.float64]
-    """To the nearest released center. NaN if all are withheld."""
 
 
 @dataclass(frozen=True)
@@ -82,9 +67,10 @@ class Verification:
         withheld_clusters, labels_by_upload = self.result.withheld_clusters, self.result.labels_by_upload
         downloaded_labels = self._find_downloaded_labels() if withheld_clusters else np.empty(0, np.int32)
         mismatch_counts = dict.fromkeys(labels_by_upload, 0)
+        scorer = Scorer(self.result.parameters, self.result.quantized_centers)
         hasher, digest, end, writer = RowHasher(), b"", 0, None
         with ExitStack() as stack:
-            for block in self._score_blocks():
+            for block in scorer.score_sources(self.sources, self.id_column):
                 digest, labels = hasher.add_rows(block.quantized_rows), block.labels
                 start, end = end, end + len(labels)
                 downloaded = downloaded_labels[start:end]
@@ -115,17 +101,6 @@ class Verification:
             )
         return upload_name
 
-    def _score_blocks(self) -> Iterator[_Block]:
-        parameters, assign_rows = self.result.parameters, self.result.create_labeler()
-        for source in self.sources:
-            row_index, transformer = 0, create_transformer(source, parameters)
-            for input_rows, ids in self._read_blocks(source):
-                rows = transformer.transform_rows(input_rows)
-                quantized_rows, labels = quantize_rows(rows, parameters, source.name, row_index), assign_rows(rows)
-                distances = compute_distances(rows, self.result.cluster_centers_, labels, compute_step(parameters))
-                yield _Block(source.name, row_index, ids, quantized_rows, labels, distances)
-                row_index += len(rows)
-
     def _find_downloaded_labels(self) -> NDArray[np.int32]:
         """Among several uploads, that of the rows is found by an additional pass."""
         if len(self.result.labels_by_upload) == 1:
@@ -135,14 +110,7 @@ class Verification:
             digest, row_count = hasher.add_rows(quantized_rows), row_count + len(quantized_rows)
         return self.result.labels_by_upload[self._find_upload(digest, row_count)]
 
-    def _read_blocks(self, source: RowSource) -> Iterator[tuple[NDArray[Any], pa.Array | None]]:
-        if isinstance(source, TableSource):
-            return source.read_blocks(self.id_column)
-        if self.id_column is not None:
-            raise InvalidInputError(f"{source.name}: an array has no id column {self.id_column!r}")
-        return ((rows, None) for rows in source.read_chunks(get_chunk_row_count(self.result.parameters)))
-
-    def _build_table(self, block: _Block, is_withheld: NDArray[np.bool_]) -> pa.Table:
+    def _build_table(self, block: ScoredBlock, is_withheld: NDArray[np.bool_]) -> pa.Table:
         names = pa.repeat(block.source_name.encode(errors="backslashreplace").decode(), len(block.labels))
         values = block.labels, names, block.row_index + np.arange(len(block.labels)), block.distances, is_withheld
         id_columns = {} if self.id_column is None else {self.id_column: block.ids}

@@ -10,13 +10,13 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from coded_kmeans.client.distances import DistanceTotals
 from coded_kmeans.client.result import (
     describe_duplicate_clusters,
     list_duplicate_clusters,
     list_withheld_clusters,
     report_write_errors,
 )
+from coded_kmeans.client.scoring import DistanceTotals
 from coded_kmeans.client.transfer.history import History
 from coded_kmeans.lloyd.layout import WITHHELD
 from coded_kmeans.lloyd.quantization import compute_step
