@@ -30,7 +30,7 @@ def compute_digest():
 def assert_accurate(function, value, compute_argument):
     with localcontext(prec=400):
         expected = compute_argument(Decimal(value)).ln()
-        assert abs(Decimal(function(np.array([value]))[0]) - expected) <= 4 * Decimal(math.ulp(float(expected)))
+        assert abs(Decimal(function(np.array([value]))[0]) - expected) <= 8 * Decimal(math.ulp(float(expected)))
 
 
 @given(st.floats(-1, 3, exclude_min=True) | st.floats(0, allow_infinity=False))

@@ -19,7 +19,7 @@ _MAXIMUM_SQUARED_VALUE = 2.0**500
 
 
 def compute_log1p(values: NDArray[np.float64]) -> NDArray[np.float64]:
-    """Return log(1 + values) within 4 units in the last place. The result is not finite unless -1 < value < inf."""
+    """Return log(1 + values) within 8 units in the last place. The result is not finite unless -1 < value < inf."""
     sums = np.maximum(values + 1, 0)
     bits = sums.view(np.int64)
     exponents = (bits - _SQRT_HALF_BITS) >> _MANTISSA_BITS
@@ -38,7 +38,7 @@ def compute_log1p(values: NDArray[np.float64]) -> NDArray[np.float64]:
 
 
 def compute_arcsinh(values: NDArray[np.float64]) -> NDArray[np.float64]:
-    """Return arcsinh(values) within 4 units in the last place. The result is not finite unless |value| < 2**1023."""
+    """Return arcsinh(values) within 8 units in the last place. The result is not finite unless |value| < 2**1023."""
     magnitudes = np.abs(values)
     limited = np.minimum(magnitudes, _MAXIMUM_SQUARED_VALUE)  # The quotient below is 1 long before this limit.
     magnitudes += magnitudes * (limited / (1 + np.sqrt(1 + limited * limited)))
