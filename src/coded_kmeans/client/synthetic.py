@@ -56,7 +56,9 @@ class SyntheticData:
             raise InvalidInputError(f"holder_index must be between 0 and {self.holder_count - 1}, got {holder_index}")
         return _HolderSource(f"synthetic holder {holder_index}", self, holder_index)
 
-    def create_job(self, iteration_count: int, precision_bits: int = DEFAULT_PRECISION_BITS) -> JobSpec:
+    def create_job(
+        self, iteration_count: int, precision_bits: int = DEFAULT_PRECISION_BITS, *, uses_masks: bool = False
+    ) -> JobSpec:
         """Return a job whose initial centers are samples of randomly chosen components."""
         generator = self._create_generator(_CENTER_STREAM)
         components = generator.integers(self.cluster_count, size=self.cluster_count)
@@ -66,6 +68,7 @@ class SyntheticData:
             upper_bounds=BOUND,
             iteration_count=iteration_count,
             precision_bits=precision_bits,
+            expected_row_count=self.row_count if uses_masks else None,
         )
 
     def generate_blocks(self, holder_index: int) -> Iterator[NDArray[np.float32]]:

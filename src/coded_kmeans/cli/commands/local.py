@@ -1,6 +1,6 @@
 """Commands that need no existing cluster: `demo`, `simulate`, `reference`, `fit-centers` and `benchmark`."""
 
-from dataclasses import fields, replace
+from dataclasses import fields
 from pathlib import Path
 from typing import Annotated
 
@@ -152,16 +152,13 @@ def start_benchmark(
     as_json: options.AsJson = False,
 ) -> None:
     """Measure and verify a job on synthetic data. Without --profiles, it runs on a temporary local cluster."""
-    import msgspec
 
     from coded_kmeans.cli.benchmark import measure_job, run_local_benchmark
     from coded_kmeans.cli.output.benchmark_report import print_report
     from coded_kmeans.evaluation.pauses import PauseSchedule
 
     data = data_options.create_data()
-    job = data.create_job(job_options.iteration_count, job_options.precision_bits)
-    if uses_masks:
-        job = replace(job, parameters=msgspec.structs.replace(job.parameters, expected_row_count=data.row_count))
+    job = data.create_job(job_options.iteration_count, job_options.precision_bits, uses_masks=uses_masks)
     if profile_directory is None:
         pauses = PauseSchedule(paused_worker_count, pause_seconds, data.seed)
         report = run_local_benchmark(cluster_options.create_local_options(), data, job, pauses)

@@ -1,7 +1,6 @@
 """`coded-kmeans synthetic ...`: the steps of a benchmark whose holders run on separate machines."""
 
 import time
-from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -39,9 +38,7 @@ def create_job(
     from coded_kmeans.evaluation.holders import ADMINISTRATOR_PROFILE_NAME
 
     data = data_options.create_data()
-    job = data.create_job(job_options.iteration_count, job_options.precision_bits)
-    if uses_masks:
-        job = replace(job, parameters=msgspec.structs.replace(job.parameters, expected_row_count=data.row_count))
+    job = data.create_job(job_options.iteration_count, job_options.precision_bits, uses_masks=uses_masks)
     with options.open_client(profile_directory / ADMINISTRATOR_PROFILE_NAME) as client:
         print(client.create_job(job))
 
