@@ -342,6 +342,8 @@ def test_job_lifecycle_on_real_processes(clients, tmp_path):
     assert json.loads((output_directory / "result.json").read_text()) == {
         "format_version": 2,
         "withheld_clusters": [],
+        "duplicate_clusters": [],
+        "transforms": [],
         "job_id": job_id,
         "feature_names": [],
         "iteration": 2,
