@@ -1,9 +1,11 @@
-"""Time the tasks of k-means++ on local worker processes, and compare the result with the reference.
+"""Time k-means++ on local worker processes beside the update, and compare the result with the reference.
 
-Usage: python experiments/seeding_time.py WORKER_COUNT THRESHOLD CLUSTER_COUNT
+The first of two equal jobs also builds the circuits. The stage totals cover both.
+Usage: python experiments/seeding_time.py WORKER_COUNT THRESHOLD CLUSTER_COUNT ROW_COUNT
 """
 
 import sys
+from contextlib import ExitStack
 
 import numpy as np
 
@@ -11,35 +13,34 @@ from coded_kmeans import Client, JobSpec
 from coded_kmeans.cluster.temporary import start_temporary_cluster
 from coded_kmeans.lloyd.reference import Reference
 
-HOLDERS, ROWS_PER_HOLDER, FEATURE_COUNT = ("a", "b"), 25_000, 32
+HOLDERS, FEATURE_COUNT = ("a", "b"), 32
 
 
-def measure_seeding(worker_count: int, threshold: int, cluster_count: int) -> None:
+def measure_seeding(worker_count: int, threshold: int, cluster_count: int, row_count: int) -> None:
     job = JobSpec.create(
         cluster_count=cluster_count, feature_count=FEATURE_COUNT, lower_bounds=0, upper_bounds=1, iteration_count=1
     )
-    uploads = np.random.default_rng(0).random((len(HOLDERS), ROWS_PER_HOLDER, FEATURE_COUNT))
+    uploads = np.random.default_rng(0).random((len(HOLDERS), row_count // len(HOLDERS), FEATURE_COUNT))
     reference = Reference.create_from_uploads(job.parameters, [(len(rows), [rows]) for rows in uploads], len(HOLDERS))
     reference.run_iteration(uploads)
-    with (
-        start_temporary_cluster(
-            worker_count=worker_count, privacy_threshold=threshold, fault_threshold=threshold, holders=HOLDERS
-        ) as cluster,
-        Client(cluster.directory / "profiles" / "admin.toml") as admin,
-    ):
-        job_id = admin.create_job(job)
-        for name, rows in zip(HOLDERS, uploads, strict=True):
-            with Client(cluster.directory / "profiles" / f"{name}.toml") as holder:
+    thresholds = {"privacy_threshold": threshold, "fault_threshold": threshold, "group_size": worker_count}
+    with ExitStack() as stack:
+        cluster = stack.enter_context(start_temporary_cluster(worker_count=worker_count, holders=HOLDERS, **thresholds))
+        admin, *holders = (
+            stack.enter_context(Client(cluster.directory / "profiles" / f"{name}.toml")) for name in ("admin", *HOLDERS)
+        )
+        for _ in range(2):
+            job_id = admin.create_job(job)
+            for holder, rows in zip(holders, uploads, strict=True):
                 holder.upload(job_id, rows)
-        admin.seal_job(job_id)
-        admin.wait_for_job(job_id)
-        for task in sorted(admin.list_tasks(job_id), key=lambda task: task.started_at):
-            print(f"{task.kind:8}{task.finished_at - task.started_at:8.2f} s")
+            admin.seal_job(job_id)
+            admin.wait_for_job(job_id)
+            tasks = sorted(admin.list_tasks(job_id), key=lambda task: task.started_at)
+            print(", ".join(f"{task.kind} {task.finished_at - task.started_at:.2f} s" for task in tasks), flush=True)
         for name, stage in sorted(admin.get_worker_metrics()[0].stages.items()):
             if name.startswith(("seed/", "update/")):
                 print(f"{name:24}{stage.seconds:8.2f} s{stage.sent_bytes / 1e6:8.1f} MB")
-        with Client(cluster.directory / "profiles" / f"{HOLDERS[0]}.toml") as holder:
-            centers = holder.download(job_id).quantized_centers
+        centers = holders[0].download(job_id).quantized_centers
         print("identical to the reference:", np.array_equal(centers, reference.released_quantized_centers))
 
 
