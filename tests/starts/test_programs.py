@@ -6,6 +6,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from coded_kmeans.api.tasks import SeedTask
+from coded_kmeans.circuits.shallow_conversion import build_shallow_conversion_circuit
+from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.fields.prime import PRIME_FIELD
@@ -13,12 +15,14 @@ from coded_kmeans.fields.random import RandomStream
 from coded_kmeans.lloyd.seeding import plan
 from coded_kmeans.lloyd.seeding.comparison import decompose_values
 from coded_kmeans.planning.programs import build_program
+from tests.circuits.test_circuits import evaluate_circuit
 from tests.starts.support import create_job, create_reference, create_uploads, run_seeding
 from tests.support.protocol import ALL_FAULTS, NO_FAULTS, Faults, Network, stop_first_pivot_owners
 from tests.support.tasks import TaskRunner
 
 PACKED_GROUP = GroupParameters(5, 1, 0)
 CHECKED_GROUP = GroupParameters(10, 2, 1, 2)
+CONSORTIUM_GROUP = GroupParameters(150, 15, 15, 2)
 
 
 def check_seeding(group, parameters, uploads, faults=NO_FAULTS, configure_network=lambda network: None, **options):
@@ -90,10 +94,11 @@ def test_pivot_owner_that_stops_does_not_change_the_centers():
 def test_shallow_adders_at_every_code_distance(privacy_threshold, bit_count, first_bit):
     group = GroupParameters(2 * privacy_threshold + 1, privacy_threshold, 0)
     edges = [0, 1, 2 ** (bit_count - 1) - 1, 2 ** (bit_count - 1), 2**bit_count - 2]
-    values = np.append(edges, np.random.default_rng(0).integers(2**bit_count - 1, size=20)).astype(np.uint64)
+    values = np.append(edges, np.random.default_rng(0).integers(2**bit_count - 1, size=500)).astype(np.uint64)
     code = get_code(PRIME_FIELD, group)
     shares = Network(group).run_function(
-        lambda sharing: decompose_values(sharing, bit_count, first_bit), code.encode(values[None], RandomStream())
+        lambda sharing: decompose_values(sharing, bit_count, first_bit),
+        code.encode(np.tile(values, (group.slot_count, 1)), RandomStream()),
     )
     bits = code.decode({position: share.ravel() for position, share in shares.items()}, group.degree)
     np.testing.assert_array_equal(
@@ -101,8 +106,19 @@ def test_shallow_adders_at_every_code_distance(privacy_threshold, bit_count, fir
     )
 
 
+def test_shallow_adders_of_the_consortiums_code():
+    code = get_conversion_code(CONSORTIUM_GROUP, is_prime=True)
+    coordinates = np.random.default_rng(0).integers(2**58, size=(code.length, 200))
+    coordinates[:, 0], coordinates[:, 1] = 0, 2**58 - 1
+    circuit = build_shallow_conversion_circuit(code, 54, first_bit=0)
+    assert circuit.depth == 12
+    np.testing.assert_array_equal(
+        evaluate_circuit(circuit, coordinates, 58, 54), code.generator @ coordinates % 2**58 >> 4
+    )
+
+
 def test_rounds_at_the_consortiums_size_fit_half_of_five_minutes():
     """At 13 ms per hop and 200 MB/s. The other half is for the deals, the agreements and paused workers."""
     task = SeedTask(create_job(64, 32, 16).parameters, 32800, "sample", "state", 8, 16)
-    cost = build_program(GroupParameters(150, 15, 15, 2), task).predict_cost()
+    cost = build_program(CONSORTIUM_GROUP, task).predict_cost()
     assert 8 * (cost.hop_count * 0.013 + cost.sent_bytes / 200e6) < 150

@@ -1,7 +1,7 @@
 """The adders of the conversion to binary at logarithmic depth, for programs whose time is their hop count.
 
 Carry-save adders evaluate the code, and one parallel prefix adder finishes each sum. At 54 bits and T = 15 that has
-depth 13 in place of 57, for more than twice the gates (journal/k-means-plus-plus.md). The code must have no period.
+depth 12 in place of 57, for more than twice the gates (journal/k-means-plus-plus.md). The code must have no period.
 """
 
 import functools
