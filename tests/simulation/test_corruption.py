@@ -4,8 +4,11 @@ import math
 from dataclasses import replace
 
 import pytest
+from msgspec import structs
 
 from coded_kmeans.coordinator.scheduling import retry_policy
+from coded_kmeans.coordinator.scheduling.attempt import Attempt
+from coded_kmeans.coordinator.scheduling.attempt_state import Failure
 from coded_kmeans.coordinator.state.cluster.clock import ClusterClock
 from tests.simulation.corruption import PERMANENT_CORRUPTION_KINDS, TRANSIENT_CORRUPTION_KINDS
 from tests.simulation.runner import run_scenario, run_seed
@@ -113,3 +116,23 @@ def test_inconsistent_upload_is_refused_while_s_workers_are_cut_off_from_their_g
         injector._permanent_faults.append((Fault("isolate_tolerated_workers", "create", 1, 0.0, math.inf), fault))
 
     assert not run_scenario(scenario, seed, prepare_cluster=prepare_cluster).violations
+
+
+@pytest.mark.parametrize("seed", [100003, 100004, 100007])
+def test_inconsistent_upload_is_refused_by_its_first_attempt(monkeypatch, seed):
+    """In a group of 9 with S = 2, a quorum's answers locate any two wrong shares."""
+    scenario, run, outcomes = draw_scenario(seed), Attempt.run, []
+    addresses = tuple(f"worker-{index}:1" for index in range(9))
+    cluster = structs.replace(
+        scenario.cluster, privacy_threshold=2, fault_threshold=2, group_size=9, worker_addresses=addresses
+    )
+    uploads = (replace(scenario.uploads[0], rows=scenario.uploads[0].rows[:1], defect="inconsistent"),)
+
+    async def record_outcome(attempt, **options):
+        outcomes.append(await run(attempt, **options))
+        return outcomes[-1]
+
+    monkeypatch.setattr(Attempt, "run", record_outcome)
+    scenario = replace(scenario, cluster=cluster, faults=(), uploads=uploads, has_cutoff=False, seal_seconds=8.0)
+    assert not run_scenario(scenario, seed).violations
+    assert [outcome.kind for outcome in outcomes if isinstance(outcome, Failure)] == ["invalid"]
