@@ -101,6 +101,12 @@ BUGS = {
     "repeated product": Bug(
         _Execution._run_kernel,
         {"operation.kernel(*inputs) if self._is_repeated(operation) else ()": "()"},
+        Injections("assign", "local", "Field.multiply", stage="one-hot"),
+        has_sent_wrong_message,
+    ),
+    "check of the scores": Bug(
+        _Execution._run_kernel,
+        {"if not operation.check(output, *inputs):": "if False:"},
         Injections("assign", "local", "Field.matmul", stage="scores"),
         has_sent_wrong_message,
     ),

@@ -6,6 +6,7 @@ from coded_kmeans.circuits.tournament import build_argmin_circuit, plan_tourname
 from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.lloyd.products import multiply_matrices
 from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
 from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit, get_depth_price
 from coded_kmeans.mpc.primitives.reshare import reshare
@@ -20,7 +21,9 @@ def compute_scores(rows: Sharing, centers: Sharing, parameters: JobParameters) -
     """
     rows.program.stage = "scores"
     norms = reshare((centers * centers).sum(axis=1))
-    return concatenate([(1 << parameters.precision_bits) - centers * 2, norms[:, None]], axis=1) @ rows
+    return multiply_matrices(
+        concatenate([(1 << parameters.precision_bits) - centers * 2, norms[:, None]], axis=1), rows
+    )
 
 
 def assign_labels(

@@ -11,21 +11,18 @@ from collections.abc import Callable
 import numpy as np
 
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.fields.field import Array
-from coded_kmeans.fields.prime import PRIME, PRIME_FIELD
+from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.lloyd.products import multiply_matrices, multiply_triples
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
 from coded_kmeans.mpc.primitives.reshare import reshare, reshare_in_parts, reshare_slot_sum
 from coded_kmeans.mpc.primitives.sources import encode_public
-from coded_kmeans.mpc.runtime.program import Sharing, compute, concatenate
+from coded_kmeans.mpc.runtime.program import Sharing, concatenate
 
 MULTIPLICATIONS_PER_BYTE = 32
 """So many local multiplications cost about as much as one byte of traffic (journal/triple-products.md)."""
 MINIMUM_SAVING_BYTES = 2**24
 """Per worker and batch. Below it, the many small operations of triple products take longer than the bytes."""
-TRIPLE_COLUMN_COUNT = 2**14
-"""The one-hot vectors of this many rows exist at a time."""
-CHECK_BASE = 0x1E3779B97F4A7C15
 
 
 def expand_one_hot(bits: Sharing, value_count: int, reshares_last_level: bool = True) -> Sharing:
@@ -44,10 +41,6 @@ def expand_one_hot(bits: Sharing, value_count: int, reshares_last_level: bool = 
             upper = concatenate([upper - others.sum(axis=0), others])
         one_hot = concatenate([one_hot[:split_count] - upper, one_hot[split_count:], upper])
     return one_hot
-
-
-def _multiply_rows(one_hot: Sharing, rows: Sharing) -> Sharing:
-    return compute(PRIME_FIELD.multiply_transposed, one_hot, rows, shape=(len(one_hot), len(rows)), is_product=True)
 
 
 def list_slot_parts(group: GroupParameters) -> list[range]:
@@ -81,37 +74,6 @@ def prefers_triple_products(group: GroupParameters, cluster_count: int, column_c
     return saved_count * element_bytes - multiplication_count / MULTIPLICATIONS_PER_BYTE > MINIMUM_SAVING_BYTES
 
 
-def _complete_one_hot(entries: Array) -> Array:
-    """Prepend the first entry of each one-hot vector."""
-    return np.vstack([PRIME_FIELD.subtract(1, PRIME_FIELD.sum(entries, axis=0)), entries])
-
-
-def _multiply_triples(low: Array, high: Array, rows: Array) -> Array:
-    """Return totals[high * low, feature + count] for one-hot vectors `low` and `high` that lack their first entries."""
-    field, totals = PRIME_FIELD, np.zeros(((len(high) + 1) * (len(low) + 1), len(rows)), np.uint64)
-    for start in range(0, rows.shape[1], TRIPLE_COLUMN_COUNT):
-        columns = slice(start, start + TRIPLE_COLUMN_COUNT)
-        low_entries, high_entries = (_complete_one_hot(each[:, columns]) for each in (low, high))
-        one_hot = [row for entry in high_entries for row in field.multiply(low_entries, entry)]
-        totals = field.add(totals, field.multiply_transposed(one_hot, rows[:, columns]))
-    return totals
-
-
-def _check_triples(totals: Array, low: Array, high: Array, rows: Array) -> bool:
-    """Freivalds's test: compare one combination of the `totals` with the product of the combined factors.
-
-    The coefficients are powers of a constant. They are nonzero and distinct, which suffices against accidents.
-    """
-    field, low_count = PRIME_FIELD, len(low) + 1
-    powers = np.array([[pow(CHECK_BASE, exponent, PRIME) for exponent in range(len(totals))]], np.uint64)
-    low_sum, high_sum = (  # The first entry is one less the others, and its coefficient is one.
-        field.add(field.matmul(field.subtract(coefficients, 1), entries), 1)
-        for coefficients, entries in ((powers[:, 1:low_count], low), (powers[:, low_count::low_count], high))
-    )
-    expected = field.multiply_transposed(rows, field.multiply(low_sum, high_sum))
-    return np.array_equal(field.matmul(powers, totals), expected.T) and bool((totals < PRIME).all())
-
-
 def sum_triple_products(rows: Sharing, bits: Sharing, cluster_count: int) -> Sharing:
     """Return totals[center, feature + count] whose slots add up to the totals, for the F_p label bits[bit, row].
 
@@ -124,13 +86,8 @@ def sum_triple_products(rows: Sharing, bits: Sharing, cluster_count: int) -> Sha
     high = expand_one_hot(bits[len(bits) // 2 :], high_count, reshares_last_level=False)
     digit_parts = reshare_in_parts(concatenate([low[1:], high[1:]]), parts)
     program.stage, totals = "sums", []
-    shape = low_count * high_count, len(rows)
     for digits in digit_parts:
-        factors = digits[: low_count - 1], digits[low_count - 1 :], rows
-        products = compute(
-            _multiply_triples, *factors, shape=shape, is_product=True, factor_count=3, check=_check_triples
-        )
-        totals.append(products[:cluster_count])
+        totals.append(multiply_triples(digits[: low_count - 1], digits[low_count - 1 :], rows)[:cluster_count])
     is_own_slot = np.array([[slot in part for part in parts] for slot in range(program.group.slot_count)], np.uint64)
     part_totals = reshare(concatenate(totals)).reshape(len(parts), -1)
     return (encode_public(program, PRIME_FIELD, is_own_slot)[None] @ part_totals).reshape(cluster_count, -1)
@@ -150,4 +107,4 @@ def sum_clusters(
         return reshare_slot_sum(sum_triple_products(rows, bits, cluster_count))
     one_hot = expand_one_hot(bits, cluster_count)
     program.stage = "sums"
-    return reshare_slot_sum(_multiply_rows(one_hot, rows))
+    return reshare_slot_sum(multiply_matrices(one_hot, rows, is_transposed=True))
