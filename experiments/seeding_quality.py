@@ -65,3 +65,4 @@ if __name__ == "__main__":
     compare_starts(64, seed=3, row_count=300_000, feature_count=32, rare_fraction=1e-4)
     compare_starts(64, seed=4, row_count=300_000, feature_count=32, rare_fraction=1e-4, rare_distance=5)
     compare_starts(64, seed=5, row_count=300_000, feature_count=32, rare_fraction=2e-5, rare_distance=10)
+    compare_starts(64, seed=6, row_count=300_000, feature_count=32, rare_fraction=1e-5, rare_distance=50)
