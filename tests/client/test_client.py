@@ -378,7 +378,10 @@ def test_names_and_the_job_list_work_beyond_one_frame(clients):
     feature_names = [f"transaction_feature_number_{index:04}" for index in range(4096)]
     options = {"lower_bounds": 0, "upper_bounds": 1, "iteration_count": 1, "precision_bits": 4, "name": "wide"}
     job = JobSpec.create(initial_centers=np.zeros((1, 4096)), feature_names=feature_names, **options)
-    job_ids = [admin.create_job(job) for _ in range(85)]
+    job_ids = []
+    for _ in range(85):
+        job_ids.append(admin.create_job(job))
+        admin.cancel_job(job_ids[-1])  # Frees the name.
     statuses = holder.list_jobs()
     assert len(msgspec.msgpack.encode(statuses)) > MAXIMUM_HEADER_BYTES
     assert [status.job_id for status in statuses if status.name == "wide"] == job_ids
