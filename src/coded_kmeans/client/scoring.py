@@ -56,7 +56,7 @@ class Scorer:
 
     def _read_blocks(self, source: RowSource, id_column: str | None) -> Iterator[tuple[NDArray[Any], Any]]:
         if hasattr(source, "read_blocks"):  # Importing TableSource would import pyarrow.
-            yield from source.read_blocks(id_column)
+            yield from source.read_blocks(id_column, is_parallel=False)
         elif id_column is not None:
             raise InvalidInputError(f"{source.name}: an array has no id column {id_column!r}")
         else:

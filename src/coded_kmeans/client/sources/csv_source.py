@@ -80,7 +80,7 @@ class CsvSource(TableSource):
             cause = os.strerror(error.errno) if isinstance(error, OSError) and error.errno else error
             raise InvalidInputError(f"{self.name}: cannot read the file: {cause}") from error
 
-    def _read_batches(self, names: list[str]) -> Iterator[pa.RecordBatch]:
+    def _read_batches(self, names: list[str], is_parallel: bool) -> Iterator[pa.RecordBatch]:
         types = {self._header.names.index(name): self._feature_types.get(name, pa.string()) for name in names}
         row_count = 0
         try:

@@ -47,13 +47,19 @@ class TableSource(ABC):
     def read_chunks(self, row_count: int) -> Iterator[NDArray[Any]]:
         return rechunk_rows((rows for rows, _ in self.read_blocks()), row_count)
 
-    def read_blocks(self, id_column: str | None = None) -> Iterator[tuple[NDArray[np.float64], pa.Array | None]]:
-        """Yield consecutive blocks of rows, each with its values of `id_column`."""
+    def read_blocks(
+        self, id_column: str | None = None, *, is_parallel: bool = True
+    ) -> Iterator[tuple[NDArray[np.float64], pa.Array | None]]:
+        """Yield consecutive blocks of rows, each with its values of `id_column`.
+
+        Without `is_parallel`, one thread decodes Parquet. That keeps up with a slow caller, and saves the memory that
+        each of pyarrow's threads retains (journal/holder-report.md).
+        """
         id_names = [] if id_column is None else self._match_names([id_column])
         if id_names and id_names[0] in self.column_names:
             raise InvalidInputError(f"{self.name}: id column {id_column!r} is a feature column of the job")
         first_row_index, vector_length = 0, None
-        for batch in filter(len, self._read_batches(self.column_names + id_names)):
+        for batch in filter(len, self._read_batches(self.column_names + id_names, is_parallel)):
             if self.has_vector_column:
                 rows = self._convert_vectors(batch.column(0), first_row_index, vector_length)
                 vector_length = rows.shape[1]
@@ -63,7 +69,7 @@ class TableSource(ABC):
             first_row_index += batch.num_rows
 
     @abstractmethod
-    def _read_batches(self, names: list[str]) -> Iterator[pa.RecordBatch]:
+    def _read_batches(self, names: list[str], is_parallel: bool) -> Iterator[pa.RecordBatch]:
         """Yield batches with the columns `names`, in that order."""
 
     def _match_names(self, names: Sequence[str], advice: str = "") -> list[str]:
@@ -154,7 +160,7 @@ class FrameSource(TableSource):
             raise InvalidInputError(f"{self.name}: pyarrow cannot convert it ({type(error).__name__})") from None
         self._select_columns(self._table.schema, self._table.num_rows, feature_names)
 
-    def _read_batches(self, names: list[str]) -> Iterator[pa.RecordBatch]:
+    def _read_batches(self, names: list[str], is_parallel: bool) -> Iterator[pa.RecordBatch]:
         yield from self._table.select(names).to_batches(self._batch_row_count)
 
 
@@ -178,11 +184,11 @@ class ParquetSource(TableSource):
                 raise InvalidInputError(f"{self.name}: cannot read the file: {os.strerror(error.errno)}") from error
             raise InvalidInputError(f"{self.name}: not a valid .parquet file: {error}") from error
 
-    def _read_batches(self, names: list[str]) -> Iterator[pa.RecordBatch]:
+    def _read_batches(self, names: list[str], is_parallel: bool) -> Iterator[pa.RecordBatch]:
         with self._open_file() as file, ThreadPoolExecutor(1) as executor:
             if file.schema_arrow != self._schema:
                 raise InvalidInputError(f"{self.name}: the schema changed while the file was being read")
-            row_count, batches = 0, file.iter_batches(self._batch_row_count, columns=names)
+            row_count, batches = 0, file.iter_batches(self._batch_row_count, columns=names, use_threads=is_parallel)
             next_batch = executor.submit(next, batches, None)
             while (batch := next_batch.result()) is not None:
                 next_batch = executor.submit(next, batches, None)  # Decoding overlaps the caller's conversion.
