@@ -31,7 +31,8 @@ for `NoRecentJob`, which a deletion therefore does not reset. The initial center
 refusal writes a tombstone. It releases them, and keeps a duplicate of the request from succeeding later.
 
 With the condition removed, eight concurrent requests to two real coordinators showed the bug in only one of three rounds.
-A second test therefore interleaves two creations step by step.
+A second test therefore interleaves two creations step by step. The first one later found that a repetition of a refused
+request was told that its centers were missing, because the tombstone had released them. It now gets the same refusal.
 
 ## Alerts
 

@@ -202,6 +202,7 @@ def test_one_of_several_concurrent_creations_gets_the_name(cluster):
     assert list_actions(cluster, job_id) == ["create"]
     refused = [each for each in requests if each.job_id != job_id]
     wait_until(lambda: not any(cluster.list_objects(index, each.job_id) for each in refused for index in range(4)))
+    assert send_creation(cluster, refused[0], 0) is None
 
     cluster.admin.cancel_job(job_id)
     with pytest.raises(CodedKMeansError):  # A delayed copy of a refused request.

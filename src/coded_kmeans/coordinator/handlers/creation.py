@@ -55,6 +55,7 @@ async def create_job(context: Context, creator: Identity, request: CreateJob) ->
     if missing := await find_missing_objects(
         context, [(index, names[index], each) for index, each in enumerate(encodings)]
     ):
+        await _check_name(context, job_id, request.name)  # An earlier refusal of this request releases the centers.
         raise RefusedError(f"groups {missing} do not hold initial center shares of {byte_count} bytes on a quorum")
     batch_block_limit = await asyncio.to_thread(choose_batch_block_limit, cluster, parameters)
     segment_block_count = await asyncio.to_thread(choose_segment_block_count, layout, batch_block_limit)
@@ -86,27 +87,33 @@ async def _find_open_job_id(context: Context, name: str) -> str | None:
     return None
 
 
-async def insert_job(context: Context, creator: Identity, job: JobRecord) -> None:
-    """Write a new job, unless its id exists or has existed. Refuse it if an open job has its name.
+async def _check_name(context: Context, job_id: str, name: str | None) -> None:
+    """Refuse to create `job_id` if another open job has `name`.
 
     The refusal writes a tombstone. It releases the initial centers, and keeps a delayed request from succeeding later.
     """
+    catalog, key, tombstone_key = context.catalog, JOB_PREFIX + job_id, TOMBSTONE_PREFIX + job_id
+    if name and (other_id := await _find_open_job_id(context, name)):
+        await catalog.write({key: 0, tombstone_key: 0}, {tombstone_key: context.get_time()})
+        if not await catalog.store.get(key):
+            raise RefusedError(
+                f"job {other_id} is open and has the name {name!r}; seal or cancel it, or use another name"
+            )
+
+
+async def insert_job(context: Context, creator: Identity, job: JobRecord) -> None:
+    """Write a new job, unless its id exists or has existed, or its name is in use."""
     catalog, key, tombstone_key = context.catalog, JOB_PREFIX + job.job_id, TOMBSTONE_PREFIX + job.job_id
-    while not await catalog.store.get(key):
+    details = {"name": job.name, "cutoff": job.cutoff, "required_holders": job.required_holders}
+    details |= {"source_job_id": job.warm_start.source_job_id} if job.warm_start else {}
+    while True:
         _, revision = await catalog.read(CREATION_KEY, float)
-        conditions = {key: 0, tombstone_key: 0}
-        is_deleted = await catalog.store.get(tombstone_key) is not None
-        if job.name and (other_id := await _find_open_job_id(context, job.name)):
-            if is_deleted or await catalog.write(conditions, {tombstone_key: context.get_time()}):
-                raise RefusedError(
-                    f"job {other_id} is open and has the name {job.name!r}; seal or cancel it, or use another name"
-                )
-        elif is_deleted:
+        await _check_name(context, job.job_id, job.name)
+        conditions = {key: 0, tombstone_key: 0} | ({CREATION_KEY: revision} if job.name else {})
+        entry = create_entry(context, creator, "create", job.job_id, **details)
+        is_written = await catalog.write(conditions, {key: job, CREATION_KEY: job.created_at, **entry})
+        if is_written or await catalog.store.get(key):
             return
-        else:
-            details = {"name": job.name, "cutoff": job.cutoff, "required_holders": job.required_holders}
-            details |= {"source_job_id": job.warm_start.source_job_id} if job.warm_start else {}
-            entry = create_entry(context, creator, "create", job.job_id, **details)
-            conditions |= {CREATION_KEY: revision} if job.name else {}
-            if await catalog.write(conditions, {key: job, CREATION_KEY: job.created_at, **entry}):
-                return
+        if await catalog.store.get(tombstone_key):  # A duplicate of this request may have been refused meanwhile.
+            await _check_name(context, job.job_id, job.name)
+            return
