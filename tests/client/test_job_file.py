@@ -118,3 +118,19 @@ def test_create_copies_the_centers_and_converts_numpy_scalars():
     centers[0] = 9
     assert job.initial_centers.tolist() == [[1], [2]]
     assert (type(job.parameters.iteration_count), type(job.parameters.upper_bounds[0])) == (int, float)
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [{"feature_count": 3}, {"feature_names": ["a", "b", "c"]}, {"lower_bounds": [0, 0, 0]}, {"upper_bounds": [1] * 3}],
+)
+def test_job_without_centers_finds_its_feature_count(arguments):
+    defaults = {"lower_bounds": 0, "upper_bounds": 1, "iteration_count": 1}
+    job = JobSpec.create(cluster_count=2, **defaults | arguments)
+    assert (job.parameters.feature_count, job.initial_centers) == (3, None)
+    with pytest.raises(InvalidInputError, match="cluster_count is required"):
+        JobSpec.create(**defaults | arguments)
+    with pytest.raises(InvalidInputError, match="the feature count is unknown"):
+        JobSpec.create(cluster_count=2, **defaults)
+    with pytest.raises(InvalidInputError, match="feature"):
+        JobSpec.create(initial_centers=np.eye(2), **defaults | arguments)
