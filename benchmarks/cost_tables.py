@@ -12,6 +12,16 @@ VARIED_OPTIONS = {
     "precision-bits": (8, 12, 16, 20, 24),
     "group-size": (50, 60, 75, 100, 150),
 }
+NO_TUNNEL = {"network-core-seconds-per-gigabyte": 1, "worker-megabytes-per-second": 1175}
+MACHINES = {
+    "The defaults": {},
+    "10 Gbit/s": NO_TUNNEL,
+    "10 Gbit/s, hops of 5 ms": NO_TUNNEL | {"hop-milliseconds": 5},
+    "10 Gbit/s, hops of 5 ms, 2 cores": NO_TUNNEL | {"hop-milliseconds": 5, "worker-cores": 2},
+    "1 Gbit/s, hops of 5 ms": NO_TUNNEL | {"hop-milliseconds": 5, "worker-megabytes-per-second": 117},
+}
+MASK_OPTIONS = ("--mask-storage 0", "--mask-storage 30", "--mask-storage 60", "--mask-storage 100")
+COMPACT_MASK_OPTIONS = ("--compact-masks --mask-storage 15", "--compact-masks --mask-storage 35")
 LOCAL_JOB = {"rows": 50_000, "holders": 4, "workers": 24, "group-size": 24}
 MEASURED_OPTIONS = (
     {"privacy-threshold": 1},
@@ -22,8 +32,8 @@ MEASURED_OPTIONS = (
 )
 
 
-def run_command(command: str, options: dict[str, int]) -> Any:
-    arguments = [f"--{name}={value}" for name, value in options.items()]
+def run_command(command: str, options: dict[str, int], *flags: str) -> Any:
+    arguments = [*(f"--{name}={value}" for name, value in options.items()), *flags]
     return json.loads(subprocess.check_output([sys.executable, "-m", "coded_kmeans", command, "--json", *arguments]))
 
 
@@ -52,6 +62,32 @@ def print_predictions(name: str, values: tuple[int, ...]) -> None:
     print()
 
 
+def print_machines() -> None:
+    print_header("Machines", "Bottleneck", "Hours", "Hours with stored masks", "Hours to prepare them")
+    for label, options in MACHINES.items():
+        plan = run_command("plan", NIGHTLY_JOB | options)
+        keys = "paused_job_seconds", "paused_masked_job_seconds", "paused_preparation_seconds"
+        print_row(label, plan["bottleneck"], *(f"{plan[key] / 3600:.1f}" for key in keys))
+    print()
+
+
+def print_masks() -> None:
+    titles = "GB per worker", "Coverage", "kB before the cutoff", "Hours before", "kB after", "Hours after"
+    print_header("Options", *titles, "TB between operators")
+    for options in MASK_OPTIONS + COMPACT_MASK_OPTIONS:
+        plan = run_command("plan", NIGHTLY_JOB | {"operators": 10}, *options.split())
+        print_row(
+            f"`{options}`",
+            round(plan["mask_worker_bytes"] / 1e9),
+            f"{plan['mask_coverage']:.0%}",
+            f"{plan['preparation_bytes_per_row_pass'] / 1000:.1f}",
+            f"{plan['paused_preparation_seconds'] / 3600:.1f}",
+            f"{plan['masked_bytes_per_row_pass'] / 1000:.1f}",
+            f"{plan['paused_masked_job_seconds'] / 3600:.1f}",
+            round(plan["masked_inter_operator_bytes"] / 1e12),
+        )
+
+
 def print_measurements() -> None:
     print_header("Option", "Predicted kB per row-pass", "Measured")
     for options in MEASURED_OPTIONS:
@@ -66,8 +102,10 @@ def main() -> None:
     if parser.parse_args().measure:
         print_measurements()
     else:
+        print_machines()
         for name, values in VARIED_OPTIONS.items():
             print_predictions(name, values)
+        print_masks()
 
 
 if __name__ == "__main__":

@@ -31,6 +31,7 @@ class Prediction:
     bottleneck: Resource
     upload_seconds: float
     validation_seconds: float
+    seeding_seconds: float
     pass_seconds: float
     last_pass_seconds: float
     update_seconds: float
@@ -162,6 +163,7 @@ def predict_job(
     seconds = job.predict_seconds(machine, _create_pauses(cluster, 0))
     paused, fast = (job.predict_seconds(each, pauses) for each in (machine, machine.replace_link()))
     upload_seconds, validation_seconds = _predict_upload_seconds(workload, machine)
+    seeding_cost, seeding_task_count = workload.predict_seeding()
 
     worker_count = cluster.group_count * cluster.group_size
     row_pass_count = row_count * (workload.parameters.iteration_count + 1)
@@ -187,6 +189,7 @@ def predict_job(
         bottleneck=machine.find_bottleneck(job.passes[0]),
         upload_seconds=upload_seconds,
         validation_seconds=validation_seconds,
+        seeding_seconds=seeding_task_count * machine.predict_seconds({seeding_cost: 1}),
         pass_seconds=seconds.full_pass,
         last_pass_seconds=seconds.last_pass,
         update_seconds=seconds.update,

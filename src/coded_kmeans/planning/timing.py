@@ -112,8 +112,8 @@ class Pauses:
             yield count, math.comb(size, count) * math.comb(other_count, self.paused_count - count) / set_count
 
     def _predict_slowdown(self, resumed_count: int, paused_count: int) -> _Slowdown:
-        """Hops wait for a slower machine. If the resumed and the paused workers are
-        more than S, the attempts also stall until enough have caught up. The first do so sooner than the last.
+        """Hops wait for a slower machine. If the resumed and the paused workers are more than S, the attempts also
+        stall until enough have caught up. The first do so sooner than the last.
         """
         group = self.group
         rank_factor = ((group.fault_threshold + 1) / (group.fault_threshold + 1 - paused_count)) ** SPEED_RANK_EXPONENT

@@ -9,14 +9,25 @@ import msgspec
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.frames import MESSAGE_OVERHEAD_BYTES
-from coded_kmeans.api.tasks import AssignTask, JobTask, PrepareTask, Task, TransferPart, TransferTask, UpdateTask
+from coded_kmeans.api.tasks import (
+    AssignTask,
+    JobTask,
+    PrepareTask,
+    SeedTask,
+    Task,
+    TransferPart,
+    TransferTask,
+    UpdateTask,
+)
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.lloyd.seeding.plan import SeedingPlan, count_sampled_rows
 from coded_kmeans.mpc.runtime.cost import Cost
 from coded_kmeans.planning import sizing
 from coded_kmeans.planning.masks import MAXIMUM_MASKS_PER_GROUP, MaskPlan, plan_masks
 from coded_kmeans.planning.programs import build_program
+from coded_kmeans.planning.seeding import choose_round_count
 from coded_kmeans.planning.timing import Attempts
 
 MAXIMUM_BATCH_COUNT = 1_000_000
@@ -91,6 +102,16 @@ class Workload:
             scatter = TransferPart("centers", ("",)), TransferPart("release", ("",))
             tasks += [TransferTask(parameters, parts, 0) for parts in (gather, scatter)]
         return list(map(self._predict_cost, tasks))
+
+    def predict_seeding(self) -> tuple[Cost, float]:
+        """Return the first task of k-means++, and the number of such tasks. They run in sequence, in one group."""
+        parameters, row_count = self.parameters, sum(self.holder_row_counts)
+        plan = SeedingPlan(
+            parameters, sum(count_sampled_rows(parameters, each, row_count) for each in self.holder_row_counts)
+        )
+        round_count = min(choose_round_count(self.layout, plan, self._block_limit), parameters.cluster_count)
+        task = SeedTask(parameters, plan.row_count, "", None, 0, round_count)
+        return self._predict_cost(task), parameters.cluster_count / round_count
 
     def predict_validation(self, block_count: int) -> Attempts:
         attempt_count = -(-block_count // sizing.choose_validation_block_limit(self.layout, self._block_limit))
