@@ -3,22 +3,47 @@
 ## Problem
 
 An operator must size a cluster before it exists. Traffic, hops, batch sizes and disk can be counted by the code that
-the coordinator uses. Time and memory need a model, and there were only two runs on separate machines to fit it to.
+the coordinator uses. Time and memory need a model. Its inputs must be measurable before any job runs, and it must hold for
+machines other than the few clusters that it could be fitted to.
 
 ## Time
 
-A batch needs `b` seconds of the link and `h` seconds of hop latency. With two batches in flight, at 193 MB/s and
-17.5 ms per hop (the measured update divided by its 302 hops):
+| Model | Outcome |
+|---|---|
+| Link and hops only: mean value analysis of a closed queue, and one factor for pauses | 68.9 s against 76.2 s for a pass on 150 machines. For the next run it needed three fitted factors: 0.82 of the link, a loss at the ends, and 1.37 for pauses. It had no CPU, so it said nothing about two cores or fast links, and a pass with S paused took 60% longer than predicted. |
+| The busiest resource per batch, plus one batch alone for the ends, with all of a batch's CPU time in sequence | 3 constants. It predicted 100 s for that pass of 76.2 s, which had only two batches in flight. |
+| **The same with 65% of the CPU time in sequence, and the batches in flight as a separate limit** | Chosen: `planning/timing.py`. |
 
-| Model | Pass on 150 machines, 6 batches | Two batches on 50 machines |
+| Constant | Value | Source |
 |---|---|---|
-| Measured | 76.2 s | 12.7 s |
-| Latency never overlaps the link (by hand) | 70 s | 15.0 s |
-| Latency always overlaps the link (by hand) | 58 s | 11.0 s |
-| **Mean value analysis of a closed queue, plus the staggered start** | 68.9 s | 12.7 s |
+| `UTILIZATION` | 0.9 | Traffic in the middle of a pass on 150 machines, relative to plain TCP (`admission.md`). For the CPU it is an assumption. |
+| `SERIAL_CPU_FRACTION` | 0.65 | Fitted. That run's first batch took 32.5 s: 13.9 s of link, 5.5 s of hops, and the rest of its 19.3 core-seconds. |
+| `SPEED_RANK_EXPONENT` | 0.15 | Plain TCP alone: 143 MB/s on the slowest machine and 217 on the 16th slowest. With k paused, a hop waits for rank S + 1 - k. |
+| `REPLAY_FRACTION` | 0.6 | Fitted to the pass with 15 paused, in which every resumed worker is needed. If only m of k are, the stall is that times the square root of m / k. The root is a fit to the pass with 8 paused; a linear rule gave too little. |
 
-The first model is about as close, but gains too little from a further batch in flight when the link is not saturated.
-Neither has been checked with three in flight. Pauses are one factor, 1.28: the mean of three passes.
+With several groups, the number of paused members of each is hypergeometric, and the model averages the rate over all pairs of
+consecutive periods. It takes bytes from the programs without spare kings.
+
+The CPU defaults come from the same run, at 148 MB/s: 1.05 cores in the worker and 1.32 outside it, or 7.1 and 8.9 core-seconds per GB.
+The local work has since become cheaper. On 50 machines the worker's figure fell from 6.1 to 5.0, so the default of 5.7 is 7.1 scaled, not measured.
+
+| Run | Figure | Predicted | Measured |
+|---|---|---|---|
+| 150 machines, used for the constants | Pass; 8 paused every 5 s; every 30 s; 15 paused | 101; 136; 136; 241 s | 112; 146; 161; 246 s |
+| 150 machines, release 0.1.0; it rejected the second model | Pass; with pauses; last pass; update | 78; 105; 70; 5.5 s | 76; 92 to 107; 74; 5.0 to 5.7 s |
+| 300 machines, release 0.1.0, with the TCP rate of another cluster | Pass with pauses and kills; last pass | 580; 505 s | 649; 578 s |
+| 50 machines, with deferred first hops and smaller end batches | Pass; 3 paused; 5 paused | 56; 84; 117 s | 56.5; 73; 98 s |
+
+The last two runs did not affect any constant of the table above. The last one uses the received rate of a TCP test with 8 peers per machine, 261 MB/s, and hops of
+10 ms. That test's sent rate, 189 MB/s, is below what the workers then sent, and would predict 76 s. Both passes with pauses would fit a `REPLAY_FRACTION` of 0.3,
+which is what halving the backlog should give. I kept 0.6: it comes from a group of 150, and the one run with two groups was slower than predicted.
+
+No run has been limited by the CPU or has had 10 Gbit/s links, so those predictions are untested.
+
+## Disk for masks
+
+A worker's share of a mask is larger if fewer dealers give it a seed. With 8 local workers the masks took 51 to 87 MiB around a mean of 68, and the
+fullest workers ended the preparation at 75% of the predicted coverage. The coverage now follows from the largest size.
 
 ## Memory
 
@@ -26,19 +51,12 @@ I first used the ratio of memory to traffic from `memory.md`, 0.45. It predicted
 local runs below, which report the maximum over workers on an overloaded machine. 0.52 is within 20% of all runs, but it
 was chosen after seeing them, so they do not validate it. With pauses, the backlog limit is added.
 
-## Results
-
 | Run | Figure | Predicted | Measured |
 |---|---|---|---|
-| 150 machines | Pass; last pass; update | 68.9; 60.1; 5.3 s | 76.2; 74.1; 5.0 to 5.7 s |
-| | Pass with pauses; whole job | 88.2; 545 s | 92 to 107; 557 s, with pauses in three passes |
-| | Largest upload | 13.4 s | 14.8 s |
-| | Bytes per row of a full pass | 40.2 kB | 40.1 kB |
+| 150 machines, release 0.1.0 | Bytes per row of a full pass | 40.2 kB | 40.1 kB |
 | | Memory; with pauses | 1.90; 3.93 GiB | 1.6 to 1.9; 4.7 GiB |
 | 50 machines | Memory | 1.12 GiB | 1.0 GiB |
 | 12 local workers, 500,000 rows, 5 batches | Bytes per row-pass; disk; memory | 37.6 kB; 44.3 MB; 624 MB | 36.4 kB; 44.4 MB; 767 MB |
 | 20 local workers, 1 million rows, d = 8, k = 16 | The same | 6.94 kB; 12.3 MB; 289 MB | 6.83 kB; 12.4 MB; 313 MB |
 
-The last pass is 19% off: it sends 13% fewer bytes than a full one, but took only 3% less time. The first pass after a
-start, 86.1 s, is 20% off, since the model has no page faults (`memory.md`). The sizing rule has changed since both runs
-on separate machines, so the predictions use budgets that give the same batches: 4608 and 2600 MiB.
+The sizing rule has changed since both runs on separate machines, so the predictions use budgets that give the same batches: 4608 and 2600 MiB.

@@ -12,7 +12,8 @@ from coded_kmeans.planning import sizing
 
 REPORT_PATH = Path(__file__).parents[2] / "benchmarks" / "results" / "150-machines.json"
 RECORDED_ROW_COUNT, RECORDED_BYTES_PER_ROW = 42_000_000, 40_100
-RECORDED_NETWORK = "--worker-megabytes-per-second 193 --hop-milliseconds 17.5"
+RECORDED_CPU = "--worker-core-seconds-per-gigabyte 7.1"
+RECORDED_NETWORK = f"--worker-megabytes-per-second 193 --hop-milliseconds 17.5 {RECORDED_CPU}"
 LARGE_GROUP = "--workers 150 --privacy-threshold 15 --fault-threshold 15"
 
 
@@ -67,7 +68,7 @@ def test_plan_matches_150_machines_under_pauses(equal_batches):
     report = json.loads(REPORT_PATH.with_name("150-machines-pauses.json").read_text())
     rate, passes = report["plain_tcp_received_megabytes_per_second"]["percentile_10"], report["passes"]
     network = f"--worker-megabytes-per-second {rate} --hop-milliseconds {report['hop_milliseconds']}"
-    job = f"--rows {report['row_count']} --holders {report['holder_count']} {LARGE_GROUP} {network}"
+    job = f"--rows {report['row_count']} --holders {report['holder_count']} {LARGE_GROUP} {network} {RECORDED_CPU}"
     prediction = predict(job)
     assert prediction["batches_per_group"] == len(passes[0]["batch_seconds"])
     measurements = {
@@ -86,7 +87,7 @@ def test_plan_matches_150_machines_under_pauses(equal_batches):
 def test_plan_matches_50_machines(recorded_settings):
     network = "--worker-megabytes-per-second 294 --hop-milliseconds 10.4"  # Measured on 50 other machines of that kind.
     prediction = predict(
-        f"--rows 3260000 --workers 50 --privacy-threshold 5 --fault-threshold 5 --worker-memory 2600 {network}"
+        f"--rows 3260000 --workers 50 --privacy-threshold 5 --fault-threshold 5 --worker-memory 2600 {network} {RECORDED_CPU}"
     )
     assert (prediction["batches_per_group"], prediction["batch_row_count"]) == (2, 1_630_000)
     assert_predictions(prediction, {"pass_seconds": [12.7], "peak_worker_bytes": [2**30]})

@@ -31,7 +31,7 @@ app = typer.Typer()
 
 @dataclasses.dataclass(kw_only=True)
 class MachineOptions:
-    """The defaults were measured on 150 four-core virtual machines."""
+    """The defaults describe four-core virtual machines in a group of 150 (journal/cost-model.md)."""
 
     worker_megabytes_per_second: Annotated[
         float, typer.Option(min=0.001, max=1e6, help="What each worker sends while all send to each other.")
@@ -42,7 +42,7 @@ class MachineOptions:
     worker_cores: Annotated[float, typer.Option(min=0.001, max=1e6, help="The cores of one worker.")] = 4.0
     worker_core_seconds_per_gigabyte: Annotated[
         float, typer.Option(min=0, max=1e6, help="The worker's CPU time per GB that it sends.")
-    ] = 7.1
+    ] = 5.7
     network_core_seconds_per_gigabyte: Annotated[
         float, typer.Option(min=0, max=1e6, help="The host's further CPU time per GB, such as that of a tunnel.")
     ] = 8.9
