@@ -86,9 +86,8 @@ def test_plan_matches_150_machines_under_pauses(equal_batches):
 
 def test_plan_matches_50_machines(recorded_settings):
     network = "--worker-megabytes-per-second 294 --hop-milliseconds 10.4"  # Measured on 50 other machines of that kind.
-    prediction = predict(
-        f"--rows 3260000 --workers 50 --privacy-threshold 5 --fault-threshold 5 --worker-memory 2600 {network} {RECORDED_CPU}"
-    )
+    job = "--rows 3260000 --workers 50 --privacy-threshold 5 --fault-threshold 5 --worker-memory 2600"
+    prediction = predict(f"{job} {network} {RECORDED_CPU}")
     assert (prediction["batches_per_group"], prediction["batch_row_count"]) == (2, 1_630_000)
     assert_predictions(prediction, {"pass_seconds": [12.7], "peak_worker_bytes": [2**30]})
 
