@@ -8,11 +8,22 @@ from coded_kmeans.api.tasks import PrepareTask
 from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.mpc.masks.consumption import MaskedConversions
 from coded_kmeans.planning.programs import build_program
-from tests.support.protocol import Input, bind_function
+from tests.support.protocol import Input, Network, bind_function
 
 
 def bind_preparation(mask_format, mask_count):
     return functools.partial(build_program, task=PrepareTask(mask_format, mask_count))
+
+
+def create_corrupting_network(group, index):
+    """Return a network that flips a bit in the first byte of the message with `index`."""
+    network = Network(group)
+
+    def corrupt_message(message):
+        return bytes([message.payload[0] ^ (len(network.messages) == index + 1)]) + message.payload[1:]
+
+    network.intercept_message = corrupt_message
+    return network
 
 
 def collect_objects(outputs):

@@ -10,7 +10,7 @@ from coded_kmeans.fields.prime import PRIME, PRIME_BITS, PRIME_FIELD
 from coded_kmeans.mpc.masks.consumption import compute_offsets
 from coded_kmeans.mpc.masks.format import MaskFormat, choose_mask_format
 from coded_kmeans.mpc.runtime.session import ProtocolError
-from tests.masks.support import bind_conversion, bind_preparation, collect_objects
+from tests.masks.support import bind_conversion, bind_preparation, collect_objects, create_corrupting_network
 from tests.support.protocol import NO_FAULTS, Faults, Network, stop_first_pivot_owners
 from tests.support.sharing import extract_bits, open_shares, share_secrets
 
@@ -130,12 +130,7 @@ def test_no_corrupted_message_of_a_preparation_gives_a_wrong_mask(is_compact):
     }
     detected_stages = set()
     for (_, stage), index in first_indexes.items():
-        network = Network(group)
-
-        def corrupt_message(message, messages=network.messages, index=index):
-            return bytes([message.payload[0] ^ (len(messages) == index + 1)]) + message.payload[1:]
-
-        network.intercept_message = corrupt_message
+        network = create_corrupting_network(group, index)
         try:
             objects = collect_objects(network.run(bind_preparation(mask_format, 1)))
         except ProtocolError:

@@ -12,7 +12,7 @@ from coded_kmeans.mpc.masks import labels
 from coded_kmeans.mpc.masks.format import MaskFormat
 from coded_kmeans.mpc.runtime.program import Program
 from coded_kmeans.mpc.runtime.session import ProtocolError
-from tests.masks.support import bind_label_conversion, bind_preparation, collect_objects
+from tests.masks.support import bind_label_conversion, bind_preparation, collect_objects, create_corrupting_network
 from tests.support import scenarios
 from tests.support.audit import RankTest
 from tests.support.protocol import Faults, Network, bind_function
@@ -59,12 +59,7 @@ def test_no_corrupted_message_of_a_preparation_gives_a_wrong_mask():
     for index, original in enumerate(network.messages):
         if (original.sender, original.receiver) != (1, 3) or original.stage not in ("deal", "label masks"):
             continue
-        network = Network(group)
-
-        def corrupt_message(message, messages=network.messages, index=index):
-            return bytes([message.payload[0] ^ (len(messages) == index + 1)]) + message.payload[1:]
-
-        network.intercept_message = corrupt_message
+        network = create_corrupting_network(group, index)
         try:
             objects = collect_objects(network.run(bind_preparation(FORMAT, 1)))
         except ProtocolError:

@@ -6,8 +6,8 @@ its factors must still have the checksums that they had when they were made. The
 on the way to a factor, back to the disk or to the last message, and for the results. Boolean circuits have checksums of
 their own, and are not repeated. A worker whose error escapes this, as in the decoding of a message, counts towards T.
 
-A large product may bring a cheaper check than a second run. A view of most of an array inherits that array's
-checksum, so a reshape reads no memory.
+A large product may bring a cheaper check than a second run. A view of most of an array inherits that array's checksum,
+so a reshape reads no memory.
 """
 
 import functools
