@@ -28,3 +28,22 @@ A hop has a fixed cost of 15 to 20 ms on separate machines, so larger batches ar
 The worst case is different: a worker that has fallen behind can hold all of a batch's messages. Reserving that for each of
 three batches left 4.8 million rows per batch. Now one batch's messages must fit in half of the budget, and a worker whose
 backlog exceeds that leaves its newest attempts. The oldest always survives, so shedding cannot starve a job.
+
+## What is live
+
+`benchmarks/local_work.py` traces one batch of 12.2 million rows at n = 150. It omits the transport's copies and any backlog.
+
+| Peak MiB | Direct: before | After | Masks: before | After | Change |
+|---|--:|--:|--:|--:|---|
+| Deal | 362 | 200 | 119 | 52 | Seeds are expanded in blocks |
+| Scores | 432 | 322 | 320 | 196 | No second run |
+| Opening | 790 | 731 | 757 | 691 | The rows are read again for the sums |
+| Adders or subtraction | 643 | 553 | 1,077 | 598 | No rearranged copies |
+| Tournament | 607 | 390 | 586 | 366 | The same. Its wires also shrink as it proceeds |
+
+An owner also frees its 150 MB of received shares before it sends, which this benchmark cannot show. The opening remains the peak: an
+owner of two pivots holds their shares, their secrets and their dealing.
+
+Six overlapping direct batches (`--batches 6`) reached 2,656 resident MiB before and 2,237 after, and with masks 2,846 and 2,505, in one run each.
+Two batches at their peaks explain only about 1,500. The rest is presumably the other batches and gaps between large arrays, which the
+heap never returned. So a worker now releases free memory above 80% of its budget. That cannot lower live data, and has not run on separate machines.

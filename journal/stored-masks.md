@@ -90,13 +90,29 @@ the direct conversion if more than S / 3 workers lack them. Snapshots of memory 
 - The format follows from `expected_row_count`. A job far above it would need millions of tiny masks, so a batch takes
   at most 128, and a group holds at most 50,000 per job.
 
+## Label masks
+
+The conversion of the labels to F_p was 2.1 kB per row, nearly all for XORs that do not depend on the data. A mask of the default form
+now also holds random bits in both fields. The figures above precede this. These are counts for a batch of 12 million rows:
+
+| | kB before the cutoff | kB after | Total | Hops | Disk per worker, B |
+|---|--:|--:|--:|--:|--:|
+| 16 masks per batch | 24.17 | 17.74 | 41.9 | 268 | 14.5 |
+| With label masks | 26.45 | 16.06 | 42.5 | 262 | 15.5 |
+| **And 32 masks per batch**, which leaves less unused | 25.62 | 16.06 | 41.7 | 262 | 15.0 |
+
+Per byte of disk, label masks save 1.7 kB, further default masks 1.1 and further compact ones 3.0. So the compact form has none.
+Every coordinate of a label mask is dealt at random, so its preparation needs no agreement on owners.
+
 ## Not built
 
-The use costs 17.6 kB, and 15 was the stretch goal. These are estimates.
+The use costs 16.1 kB, and 15 was the stretch goal. These are estimates.
 
 | Idea | Estimate |
 |---|---|
 | Dealing the opened value without randomness | No agreement on owners, but 149 explicit shares in place of 135: 0.2 kB more. |
-| Masks for the label bits | At most the 2.0 kB of the conversion to F_p, less an opening and a reshare. |
+| The scores' lowest bit from the parity of the center's norm | 0.15 kB, or 0.5 without masks. The parity is secret, so it needs its own conversion or a new stored object. |
+| Storing the one-hot vectors of the label masks | 0.3 kB, for 1.2 B more disk. |
+| Resharing the label bits once for both the one-hot vectors and their parts | 0.2 kB, also without masks. |
 | One stored guard bit in place of two | 0.15 kB, and one bit less for the widest scores. Its offset is unchecked. |
 | Comparing masked scores in the first round, and subtracting only for the winners | Selecting both words of a winner costs 78 gates, where a subtraction costs 38. |

@@ -2,7 +2,7 @@
 
 By default glibc returns large buffers to the kernel at once, so every hop pays for page faults. In a virtual machine
 that returns free pages to its host, those cost more than the arithmetic (journal/memory.md). So freed memory is kept,
-unless the worker is idle or near its budget: the gaps between large arrays can be 40% of the heap.
+unless the worker is idle or near its budget: the gaps between large arrays would otherwise count against it.
 """
 
 import asyncio
