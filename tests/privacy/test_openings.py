@@ -10,6 +10,7 @@ from coded_kmeans.api.tasks import RepairTask, TransferPart, TransferTask
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.lloyd import validation
 from coded_kmeans.mpc.primitives import opening
 from coded_kmeans.mpc.primitives.opening import require_zero, sample_check_masks, verify_shares
 from coded_kmeans.mpc.primitives.sources import sample_challenge
@@ -66,7 +67,7 @@ def sample_masks_of_lower_degree(values):
 
 
 def use_masks_of_lower_degree(monkeypatch):
-    for module in (opening, programs):
+    for module in (opening, programs, validation):
         monkeypatch.setattr(module, "sample_check_masks", sample_masks_of_lower_degree)
 
 
@@ -157,6 +158,16 @@ def test_zero_test_with_public_factors_leaks_invalid_values(monkeypatch, field, 
 def test_zero_test_without_the_slot_sum_leaks_which_slots_are_wrong(monkeypatch):
     monkeypatch.setattr(opening, "reshare_slot_sum", opening.reshare)
     assert measure_verdict_leak(PRIME_FIELD, PACKED_GROUP, (4,), is_zero=False) > 0
+
+
+def test_degree_check_that_verifies_its_mask_first_leaks_only_with_masks_of_a_lower_degree(monkeypatch):
+    def check_degrees(*arrays):
+        for values in arrays:
+            validation._check_degree(values)
+
+    assert measure_check_leak(PRIME_FIELD, check_degrees, GROUP, (6, 7)) == 0
+    use_masks_of_lower_degree(monkeypatch)
+    assert measure_check_leak(PRIME_FIELD, check_degrees, GROUP, (6, 7)) > 0
 
 
 def create_validation_scenario(group, coalition):

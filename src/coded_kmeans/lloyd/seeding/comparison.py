@@ -2,6 +2,7 @@
 
 import functools
 from collections.abc import Callable
+from dataclasses import replace
 
 import numpy as np
 
@@ -30,7 +31,8 @@ def generate_constants(program: Program, field: Field, generate: Callable[[], Ar
 
 def decompose_in_binary(values: Sharing, bit_count: int, first_bit: int = 0) -> Sharing:
     """Return the embedded bits[bit, unit] from `first_bit` up of the flat `values`, each below `2**bit_count - 1`."""
-    code = get_conversion_code(values.program.group, is_prime=True)
+    # Spare kings vary between attempts. They must not change the key of a circuit that takes seconds to build.
+    code = get_conversion_code(replace(values.program.group, spare_king_count=0), is_prime=True)
     build_circuit = functools.partial(build_shallow_conversion_circuit, first_bit=first_bit)
     return convert_to_binary(pad_rows(values, LANE_COUNT), bit_count, code, build_circuit)
 
