@@ -13,7 +13,6 @@ from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.objects import compute_token, format_object_name, list_suffixes
 from coded_kmeans.api.requests import DEFAULT_WINDOW_SECONDS, Segment, StartKind
 from coded_kmeans.api.upload_requests import BeginUpload
-from coded_kmeans.api.warm_start import WarmStart
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.parameters import JobParameters
@@ -41,6 +40,22 @@ class Withdrawal(msgspec.Struct, frozen=True):
     @classmethod
     def create(cls, manifest: "Manifest", is_superseded: bool = False) -> "Withdrawal":
         return cls(manifest.upload_id, manifest.holder, manifest.fingerprint, manifest.row_count, is_superseded)
+
+
+class WarmStart(msgspec.Struct, frozen=True, kw_only=True):
+    """The job whose final centers another one starts from."""
+
+    source_job_id: str
+    centers: str
+    """The source's object in the home group."""
+    release: str | None
+    """The same, for its flags. Release 0.1.0 made none."""
+    release_size: int
+    """The `minimum_release_size` that the source's flags stand for."""
+    holders: tuple[str, ...]
+    """Those who could download the source's released centers."""
+    copy_id: str | None = None
+    """The attempt that has copied the objects into this job. From then on the source is not needed."""
 
 
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):

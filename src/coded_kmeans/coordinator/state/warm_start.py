@@ -4,8 +4,8 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
+from coded_kmeans.api.records import WarmStart
 from coded_kmeans.api.requests import LATEST_JOB_NAME, CreateJob
-from coded_kmeans.api.warm_start import WarmStart
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.catalog import JOB_PREFIX, TaskResult
 from coded_kmeans.coordinator.state.progress import JobProgress
