@@ -24,8 +24,8 @@ not times.
 | Permanent fault | 0 down | 8 down | 14 down | 15 down | Excluded |
 |---|---|---|---|---|---|
 | Wrong stored share | 3 | 3 | 3 | 3 | Nobody; the share is repaired |
-| Faulty sender | 24 | 46 | 274 | paused after 5 | The sender |
-| Dealer with one victim | 9 | 13 | 67 | paused after 5 | Nobody; with 15 down, **the victim** |
+| Faulty sender | 24 | 46 | 274 | keeps retrying | The sender; with 15 down, nobody |
+| Dealer with one victim | 9 | 13 | 67 | keeps retrying | Nobody |
 | Dealer with random victims | 9 | 14 | 105 | keeps retrying | Nobody |
 | Faulty receiver | 3 | 3 | 4 | keeps retrying | Nobody |
 | No report locates it | 9 | 13 | 67 | keeps retrying | Nobody |
@@ -54,10 +54,19 @@ Two more came from other tests. With E = 0 the sweep omitted the only further an
 result. And one flipped bit in one worker's copy of a validation's verdict rejected a valid upload; three workers must
 now report it.
 
+## No exclusion with S workers down
+
+At first, a worker that five attempts named was then excluded on the reports alone. Five attempts take about 3 s. So with S dead
+workers, a fault of that length paused the job until an operator acted, and a dealer's healthy victim could be the one excluded.
+
+An exclusion cannot help there, because the group needs that worker either way. The suspect's inputs are now restored again
+after every three namings, and the first attempt after the fault succeeds. The price is that a worker which stays wrong keeps
+taking part, every 5 s, in attempts that fail their checks. It is excluded once another worker returns and the cross-check
+has run. The alternative, an exclusion that a periodic test lifts, is the same readmission with more states; I did not build it.
+
 ## Limits
 
-- With S workers down nothing can be omitted, so there is no cross-check. A worker named in five attempts is then
-  excluded on the reports alone, and a dealer with one fixed victim gets that victim excluded. That is S + 1 faults.
+- With S workers down nothing can be omitted, so there is no cross-check, and the job is paused while the fault lasts.
 - A faulty worker that no report names is never excluded. It costs each task one failed attempt.
 - The task waits while its suspect is cross-checked. With 14 of 15 down that takes 274 attempts.
 - A dealer's victim can be a suspect, and have its inputs repaired, until the sweep omits the dealer.

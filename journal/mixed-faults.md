@@ -24,7 +24,7 @@ two. Nearly every crash test therefore ran a layout that production does not use
 | A healthy suspect discarded a copy that the repair of a wrong one needed, and the job paused with only S workers down. | Seed 100957. A directed schedule hung with 8 of 8 seeds. | Fixed: a discard that would leave only D + 1 + E copies follows a trial repair from them. 0 of 8 hang. |
 | With S workers cut off from their group but not from the coordinator, each retry after a failed check omitted a healthy worker and stalled, for ever. One inconsistent upload kept the job from its seal. | Seed 50143. A directed schedule hung with 3 of 3 seeds. | Fixed: after such a stall, several attempts omit nobody. 0 of 3 hang. Rounding the omissions down to none was rejected unbuilt, because a faulty dealer would then never be avoided. |
 | Of Q copies, S down and one wrong leave too few for a checked repair if n = 3 S + 3. | 17 of the 19 failures that were analysed, of 21 in 173 schedules; all had n = 6. | A limit. A repair with E = 1 would work, but it corrects an error, which the protocol forbids. |
-| With S down, a worker with a wrong stored share and two flips of its own in one task was excluded. | Seed 101317 at commit 1f2bfa0 | A limit: there is nobody to omit for a cross-check. |
+| With S down, a worker with a wrong stored share and two flips of its own in one task was excluded. | Seed 101317 at commit 1f2bfa0 | Fixed later: nobody is excluded without a cross-check ([fault-location.md](fault-location.md)). |
 | Under 5 s rotating pauses, each validation attempt of an inconsistent upload took up to 16 s, and delayed the seal. | Seed 50073 with masks and a later seal | A limit; it costs time only. |
 | An attempt that omits a paused worker without its masks is abandoned at the next rotation. | Seeds 50011 and 50051 with masks | It costs time only. |
 

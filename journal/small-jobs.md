@@ -63,3 +63,23 @@ coordinator now lists no ready worker while it reconciles with a quorum.
 - `job status` imports numpy, through the client and the framing.
 - `cluster down` took 1.6 to 2.0 s, against 0.1 s for a temporary cluster. It waits until init has reaped the detached
   processes, which is the probable cause.
+
+## Against release 0.1.0
+
+`benchmarks/job_phases.py` times each phase, and runs on both commits. Medians of three alternating runs on an otherwise idle 32-core
+machine, with 4 holders. The two later commits ran in separate series, each against the release.
+
+| Seconds | `32210c0`, both series | `a551b50` | `18be36c`, with [merged validations](upload-validation.md#merged-attempts) |
+|---|---|---|---|
+| 12 workers, 2,000 rows: upload | 0.27, 0.23 | 0.77 | 0.69 |
+| A further upload of one row | 0.03, 0.03 | 0.15 | 0.17 |
+| Seal to end | 1.32, 1.33 | 1.30 | 1.37 |
+| 24 workers, 10,000 rows: upload | 0.42, 0.38 | 1.38 | 1.19 |
+| Its CPU time in the service | 1.2, 1.2 | 19.7 | 8.1 |
+| `demo` | 3.7, 3.3 | 5.1 | 4.5 |
+
+I expected polling intervals and timers, and found none that mattered. The job itself is as fast as the release's. The loss has two causes:
+
+- A validation is 66 to 85 hops at these sizes, and each costs every worker about 2 ms. That is the 0.12 s of a one-row upload.
+- The native transport held the GIL during TLS handshakes, which the `ssl` module had released. The demo's four holders are threads, and
+  connect to 13 peers in each of three phases. Releasing it took these phases from 1.9 and 1.9 s to 1.3 and 1.3 s, on a loaded machine.

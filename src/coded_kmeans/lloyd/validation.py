@@ -28,7 +28,8 @@ from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.update import recompose_bits
 from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
-from coded_kmeans.mpc.primitives.opening import require_zero, sample_check_masks, verify_shares
+from coded_kmeans.mpc.primitives import opening
+from coded_kmeans.mpc.primitives.opening import require_zero, verify_shares
 from coded_kmeans.mpc.primitives.sources import encode_public, sample_challenge
 from coded_kmeans.mpc.runtime.codeword import Codeword
 from coded_kmeans.mpc.runtime.program import Sharing, compute, concatenate, pad_rows
@@ -46,9 +47,10 @@ class InvalidUploadError(InvalidInputError):
 def _check_degree(rows: Sharing) -> None:
     """Raise InvalidUploadError if too many shares are wrong for workers to be the cause, and ProtocolError if some are.
 
-    The mask is verified first, so that a faulty dealer cannot make the holder's shares look wrong.
+    The mask is verified first, so that a faulty dealer cannot make the holder's shares look wrong. That check has
+    a mask of its own, so the first one stays secret (leak).
     """
-    group, masks = rows.program.group, sample_check_masks(rows)
+    group, masks = rows.program.group, opening.sample_check_masks(rows)
     tolerated_count = max(group.fault_threshold, SURPLUS_COUNT)
     can_locate = group.quorum - group.degree - 1 >= 2 * tolerated_count
 
