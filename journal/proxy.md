@@ -44,3 +44,14 @@ average of 94 to 208 from other work. Two runs of three alternating rounds; seco
 
 The noise exceeds the difference for the whole upload. Only Tinyproxy's slower download, by about 0.1 s, showed in nearly every
 round. Each proxy relayed at least 240 MB/s. A bank's own proxy and link will decide the rate; neither was available to measure.
+
+A later run with 1,000,000 rows (1,584 MB of shares) had a load average of 6 to 14, most of it its own. Three alternating rounds:
+
+| Route | Storing the shares | Whole upload, with validation | Download |
+|---|---|---|---|
+| Direct | 2.45 (1.87 to 2.49) | 15.94 (15.22 to 18.05) | 0.13 (0.09 to 0.17) |
+| Squid | 2.35 (2.24 to 2.52) | 13.44 (13.06 to 14.12) | 0.15 (0.14 to 0.16) |
+| Tinyproxy | 2.27 (1.94 to 2.54) | 13.21 (12.09 to 13.75) | 0.24 (0.23 to 0.27) |
+
+Every route stored at least 620 MB/s. The direct uploads were the slowest in all three rounds, outside the transfer of the
+shares. The cause was not investigated, so this is no evidence of a gain from a proxy.
