@@ -1,7 +1,7 @@
 """Compilation of a circuit into layers of row instructions, one layer per AND depth."""
 
 import heapq
-from collections import Counter, defaultdict
+from collections import Counter
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -54,21 +54,14 @@ class Circuit:
         return replace(self, outputs=self.outputs.reshape(-1, bit_count).T.ravel())
 
 
-def _insert_checksums(gates: list[Gate], requests: list[dict[int, int]]) -> tuple[Array, list[list[int]]]:
+def _insert_checksums(gates: list[Gate], requests: list[dict[int, int]]) -> tuple[Array, list[Array]]:
     """Insert a checksum of each row of each request before the gate with that index. Also return their own indexes."""
-    inserted = defaultdict(list)
-    for request_index, request in enumerate(requests):
-        for row, index in request.items():
-            inserted[index].append((request_index, row))
-    merged: list[Gate] = []
-    checksum_indexes = {}
-    for index in range(len(gates) + 1):
-        for key in inserted.get(index, ()):
-            checksum_indexes[key] = len(merged)
-            merged.append((CHECKSUM_GATE, 0, key[1], 0))
-        merged += gates[index : index + 1]
-    indexes = [[checksum_indexes[index, row] for row in request] for index, request in enumerate(requests)]
-    return np.array(merged, np.int32).reshape(-1, 4), indexes
+    checksums = [(CHECKSUM_GATE, 0, row, 0) for request in requests for row in request]
+    order = np.argsort(
+        [*(index for request in requests for index in request.values()), *range(len(gates))], kind="stable"
+    )
+    indexes = np.split(np.argsort(order), np.cumsum([len(request) for request in requests]))
+    return np.array(checksums + gates, np.int32).reshape(-1, 4)[order], indexes[:-1]
 
 
 class _Scheduler:
@@ -145,9 +138,9 @@ class _Scheduler:
             gates,
             np.array(destinations, np.intp),
             np.array(list(last_reads), np.intp),
-            np.array(verifying_gates, np.intp),
+            verifying_gates,
             np.array(list(saved), np.intp),
-            np.array(saving_gates, np.intp),
+            saving_gates,
             product_start=max([*new_rows, *last_reads, *destinations, ONE]) + 1,
         )
 
