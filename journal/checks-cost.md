@@ -101,3 +101,22 @@ row of validation. That is 1.1 first passes, so validation's time target is stil
 
 The 10,000-row job's passes and update are 6% faster than the release's. Its loss lies outside them, in the seal or the
 downloads (0.8 against 0.4 s), and was not isolated.
+
+## Against the same code without checks
+
+`experiments/without_checks` removes the surplus answers and all local checks. `2276825`, which has the cheaper checks of
+[local-work.md](local-work.md), ran with and without it, three times alternately, on an idle AVX2 machine with 32 cores. Every job was verified.
+
+| Measurement | Without | With | Medians |
+|---|--:|--:|--:|
+| 64 workers, T = S = 6, 500,000 rows: both passes (s) | 14.1, 13.1, 13.3 | 15.9, 15.2, 16.5 | +20% |
+| Its core-µs per row-pass | 482, 445, 456 | 529, 514, 557 | +16% |
+| Its bytes per row-pass | 30,411 | 32,997 | +8.5% |
+| n = 150, 12.2 million rows, one worker's local CPU seconds, direct | 7.3, 7.9, 7.8 | 8.6, 8.6, 8.8 | +10% |
+| The same with stored masks | 4.3, 4.8, 4.3 | 5.0, 5.0, 5.1 | +17% |
+
+The local benchmarks ran beside the job's start, which disturbed some runs. **At n = 64 the target of 10% is missed.** Two surplus answers alone cost
+8.5% there, against 3.6% at n = 150. With GFNI the products shrink and the checks' passes over memory do not: 3.1 against 4.3 s, in one run on a
+shared machine. Most of that is the second expansion of every seed, the second translation and the wires' checksums.
+
+A pass at n = 150 was not timed again. The prediction is 3.6% if the network limits it. If the CPU does, it is about 13% with GFNI.

@@ -53,6 +53,28 @@ changed. The multiplications alone, at the kernels' measured rates, take about 0
 passes over arrays of 50 to 240 MB at about 10 GB/s. The same stages send 400 of the batch's 2,750 MB, which is 2 s for each batch on
 the links, wait for two agreements, and in the first pass touch 2 GB of new pages.
 
+## A whole job
+
+`benchmark --workers 64 --privacy-threshold 6 --fault-threshold 6 --rows 1200000 --holders 1` ran under `perf` on an idle AVX2 machine with 32
+cores, three times alternately. `b67d53a` took 437, 409 and 414 core-µs per row-pass, and `d6cb5ee` 383, 396 and 391. The host disturbed
+the first run. Every run was verified. **The target of 250 is missed.** The later commit also has other changes, to the sending of hops among them.
+
+| Part | Before, µs | After, µs | Floor |
+|---|--:|--:|---|
+| Field kernels | 137 | 110 | Products near the AVX2 roofline. GFNI and IFMA run them about four times as fast |
+| Interpreter | 65 | 79 | Per message and hop, so it falls with the batch size. I did not isolate the increase |
+| Kernel: TCP, and the Python threads' calls and faults | 73 | 78 | 31 for the bytes, at the rate of a benchmark without TLS |
+| libc: copies and allocation | 57 | 50 | One copy of each byte sent, about 3 |
+| TLS | 42 | 43 | The cipher's rate. Predicted: 5 with the AES-GCM of a newer OpenSSL on a CPU with VAES |
+| Checksums, numpy and seeds | 31 | 24 | The memory's rate |
+
+The gain is small here because a group of 64 has 2.3 times smaller matrices, and this batch has smaller messages than the main job's. For the main
+job's shape with GFNI, the measured parts add up to about 160 µs: 53 of local work, 85 for 34 kB at 2.5 µs per kB, and 18 for 39,000 messages per worker. That is a
+prediction: the batch does not fit one machine 150 times.
+
+A job of 10,000 rows on 24 workers took 5.5, 3.3 and 5.5 s before and 5.0, 3.7 and 5.7 s after, on a disturbed host. That excludes no loss below
+about 10%. Building the circuits, once per process, takes up to 0.06 s longer.
+
 ## Floor
 
 With AVX2, the kings' two dense products are now the largest part, at 2.7 s, and run at about 70% of the GF(2**8) roofline.
