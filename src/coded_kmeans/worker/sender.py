@@ -23,15 +23,15 @@ import xxhash
 
 from coded_kmeans.api.control import Plan
 from coded_kmeans.api.frames import format_header
-from coded_kmeans.mpc.runtime.session import HOP_BYTES, Payload, Session, get_step_number
+from coded_kmeans.mpc.runtime.session import HOP_BYTES, Inbox, Payload, Session, get_step_number
 from coded_kmeans.net.mesh import Mesh
 
 LAG_STEP_COUNT = 2
 REPLAY_PRIORITY = 2**30
 """Frames for a lagging worker follow those of all attempts in which it keeps up."""
-REQUEST_CHECK_SECONDS = 0.5
-REQUEST_CHECK_COUNT = 3
-"""A worker requests the deferred frames when this many consecutive checks have found the same senders missing."""
+CHECK_SECONDS = 0.25
+REQUEST_TIMEOUT_SECONDS = 4.0
+"""How long a worker that is behind waits for answers from members that keep sending it other frames."""
 PROGRESS_HOP, REQUEST_HOP = b"\xff" * HOP_BYTES, b"\xfe" * HOP_BYTES
 
 _priorities = itertools.count(1)
@@ -54,6 +54,7 @@ class AttemptSender:
         self._frontier = 0
         self._lagging: set[int] = set()
         self._deferred: defaultdict[int, list[_DeferredFrame]] = defaultdict(list)
+        self._frame_counts: list[int] = []
         self._timer: asyncio.TimerHandle | None = None
 
     def send(self, tag: bytes, messages: Iterable[tuple[int, Payload]], stage: str) -> None:
@@ -86,7 +87,7 @@ class AttemptSender:
         self.send(tag, payloads.items(), stage)
         if self._plan.spare_king_count is not None:
             self._send_empty_frames(tag, PROGRESS_HOP, [each for each in session.members if each not in payloads])
-            self._schedule_check(tag, 0, 0)
+            self._schedule_check(tag, 0, 0.0)
 
     def handle_frame(self, position: int, tag: bytes) -> bool:
         """Release what a frame calls for. Return whether it carries a message for the session."""
@@ -123,23 +124,28 @@ class AttemptSender:
         for tag, payload, stage in frames[len(self._deferred[position]) :]:
             self.send(tag, [(position, payload)], stage)
 
-    def _schedule_check(self, tag: bytes, begun_count: int, check_count: int) -> None:
+    def _schedule_check(self, tag: bytes, missing_count: int, waited_seconds: float) -> None:
         if self._timer:
             self._timer.cancel()
-        self._timer = asyncio.get_running_loop().call_later(
-            REQUEST_CHECK_SECONDS, self._check_progress, tag, begun_count, check_count
-        )
+        loop = asyncio.get_running_loop()
+        self._timer = loop.call_later(CHECK_SECONDS, self._check_answers, tag, missing_count, waited_seconds)
 
-    def _check_progress(self, tag: bytes, previous_count: int, check_count: int) -> None:
-        """Frames stay deferred only for steps that Q members have passed, and all but S of those can say so."""
+    def _check_answers(self, tag: bytes, previous_missing_count: int, waited_seconds: float) -> None:
+        """Request the deferred frames unless enough answers to the first hop `tag` can still be on their way."""
         session, group, step_number = self._session, self._session.group, get_step_number(tag)
         if session.latest_steps[session.position] > step_number:
-            return
-        steps = session.latest_steps[: group.size]
-        begun_count = sum(each >= step_number for each in steps)
-        is_behind = sum(each > step_number for each in steps) >= group.quorum - group.fault_threshold
-        check_count = is_behind * (check_count + 1 if begun_count == previous_count else 1)
-        if check_count < REQUEST_CHECK_COUNT:
-            self._schedule_check(tag, begun_count, check_count)
-        else:
-            self._send_empty_frames(tag, REQUEST_HOP, session.members)
+            return None
+        previous_counts = self._frame_counts
+        self._frame_counts = self._mesh.count_received_frames(self._plan.workers[: group.size])
+        inboxes = [each for key, each in session.inboxes.items() if key != tag and key.startswith(tag[:-HOP_BYTES])]
+        inbox = max(inboxes, key=Inbox.count_missing, default=Inbox())
+        others = [each for each in session.members if session.latest_steps[each] <= step_number]
+        # Frames stay deferred only for steps that Q members have passed, and all but S of those can say so.
+        if not 0 < inbox.count_missing() == previous_missing_count or len(others) > 2 * group.fault_threshold:
+            return self._schedule_check(tag, inbox.count_missing(), 0.0)
+        senders = {each for each in others if self._frame_counts[each] > previous_counts[each]}.difference(
+            inbox.messages
+        )
+        if len(senders) >= inbox.count_missing() and waited_seconds < REQUEST_TIMEOUT_SECONDS:
+            return self._schedule_check(tag, inbox.count_missing(), waited_seconds + CHECK_SECONDS)
+        self._send_empty_frames(tag, REQUEST_HOP, session.members)

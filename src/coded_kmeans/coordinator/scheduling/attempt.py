@@ -99,7 +99,7 @@ class Attempt:
     def _choose_spare_king_count(self) -> int | None:
         now, links = self._loop.time(), [link for position, link in self._links.items() if position < self._group.size]
         pauses = [pause for link in links for pause in link.list_pauses(now)]
-        return choose_spare_king_count(self._group, pauses, self._group.size - len(links), now)
+        return choose_spare_king_count(self._group, pauses, now)
 
     def _find_late_positions(self) -> tuple[int, ...]:
         """Return the members that have missed a heartbeat, and then those that have received the least."""

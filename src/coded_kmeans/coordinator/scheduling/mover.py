@@ -15,7 +15,8 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Success
 from coded_kmeans.coordinator.state.catalog import TOMBSTONE_PREFIX, BatchCopy, format_copy_key
-from coded_kmeans.coordinator.state.progress import HOME_GROUP_INDEX, JobProgress, can_copy_batches
+from coded_kmeans.coordinator.state.progress import JobProgress, can_copy_batches
+from coded_kmeans.coordinator.state.start import HOME_GROUP_INDEX
 from coded_kmeans.coordinator.state.uploads.storage_checks import check_free_disk
 from coded_kmeans.coordinator.waiting import repeat_forever, retry_until_available
 from coded_kmeans.errors import RefusedError

@@ -87,6 +87,7 @@ class Inbox:
     def __init__(self) -> None:
         self.messages: dict[int, Payload] = {}
         self.is_open = True
+        self._awaited_count = 0
         self._on_message: Callable[[int], None] | None = None
 
     def add(self, sender: int, payload: Payload) -> None:
@@ -104,10 +105,15 @@ class Inbox:
 
     async def wait_for_count(self, count: int) -> None:
         """Return once any `count` senders have a message here."""
+        self._awaited_count = count
         if len(self.messages) < count:
             event = asyncio.Event()
             self._on_message = lambda _: event.set() if len(self.messages) == count else None
             await event.wait()
+
+    def count_missing(self) -> int:
+        """Return how many more messages `wait_for_count` needs."""
+        return max(self._awaited_count - len(self.messages), 0) if self.is_open else 0
 
     async def wait_for_senders(self, senders: Iterable[int]) -> None:
         """Return once all `senders` have a message here."""
