@@ -26,7 +26,7 @@ The three changes of the third row were not measured by themselves.
   alone for 30 s. That limit stays, because the peak memory was already 5,092 MiB of 5,120.
 - A first deal took over 4 s, so it counted as blocked and two more batches started. I raised the timeout for a deal to 8 s, and overrode it in the test of
   blocked batches. An independent review showed that the test was right: 8 s equals the stall timeout, so no batch starts before the blocked ones are abandoned.
-  7 s and 6 s fail that test too, so the timeout is 4 s again. A slow first deal can thus start a third batch early; the last configuration has not been remeasured with 4 s.
+  7 s and 6 s fail that test too, so no timeout suits both cases. Before its first hop a batch now counts as blocked only while the median worker neither computes nor receives.
 
 ![Five passes on 150 machines](admission-timeline.png)
 
@@ -34,5 +34,6 @@ The passes are: no pauses; 8 paused every 5 s; 8 every 30 s; 15 every 5 s; 15 ki
 
 ## Next
 
-Release 0.1.0 had 0.74 without pauses, on slower machines, with 9 batches a pass and 40 kB per row. This one does 19% more rows per second at 0.67, so the target of 0.92 is not met. Untried: smaller last batches,
+Release 0.1.0 had 0.74 without pauses, on slower machines, with 9 batches a pass and 40 kB per row. This one does 19% more rows per second at 0.67, so the target of 0.92 is not met. A pass's first and last batch now have 0.3 of the full size,
+and admission weighs batches by size. That was not measured by itself: with it, 50 machines still lose 4 to 6 s at the start of a warm pass without pauses, and 5 to 9 s at its end. Untried:
 dealing during the update, a worker's memory in place of the batch count as the limit, and fewer hops.

@@ -10,7 +10,7 @@ sheds half of its load too. Members that get no first-hop frame get an empty one
 
 A lagging worker finds too few answers if more kings have stopped since than the plan has spare ones. It then requests
 the deferred frames, every member releases them, and nothing more is deferred in that attempt. No decision here depends
-on a payload, or changes one.
+on a payload, or changes one. Frames are deferred only if the plan has a `spare_king_count`.
 """
 
 import asyncio
@@ -134,18 +134,19 @@ class AttemptSender:
         """Request the deferred frames unless enough answers to the first hop `tag` can still be on their way."""
         session, group, step_number = self._session, self._session.group, get_step_number(tag)
         if session.latest_steps[session.position] > step_number:
-            return None
+            return
         previous_counts = self._frame_counts
         self._frame_counts = self._mesh.count_received_frames(self._plan.workers[: group.size])
         inboxes = [each for key, each in session.inboxes.items() if key != tag and key.startswith(tag[:-HOP_BYTES])]
         inbox = max(inboxes, key=Inbox.count_missing, default=Inbox())
         others = [each for each in session.members if session.latest_steps[each] <= step_number]
         # Frames stay deferred only for steps that Q members have passed, and all but S of those can say so.
-        if not 0 < inbox.count_missing() == previous_missing_count or len(others) > 2 * group.fault_threshold:
-            return self._schedule_check(tag, inbox.count_missing(), 0.0)
-        senders = {each for each in others if self._frame_counts[each] > previous_counts[each]}.difference(
-            inbox.messages
-        )
-        if len(senders) >= inbox.count_missing() and waited_seconds < REQUEST_TIMEOUT_SECONDS:
-            return self._schedule_check(tag, inbox.count_missing(), waited_seconds + CHECK_SECONDS)
-        self._send_empty_frames(tag, REQUEST_HOP, session.members)
+        missing_count = inbox.count_missing()
+        if not 0 < missing_count == previous_missing_count or len(others) > 2 * group.fault_threshold:
+            self._schedule_check(tag, missing_count, 0.0)
+            return
+        senders = {each for each in others if self._frame_counts[each] > previous_counts[each]} - inbox.messages.keys()
+        if len(senders) >= missing_count and waited_seconds < REQUEST_TIMEOUT_SECONDS:
+            self._schedule_check(tag, missing_count, waited_seconds + CHECK_SECONDS)
+        else:
+            self._send_empty_frames(tag, REQUEST_HOP, session.members)

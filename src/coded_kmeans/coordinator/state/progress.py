@@ -22,8 +22,7 @@ from coded_kmeans.api.requests import Segment, TaskKind
 from coded_kmeans.api.tasks import AssignTask, JobTask, TransferPart, TransferTask, UpdateTask, ValidateTask
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.state.catalog import BatchCopy, TaskKey, TaskResult
-from coded_kmeans.coordinator.state.start import HOME_GROUP_INDEX as HOME_GROUP_INDEX
-from coded_kmeans.coordinator.state.start import JobStart
+from coded_kmeans.coordinator.state.start import HOME_GROUP_INDEX, JobStart
 from coded_kmeans.coordinator.state.uploads.manifest_index import ManifestIndex
 from coded_kmeans.coordinator.state.uploads.segments import iterate_segment_prefixes
 from coded_kmeans.coordinator.state.uploads.staging import Staging

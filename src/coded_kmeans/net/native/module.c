@@ -293,7 +293,10 @@ static PyObject *convert_certificate(const X509 *certificate) {
 
 static PyObject *continue_handshake(StreamObject *self, PyObject *Py_UNUSED(arguments)) {
     BEGIN_HANDSHAKE_METHOD(self);
+    /* It takes milliseconds, and the clients of one process each have a thread. Only this one uses `self`. */
+    PyThreadState *thread_state = PyEval_SaveThread();
     int result = SSL_do_handshake(ssl);
+    PyEval_RestoreThread(thread_state);
     if (result != 1) return handle_incomplete_operation(ssl, result);
     const X509 *certificate = SSL_get0_peer_certificate(ssl);
     return certificate && SSL_get_verify_result(ssl) == X509_V_OK ? convert_certificate(certificate)
