@@ -91,3 +91,8 @@ empty, which is checked on the bytes and only for a block that fails or has a nu
 The clipped fraction is per feature, because one unscaled column among 32 is diluted in a total. It is over the whole
 upload, because a partition of 50 rows would fail on one outlier. Duplicates are compared by the digest of the quantized
 rows, so a copy in another format is found too. Tiny files can be equal by chance, hence `allow_duplicate`.
+
+## Possessive groups on Python 3.11.2
+
+24 CSV tests passed on Python 3.11.7 and failed on Debian 12's 3.11.2, some with extra rows instead of an error. The record patterns repeated groups possessively, which that version matches wrongly. They now use atomic
+groups, which mean the same. Their speed was not measured again.

@@ -67,7 +67,7 @@ def sample_masks_of_lower_degree(values):
 
 
 def use_masks_of_lower_degree(monkeypatch):
-    for module in (opening, programs, validation):
+    for module in (opening, programs):
         monkeypatch.setattr(module, "sample_check_masks", sample_masks_of_lower_degree)
 
 

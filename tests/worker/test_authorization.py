@@ -11,11 +11,13 @@ import pytest
 from msgspec.structs import replace
 
 from coded_kmeans.api import control, requests
+from coded_kmeans.api.audit import ListAuditEntries
 from coded_kmeans.api.cluster_requests import AddRevocations, GetClusterStatus, ReadmitWorker, ReplaceWorker
 from coded_kmeans.api.messages import Encoding
 from coded_kmeans.api.requests import (
     ChangeJob,
     CreateJob,
+    ExtendJob,
     FindJob,
     GetJobStatus,
     ListJobs,
@@ -102,6 +104,8 @@ def build_request_matrix(cluster, job_id):
         (COORDINATOR, WithdrawUpload(UNKNOWN_JOB, TOKEN), holder),
         (COORDINATOR, CreateJob(UNKNOWN_JOB, parameters, None, ()), admin),
         *((COORDINATOR, ChangeJob(UNKNOWN_JOB, action), admin) for action in ("seal", "cancel", "retry", "delete")),
+        (COORDINATOR, ExtendJob(UNKNOWN_JOB, 2e9), admin),
+        (COORDINATOR, ListAuditEntries(), clients),
         (COORDINATOR, ListTasks(job_id), admin),
         (COORDINATOR, ReplaceWorker(99), admin),
         (COORDINATOR, AddRevocations((TOKEN,)), admin),

@@ -13,8 +13,9 @@ from numpy.typing import NDArray
 
 BLOCK_BYTES = 1 << 21
 MAXIMUM_RECORD_BYTES = 1 << 22
-_DOUBLED_CONTENT = rb'[^"]*+(?:""[^"]*+)*+'
-_BACKSLASH_CONTENT = rb'[^"\\]*+(?:\\[\s\S][^"\\]*+)*+'
+# Repeated groups are atomic, not possessive: Python 3.11.2 keeps the text of a failed last repetition of the latter.
+_DOUBLED_CONTENT = rb'[^"]*+(?>(?:""[^"]*+)*)'
+_BACKSLASH_CONTENT = rb'[^"\\]*+(?>(?:\\[\s\S][^"\\]*+)*)'
 
 BitMask = NDArray[np.uint64]
 """Bit i % 64 of word i // 64 describes byte i."""
@@ -43,12 +44,12 @@ class RecordSplitter:
         doubled_field = rb'%b"%b"%b' % (start, _DOUBLED_CONTENT, end)
         backslash_field = rb'%b"%b"%b' % (start, _BACKSLASH_CONTENT, end)
         literal_quote = rb'(?<=[^%b])"' % separators  # As in the unquoted field `5" disk`.
-        records = rb'(?:[^"\r\n]*+(?:(?:%b)[^"\r\n]*+)*+[\r\n])*+'
+        records = rb'(?>(?:[^"\r\n]*+(?>(?:(?:%b)[^"\r\n]*+)*)[\r\n])*)'
         self._doubled_records = re.compile(records % (doubled_field + b"|" + literal_quote))
         self._backslash_records = re.compile(records % backslash_field)
         blank = rb"[ \t%b]" % re.escape(delimiter.encode())
         self._blank_record = re.compile(
-            rb'(?<![^\r\n])(?:%b|%b""(?!"))++(?=[\r\n])|(%b)' % (blank, start, doubled_field)
+            rb'(?<![^\r\n])(?>(?:%b|%b""(?!"))+)(?=[\r\n])|(%b)' % (blank, start, doubled_field)
         )
         self._delimiter = delimiter.encode()
 
