@@ -102,7 +102,7 @@ def build_request_matrix(cluster, job_id):
         (COORDINATOR, CommitUpload(upload, ()), holder),
         (COORDINATOR, ListUploads(UNKNOWN_JOB), holder),
         (COORDINATOR, WithdrawUpload(UNKNOWN_JOB, TOKEN), holder),
-        (COORDINATOR, CreateJob(UNKNOWN_JOB, parameters, None, ()), admin),
+        (COORDINATOR, CreateJob(UNKNOWN_JOB, replace(parameters, cluster_count=0), None, ()), admin),
         *((COORDINATOR, ChangeJob(UNKNOWN_JOB, action), admin) for action in ("seal", "cancel", "retry", "delete")),
         (COORDINATOR, ExtendJob(UNKNOWN_JOB, 2e9), admin),
         (COORDINATOR, ListAuditEntries(), clients),
