@@ -43,8 +43,9 @@ class Scorer:
         self._centers = dequantize_centers(quantized_centers[self._clusters], parameters)
         if cluster_count := len(self._clusters):
             released = msgspec.structs.replace(parameters, cluster_count=cluster_count)
-            self._reference = Reference(released, np.tile(parameters.lower_bounds, (cluster_count, 1)))
-            self._reference.quantized_centers = quantized_centers[self._clusters]
+            self._reference = Reference.create_from_state(
+                released, quantized_centers[self._clusters], np.zeros(cluster_count, bool), holder_count=1
+            )
 
     def score_sources(self, sources: Sequence[RowSource], id_column: str | None = None) -> Iterator[ScoredBlock]:
         """Transform and validate the rows as an upload does, and yield them in order."""

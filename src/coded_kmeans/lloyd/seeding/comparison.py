@@ -1,7 +1,6 @@
 """Comparisons and bit decompositions of F_p sharings, in a number of hops that is logarithmic in their width."""
 
 import functools
-from collections.abc import Callable
 from dataclasses import replace
 
 import numpy as np
@@ -9,24 +8,10 @@ import numpy as np
 from coded_kmeans.circuits.shallow_conversion import build_shallow_conversion_circuit
 from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import LANE_COUNT
-from coded_kmeans.fields.field import Array, Field
 from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
-from coded_kmeans.mpc.runtime.program import Program, Sharing, pad_rows
-from coded_kmeans.mpc.runtime.session import Session, Step
-
-
-def generate_constants(program: Program, field: Field, generate: Callable[[], Array]) -> Sharing:
-    """Return polynomials of degree 0 with the public values of `generate`.
-
-    The executor calls it twice and compares. A flipped bit in a stored factor would put a share into a syndrome (leak).
-    """
-
-    async def run(_session: Session, _step: Step) -> list[Array | None]:
-        return [np.asarray(generate(), field.dtype)]
-
-    program.add_operation(run, [], [output := Sharing(program, field, 0, generate().shape)], kind="function")
-    return output
+from coded_kmeans.mpc.primitives.sources import generate_constants
+from coded_kmeans.mpc.runtime.program import Sharing, pad_rows
 
 
 def decompose_in_binary(values: Sharing, bit_count: int, first_bit: int = 0) -> Sharing:

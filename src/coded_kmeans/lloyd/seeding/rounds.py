@@ -22,14 +22,13 @@ from coded_kmeans.lloyd.seeding.comparison import (
     decompose_in_binary,
     decompose_values,
     find_positive,
-    generate_constants,
     offset_differences,
     subtract_pairs,
 )
 from coded_kmeans.lloyd.seeding.plan import DRAW_BITS, SeedingPlan
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
 from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum
-from coded_kmeans.mpc.primitives.sources import encode_constant, encode_public
+from coded_kmeans.mpc.primitives.sources import encode_constant, encode_public, generate_constants
 from coded_kmeans.mpc.runtime.program import Program, Sharing, compute, concatenate
 
 

@@ -12,7 +12,7 @@ import numpy as np
 
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.parameters import JobParameters
-from coded_kmeans.lloyd.seeding.comparison import decompose_values, find_positive, generate_constants, subtract_pairs
+from coded_kmeans.lloyd.seeding.comparison import decompose_values, find_positive, subtract_pairs
 from coded_kmeans.lloyd.seeding.plan import (
     COMPARABLE_BITS,
     SeedingPlan,
@@ -22,7 +22,7 @@ from coded_kmeans.lloyd.seeding.plan import (
 )
 from coded_kmeans.lloyd.update import recompose_bits
 from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum
-from coded_kmeans.mpc.primitives.sources import encode_public
+from coded_kmeans.mpc.primitives.sources import encode_public, generate_constants
 from coded_kmeans.mpc.runtime.program import Program, Sharing, concatenate, pad_rows, rearrange
 
 

@@ -1,6 +1,7 @@
 """Sharings that come from no input: secret random ones, public random ones and public constants."""
 
 import math
+from collections.abc import Callable
 
 import numpy as np
 
@@ -37,14 +38,22 @@ def sample_challenge(program: Program, field: Field, *shape: int, is_bit: bool =
     return output
 
 
-def encode_constant(program: Program, field: Field, value: int, *shape: int) -> Sharing:
-    """Return polynomials of degree 0 that have the public `value` in every slot."""
+def generate_constants(program: Program, field: Field, generate: Callable[[], Array]) -> Sharing:
+    """Return polynomials of degree 0 with the public values of `generate`.
+
+    The executor calls it twice and compares. A flipped bit in a stored factor would put a share into a syndrome (leak).
+    """
 
     async def run(_session: Session, _step: Step) -> list[Array | None]:
-        return [np.full(shape, value, field.dtype)]
+        return [np.asarray(generate(), field.dtype)]
 
-    program.add_operation(run, [], [output := Sharing(program, field, 0, shape)], kind="function")
+    program.add_operation(run, [], [output := Sharing(program, field, 0, generate().shape)], kind="function")
     return output
+
+
+def encode_constant(program: Program, field: Field, value: int, *shape: int) -> Sharing:
+    """Return polynomials of degree 0 that have the public `value` in every slot."""
+    return generate_constants(program, field, lambda: np.full(shape, value, field.dtype))
 
 
 def encode_public(program: Program, field: Field, slots: Array) -> Sharing:

@@ -100,7 +100,9 @@ class WorkerRegistry:
 
     def _handle_message(self, link: WorkerLink, header: bytes, payload: Buffer) -> None:
         now = self._loop.time()
-        link.pauses, link.last_seen = link.list_pauses(now)[-PAUSE_HISTORY_LENGTH:], now
+        if now > link.last_seen + PAUSE_SECONDS:
+            link.pauses = link.list_pauses(now)[-PAUSE_HISTORY_LENGTH:]
+        link.last_seen = now
         match message := _decoder.decode(header):
             case Heartbeat():
                 is_first, link.heartbeat = not link.heartbeat.incarnation, message
