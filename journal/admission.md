@@ -35,5 +35,7 @@ The passes are: no pauses; 8 paused every 5 s; 8 every 30 s; 15 every 5 s; 15 ki
 ## Next
 
 Release 0.1.0 had 0.74 without pauses, on slower machines, with 9 batches a pass and 40 kB per row. This one does 19% more rows per second at 0.67, so the target of 0.92 is not met. A pass's first and last batch now have 0.3 of the full size,
-and admission weighs batches by size. That was not measured by itself: with it, 50 machines still lose 4 to 6 s at the start of a warm pass without pauses, and 5 to 9 s at its end. Untried:
+and admission weighs batches by size. That was not measured by itself: with it, 50 machines still lose 4 to 6 s at the start of a warm pass without pauses, and 5 to 9 s at its end. A first version had batches of 0.25 and 0.5 at each end.
+It computed 34,067 bytes per row for the main job, above the limit of 34,000, and its seven batches ran in lockstep. The limit of five batches became eight, and 4.5 full ones; peak memory on
+50 machines was then at most 4,717 MiB. Untried:
 dealing during the update, a worker's memory in place of the batch count as the limit, and fewer hops.

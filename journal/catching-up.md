@@ -39,6 +39,7 @@ A lagging worker gets only the kings' answers; its first-hop frames wait at thei
 frames. Separately, the coordinator *relieved* of the king's role the five workers whose messages most often completed a quorum, at one stripe each.
 
 Three clusters of 50 four-core machines, T = S = 5, K = 38, 16 to 18 million rows. Each figure is the seconds of **one** pass, and its results were not compared with the reference. Compare only within a column.
+Of two figures, the first is with a `LAG_STEP_COUNT` of 2 and the second with 0, which cluster 3 also used.
 
 | Paused | Variant | Cluster 1 | Cluster 2 | Cluster 3 |
 |---|---|---|---|---|
