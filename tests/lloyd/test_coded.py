@@ -119,6 +119,20 @@ def test_centers_of_small_clusters_are_withheld(release_size):
     ]
 
 
+@pytest.mark.parametrize("cluster_count", [1, 5])
+def test_totals_have_the_cluster_counts_of_each_holder(cluster_count):
+    """Holder 0 has the first and the last segment, holder 2 has the second, and holders 1 and 3 have none."""
+    case = create_random_case(cluster_count, precision_bits=6)
+    runner, reference = TaskRunner(GROUP, case.job.parameters), Reference(case.job.parameters, case.job.initial_centers)
+    ends = np.cumsum([runner.layout.count_blocks(len(rows)) for rows in case.holder_rows]).tolist()
+    count_ranges = ((0, ends[0]), (ends[1], ends[2])), (), ((ends[0], ends[1]),), ()
+    name = runner.run_pass(*runner.store_case(case), count_ranges=count_ranges)["totals"]
+    first, second, third = map(reference.compute_totals, case.holder_rows)
+    counts = [totals[:, -1] for totals in (first + third, 0 * first, second, 0 * first)]
+    expected = np.column_stack([first + second + third, *counts])
+    np.testing.assert_array_equal(runner.layout.decode_centers(runner.objects[name]), expected)
+
+
 def test_transfer_adds_and_moves_each_part():
     runner = TaskRunner(GROUP, create_random_case(cluster_count=2, feature_count=1).job.parameters, faults=ALL_FAULTS)
     totals = tuple(runner.store_shares(encode_centers(np.full((2, 2), value), GROUP)) for value in (3, 4))

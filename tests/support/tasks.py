@@ -48,10 +48,12 @@ class TaskRunner:
             }
         return names
 
-    def run_pass(self, segments, centers, needs_totals=True):
+    def run_pass(self, segments, centers, needs_totals=True, count_ranges=()):
         block_bytes = self.layout.get_format("rows").byte_count
         block_count = sum(len(next(iter(self.objects[name].values()))) for name in segments) // block_bytes
-        return self.run_task(AssignTask(self.parameters, segments, block_count, centers, True, needs_totals))
+        return self.run_task(
+            AssignTask(self.parameters, segments, block_count, centers, True, needs_totals, count_ranges=count_ranges)
+        )
 
     def run_update(self, totals, centers, release, row_count, release_size=2):
         return self.run_task(UpdateTask(self.parameters, row_count, (totals,), centers, release, release_size))

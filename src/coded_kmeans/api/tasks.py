@@ -5,6 +5,7 @@ from typing import Literal, TypeAlias
 import msgspec
 
 from coded_kmeans.api.messages import Message
+from coded_kmeans.lloyd.layout import CountRanges
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.mpc.masks.format import MaskFormat
 
@@ -19,6 +20,8 @@ class AssignTask(Message, frozen=True, tag="assign"):
     masks: tuple[str, ...] = ()
     """The stored masks that the attempt consumes. They are no `inputs`, because nothing waits for them."""
     mask_format: MaskFormat | None = None
+    count_ranges: CountRanges = ()
+    """Each entry adds one column to the totals: the cluster counts of that holder's rows."""
 
     @property
     def inputs(self) -> tuple[str, ...]:
@@ -47,6 +50,8 @@ class TransferPart(msgspec.Struct, frozen=True):
     kind: Literal["totals", "centers", "release", "rows"]
     inputs: tuple[str, ...]
     block_count: int = 1
+    holder_count: int = 0
+    """The number of count columns that `AssignTask.count_ranges` has added to totals."""
 
 
 class TransferTask(Message, frozen=True, tag="transfer"):

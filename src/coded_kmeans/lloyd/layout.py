@@ -21,6 +21,8 @@ from coded_kmeans.fields.random import RandomStream
 from coded_kmeans.lloyd.parameters import JobParameters
 
 ShareKind: TypeAlias = Literal["rows", "centers", "totals", "release", "labels"]
+CountRanges: TypeAlias = tuple[tuple[tuple[int, int], ...], ...]
+"""For each holder of a job, the start and the end of each range of its blocks in one batch. A holder may have none."""
 WITHHELD = -1
 """Every quantized coordinate of a center that the release withholds."""
 
@@ -48,11 +50,11 @@ class ShareLayout:
     def count_blocks(self, row_count: int) -> int:
         return -(-row_count // self.group.block_row_count)
 
-    def get_format(self, kind: ShareKind, block_count: int = 1) -> ObjectFormat:
+    def get_format(self, kind: ShareKind, block_count: int = 1, holder_count: int = 0) -> ObjectFormat:
         """Return the format of an object. Only that of rows and labels depends on `block_count`.
 
-        rows[feature + weight, block * lane], centers[center, feature], totals[center, feature + count],
-        release[center, feature + flag] and labels[bit, block].
+        rows[feature + weight, block * lane], centers[center, feature], totals[center, feature + count + holder],
+        release[center, feature + flag] and labels[bit, block]. Only the last totals of a job can count by holder.
         """
         cluster_count, feature_count = self.parameters.cluster_count, self.parameters.feature_count
         match kind:
@@ -60,7 +62,9 @@ class ShareLayout:
                 return ObjectFormat(PRIME_FIELD, (feature_count + 1, block_count * LANE_COUNT))
             case "centers":
                 return ObjectFormat(PRIME_FIELD, (cluster_count, feature_count))
-            case "totals" | "release":
+            case "totals":
+                return ObjectFormat(PRIME_FIELD, (cluster_count, feature_count + 1 + holder_count))
+            case "release":
                 return ObjectFormat(PRIME_FIELD, (cluster_count, feature_count + 1))
             case "labels":
                 return ObjectFormat(BINARY_FIELD, (self.parameters.label_bits, block_count))

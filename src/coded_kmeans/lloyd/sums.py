@@ -10,8 +10,10 @@ from collections.abc import Callable
 
 import numpy as np
 
-from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
+from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.lloyd.layout import CountRanges
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.products import multiply_matrices, multiply_triples
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
@@ -91,6 +93,29 @@ def sum_triple_products(rows: Sharing, bits: Sharing, cluster_count: int) -> Sha
     is_own_slot = np.array([[slot in part for part in parts] for slot in range(program.group.slot_count)], np.uint64)
     part_totals = reshare(concatenate(totals)).reshape(len(parts), -1)
     return (encode_public(program, PRIME_FIELD, is_own_slot)[None] @ part_totals).reshape(cluster_count, -1)
+
+
+def append_holder_weights(count_ranges: CountRanges, rows: Array) -> Array:
+    """Append to the shares rows[feature + weight, block * lane] one weight row per holder that has a range.
+
+    It is zero outside the holder's ranges, so its totals are the holder's cluster counts.
+    """
+    present_ranges = list(filter(None, count_ranges))
+    weights = np.zeros((len(present_ranges), rows.shape[1]), rows.dtype)
+    for holder_weights, ranges in zip(weights, present_ranges, strict=True):
+        for start, end in ranges:
+            columns = slice(start * LANE_COUNT, end * LANE_COUNT)
+            holder_weights[columns] = rows[-1, columns]
+    return np.concatenate([rows, weights])
+
+
+def insert_absent_holders(count_ranges: CountRanges, totals: Array) -> Array:
+    """Insert a zero column per holder without a range, so that the shares of all batches' `totals` can be added."""
+    is_present = [bool(ranges) for ranges in count_ranges]
+    is_present = [True] * (totals.shape[1] - sum(is_present)) + is_present
+    result = np.zeros((len(totals), len(is_present)), totals.dtype)
+    result[:, is_present] = totals
+    return result
 
 
 def sum_clusters(

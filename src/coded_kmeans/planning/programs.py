@@ -35,7 +35,7 @@ from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.assignment import assign_labels
 from coded_kmeans.lloyd.layout import ShareKind, ShareLayout
-from coded_kmeans.lloyd.sums import sum_clusters
+from coded_kmeans.lloyd.sums import append_holder_weights, insert_absent_holders, sum_clusters
 from coded_kmeans.lloyd.update import build_release, update_centers
 from coded_kmeans.lloyd.validation import validate_rows
 from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
@@ -46,15 +46,17 @@ from coded_kmeans.mpc.primitives.opening import sample_check_masks, verify_share
 from coded_kmeans.mpc.primitives.repair import repair_shares, restrict_shares
 from coded_kmeans.mpc.primitives.reshare import transfer
 from coded_kmeans.mpc.primitives.sources import encode_constant
-from coded_kmeans.mpc.runtime.program import Program, Sharing, concatenate
+from coded_kmeans.mpc.runtime.program import Program, Sharing, concatenate, rearrange
 from coded_kmeans.planning.seeding import add_start_task
 
 Outputs: TypeAlias = dict[ObjectKind, Sharing]
 CHECK_STAGE = "result check"
 
 
-def _read_sum(program: Program, layout: ShareLayout, kind: ShareKind, names: Iterable[str]) -> Sharing:
-    objects = [program.read_objects([name], *layout.get_format(kind)) for name in names]
+def _read_sum(
+    program: Program, layout: ShareLayout, kind: ShareKind, names: Iterable[str], holder_count: int = 0
+) -> Sharing:
+    objects = [program.read_objects([name], *layout.get_format(kind, holder_count=holder_count)) for name in names]
     return functools.reduce(Sharing.__add__, objects)
 
 
@@ -74,7 +76,10 @@ def _add_assignment(program: Program, task: AssignTask) -> Outputs:
     if task.needs_totals:
         program.stage = "read"  # Again, so that the rows do not occupy memory during the conversion.
         convert_labels = masks.convert_to_prime if masks else convert_to_prime
-        outputs["totals"] = sum_clusters(read_rows(), labels, task.parameters, convert_labels)
+        rows, ranges = read_rows(), task.count_ranges
+        rows = rearrange(functools.partial(append_holder_weights, ranges), rows) if ranges else rows
+        totals = sum_clusters(rows, labels, task.parameters, convert_labels)
+        outputs["totals"] = rearrange(functools.partial(insert_absent_holders, ranges), totals) if ranges else totals
     program.stage = CHECK_STAGE
     for values in outputs.values():
         verify_shares([values])
@@ -99,7 +104,7 @@ def _add_update(program: Program, task: UpdateTask) -> Outputs:
 def _read_part(program: Program, layout: ShareLayout, part: TransferPart) -> Sharing:
     if part.kind == "rows":
         return program.read_objects(part.inputs, *layout.get_format("rows", part.block_count))
-    return _read_sum(program, layout, part.kind, part.inputs)
+    return _read_sum(program, layout, part.kind, part.inputs, part.holder_count)
 
 
 def _transfer_outputs(program: Program, outputs: Outputs) -> Outputs:
