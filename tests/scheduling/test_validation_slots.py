@@ -36,7 +36,7 @@ def test_each_kind_gets_slots_and_a_validation_without_its_inputs_gets_none(
         await asyncio.Event().wait()
 
     async def schedule_tasks():
-        context = mock.Mock(**{"view.jobs": {}, "list_usable_workers.return_value": range(GROUP.size)})
+        context = mock.Mock(stalls={}, **{"view.jobs": {}, "list_usable_workers.return_value": range(GROUP.size)})
         context.registry.location_masks = {"rows": 0b111111, "staged": 0b11111, "missing": 0b1111}
         driver = GroupDriver(context, 0, {"lease": 1})
         driver._tasks = asyncio.get_running_loop()

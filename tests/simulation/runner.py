@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from random import Random
 from unittest import mock
 
+from coded_kmeans.api.objects import is_staged_name
 from coded_kmeans.api.tasks import PrepareTask, RepairTask, ValidateTask
 from coded_kmeans.worker.attempt import WorkerAttempt
 from tests.masks.monitor import MaskMonitor
@@ -77,7 +78,7 @@ def _patch_environment(cluster, scenario, seed, mask_monitor):
         if (plan.attempt_id, stage) not in entered_stages:
             entered_stages.add((plan.attempt_id, stage))
             phase = TASK_PHASES.get(type(plan.task), "protocol")
-            is_staged_repair = phase == "repair" and all("/upload-" in name for name in plan.task.element_counts)
+            is_staged_repair = phase == "repair" and all(map(is_staged_name, plan.task.element_counts))
             if phase == "validation" or is_staged_repair:  # Only these read shares that a holder may have got wrong.
                 log_monitor.validation_ids.add(plan.attempt_id.hex())
             description = f"{phase}:{plan.task.__struct_config__.tag}/{stage}"

@@ -267,9 +267,11 @@ def test_admission_follows_the_remaining_traffic(active_fractions, blocked_fract
 
 def test_tasks_that_wait_for_their_inputs_do_not_delay_the_next_batch(monkeypatch):
     async def schedule_tasks():
-        keys = [TaskKey(str(index), 0, "assign", 0) for index in range(9)]
+        keys = [TaskKey("0", 0, "assign", index) for index in range(9)]
         ready_tasks = [ReadyTask(key, 0, GroupParameters(4, 1, 1), mock.Mock(inputs=()), 10**6) for key in keys]
-        context = mock.Mock(**{"view.jobs": {"0": mock.Mock(ready_tasks=ready_tasks, job=mock.Mock(warm_start=None))}})
+        context = mock.Mock(
+            stalls={}, **{"view.jobs": {"0": mock.Mock(ready_tasks=ready_tasks, job=mock.Mock(warm_start=None))}}
+        )
         driver = group_driver.GroupDriver(context, 0, {"lease": 1})
         driver._tasks = asyncio.get_running_loop()
         for expected_count in (2, 3, 3):

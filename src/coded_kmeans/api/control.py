@@ -102,6 +102,8 @@ class Heartbeat(Message, frozen=True):
     """For each attempt, the part of its operations' traffic that the worker has yet to complete."""
     free_mask_bytes: int = 0
     """The unused part of the disk budget for masks. Masks count as free in `free_bytes`, since they yield."""
+    write_error: str | None = None
+    """The system's message if the worker's latest write, other than of a mask, has failed."""
 
 
 class Reported(Message, frozen=True):

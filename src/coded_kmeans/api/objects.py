@@ -69,6 +69,10 @@ def list_suffixes(names: Iterable[str], job_id: str, kind: ObjectKind) -> list[s
     return sorted(name.removeprefix(prefix) for name in names if name.startswith(prefix))
 
 
+def is_staged_name(name: str) -> bool:
+    return "/upload-" in name
+
+
 def is_mask_name(name: str) -> bool:
     return "/mask-" in name
 

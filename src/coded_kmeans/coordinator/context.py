@@ -63,6 +63,18 @@ class Context:
         reason = f"group {group_index} has {count} responsive workers and needs {quorum}"
         return reason + self.describe_suspects(group_index)
 
+    def describe_write_errors(self, group_index: int) -> str | None:
+        """Return None unless failed writes leave fewer than a quorum of usable workers that can store shares."""
+        heartbeats = {index: self.registry.links[index].heartbeat for index in self.list_usable_workers(group_index)}
+        errors = {index: each.write_error for index, each in heartbeats.items() if each.write_error}
+        writable_count, quorum = len(heartbeats) - len(errors), self.cluster.group.quorum
+        if not errors or writable_count >= quorum:
+            return None
+        return (
+            f"workers {sorted(errors)} cannot write to their disks ({', '.join(sorted(set(errors.values())))}), "
+            f"so group {group_index} has {writable_count} workers that can store shares and needs {quorum}"
+        )
+
     def describe_suspects(self, group_index: int) -> str:
         """Return clauses to append to a pause reason."""
         clauses, members = "", self.get_members(group_index)

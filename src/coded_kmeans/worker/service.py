@@ -145,7 +145,18 @@ class Worker:
         progress = {attempt.plan.attempt_id: attempt.measure_progress() for attempt in self._get_attempts(link)}
         fractions = {each.plan.attempt_id: each.session.remaining_fraction for each in self._get_attempts(link)}
         store, now = self._store, self._get_time()
-        link.send(Heartbeat(link.incarnation, store.free_bytes, peers, progress, now, fractions, store.free_mask_bytes))
+        link.send(
+            Heartbeat(
+                link.incarnation,
+                store.free_bytes,
+                peers,
+                progress,
+                now,
+                fractions,
+                store.free_mask_bytes,
+                write_error=store.write_error,
+            )
+        )
 
     def _broadcast_heartbeat(self) -> None:
         for link in self._links:

@@ -9,7 +9,7 @@ from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, TypeVar
 
 from coded_kmeans.api.control import InventoryChange
-from coded_kmeans.api.objects import is_mask_name
+from coded_kmeans.api.objects import is_mask_name, is_staged_name
 from coded_kmeans.net.interface import Buffer
 from coded_kmeans.storage.objects import ObjectStore
 
@@ -43,10 +43,12 @@ class ShareStore:
         self.names = {name for name in objects.list_names() if not is_mask_name(name)}
         self._mask_sizes: dict[str, int] = {}
         """Includes the masks that are being written or taken."""
-        self.staged_names = {name for name in self.names if "/upload-" in name}
+        self.staged_names = {name for name in self.names if is_staged_name(name)}
         """Includes the objects that are being written."""
         self.free_bytes = objects.get_free_bytes()
         """Includes the space of the masks, which yield it to any other object."""
+        self.write_error: str | None = None
+        """Of the latest write other than of a mask. `free_bytes` shows no quota and no read-only file system."""
         self._added = asyncio.Event()
         self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
 
@@ -83,15 +85,21 @@ class ShareStore:
             eviction_count *= 2
 
     async def _write_and_record(self, name: str, data: Buffer) -> None:
+        write_error = None
         try:
             async with self._get_lock(name):
                 await self._write_or_evict(name, data)
             self.names.add(name)
+        except OSError as error:
+            write_error = error.strerror
+            raise
         finally:
+            if not is_mask_name(name):
+                self.write_error = write_error
             if name not in self.names:
                 self.staged_names.discard(name)
                 self._mask_sizes.pop(name, None)
-            elif "/upload-" in name:
+            elif is_staged_name(name):
                 self.staged_names.add(name)
         self._on_change(InventoryChange(added=[name]))
         self._added.set()
@@ -99,7 +107,7 @@ class ShareStore:
 
     async def write(self, name: str, data: Buffer) -> None:
         """Store `data` durably. The inventory learns of it even if the caller is cancelled."""
-        if "/upload-" in name:
+        if is_staged_name(name):
             self.staged_names.add(name)
         if not is_mask_name(name):
             self.free_bytes = max(self.free_bytes - len(data), 0)  # An estimate until the next scan.

@@ -85,6 +85,8 @@ class JobQueries:
         for group_index in range(context.cluster.group_count):
             if not context.has_quorum(group_index) and not any(group_index in each.reachable_groups for each in others):
                 return context.describe_missing_quorum(group_index)
+            if reason := context.describe_write_errors(group_index):
+                return reason
         stalls = [record.stalls[job_id] for record in context.view.coordinators.values() if job_id in record.stalls]
         return stalls[0] if stalls else None
 

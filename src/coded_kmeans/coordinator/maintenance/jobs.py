@@ -8,7 +8,7 @@ import logging
 from collections import Counter
 
 from coded_kmeans.api.control import DeleteObjects
-from coded_kmeans.api.objects import parse_object_name
+from coded_kmeans.api.objects import is_staged_name, parse_object_name
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.maintenance.losses import find_lost_objects
 from coded_kmeans.coordinator.maintenance.validation import acknowledge_upload, list_blocked_validations
@@ -42,7 +42,7 @@ class JobMaintenance:
                 await self._advance_open_job(progress)
         if context.view.is_reconciled and (elapsed_seconds := self._loop.time() - self._scanned_at) >= SCAN_SECONDS:
             self._scanned_at += elapsed_seconds
-            staged_names = [name for name in context.registry.location_masks if "/upload-" in name]
+            staged_names = list(filter(is_staged_name, context.registry.location_masks))
             await self._delete_staged_objects(staged_names)
             # A long gap means that this process was paused, or that no request could succeed.
             await self._expire_stagings(staged_names, min(elapsed_seconds, 2 * SCAN_SECONDS))

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from coded_kmeans.api.control import DeleteObjects
-from coded_kmeans.api.objects import format_object_name, is_mask_name, parse_object_name
+from coded_kmeans.api.objects import format_object_name, is_mask_name, is_staged_name, parse_object_name
 from coded_kmeans.api.records import JobRecord
 from coded_kmeans.api.tasks import AssignTask, PrepareTask
 from coded_kmeans.coordinator.context import Context
@@ -120,7 +120,7 @@ class MaskPool:
         context, now = self._context, self._loop.time()
         if not self._list_open_jobs():
             return False
-        staged_count = sum("/upload-" in name for name in context.registry.location_masks)
+        staged_count = sum(map(is_staged_name, context.registry.location_masks))
         if staged_count > self._staged_count:
             self._next_start_time = max(self._next_start_time, now + UPLOAD_IDLE_SECONDS)
         self._staged_count = staged_count

@@ -5,7 +5,6 @@ import logging
 
 from msgspec.structs import replace
 
-from coded_kmeans.api.requests import TaskKind
 from coded_kmeans.api.tasks import AssignTask, JobTask, SampleTask, TransferTask
 from coded_kmeans.coordinator.context import Context, Stall
 from coded_kmeans.coordinator.masks.pool import MaskPool
@@ -50,7 +49,7 @@ class GroupDriver:
         self._running: dict[TaskKey, asyncio.Task[None]] = {}
         self._attempts: dict[TaskKey, Attempt] = {}
         self._waiting: set[TaskKey] = set()
-        """The running tasks that lack a quorum with their inputs."""
+        """The running tasks that have released their slots, because they lack a quorum or keep failing."""
         self._batch_limit = float(MAXIMUM_BATCH_COUNT)
         """Of attempts at a time. It falls when the workers' backlog limit loses one, and recovers with successes."""
 
@@ -79,8 +78,11 @@ class GroupDriver:
         ready = self._merger.merge_validations(ready, self._running)
         for key in [key for key, task in self._running.items() if key not in ready or task.done()]:
             self._running.pop(key).cancel()
-        for key, task in ready.items():
-            if key not in self._running and self._has_capacity(key.kind, ready) and self._can_start(task):
+        stalled_job_ids = {key.job_id for key in self._context.stalls}
+        for key, task in sorted(ready.items(), key=lambda item: item[0].job_id in stalled_job_ids):
+            if key in self._waiting and self._has_capacity(key, ready) and self._has_quorums(task):
+                self._waiting.remove(key)
+            elif key not in self._running and self._has_capacity(key, ready) and self._can_start(task):
                 self._running[key] = self._tasks.create_task(self._run_task(task))
 
     def _can_start(self, ready: ReadyTask) -> bool:
@@ -94,12 +96,15 @@ class GroupDriver:
         load = attempt.get_load() if attempt else BatchLoad(1.0, is_blocked=ready.key in self._waiting)
         return load._replace(size=ready.slot_fraction)
 
-    def _has_capacity(self, kind: TaskKind, ready: dict[TaskKey, ReadyTask]) -> bool:
+    def _has_capacity(self, candidate: TaskKey, ready: dict[TaskKey, ReadyTask]) -> bool:
         """Each kind has its own slots, so validations and a running job cannot starve each other.
 
         An attempt that waits for a paused worker is kept, and the others continue with a further one meanwhile.
+        A waiting task counts only against the new tasks of its own job, so a paused job blocks no other.
         """
-        peers = [key for key in self._running if key.kind == kind]
+        kind, is_new = candidate.kind, candidate not in self._running
+        released = {key for key in self._waiting if not is_new or key.job_id != candidate.job_id}
+        peers = [key for key in self._running if key.kind == kind and key not in released]
         if kind == "assign":
             return admits_batch([self._get_load(ready[key]) for key in peers])
         shares_memory = kind == "validate" and any(key.kind == "assign" for key in self._attempts)
@@ -135,7 +140,7 @@ class GroupDriver:
         return Stall(False, reason + context.describe_suspects(self._group_index))
 
     def _must_wait(self, ready: ReadyTask) -> bool:
-        return (
+        return ready.key in self._waiting or (
             ready.key.kind == "assign" and sum(key.kind == "assign" for key in self._attempts) + 1 > self._batch_limit
         )
 
@@ -145,13 +150,14 @@ class GroupDriver:
         with self._repairer.prioritize(ready.task.inputs, is_blocking=True):
             while not (has_quorums := self._has_quorums(ready)) or self._must_wait(ready):
                 if has_quorums:
-                    stall_time = self._loop.time() + INPUT_STALL_SECONDS
+                    if is_stalled:
+                        stalls.pop(ready.key, None)
+                    stall_time, is_stalled = self._loop.time() + INPUT_STALL_SECONDS, False
                 else:
                     self._waiting.add(ready.key)
                     if self._loop.time() > stall_time:
                         stalls[ready.key], is_stalled = self._describe_missing_inputs(ready), True
                 await asyncio.sleep(POLL_SECONDS)
-        self._waiting.discard(ready.key)
         if is_stalled:
             stalls.pop(ready.key, None)
 
@@ -218,6 +224,8 @@ class GroupDriver:
                         await self._wait_for_restoration(ready, worker_index)
                 if task is ready.task:
                     self._record_stall(key, outcome, policy)
+                if key in context.stalls and not is_validation:
+                    self._waiting.add(key)
                 await asyncio.sleep(policy.delay_seconds)
         except UnavailableError as error:
             logger.warning("%s: %s", key, error)

@@ -11,7 +11,7 @@ from typing import Literal
 
 import msgspec
 
-from coded_kmeans.api.objects import compute_token, format_staged_name
+from coded_kmeans.api.objects import compute_token, format_staged_name, is_staged_name
 from coded_kmeans.api.records import compute_upload_id
 from coded_kmeans.api.requests import Segment
 from coded_kmeans.api.upload_requests import BeginUpload
@@ -79,7 +79,7 @@ class Staging(msgspec.Struct, frozen=True, kw_only=True, dict=True):
 
 def parse_staging_id(name: str) -> str:
     """Return the staging id in the name of a staged or of a validated segment."""
-    return name.split("-")[-2 if "/upload-" in name else -1][:STAGING_ID_LENGTH]
+    return name.split("-")[-2 if is_staged_name(name) else -1][:STAGING_ID_LENGTH]
 
 
 def discard_staging(staging: Staging, rejection: str | None = None) -> dict[str, object | None]:

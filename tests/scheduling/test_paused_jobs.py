@@ -1,0 +1,96 @@
+"""A job that cannot advance states why, and blocks no other job."""
+
+import asyncio
+import resource
+from collections import Counter
+from unittest import mock
+
+import psutil
+import pytest
+
+from coded_kmeans.coordinator.scheduling.admission import MINIMUM_BATCH_COUNT, BatchLoad
+from coded_kmeans.coordinator.scheduling.attempt_state import Failure
+from coded_kmeans.coordinator.scheduling.group_driver import INPUT_STALL_SECONDS, SLOT_COUNT, GroupDriver
+from tests.coordinator.support import start_cluster
+from tests.coordinator.test_losses import wait_for_reason
+from tests.scheduling.test_validation_slots import GROUP, create_job
+from tests.simulation.scheduler import run_in_virtual_time
+
+ALL_WORKERS = 2**GROUP.size - 1
+SLOT_COUNTS = {"assign": MINIMUM_BATCH_COUNT, "update": SLOT_COUNT}
+
+
+class DrivenGroup:
+    """A GroupDriver with the jobs `paused` and `healthy`. An attempt never ends unless its job is `failing_job_id`."""
+
+    def __init__(self, kind, failing_job_id=None):
+        jobs = {name: create_job(kind, name) for name in ("paused", "healthy")}
+        self.context = mock.Mock(stalls={}, **{"view.jobs": jobs, "suspects.excluded_workers": set()})
+        self.context.list_usable_workers.return_value = range(GROUP.size)
+        self.context.describe_suspects.return_value = ""
+        self.context.registry.location_masks = dict.fromkeys(jobs, ALL_WORKERS)
+        self._driver, self._failing_job_id = GroupDriver(self.context, 0, {"lease": 1}), failing_job_id
+        self._driver._tasks, self._driver._create_attempt = asyncio.get_running_loop(), self._create_attempt
+        self._driver._faults.handle_failure = mock.AsyncMock(return_value=None)
+
+    def _create_attempt(self, ready, *_):
+        async def run_attempt(on_agreement):
+            await asyncio.sleep(1 if ready.key.job_id == self._failing_job_id else 3600)
+            return Failure("stalled", "no progress")
+
+        state = mock.Mock(has_exceeded_backlog=False)
+        return mock.Mock(run=run_attempt, get_load=lambda: BatchLoad(1.0, False), state=state)
+
+    async def count_attempts_after(self, seconds):
+        for _ in range(int(4 * seconds)):
+            await self._driver._schedule_tasks()
+            await asyncio.sleep(0.25)
+        return Counter(key.job_id for key in self._driver._attempts)
+
+
+@pytest.mark.parametrize("kind", SLOT_COUNTS)
+def test_tasks_without_inputs_release_their_slots_and_do_not_exceed_the_limit_when_they_resume(kind):
+    async def run_jobs():
+        group = DrivenGroup(kind)
+        group.context.registry.location_masks["paused"] = 1
+        assert await group.count_attempts_after(INPUT_STALL_SECONDS + 1) == {"healthy": SLOT_COUNTS[kind]}
+        assert {key.job_id for key in group.context.stalls} == {"paused"}
+        group.context.registry.location_masks["paused"] = ALL_WORKERS
+        assert await group.count_attempts_after(1) == {"healthy": SLOT_COUNTS[kind]}
+        assert not group.context.stalls
+        del group.context.view.jobs["healthy"]
+        assert await group.count_attempts_after(1) == {"paused": SLOT_COUNTS[kind]}
+
+    run_in_virtual_time(run_jobs())
+
+
+@pytest.mark.parametrize("kind", SLOT_COUNTS)
+def test_tasks_that_keep_failing_release_their_slots(kind):
+    async def run_jobs():
+        group = DrivenGroup(kind, failing_job_id="paused")
+        assert await group.count_attempts_after(3) == {"healthy": SLOT_COUNTS[kind]}
+        del group.context.view.jobs["healthy"]
+        assert await group.count_attempts_after(0.75) == {"paused": SLOT_COUNTS[kind]}
+
+    run_in_virtual_time(run_jobs())
+
+
+def limit_file_size(cluster, worker_index, byte_count):
+    """With a limit of 0 each write fails, as on a full disk."""
+    process = psutil.Process(cluster.launcher.get_processes()["workers"][worker_index].pid)
+    process.rlimit(resource.RLIMIT_FSIZE, (byte_count, resource.getrlimit(resource.RLIMIT_FSIZE)[1]))
+
+
+def test_job_is_paused_while_too_many_disks_are_full_and_names_their_workers():
+    with start_cluster() as cluster:
+        limit_file_size(cluster, 1, 0)
+        job_id = cluster.create_job()
+        limit_file_size(cluster, 3, 0)
+        cluster.admin.seal_job(job_id)
+        assert wait_for_reason(cluster.admin, job_id, "disks") == (
+            "workers [1, 3] cannot write to their disks (File too large), "
+            "so group 0 has 2 workers that can store shares and needs 3"
+        )
+        assert cluster.admin.get_status(job_id).state == "paused"
+        limit_file_size(cluster, 1, resource.getrlimit(resource.RLIMIT_FSIZE)[0])
+        cluster.finish_job(job_id)
