@@ -67,8 +67,6 @@ class EchoChannel:
         self._start_time += time.thread_time() - start_time
         asyncio.get_running_loop().call_soon(self._deliver_answers, tag, answers)
 
-    send_to_kings = send
-
     def _deliver_answers(self, tag: bytes, answers: dict[int, bytes]) -> None:
         for sender, payload in answers.items():
             self.session.add_message(sender, tag, payload)

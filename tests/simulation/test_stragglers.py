@@ -21,7 +21,6 @@ from coded_kmeans.worker import service
 from coded_kmeans.worker.attempt import WorkerAttempt
 from coded_kmeans.worker.pair_keys import PairKeys
 from coded_kmeans.worker.router import FrameRouter
-from coded_kmeans.worker.sender import REQUEST_HOP, AttemptSender
 from coded_kmeans.worker.shares import ShareStore
 from tests.simulation.runner import run_scenario
 from tests.simulation.scenario import Upload, draw_scenario
@@ -193,21 +192,6 @@ def test_job_finishes_within_the_backlog_limit_under_rotating_pauses(monkeypatch
 def test_job_finishes_if_pauses_begin_before_the_workers_connect(period_seconds, seed):
     """The seeded rotation schedules start later, because here a pause may abandon an attempt."""
     run_job(seed, 1, lambda cluster, injector: cluster.scheduler.call_at(1e-3, injector.start_rotation, period_seconds))
-
-
-@pytest.mark.parametrize("seed", range(2))
-@pytest.mark.parametrize("spare_king_count", [0, 1])
-def test_deferred_frames_are_released_on_request(monkeypatch, spare_king_count, seed):
-    handle_frame, hops = AttemptSender.handle_frame, set()
-
-    def record_hop(sender, position, tag):
-        hops.add(tag[-len(REQUEST_HOP) :])
-        return handle_frame(sender, position, tag)
-
-    monkeypatch.setattr(AttemptSender, "handle_frame", record_hop)
-    monkeypatch.setattr(Attempt, "_choose_spare_king_count", lambda _: spare_king_count)
-    run_job(seed, 4, lambda cluster, injector: cluster.scheduler.call_at(3.0, injector.start_rotation, 1.0))
-    assert REQUEST_HOP in hops
 
 
 @pytest.mark.parametrize("blocked_count", [2, 3, 4])

@@ -92,9 +92,6 @@ class _MemoryChannel:
             message = Message(self._position, receiver, bytes(tag), stage, self.conversion_count, bytes(payload))
             self._network.send_message(message)
 
-    def send_to_kings(self, tag, messages, stage):
-        self.send(tag, messages, stage)
-
     def report(self, report, is_urgent):
         self._network.send_report(self._position, report)
 

@@ -42,8 +42,6 @@ class Plan(Message, frozen=True, kw_only=True):
     """An earlier attempt of the task failed a check, perhaps because of a corrupted cache."""
     ignored_senders: tuple[int, ...] = ()
     """Positions that take part in a repair as if they lacked its objects, because their shares may be wrong."""
-    spare_king_count: int | None = None
-    """That of the attempt's `GroupParameters`. If it is None, there are none, and no frame is deferred."""
 
 
 class Decided(Message, frozen=True):

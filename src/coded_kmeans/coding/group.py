@@ -21,8 +21,6 @@ class GroupParameters:
     fault_threshold: int
     surplus_count: int = 0
     """E: the answers that every decoder awaits beyond the `degree + 1` that determine its polynomials."""
-    spare_king_count: int = 0
-    """The reshares of one attempt may carry this many stripes fewer than K, and then need as many answers fewer."""
 
     def add_surplus(self) -> "GroupParameters":
         """Return the parameters of a new job: SURPLUS_COUNT surplus answers, or as many as the group has room for."""

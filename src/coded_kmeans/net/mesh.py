@@ -73,7 +73,6 @@ class _Peer:
     pending_frames: list[_PendingFrame] = field(default_factory=list)
     """The frames that wait for a connection."""
     pending_bytes: int = 0
-    received_frame_count: int = 0
     is_maintained: bool = False
     dial_task: asyncio.Task[None] | None = None
     next_dial_time: float = float("-inf")
@@ -183,9 +182,6 @@ class Mesh:
             for peer in self._peers.values()
         ]
 
-    def count_received_frames(self, peer_indexes: Iterable[int]) -> list[int]:
-        return [self._peers[index].received_frame_count if index in self._peers else 0 for index in peer_indexes]
-
     def get_connected_peers(self) -> list[int]:
         """Return the sorted indexes of the other workers with an open connection. A paused worker stays connected."""
         return sorted(index for index, peer in self._peers.items() if peer.get_link() is not None)
@@ -232,7 +228,6 @@ class Mesh:
         elif header == DRAIN_RESPONSE:
             link.connection.close()
         else:
-            peer.received_frame_count += 1
             self._count_frame(peer, link, get_frame_size(header, payload))
             self._on_frame(peer.index, header, payload)
 

@@ -4,6 +4,7 @@ import asyncio
 import errno
 import functools
 import hashlib
+import itertools
 import logging
 from collections import defaultdict
 from collections.abc import Callable, Iterable
@@ -12,6 +13,7 @@ from typing import TypeVar
 import msgspec
 
 from coded_kmeans.api.control import Failed, Finished, Plan, Reported, WorkerMessage
+from coded_kmeans.api.frames import format_header
 from coded_kmeans.api.objects import format_object_name, is_mask_name
 from coded_kmeans.api.tasks import AssignTask
 from coded_kmeans.api.worker_requests import StageMetrics
@@ -24,7 +26,6 @@ from coded_kmeans.net.diagnostics import describe_exception
 from coded_kmeans.net.mesh import Mesh
 from coded_kmeans.planning.programs import build_program, clear_caches
 from coded_kmeans.worker.pair_keys import PairKeys
-from coded_kmeans.worker.sender import AttemptSender
 from coded_kmeans.worker.shares import ShareStore
 
 Result = TypeVar("Result")
@@ -33,6 +34,8 @@ THREAD_THRESHOLD_BYTES = 256 * 1024
 """Smaller kernels run on the event loop, where they cost less than a thread switch."""
 MINIMUM_REPORT_DELAY_SECONDS = 0.01
 
+_priorities = itertools.count(1)
+"""A connection sends pair keys first, and then the frames of the oldest attempt."""
 logger = logging.getLogger(__name__)
 
 
@@ -58,7 +61,7 @@ class WorkerAttempt:
         self._tasks = asyncio.TaskGroup()
         digest = hashlib.sha256(msgspec.msgpack.encode(plan)).digest()
         self.session = Session(group, position, digest, self, self._tasks)
-        self._sender = AttemptSender(plan, self.session, mesh, self._count_sent_bytes)
+        self._mesh, self._priority = mesh, next(_priorities)
         self._progress = self._kernel_count = 0
         self._stage: tuple[str, float] | None = None
         self._first_report_times: dict[int, float] = {}
@@ -70,10 +73,7 @@ class WorkerAttempt:
     def receive(self, worker_index: int, tag: bytes, payload: Payload) -> None:
         if self._is_active and (position := self._positions.get(worker_index)) is not None:
             self._progress += 1
-            if self._sender.handle_frame(position, tag):
-                self.session.add_message(position, tag, payload)
-            else:
-                self.session.record_progress(position, tag)
+            self.session.add_message(position, tag, payload)
 
     def measure_progress(self) -> int:
         self._progress += self._kernel_count
@@ -93,7 +93,7 @@ class WorkerAttempt:
     def end(self) -> None:
         self._is_active = False
         self._task.cancel()
-        self._sender.close()
+        self._mesh.discard(self.plan.attempt_id)
         # Not at once: a background task that is already runnable reads its inbox before the cancellation reaches it.
         self._task.add_done_callback(lambda _: self._close_inboxes())
 
@@ -104,14 +104,14 @@ class WorkerAttempt:
             inbox.close()
 
     def send(self, tag: bytes, messages: Iterable[tuple[int, Payload]], stage: str) -> None:
-        if self._is_active:
-            self._sender.send(tag, messages, stage)
-
-    def send_to_kings(self, tag: bytes, messages: Iterable[tuple[int, Payload]], stage: str) -> None:
-        if self._is_active:
-            self._sender.send_to_kings(tag, messages, stage)
-
-    def _count_sent_bytes(self, stage: str, byte_count: int) -> None:
+        if not self._is_active:
+            return
+        plan, header, frames, byte_count = self.plan, format_header(self.plan.attempt_id, tag), [], 0
+        for position, payload in messages:
+            if plan.incarnations[position]:
+                byte_count += len(payload) * (position != self.session.position)
+                frames.append((plan.workers[position], payload))
+        self._mesh.send_hop(header, frames, plan.attempt_id, self._priority)
         if byte_count:
             self._get_stage_metrics(stage).sent_bytes += byte_count
 

@@ -7,7 +7,7 @@ import secrets
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 
 import msgspec
 
@@ -230,7 +230,7 @@ class Worker:
                 self._broadcast_failure(stale)
                 if stale is plan:
                     return
-        group = replace(self._cluster.get_group(plan.surplus_count), spare_king_count=plan.spare_king_count or 0)
+        group = self._cluster.get_group(plan.surplus_count)
         self._router.add_attempt(
             WorkerAttempt(plan, group, position, self._mesh, self._router.keys, self._store, link.send, self._stages)
         )

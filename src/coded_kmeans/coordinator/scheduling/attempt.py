@@ -22,7 +22,6 @@ from coded_kmeans.api.tasks import Task
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.scheduling.admission import BatchLoad
 from coded_kmeans.coordinator.scheduling.attempt_state import AttemptState, Disconnect, Failure, Received, Success, Tick
-from coded_kmeans.coordinator.scheduling.spare_kings import choose_spare_king_count
 from coded_kmeans.coordinator.state.cluster.registry import RESPONSIVE_SECONDS, WorkerLink, WorkerRegistry
 from coded_kmeans.coordinator.waiting import ChangeSignal
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
@@ -75,7 +74,6 @@ class Attempt:
             late_positions=self._find_late_positions(),
             follows_failure=follows_failure,
             ignored_senders=tuple(iterate_mask(self._get_positions(ignored_senders))),
-            spare_king_count=self._choose_spare_king_count(),
         )
         self._changed, self._started_at = ChangeSignal(), self._loop.time()
         self._remaining_fraction, self._deal_progress, self._advanced_at = 1.0, 0, self._started_at
@@ -95,11 +93,6 @@ class Attempt:
             self._remaining_fraction, self._deal_progress = min(fraction, self._remaining_fraction), progress
             self._advanced_at = self._loop.time()
         return BatchLoad(self._remaining_fraction, self._loop.time() > self._advanced_at + BLOCKED_SECONDS)
-
-    def _choose_spare_king_count(self) -> int | None:
-        now, links = self._loop.time(), [link for position, link in self._links.items() if position < self._group.size]
-        pauses = [pause for link in links for pause in link.list_pauses(now)]
-        return choose_spare_king_count(self._group, pauses, now)
 
     def _find_late_positions(self) -> tuple[int, ...]:
         """Return the members that have missed a heartbeat, and then those that have received the least."""

@@ -1,7 +1,6 @@
 """Comparisons and bit decompositions of F_p sharings, in a number of hops that is logarithmic in their width."""
 
 import functools
-from dataclasses import replace
 
 import numpy as np
 
@@ -16,8 +15,7 @@ from coded_kmeans.mpc.runtime.program import Sharing, pad_rows
 
 def decompose_in_binary(values: Sharing, bit_count: int, first_bit: int = 0) -> Sharing:
     """Return the embedded bits[bit, unit] from `first_bit` up of the flat `values`, each below `2**bit_count - 1`."""
-    # Spare kings vary between attempts. They must not change the key of a circuit that takes seconds to build.
-    code = get_conversion_code(replace(values.program.group, spare_king_count=0), is_prime=True)
+    code = get_conversion_code(values.program.group, is_prime=True)
     build_circuit = functools.partial(build_shallow_conversion_circuit, first_bit=first_bit)
     return convert_to_binary(pad_rows(values, LANE_COUNT), bit_count, code, build_circuit)
 

@@ -38,10 +38,8 @@ class _DegreeReduction:
         self, values: Sharing, slot_map: SlotMap, parts: Sequence[range], pool_type: type[PadPool], is_transfer: bool
     ) -> None:
         group = values.program.group
-        self._exchange = exchange = StripeExchange(
-            values, group.product_degree, pool_type, bit_transposed=True, has_spare_kings=not is_transfer
-        )
-        self._pad_sources = [exchange.declare_padded_hop(is_answer=hop > 0) for hop in range(1 + len(parts))]
+        self._exchange = exchange = StripeExchange(values, group.product_degree, pool_type, bit_transposed=True)
+        self._pad_sources = [exchange.declare_padded_hop() for _ in range(1 + len(parts))]
         self._slot_map, self._parts, self._first_receiver = slot_map, parts, is_transfer * group.size
         self.outputs = [values.derive(degree=len(part) + group.privacy_threshold - 1) for part in parts]
         values.program.add_operation(self._run, [values], self.outputs, exchange.hops)

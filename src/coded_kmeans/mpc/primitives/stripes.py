@@ -2,8 +2,7 @@
 
 A worker cuts its shares into K stripes. They and the pads at the T anchors determine a polynomial, and king `j` gets
 its value at `j`. What a king decodes is therefore uniform. Whatever linear map the kings apply, their answers to one
-worker lie on such a polynomial again, of degree `T + K - 1`. Each stripe fewer lowers that degree, so that one more
-king may be missing.
+worker lie on such a polynomial again, of degree `T + K - 1`.
 
 A stripe differs from one king's value by a combination of only T values (`get_stripe_offsets`), so encoding and
 decoding take a third of the multiplications of a dense matrix.
@@ -24,39 +23,25 @@ TO_KINGS, FROM_KINGS = 0, 1
 
 
 class StripeExchange:
-    """The hops that carry `values` to the kings and back. Pads have `degree`, which must not be below the values'.
+    """The hops that carry `values` to the kings and back. Pads have `degree`, which must not be below the values'."""
 
-    If `has_spare_kings`, there are `group.spare_king_count` stripes fewer, and lagging workers need not serve as kings.
-    """
-
-    def __init__(
-        self,
-        values: Sharing,
-        degree: int,
-        pool_type: type[PadPool],
-        bit_transposed: bool,
-        has_spare_kings: bool = False,
-    ) -> None:
+    def __init__(self, values: Sharing, degree: int, pool_type: type[PadPool], bit_transposed: bool) -> None:
         self._values, self._pool_type, self._bit_transposed = values, pool_type, bit_transposed
         if values.degree > degree:
             raise ValueError(f"pads of degree {degree} cannot mask values of degree {values.degree}")
         self.group, self.degree = values.program.group, degree
         self.code = get_code(values.field, self.group)
-        self._has_spare_kings = has_spare_kings
-        self._stripe_count = self.group.stripe_count - has_spare_kings * self.group.spare_king_count
-        self.answer_degree = self.group.privacy_threshold + self._stripe_count - 1
         alignment = 8 // values.field.dtype.itemsize
-        self.width = max(-(-values.size // (self._stripe_count * alignment)), 1) * alignment
+        self.width = max(-(-values.size // (self.group.stripe_count * alignment)), 1) * alignment
         self.message_bytes = self.width * values.field.dtype.itemsize
         self.hops: list[Hop] = []
 
-    def declare_padded_hop(self, is_answer: bool = False) -> Callable[[], Pads]:
+    def declare_padded_hop(self) -> Callable[[], Pads]:
         """Append a hop in which every worker sends to all but the dealing anchors. Return the source of its pads."""
         size = self.group.size
         receiver_count = size - self._pool_type.are_anchors_dealers * self.group.privacy_threshold
         self.hops.append(Hop(receiver_count * (1 - 1 / size), self.message_bytes))
-        degree = self.answer_degree if is_answer else self.degree
-        return self._values.program.deal.reserve_pads(self._pool_type, self.code.field, degree, self.width)
+        return self._values.program.deal.reserve_pads(self._pool_type, self.code.field, self.degree, self.width)
 
     async def send_to_kings(self, session: Session, step: Step, pads: Pads, shares: Array) -> None:
         """Send each king `width` combinations of the stripes of this worker's `shares` and of its pads.
@@ -68,7 +53,7 @@ class StripeExchange:
 
         def encode_stripes() -> list[tuple[int, Array]]:
             code, count = self.code, self.group.privacy_threshold
-            stripes = split_rows(shares, self.width, self._stripe_count)
+            stripes = split_rows(shares, self.width, self.group.stripe_count)
             dense_points = code.worker_points[:count] + code.worker_points[count + len(stripes) :]
             multiply = functools.partial(code.field.matmul, bit_transposed=self._bit_transposed)
             dense = multiply(
@@ -81,7 +66,7 @@ class StripeExchange:
             return [(king, values[king]) for king in kings]
 
         messages = await self.compute(session, encode_stripes) if kings else []
-        session.send(step, TO_KINGS, messages, is_deferrable=self._has_spare_kings)
+        session.send(step, TO_KINGS, messages)
 
     async def receive_as_king(self, session: Session, step: Step, pads: Pads) -> Codeword:
         """Return shares of this king's `width` uniform polynomials. An anchor has dealt them itself."""
@@ -93,7 +78,7 @@ class StripeExchange:
         self, session: Session, step: Step, hop: int = FROM_KINGS, own_inbox: Shares | None = None
     ) -> Array:
         """Return this worker's new shares, in the shape of the values. An anchor of `hop` passes its `own_inbox`."""
-        code, degree = self.code, self.answer_degree
+        code, degree = self.code, self.group.product_degree
         if own_inbox:
             answers = Codeword(code, degree, own_inbox, step.stage)
         else:
@@ -101,7 +86,7 @@ class StripeExchange:
 
         def decode_stripes() -> Array:
             count, values = self.group.privacy_threshold, answers.complete(code.worker_points[: degree + 1])
-            offsets = code.field.subtract(0, code.get_stripe_offsets(self._stripe_count))
+            offsets = code.field.subtract(0, code.get_stripe_offsets(self.group.stripe_count))
             stripes = code.field.matmul(
                 offsets, values[:count], bit_transposed=answers.bit_transposed, addends=values[count:]
             )

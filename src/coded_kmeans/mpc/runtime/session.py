@@ -42,9 +42,6 @@ class Channel(Protocol):
     def send(self, tag: bytes, messages: Iterable[tuple[int, Payload]], stage: str) -> None:
         """Send payloads to positions without blocking."""
 
-    def send_to_kings(self, tag: bytes, messages: Iterable[tuple[int, Payload]], stage: str) -> None:
-        """The same for the first hop of a reshare. Payloads for lagging workers may be held until they are needed."""
-
     def report(self, report: Report, is_urgent: bool) -> None:
         """Tell the arbiter. A report may be delayed unless it is urgent."""
 
@@ -87,7 +84,6 @@ class Inbox:
     def __init__(self) -> None:
         self.messages: dict[int, Payload] = {}
         self.is_open = True
-        self._awaited_count = 0
         self._on_message: Callable[[int], None] | None = None
 
     def add(self, sender: int, payload: Payload) -> None:
@@ -105,15 +101,10 @@ class Inbox:
 
     async def wait_for_count(self, count: int) -> None:
         """Return once any `count` senders have a message here."""
-        self._awaited_count = count
         if len(self.messages) < count:
             event = asyncio.Event()
             self._on_message = lambda _: event.set() if len(self.messages) == count else None
             await event.wait()
-
-    def count_missing(self) -> int:
-        """Return how many more messages `wait_for_count` needs."""
-        return max(self._awaited_count - len(self.messages), 0) if self.is_open else 0
 
     async def wait_for_senders(self, senders: Iterable[int]) -> None:
         """Return once all `senders` have a message here."""
@@ -146,7 +137,7 @@ class Session:
         """Checks of answers that may still arrive, in a group with fewer than two surplus answers."""
         self.remaining_fraction = 1.0
         """Of the traffic of the program's operations. It depends on no secret."""
-        self.latest_steps = [-1] * (2 * group.size)
+        self._latest_steps = [-1] * (2 * group.size)
         """The latest step that each position is known to have begun."""
         self._plan_digest, self._digest = plan_digest, plan_digest[:DIGEST_BYTES]
         self._stage = ""
@@ -167,26 +158,21 @@ class Session:
 
     def begin_step(self, number: int) -> Step:
         """Return the context of step `number`. Steps begin in the order of their numbers."""
-        self.latest_steps[self.position] = number
+        self._latest_steps[self.position] = number
         return Step(number, self._digest + number.to_bytes(STEP_BYTES), self._stage)
 
     def create_challenge_stream(self, step: Step) -> RandomStream:
         """Return public random bytes that all workers share. Nobody can predict them before the attempt is planned."""
         return RandomStream(hashlib.sha256(self._plan_digest + step.number.to_bytes(STEP_BYTES)).digest())
 
-    def record_progress(self, sender: int, tag: bytes) -> None:
-        """Record that the position `sender` has begun the step of `tag`."""
-        if (number := get_step_number(tag)) > self.latest_steps[sender]:
-            self.latest_steps[sender] = number
-
     def add_message(self, sender: int, tag: bytes, payload: Payload) -> None:
         """Deliver a message from the position `sender`."""
-        self.record_progress(sender, tag)
+        self._latest_steps[sender] = max(self._latest_steps[sender], get_step_number(tag))
         self.inboxes[tag].add(sender, payload)
 
     def has_passed(self, position: int, step: Step) -> bool:
         """Return whether that worker is known to have begun a later step."""
-        return self.latest_steps[position] > step.number
+        return self._latest_steps[position] > step.number
 
     def start_background_task(self, task: Coroutine[Any, Any, None]) -> None:
         """Run work that only other workers wait for, until the attempt ends."""
@@ -207,11 +193,11 @@ class Session:
             self._digest = hashlib.sha256(self._digest + msgspec.msgpack.encode(decision)).digest()[:DIGEST_BYTES]
         return decision
 
-    def send(self, step: Step, hop: int, messages: Iterable[tuple[int, Array]], is_deferrable: bool = False) -> None:
+    def send(self, step: Step, hop: int, messages: Iterable[tuple[int, Array]]) -> None:
         """Send contiguous arrays to positions. Each sender starts at another receiver, which avoids incast."""
         ordered = sorted(messages, key=lambda message: (message[0] - self.position - 1) % self.group.size)
         payloads = [(receiver, values.reshape(-1).view("u1").data) for receiver, values in ordered]
-        (self.channel.send_to_kings if is_deferrable else self.channel.send)(step.get_tag(hop), payloads, step.stage)
+        self.channel.send(step.get_tag(hop), payloads, step.stage)
 
     def create_self_check_error(self, subject: str) -> ProtocolError:
         """Return the error for a fault that this worker found in its own computation of `subject`."""

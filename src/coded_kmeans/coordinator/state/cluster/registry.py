@@ -10,7 +10,6 @@ from dataclasses import dataclass, field
 import msgspec
 
 from coded_kmeans.api.control import (
-    HEARTBEAT_SECONDS,
     CoordinatorMessage,
     Failed,
     Finished,
@@ -26,9 +25,6 @@ from coded_kmeans.mpc.runtime.messages import build_mask
 from coded_kmeans.net.interface import Buffer, Connection
 
 RESPONSIVE_SECONDS = 3.0
-PAUSE_SECONDS = 2 * HEARTBEAT_SECONDS
-"""A longer interval between two messages of a worker counts as a pause."""
-PAUSE_HISTORY_LENGTH = 8
 MAXIMUM_BACKLOG_BYTES = 8 * 2**20
 """A connection to a worker that has stopped reading is closed at this backlog."""
 
@@ -41,15 +37,8 @@ class WorkerLink:
     connection: Connection
     heartbeat: Heartbeat = field(default_factory=lambda: Heartbeat(b"", 0, b"", {}))
     last_seen: float = 0.0
-    pauses: list[tuple[float, float]] = field(default_factory=list)
-    """The start and end times of the latest pauses that have ended."""
     objects: set[str] = field(default_factory=set)
     record_reads: dict[str, asyncio.Future[bytes]] = field(default_factory=dict)
-
-    def list_pauses(self, now: float) -> list[tuple[float, float]]:
-        """Return `pauses`, and the current pause. On average one begins half a heartbeat after the last message."""
-        is_paused = self.last_seen and now > self.last_seen + PAUSE_SECONDS
-        return [*self.pauses, (self.last_seen + HEARTBEAT_SECONDS / 2, now)] if is_paused else self.pauses
 
     def send(self, message: CoordinatorMessage | bytes, payload: Buffer = b"", key: bytes | None = None) -> None:
         """`message` may be encoded already."""
@@ -99,10 +88,7 @@ class WorkerRegistry:
         return build_mask(self.get_responsive_workers(workers))
 
     def _handle_message(self, link: WorkerLink, header: bytes, payload: Buffer) -> None:
-        now = self._loop.time()
-        if now > link.last_seen + PAUSE_SECONDS:
-            link.pauses = link.list_pauses(now)[-PAUSE_HISTORY_LENGTH:]
-        link.last_seen = now
+        link.last_seen = self._loop.time()
         match message := _decoder.decode(header):
             case Heartbeat():
                 is_first, link.heartbeat = not link.heartbeat.incarnation, message
