@@ -13,8 +13,6 @@ from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.net.tls import parse_address
 
 DEFAULT_MEMORY_BUDGET_BYTES = 5 * 2**30
-BACKLOG_BUDGET_FRACTION = 0.45
-"""The part of the budget that a lagging worker may fill with messages. Its oldest attempt may exceed it."""
 
 
 class Config(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -12,8 +12,6 @@ from coded_kmeans.api.tasks import Task
 from coded_kmeans.mpc.agreements import AnyDecision, AnyReport
 
 HEARTBEAT_SECONDS = 0.5
-BACKLOG_REASON = "it has fallen too far behind for its memory budget"
-"""A `Failed.reason` that makes the coordinator run fewer batches at a time."""
 
 
 # From a coordinator.
@@ -96,8 +94,6 @@ class Heartbeat(Message, frozen=True):
     """For each attempt, a counter that grows while the worker receives or computes."""
     wall_time: float | None = None
     """The worker's clock, in seconds since the Unix epoch."""
-    remaining_fractions: dict[bytes, float] = msgspec.field(default_factory=dict)
-    """For each attempt, the part of its operations' traffic that the worker has yet to complete."""
     free_mask_bytes: int = 0
     """The unused part of the disk budget for masks. Masks count as free in `free_bytes`, since they yield."""
     write_error: str | None = None

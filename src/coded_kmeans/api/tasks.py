@@ -126,10 +126,10 @@ class ValidateTask(Message, frozen=True, tag="validate"):
 
 
 class PrepareTask(Message, frozen=True, tag="prepare"):
-    """Makes `mask_count` masks. The name of each ends with the attempt's id and its index."""
+    """Makes `object_count` objects of masks. The name of each ends with the attempt's id and its index."""
 
     mask_format: MaskFormat
-    mask_count: int
+    object_count: int
 
 
 class RepairTask(Message, frozen=True, tag="repair"):

@@ -20,6 +20,7 @@ MULTIPLY_GATE: Final[int]
 ROTATE_GATE: Final[int]
 CHECKSUM_GATE: Final[int]
 ROTATION_PERIOD: Final[int]
+LINE_BYTES: Final[int]
 
 def list_instruction_sets() -> list[str]:
     """Return the instruction sets that this CPU supports, fastest first. The first is selected on import."""
@@ -47,6 +48,10 @@ def matmul(
 ) -> None:
     """Multiply `matrix` by the `row_size` bytes of each row that start at `first_byte`, and add `addends`."""
 
+def add_lines(
+    field: int, output: _Buffer, addend: _Buffer, table: _Buffer, weights: _Buffer, set_size: int, skipped_set: int, /
+) -> None: ...
+def compute_digests(field: int, rows: _Rows, /) -> list[int]: ...
 def multiply_transposed(output: _Buffer, left: _Rows, right: _Rows, /) -> None: ...
 def invert_words(output: _Buffer, values: _Buffer, /) -> None: ...
 def transpose_bits(output: _Buffer, values: _Buffer, /) -> None: ...

@@ -24,6 +24,9 @@ class BinaryField(Field):
     dtype = np.dtype(np.uint8)
     _kernel_field = _kernels.BINARY_FIELD
 
+    def add_digests(self, left: int, right: int) -> int:
+        return left ^ right
+
     def invert(self, a: Array | int) -> Array:
         return np.asarray(self._inverses.take(self._convert_operand(a)))
 

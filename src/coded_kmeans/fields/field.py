@@ -16,6 +16,9 @@ Array: TypeAlias = npt.NDArray[Any]
 Buffer: TypeAlias = Array | bytes | bytearray | memoryview
 Rows: TypeAlias = Array | Sequence[Buffer]
 
+LINE_BYTES = _kernels.LINE_BYTES
+DIGEST_BYTES = 8
+
 # A reduction makes several kernel calls per leading index. Below this many bytes per index, a transposition is cheaper.
 _MIN_REDUCTION_BYTES = 256
 
@@ -82,6 +85,23 @@ class Field(ABC):
         except BufferError:  # A buffer in the sequence is strided.
             _kernels.matmul(self._kernel_field, output, matrix, tuple(bytes(row) for row in rows), *layout)
         return output
+
+    def add_lines(self, addend: Buffer, table: Array, weights: Array, set_size: int, skipped_set: int) -> Array:
+        """Return `transpose_bits` of the flat sums[row, set, :] of `weights[member] * table[row, member, :]`, plus `addend`.
+
+        A line has LINE_BYTES. `set_size` members form a set, and `skipped_set` has no sums. `addend` may be shorter.
+        """
+        output = np.empty(len(table) * (len(weights) // set_size - 1) * table.shape[2], self.dtype)
+        _kernels.add_lines(self._kernel_field, output, addend, table, weights, set_size, skipped_set)
+        return output
+
+    def compute_digests(self, rows: tuple[Buffer, ...]) -> list[int]:
+        """Return the field's sum of the words of DIGEST_BYTES in each row. It is linear, and detects any wrong word."""
+        return _kernels.compute_digests(self._kernel_field, rows)
+
+    @abstractmethod
+    def add_digests(self, left: int, right: int) -> int:
+        """Return the digest of the sum of two rows."""
 
     @abstractmethod
     def invert(self, a: Array | int) -> Array:

@@ -21,6 +21,9 @@ class PrimeField(Field):
     dtype = np.dtype(np.uint64)
     _kernel_field = _kernels.PRIME_FIELD
 
+    def add_digests(self, left: int, right: int) -> int:
+        return (left + right) % PRIME
+
     def invert(self, a: Array | int) -> Array:
         values = self._convert_operand(a)
         output = np.empty_like(values)
@@ -31,11 +34,14 @@ class PrimeField(Field):
         return a
 
     def sample(self, stream: RandomStream, *shape: int) -> Array:
-        """Return 61 random bits per element, with p replaced by p - 1: a statistical distance below 2**-61."""
-        values = stream.read(math.prod(shape) * self.dtype.itemsize).view(self.dtype)
-        values &= PRIME
-        np.minimum(values, PRIME - 1, out=values)
-        return values.reshape(shape)
+        words = stream.read(math.prod(shape) * self.dtype.itemsize).view(self.dtype)
+        return self.reduce_random_words(words).reshape(shape)
+
+    def reduce_random_words(self, words: Array) -> Array:
+        """Keep 61 bits of each, in place, and replace p by p - 1: a statistical distance below 2**-61."""
+        words &= PRIME
+        np.minimum(words, PRIME - 1, out=words)
+        return words
 
     def multiply_transposed(self, left: Array | Sequence[Array], right: Array) -> Array:
         """Return `left @ right.T` for shapes (m, n) and (k, n): inner products along a long, contiguous axis."""

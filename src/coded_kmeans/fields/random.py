@@ -12,9 +12,9 @@ _ZEROS = memoryview(bytes(1 << 22))
 
 
 class RandomStream:
-    """The AES-256-CTR keystream of `seed`, from counter 0. One stream must not be read by two threads at once."""
+    """The AES-256-CTR keystream of `seed`, from byte `offset`. One stream must not be read by two threads at once."""
 
-    def __init__(self, seed: bytes | None = None) -> None:
+    def __init__(self, seed: bytes | None = None, offset: int = 0) -> None:
         # Imported here so that processes that only do arithmetic start faster.
         from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
@@ -22,7 +22,10 @@ class RandomStream:
             seed = os.urandom(SEED_BYTES)
         if len(seed) != SEED_BYTES:
             raise ValueError(f"seed has {len(seed)} bytes, expected {SEED_BYTES}")
-        self._encryptor = Cipher(algorithms.AES256(seed), modes.CTR(bytes(16))).encryptor()
+        counter, skipped_count = divmod(offset, 16)
+        self._encryptor = Cipher(algorithms.AES256(seed), modes.CTR(counter.to_bytes(16))).encryptor()
+        if skipped_count:
+            self.read(skipped_count)
 
     def read(self, byte_count: int) -> npt.NDArray[np.uint8]:
         """Return the next `byte_count` bytes in a new array. The stream does not depend on how reads are split."""

@@ -1,43 +1,103 @@
-"""The labels of one batch of rows, on shares. lloyd/layout.py defines the shapes of the stored objects."""
+"""The labels and the totals of one batch of rows, in slices. lloyd/layout.py defines the shapes of stored objects."""
 
-from collections.abc import Callable
+from collections.abc import Sequence
+from typing import NamedTuple
 
 from coded_kmeans.circuits.tournament import build_argmin_circuit, plan_tournament
-from coded_kmeans.coding.group import LANE_COUNT
+from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.products import multiply_matrices
+from coded_kmeans.lloyd.sums import sum_clusters
 from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
-from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit, get_depth_price
-from coded_kmeans.mpc.primitives.reshare import reshare
+from coded_kmeans.mpc.masks.format import MaskFormat, fits_mask
+from coded_kmeans.mpc.masks.labels import compute_label_masks, convert_with_label_masks
+from coded_kmeans.mpc.masks.slicing import Slicing, plan_slices, plan_stored_slices
+from coded_kmeans.mpc.masks.storage import load_stored_masks
+from coded_kmeans.mpc.masks.values import compute_value_masks, convert_with_value_masks, get_scale
+from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum
 from coded_kmeans.mpc.primitives.sources import encode_constant
 from coded_kmeans.mpc.runtime.program import Sharing, concatenate
+from coded_kmeans.mpc.slices.primitives import evaluate_circuit, get_depth_price, reshare_bits
+from coded_kmeans.mpc.slices.program import SliceProgram
+from coded_kmeans.mpc.slices.runner import run_slices
 
 
-def compute_scores(rows: Sharing, centers: Sharing, parameters: JobParameters) -> Sharing:
-    """Return scores[center, row] of degree 2 D: the squared distance plus a non-negative constant per row.
+class Assignment(NamedTuple):
+    """The degree-D labels[bit, block] and totals[center, row of the input], if they are needed."""
 
-    A score is `<(x, weight), (2**b - 2 c, |c|**2)>`.
+    labels: Sharing | None
+    totals: Sharing | None
+
+
+def plan_batch(
+    group: GroupParameters, parameters: JobParameters, block_count: int, mask_format: MaskFormat | None = None
+) -> Slicing:
+    """Return the slices of a batch, which has stored masks if there is a `mask_format`."""
+    if mask_format:
+        return plan_stored_slices(group, mask_format, block_count, parameters.cluster_count)
+    return plan_slices(group, parameters.score_bits, block_count, parameters.cluster_count)
+
+
+def compute_score_weights(centers: Sharing, parameters: JobParameters) -> Sharing:
+    """Return the degree-D weights[center, feature + weight], which are `(2**b - 2 c, |c|**2)`.
+
+    Their inner product with a row is its score: the squared distance plus a non-negative constant per row.
     """
-    rows.program.stage = "scores"
+    centers.program.stage = "scores"
     norms = reshare((centers * centers).sum(axis=1))
-    return multiply_matrices(
-        concatenate([(1 << parameters.precision_bits) - centers * 2, norms[:, None]], axis=1), rows
-    )
+    return concatenate([(1 << parameters.precision_bits) - centers * 2, norms[:, None]], axis=1)
 
 
-def assign_labels(
+def _select_nearest(bits: Sharing) -> Sharing:
+    """Return labels[bit, block] for the bits[bit, center, block] of the scores. Ties go to the lowest index."""
+    bit_count, cluster_count, block_count = bits.shape
+    bits.program.stage = "argmin"
+    rounds = plan_tournament(cluster_count, bit_count, get_depth_price(block_count))
+    return evaluate_circuit(build_argmin_circuit(cluster_count, bit_count, rounds), bits.swap_axes(0, 1))
+
+
+def assign_rows(
     rows: Sharing,
     centers: Sharing,
     parameters: JobParameters,
-    convert: Callable[[Sharing, int], Sharing] = convert_to_binary,
-) -> Sharing:
-    """Return labels[bit, block], the index of each row's nearest center. Ties go to the lowest index."""
+    needs_labels: bool = True,
+    needs_totals: bool = True,
+    mask_format: MaskFormat | None = None,
+    mask_names: Sequence[str] = (),
+) -> Assignment:
+    """Label rows[feature + weight, block * lane] by their nearest centers. Further rows of `rows` are only summed."""
+    batch, block_count = rows.program, rows.shape[1] // LANE_COUNT
+    bit_count, column_count = parameters.score_bits, parameters.feature_count + 1
     if not parameters.label_bits:
-        return encode_constant(rows.program, BINARY_FIELD, 0, 0, rows.shape[1] // LANE_COUNT)
-    score_bits = parameters.score_bits
-    bits = convert(compute_scores(rows, centers, parameters).reshape(-1, LANE_COUNT), score_bits)
-    rows.program.stage = "argmin"
-    scores = bits.reshape(score_bits, len(centers), -1).swap_axes(0, 1)
-    rounds = plan_tournament(len(centers), score_bits, get_depth_price(rows.program.group, scores.shape[-1]))
-    return evaluate_circuit(build_argmin_circuit(len(centers), score_bits, rounds), scores)
+        batch.stage = "sums"
+        return Assignment(
+            encode_constant(batch, BINARY_FIELD, 0, 0, block_count) if needs_labels else None,
+            reshare_slot_sum(rows.sum(axis=1)[None]) if needs_totals else None,
+        )
+    if mask_format and mask_format.bit_count != bit_count:
+        raise ValueError(f"{mask_format} does not fit scores of {bit_count} bits")
+    slicing = plan_batch(batch.group, parameters, block_count, mask_format)
+    weights, program = compute_score_weights(centers, parameters), SliceProgram(batch, slicing.slice_count)
+    own_rows, label_masks = program.load_columns(rows, slicing.item_count * LANE_COUNT), None
+    if fits_mask(batch.group, bit_count):
+        if mask_format:
+            masks, label_masks = load_stored_masks(program, mask_format, mask_names, slicing.mask_count, needs_totals)
+        else:
+            masks = compute_value_masks(program, slicing.mask_format)
+        program.stage = "scores"
+        scores = multiply_matrices(program.load_whole(weights * get_scale(bit_count)), own_rows[:column_count])
+        bits = convert_with_value_masks(scores, masks).reshape(bit_count, len(centers), -1)
+    else:  # The widest scores leave a mask no guard bit, so the whole group converts them together.
+        bits = convert_to_binary(multiply_matrices(weights, rows[:column_count]).reshape(-1, LANE_COUNT), bit_count)
+        bits = program.load_columns(bits.reshape(bit_count, len(centers), -1), slicing.item_count)
+    labels = _select_nearest(bits)
+    outputs = [reshare_bits(labels)] if needs_labels else []
+    if needs_totals:
+        label_bits = convert_with_label_masks(labels, label_masks or compute_label_masks(program, labels.size))
+        outputs.append(sum_clusters(own_rows, label_bits, parameters.cluster_count))
+    results = run_slices(program, outputs)
+    return Assignment(
+        results[0].swap_axes(0, 1).reshape(len(labels), -1)[:, :block_count] if needs_labels else None,
+        results[-1].sum(axis=0) if needs_totals else None,
+    )

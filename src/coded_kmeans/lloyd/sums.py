@@ -1,4 +1,4 @@
-"""The sums and counts of the clusters over one batch of rows, on shares.
+"""The sums and counts of the clusters over one slice of rows, on shares.
 
 With a one-hot vector per row, the sums are inner products, which are local. A vector of k entries costs about k
 products. It is cheaper to cut the label into two digits with one-hot vectors `u` and `v`, and to sum the triple
@@ -6,25 +6,21 @@ products `u_a * v_b * x`. Those fit the product degree if `u` and `v` have about
 each is reshared as a few parts, which hold different slots. `sum_clusters` takes the faster form.
 """
 
-from collections.abc import Callable
-
 import numpy as np
 
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.layout import CountRanges
-from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.products import multiply_matrices, multiply_triples
-from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
-from coded_kmeans.mpc.primitives.reshare import reshare, reshare_in_parts, reshare_slot_sum
 from coded_kmeans.mpc.primitives.sources import encode_public
 from coded_kmeans.mpc.runtime.program import Sharing, concatenate
+from coded_kmeans.mpc.slices.primitives import get_slice_program, reshare, reshare_in_parts, reshare_slot_sum
 
 MULTIPLICATIONS_PER_BYTE = 32
 """So many local multiplications cost about as much as one byte of traffic (journal/triple-products.md)."""
-MINIMUM_SAVING_BYTES = 2**24
-"""Per worker and batch. Below it, the many small operations of triple products take longer than the bytes."""
+MINIMUM_SAVING_BYTES = 2**17
+"""Per worker and slice. Below it, the many small operations of triple products take longer than the bytes."""
 
 
 def expand_one_hot(bits: Sharing, value_count: int, reshares_last_level: bool = True) -> Sharing:
@@ -71,7 +67,7 @@ def prefers_triple_products(group: GroupParameters, cluster_count: int, column_c
     ]
     total_count = cluster_count * column_count
     saved_count = (2 * count_products(cluster_count) - sum(digit_costs)) * row_count - 2 * part_count * total_count
-    element_bytes = PRIME_FIELD.dtype.itemsize * (group.size - group.privacy_threshold) / group.stripe_count
+    element_bytes = PRIME_FIELD.dtype.itemsize
     multiplication_count = 2 * (part_count - 1) * total_count * row_count  # An upper bound, checks included.
     return saved_count * element_bytes - multiplication_count / MULTIPLICATIONS_PER_BYTE > MINIMUM_SAVING_BYTES
 
@@ -82,7 +78,7 @@ def sum_triple_products(rows: Sharing, bits: Sharing, cluster_count: int) -> Sha
     Outside its own slots, a part's products are functions of the data too. They stay shared and are multiplied by
     zero, so no worker learns them (leak).
     """
-    program, parts = rows.program, list_slot_parts(rows.program.group)
+    program, parts = get_slice_program(rows), list_slot_parts(rows.program.group)
     low_count, high_count = _count_digit_values(cluster_count)
     low = expand_one_hot(bits[: len(bits) // 2], low_count, reshares_last_level=False)
     high = expand_one_hot(bits[len(bits) // 2 :], high_count, reshares_last_level=False)
@@ -92,7 +88,9 @@ def sum_triple_products(rows: Sharing, bits: Sharing, cluster_count: int) -> Sha
         totals.append(multiply_triples(digits[: low_count - 1], digits[low_count - 1 :], rows)[:cluster_count])
     is_own_slot = np.array([[slot in part for part in parts] for slot in range(program.group.slot_count)], np.uint64)
     part_totals = reshare(concatenate(totals)).reshape(len(parts), -1)
-    return (encode_public(program, PRIME_FIELD, is_own_slot)[None] @ part_totals).reshape(cluster_count, -1)
+    return (program.load_whole(encode_public(program.batch, PRIME_FIELD, is_own_slot)[None]) @ part_totals).reshape(
+        cluster_count, -1
+    )
 
 
 def append_holder_weights(count_ranges: CountRanges, rows: Array) -> Array:
@@ -118,15 +116,9 @@ def insert_absent_holders(count_ranges: CountRanges, totals: Array) -> Array:
     return result
 
 
-def sum_clusters(
-    rows: Sharing, labels: Sharing, parameters: JobParameters, convert: Callable[[Sharing], Sharing] = convert_to_prime
-) -> Sharing:
-    """Return the degree-D totals[center, feature + count] of the rows and weights, the same in every slot."""
-    program, cluster_count = rows.program, parameters.cluster_count
-    if not parameters.label_bits:
-        program.stage = "sums"
-        return reshare_slot_sum(rows.sum(axis=1)[None])
-    bits = convert(labels)
+def sum_clusters(rows: Sharing, bits: Sharing, cluster_count: int) -> Sharing:
+    """Return the degree-D totals[center, feature + count], the same in every slot, for the F_p label bits[bit, row]."""
+    program = rows.program
     program.stage = "one-hot"
     if prefers_triple_products(program.group, cluster_count, *rows.shape):
         return reshare_slot_sum(sum_triple_products(rows, bits, cluster_count))

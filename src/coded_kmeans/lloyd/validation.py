@@ -28,12 +28,17 @@ from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.update import recompose_bits
 from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
+from coded_kmeans.mpc.masks.slicing import plan_slices
+from coded_kmeans.mpc.masks.values import compute_value_masks, convert_with_value_masks, get_scale
 from coded_kmeans.mpc.primitives import opening
-from coded_kmeans.mpc.primitives.opening import require_zero, verify_shares
+from coded_kmeans.mpc.primitives.opening import compress, require_zero, verify_shares
 from coded_kmeans.mpc.primitives.sources import encode_public, sample_challenge
 from coded_kmeans.mpc.runtime.codeword import Codeword
-from coded_kmeans.mpc.runtime.program import Sharing, compute, concatenate, pad_rows
+from coded_kmeans.mpc.runtime.program import Sharing, compute, pad_rows
 from coded_kmeans.mpc.runtime.session import ProtocolError, Session
+from coded_kmeans.mpc.slices.primitives import reshare
+from coded_kmeans.mpc.slices.program import SliceProgram
+from coded_kmeans.mpc.slices.runner import run_slices
 
 SUBSET_SUM_COUNT = 44
 MAXIMUM_SET_BITS = 14
@@ -87,6 +92,18 @@ def _compute_subset_sums(sets: Sharing) -> Sharing:
     return (sums + sets.shape[1]).reshape(-1, LANE_COUNT)
 
 
+def _combine_high_bits(values: Sharing, bit_count: int, first_bit: int) -> Sharing:
+    """Convert values[unit, lane] in slices. Return random combinations[slice, :] of their bits from `first_bit` up."""
+    batch, slicing = values.program, plan_slices(values.program.group, bit_count, len(values), 1)
+    program = SliceProgram(batch, slicing.slice_count)
+    masks = compute_value_masks(program, slicing.mask_format)
+    own_values = program.load_columns(values.reshape(-1), slicing.item_count * LANE_COUNT)
+    bits = convert_with_value_masks(own_values * get_scale(bit_count), masks)
+    program.stage = "range check"
+    combinations = compress(bits[first_bit:], lambda _, *shape: program.load_whole(sample_challenge(batch, *shape)))
+    return run_slices(program, [reshare(combinations)])[0]
+
+
 def validate_rows(rows: Sharing, layout: ShareLayout, row_counts: Sequence[int]) -> None:
     """Check rows[feature + weight, block * lane], which are segments of `row_counts` rows laid end to end.
 
@@ -101,13 +118,11 @@ def validate_rows(rows: Sharing, layout: ShareLayout, row_counts: Sequence[int])
     bit_count = precision_bits + 1 + set_bits
     errors = _list_pattern_errors(rows, layout, row_counts)
     sums = _compute_subset_sums(pad_rows(values, 1 << set_bits))
-    bits = convert_to_binary(concatenate([sums, values]), bit_count)
-    errors.append(recompose_bits(convert_to_prime(bits[:, : len(sums)])) - sums.reshape(-1))
+    high_bits = _combine_high_bits(values, bit_count, precision_bits)
+    errors.append(recompose_bits(convert_to_prime(convert_to_binary(sums, bit_count))) - sums.reshape(-1))
     range_text = f"outside the range of precision_bits {precision_bits}"
     program.stage = "verdict"
     require_zero(
         errors, functools.partial(InvalidUploadError, f"a weight or a padding row is wrong, or a value is {range_text}")
     )
-    require_zero(
-        [bits[precision_bits:, len(sums) :]], functools.partial(InvalidUploadError, f"a value is {range_text}")
-    )
+    require_zero([high_bits], functools.partial(InvalidUploadError, f"a value is {range_text}"))

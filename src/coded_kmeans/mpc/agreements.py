@@ -7,10 +7,12 @@ from typing import TYPE_CHECKING, TypeAlias
 
 from coded_kmeans.mpc.conversion.pivot_agreement import PivotAssignment, PivotDecision, PivotReport
 from coded_kmeans.mpc.runtime.messages import DealDecision, DealReport, Decision, Report
+from coded_kmeans.mpc.slices.agreement import SliceReport
+from coded_kmeans.mpc.slices.messages import RunSchedule, RunSelection
 
 if TYPE_CHECKING:
     AnyReport: TypeAlias = Report
     AnyDecision: TypeAlias = Decision
 else:
-    AnyReport = DealReport | PivotReport
-    AnyDecision = DealDecision | PivotAssignment | PivotDecision
+    AnyReport = DealReport | PivotReport | SliceReport
+    AnyDecision = DealDecision | PivotAssignment | PivotDecision | RunSchedule | RunSelection

@@ -72,7 +72,6 @@ class _Peer:
     """Oldest first."""
     pending_frames: list[_PendingFrame] = field(default_factory=list)
     """The frames that wait for a connection."""
-    pending_bytes: int = 0
     is_maintained: bool = False
     dial_task: asyncio.Task[None] | None = None
     next_dial_time: float = float("-inf")
@@ -160,7 +159,6 @@ class Mesh:
                 self._count_frame(peer, link, frame_bytes)
             else:
                 peer.pending_frames.append(_PendingFrame(header, bytes(payload), key, priority))
-                peer.pending_bytes += len(payload)
                 self._start_dialing(peer)
         self._network.send_hop(header, frames, key, priority)
         for payload in own_payloads:
@@ -171,16 +169,8 @@ class Mesh:
         for peer in self._peers.values() if peer_indexes is None else filter(None, map(self._peers.get, peer_indexes)):
             if peer.pending_frames:
                 peer.pending_frames = [each for each in peer.pending_frames if not each.has_key_prefix(key_prefix)]
-                peer.pending_bytes = sum(len(frame.payload) for frame in peer.pending_frames)
             for link in peer.links:
                 self.sent_bytes -= link.connection.discard(key_prefix)
-
-    def list_queued_bytes(self) -> list[int]:
-        """Return the size of the unsent frames of each peer."""
-        return [
-            sum(link.connection.queued_bytes for link in peer.links) + peer.pending_bytes
-            for peer in self._peers.values()
-        ]
 
     def get_connected_peers(self) -> list[int]:
         """Return the sorted indexes of the other workers with an open connection. A paused worker stays connected."""
@@ -212,7 +202,7 @@ class Mesh:
         for old_link in peer.links:
             if old_link.needs_replacement:
                 old_link.send_drain_marker(DRAIN_REQUEST)
-        frames, peer.pending_frames, peer.pending_bytes = peer.pending_frames, [], 0
+        frames, peer.pending_frames = peer.pending_frames, []
         for frame in sorted(frames, key=lambda frame: frame.priority):
             self.send(peer.index, *frame)
         if not any(other.needs_connection for other in self._peers.values()):

@@ -1,21 +1,24 @@
-"""The format and the number of a job's stored masks. They are fixed before its batches are known."""
+"""The format and the number of a job's objects of masks. They are fixed before its batches are known."""
 
 import functools
 import itertools
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.lloyd.assignment import plan_batch
 from coded_kmeans.lloyd.layout import ShareLayout
-from coded_kmeans.mpc.masks.format import MaskFormat, choose_mask_format
+from coded_kmeans.mpc.masks.format import MaskFormat, fits_mask
+from coded_kmeans.mpc.slices.agreement import count_epoch_slices
 from coded_kmeans.planning.sizing import choose_batch_sizes, count_batches
 
-MASKS_PER_BATCH = 32
-"""A batch discards half a mask on average. More masks would mean more files, and more names in every inventory."""
-MINIMUM_MASK_UNITS = 4096
+OBJECTS_PER_BATCH = 30
+"""A batch discards half an object on average. More objects would mean more files, and more names in every inventory."""
+MINIMUM_OBJECT_UNITS = 4096
 MAXIMUM_MASKS_PER_BATCH = 128
 """A batch that needs more is far larger than `expected_row_count` implied, and takes the direct conversion."""
-MAXIMUM_MASKS_PER_ATTEMPT = 32
 MAXIMUM_MASKS_PER_GROUP = 50_000
 """Of one job. Every coordinator holds every worker's object names in memory."""
 
@@ -27,14 +30,14 @@ class MaskPlan:
     batch_block_limit: int
 
     def count_batch_masks(self, block_count: int) -> int:
-        return self.mask_format.count_masks(self.layout.group, self.layout.parameters.cluster_count * block_count)
+        return plan_batch(self.layout.group, self.layout.parameters, block_count, self.mask_format).object_count
 
     def fits_batch(self, block_count: int) -> bool:
-        return self.count_batch_masks(min(block_count, self.batch_block_limit)) <= MAXIMUM_MASKS_PER_BATCH
+        return self.count_batch_masks(min(max(block_count, 1), self.batch_block_limit)) <= MAXIMUM_MASKS_PER_BATCH
 
     def count_attempt_masks(self) -> int:
-        """Return the most masks that one attempt prepares: those of a quarter of a batch."""
-        return min(max(self.count_batch_masks(self.batch_block_limit) // 4, 1), MAXIMUM_MASKS_PER_ATTEMPT)
+        """Return the most objects that one attempt prepares: those of one epoch."""
+        return max(count_epoch_slices(self.layout.group) // self.mask_format.masks_per_object, 1)
 
     def count_job_masks(self, block_counts: Sequence[int], missing_block_count: int, segment_block_count: int) -> int:
         """Return one group's masks for all passes over segments of `block_counts`, and over the blocks yet to come."""
@@ -52,14 +55,16 @@ class MaskPlan:
 def plan_masks(cluster: ClusterConfig, layout: ShareLayout, batch_block_limit: int) -> MaskPlan | None:
     """Return None without `expected_row_count`, for a single cluster, and for scores that leave no guard bit."""
     parameters = layout.parameters
-    if parameters.expected_row_count is None or not parameters.label_bits:
+    if (
+        parameters.expected_row_count is None
+        or not parameters.label_bits
+        or not fits_mask(layout.group, parameters.score_bits)
+    ):
         return None
     block_count = -(-layout.count_blocks(parameters.expected_row_count) // cluster.group_count)
-    batch_count = -(-block_count // batch_block_limit)
-    unit_count = parameters.cluster_count * -(-block_count // batch_count)
-    mask_count = min(-(-unit_count // MINIMUM_MASK_UNITS), MASKS_PER_BATCH)
-    mask_format = choose_mask_format(layout.group, parameters.score_bits, unit_count, mask_count, cluster.compact_masks)
-    if mask_format is None:
-        return None
+    slicing = plan_batch(layout.group, parameters, min(block_count, batch_block_limit))
+    least_count = min(-(-MINIMUM_OBJECT_UNITS // slicing.mask_format.count_units(layout.group)), slicing.slice_count)
+    count = max(-(-slicing.slice_count // OBJECTS_PER_BATCH), least_count)
+    mask_format = replace(slicing.mask_format, is_compact=cluster.compact_masks, masks_per_object=count)
     mask_format = mask_format.add_label_masks(layout.group, parameters.cluster_count, parameters.label_bits)
     return MaskPlan(layout, mask_format, batch_block_limit)

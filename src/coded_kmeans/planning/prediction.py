@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from coded_kmeans.api.config import BACKLOG_BUDGET_FRACTION, ClusterConfig
+from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import check_job_limits
 from coded_kmeans.planning import sizing
@@ -176,9 +176,7 @@ def predict_job(
         for byte_count in (traffic.job, traffic.preparation + traffic.masked_job)
     )
 
-    in_flight_bytes = min(batch_count, sizing.BATCHES_IN_FLIGHT) * batch.sent_bytes
-    memory_bytes = BASE_MEMORY_BYTES + WORKING_SET_FRACTION * in_flight_bytes
-    backlog_bytes = min(cluster.worker_memory_budget_bytes * BACKLOG_BUDGET_FRACTION, in_flight_bytes)
+    memory_bytes = BASE_MEMORY_BYTES + min(batch_count, sizing.BATCHES_IN_FLIGHT) * batch.memory_bytes
     return Prediction(
         group_size=cluster.group_size,
         group_count=cluster.group_count,
@@ -205,7 +203,7 @@ def predict_job(
         bytes_per_row_pass=traffic.job / row_pass_count,
         full_pass_bytes_per_row=traffic.full_pass / row_count,
         peak_worker_bytes=round(memory_bytes),
-        paused_peak_worker_bytes=round(memory_bytes + backlog_bytes),
+        paused_peak_worker_bytes=round(memory_bytes),
         worker_disk_bytes=sizing.count_disk_bytes(layout, workload.block_count),
         mask_coverage=job.mask_coverage,
         mask_worker_bytes=job.mask_bytes,

@@ -33,15 +33,12 @@ from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.coding.rotation_code import get_rotation_code
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
-from coded_kmeans.lloyd.assignment import assign_labels
+from coded_kmeans.lloyd.assignment import assign_rows
 from coded_kmeans.lloyd.layout import ShareKind, ShareLayout
-from coded_kmeans.lloyd.sums import append_holder_weights, insert_absent_holders, sum_clusters
+from coded_kmeans.lloyd.sums import append_holder_weights, insert_absent_holders
 from coded_kmeans.lloyd.update import build_release, update_centers
 from coded_kmeans.lloyd.validation import validate_rows
-from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
-from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
-from coded_kmeans.mpc.masks.consumption import MaskedConversions
-from coded_kmeans.mpc.masks.preparation import prepare_masks
+from coded_kmeans.mpc.masks.storage import prepare_masks
 from coded_kmeans.mpc.primitives.opening import sample_check_masks, verify_shares
 from coded_kmeans.mpc.primitives.repair import repair_shares, restrict_shares
 from coded_kmeans.mpc.primitives.reshare import transfer
@@ -67,18 +64,13 @@ def _split_columns(values: Sharing, widths: Sequence[int]) -> list[Sharing]:
 def _add_assignment(program: Program, task: AssignTask) -> Outputs:
     layout = ShareLayout(program.group, task.parameters)
     centers = _read_sum(program, layout, "centers", [task.centers])
-    read_rows = functools.partial(program.read_objects, task.segments, *layout.get_format("rows", task.block_count))
-    masks = task.mask_format and MaskedConversions(task.mask_format, task.masks)
-    labels = assign_labels(
-        read_rows(), centers, task.parameters, masks.convert_to_binary if masks else convert_to_binary
+    rows, ranges = program.read_objects(task.segments, *layout.get_format("rows", task.block_count)), task.count_ranges
+    rows = rearrange(functools.partial(append_holder_weights, ranges), rows) if ranges else rows
+    labels, totals = assign_rows(
+        rows, centers, task.parameters, task.needs_labels, task.needs_totals, task.mask_format, task.masks
     )
-    outputs: Outputs = {"labels": labels} if task.needs_labels else {}
-    if task.needs_totals:
-        program.stage = "read"  # Again, so that the rows do not occupy memory during the conversion.
-        convert_labels = masks.convert_to_prime if masks else convert_to_prime
-        rows, ranges = read_rows(), task.count_ranges
-        rows = rearrange(functools.partial(append_holder_weights, ranges), rows) if ranges else rows
-        totals = sum_clusters(rows, labels, task.parameters, convert_labels)
+    outputs: Outputs = {} if labels is None else {"labels": labels}
+    if totals is not None:
         outputs["totals"] = rearrange(functools.partial(insert_absent_holders, ranges), totals) if ranges else totals
     program.stage = CHECK_STAGE
     for values in outputs.values():
@@ -180,7 +172,7 @@ def build_program(group: GroupParameters, task: Task, format_name: Callable[[Obj
         case SampleTask() | PackTask() | SeedTask() | CopyTask():
             outputs = _add_start(program, task)
         case PrepareTask():
-            masks = prepare_masks(program, task.mask_format, task.mask_count)
+            masks = prepare_masks(program, task.mask_format, task.object_count)
             program.outputs = {f"{format_name('mask')}-{index}": mask for index, mask in enumerate(masks)}
         case RepairTask():
             program.outputs = _add_repair(program, task)

@@ -9,21 +9,22 @@ from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.tasks import AssignTask, ValidateTask
 from coded_kmeans.lloyd.layout import ShareKind, ShareLayout
 from coded_kmeans.lloyd.parameters import JobParameters
-from coded_kmeans.mpc.conversion.to_binary import choose_code
+from coded_kmeans.mpc.masks.slicing import MAXIMUM_MASK_UNITS
 from coded_kmeans.mpc.runtime.cost import Cost
+from coded_kmeans.mpc.slices.agreement import count_epoch_slices
 from coded_kmeans.net.interface import MAXIMUM_PAYLOAD_BYTES
 from coded_kmeans.planning.programs import build_program
 
 BATCHES_IN_FLIGHT = 3
 """For predictions: about how many are in their large hops at a time."""
-BATCH_BUDGET_FRACTION = 0.55
-"""The part of a worker's memory budget that all messages of one batch may fill."""
+BATCH_BUDGET_FRACTION = 0.25
+"""The part of a worker's memory budget for one batch without stored masks."""
 MAXIMUM_SEGMENT_BLOCKS = 1024
 MAXIMUM_SEGMENT_BYTES = 2**20
 """Of one worker's share."""
-TAPER_FRACTIONS = (0.3,)
+TAPER_FRACTIONS = (0.5,)
 """The sizes of a pass's first batches, and in reverse of its last ones. The links are idle during the first batch's
-local work, and nearly so during the last one's small hops (journal/admission.md)."""
+local work, and the last slices run alone. A smaller batch shortens both (journal/slices.md)."""
 MINIMUM_TAPERED_BLOCKS = 4096
 """A smaller batch's time depends on its hop count more than on its size."""
 _PROBE_BLOCK_COUNT = 2**16
@@ -48,46 +49,38 @@ def predict_validation_cost(layout: ShareLayout, block_count: int) -> Cost:
     return build_program(layout.group, task).predict_cost()
 
 
-def _count_probe_bytes(layout: ShareLayout, cost: Cost) -> int:
-    """The worst case is a worker that has fallen behind and holds all of an attempt's messages beside its rows."""
-    return cost.sent_bytes + 2 * layout.get_format("rows", _PROBE_BLOCK_COUNT).byte_count
-
-
-def _choose_block_limit(layout: ShareLayout, probe_cost: Cost, memory_bytes: float) -> int:
+def _choose_block_limit(probe_cost: Cost, memory_bytes: float) -> int:
     scale = min(
-        memory_bytes / _count_probe_bytes(layout, probe_cost),
+        memory_bytes / probe_cost.memory_bytes,
         MAXIMUM_PAYLOAD_BYTES / 8 / probe_cost.largest_message_bytes,
     )
     return max(int(scale * _PROBE_BLOCK_COUNT), 1)
 
 
 def choose_batch_block_limit(cluster: ClusterConfig, parameters: JobParameters) -> int:
-    """Return the most blocks in one batch. A worker that keeps up needs less than half of the memory allowed for it."""
+    """Return the most blocks in one batch. If that is more than one epoch, they are whole epochs of full slices."""
     layout, memory_bytes = (
         ShareLayout(cluster.group, parameters),
         cluster.worker_memory_budget_bytes * BATCH_BUDGET_FRACTION,
     )
-    return _choose_block_limit(layout, predict_batch_cost(layout, _PROBE_BLOCK_COUNT), memory_bytes)
+    block_limit = _choose_block_limit(predict_batch_cost(layout, _PROBE_BLOCK_COUNT), memory_bytes)
+    epoch_block_count = count_epoch_slices(layout.group) * max(MAXIMUM_MASK_UNITS // parameters.cluster_count, 1)
+    return block_limit // epoch_block_count * epoch_block_count or block_limit
 
 
 def choose_validation_block_limit(layout: ShareLayout, batch_block_limit: int) -> int:
     """Return the most blocks in one validation: no more than in a batch, and in no more memory."""
-    batch_bytes = _count_probe_bytes(layout, predict_batch_cost(layout, _PROBE_BLOCK_COUNT))
+    batch_bytes = predict_batch_cost(layout, _PROBE_BLOCK_COUNT).memory_bytes
     memory_bytes = batch_bytes * batch_block_limit / _PROBE_BLOCK_COUNT
     return min(
-        _choose_block_limit(layout, predict_validation_cost(layout, _PROBE_BLOCK_COUNT), memory_bytes),
+        _choose_block_limit(predict_validation_cost(layout, _PROBE_BLOCK_COUNT), memory_bytes),
         batch_block_limit,
     )
 
 
 def choose_segment_block_count(layout: ShareLayout, batch_block_limit: int) -> int:
     block_count = min(MAXIMUM_SEGMENT_BYTES // layout.get_format("rows").byte_count, MAXIMUM_SEGMENT_BLOCKS)
-    block_count = min(block_count, batch_block_limit // 4, choose_validation_block_limit(layout, batch_block_limit))
-    # The scores of whole segments then fill the conversion's code without padding.
-    cluster_count, score_bits = layout.parameters.cluster_count, layout.parameters.score_bits
-    code = choose_code(layout.group, cluster_count * batch_block_limit, score_bits)
-    unit_multiple = code.instance_count * len(code.pivots) * code.period
-    return block_count * cluster_count // unit_multiple * unit_multiple // cluster_count or max(block_count, 1)
+    return max(min(block_count, batch_block_limit // 4, choose_validation_block_limit(layout, batch_block_limit)), 1)
 
 
 def count_batches(block_count: int, largest_segment_block_count: int, block_limit: int) -> int:

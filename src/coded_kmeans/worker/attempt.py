@@ -32,7 +32,7 @@ Result = TypeVar("Result")
 
 THREAD_THRESHOLD_BYTES = 256 * 1024
 """Smaller kernels run on the event loop, where they cost less than a thread switch."""
-MINIMUM_REPORT_DELAY_SECONDS = 0.01
+MINIMUM_REPORT_DELAY_SECONDS, MAXIMUM_REPORT_DELAY_SECONDS = 0.01, 0.4
 
 _priorities = itertools.count(1)
 """A connection sends pair keys first, and then the frames of the oldest attempt."""
@@ -67,7 +67,7 @@ class WorkerAttempt:
         self._first_report_times: dict[int, float] = {}
         self._delayed_reports: dict[int, Report] = {}
         self._masks: dict[str, memoryview] = {}
-        self._is_active, self._is_finished = True, False
+        self._is_active = True
         self._task = asyncio.create_task(self._run())
 
     def receive(self, worker_index: int, tag: bytes, payload: Payload) -> None:
@@ -78,12 +78,6 @@ class WorkerAttempt:
     def measure_progress(self) -> int:
         self._progress += self._kernel_count
         return self._progress
-
-    def count_backlog_bytes(self) -> int:
-        """Return the size of the received messages that the program has yet to use."""
-        if self._is_finished:  # Its few surplus messages must not take precedence over a running attempt's.
-            return 0
-        return sum(sum(map(len, inbox.messages.values())) for inbox in self.session.inboxes.values())
 
     def abandon(self, reason: str) -> None:
         """End this worker's part in the attempt. The others may go on without it."""
@@ -100,8 +94,7 @@ class WorkerAttempt:
     def _close_inboxes(self) -> None:
         self._masks.clear()
         # Session and channel refer to each other, so the garbage collector would free these buffers late.
-        for inbox in self.session.inboxes.values():
-            inbox.close()
+        self.session.discard_messages()
 
     def send(self, tag: bytes, messages: Iterable[tuple[int, Payload]], stage: str) -> None:
         if not self._is_active:
@@ -125,8 +118,9 @@ class WorkerAttempt:
         now = self._loop.time()
         elapsed = now - self._first_report_times.setdefault(report.step, now)
         if not is_urgent and report.step not in self._delayed_reports:
-            # The delay grows with the step's age, so a slow step causes only logarithmically many reports.
-            self._loop.call_later(max(elapsed / 4, MINIMUM_REPORT_DELAY_SECONDS), self._flush_report, report.step)
+            # The delay grows with the step's age, so a slow step causes few reports.
+            delay = min(max(elapsed / 4, MINIMUM_REPORT_DELAY_SECONDS), MAXIMUM_REPORT_DELAY_SECONDS)
+            self._loop.call_later(delay, self._flush_report, report.step)
         self._delayed_reports[report.step] = report
         if is_urgent:
             self._flush_report(report.step)
@@ -193,7 +187,6 @@ class WorkerAttempt:
                 return self.abandon("it lacks a stored mask")
             self._masks = masks
         outputs = await run_program(program, session, plan.late_positions)
-        self._is_finished = True
         session.enter_stage("store")
         try:
             for name, output in outputs.items():

@@ -3,7 +3,6 @@
 import asyncio
 from dataclasses import dataclass, field
 
-from coded_kmeans.api.control import BACKLOG_REASON
 from coded_kmeans.api.frames import parse_header
 from coded_kmeans.net.interface import Buffer
 from coded_kmeans.worker.attempt import WorkerAttempt
@@ -53,16 +52,6 @@ class FrameRouter:
         early.expiry.cancel()
         self._early_bytes_left += early.byte_count
         return early.frames
-
-    def limit_backlog(self, byte_limit: int) -> None:
-        """Abandon the newest attempts while unused messages exceed `byte_limit`. The oldest one always continues."""
-        byte_count = 0
-        for attempt in list(self.attempts.values()):
-            backlog_bytes = attempt.count_backlog_bytes()
-            if byte_count and backlog_bytes and byte_count + backlog_bytes > byte_limit:
-                attempt.abandon(BACKLOG_REASON)
-            else:
-                byte_count += backlog_bytes
 
     def is_known(self, attempt_id: bytes) -> bool:
         return attempt_id in self.attempts or attempt_id in self._ended

@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from coded_kmeans.api.config import BACKLOG_BUDGET_FRACTION, ClusterConfig
+from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.control import (
     HEARTBEAT_SECONDS,
     ConnectPeers,
@@ -46,8 +46,6 @@ from coded_kmeans.worker.shares import ShareStore
 INVENTORY_CHUNK_SIZE = 10_000
 MAXIMUM_BACKLOG_BYTES = 64 * 2**20
 """A connection to a coordinator that has stopped reading is closed at this backlog."""
-MINIMUM_BACKLOG_BYTES = 256 * 2**20
-"""Under a small budget, the messages whose size does not depend on the batch size dominate."""
 MAXIMUM_RECONNECT_SECONDS = 1.0
 PEER_BACKLOG_BYTES = 8 * 2**20
 """About the socket buffers of one connection. A resumed worker may read all of them before it reads a plan."""
@@ -98,7 +96,6 @@ class Worker:
         try:
             async with self._tasks:
                 self._tasks.create_task(self._store.scan_forever())
-                self._tasks.create_task(self._limit_backlog_forever())
                 for index in range(len(self._cluster.coordinator_addresses)):
                     self._tasks.create_task(self._follow_coordinator(index))
         finally:
@@ -120,14 +117,6 @@ class Worker:
             yield Sample("stage_seconds_total", stage.seconds, {"stage": name})
             yield Sample("stage_sent_bytes_total", stage.sent_bytes, {"stage": name})
 
-    async def _limit_backlog_forever(self) -> None:
-        byte_limit = max(int(self._cluster.worker_memory_budget_bytes * BACKLOG_BUDGET_FRACTION), MINIMUM_BACKLOG_BYTES)
-        while True:
-            await asyncio.sleep(HEARTBEAT_SECONDS)
-            # S peers may be paused. Long queues to more than S mean that this worker sends too slowly.
-            queued_bytes = sum(sorted(self._mesh.list_queued_bytes(), reverse=True)[self._cluster.fault_threshold :])
-            self._router.limit_backlog(max(byte_limit - queued_bytes, 0))
-
     def _accept_connection(self, connection: Connection) -> None:
         if connection.peer.role == "worker":
             self._mesh.accept(connection)
@@ -143,7 +132,6 @@ class Worker:
     def _send_heartbeat(self, link: _CoordinatorLink) -> None:
         peers = encode_mask(build_mask(self._mesh.get_connected_peers()))
         progress = {attempt.plan.attempt_id: attempt.measure_progress() for attempt in self._get_attempts(link)}
-        fractions = {each.plan.attempt_id: each.session.remaining_fraction for each in self._get_attempts(link)}
         store, now = self._store, self._get_time()
         link.send(
             Heartbeat(
@@ -152,7 +140,6 @@ class Worker:
                 peers,
                 progress,
                 now,
-                fractions,
                 store.free_mask_bytes,
                 write_error=store.write_error,
             )

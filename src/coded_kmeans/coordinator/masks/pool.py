@@ -26,12 +26,15 @@ from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.waiting import POLL_SECONDS
+from coded_kmeans.mpc.runtime.leader_load import LeaderPool
 from coded_kmeans.mpc.runtime.messages import build_mask
 
 PERIOD_SECONDS = 0.25
 COLLECTION_SECONDS = 2.0
-MAXIMUM_ATTEMPT_COUNT = 4
-"""Includes those that wait for paused workers. All their messages fit the backlog limit of a worker that resumes."""
+PREPARATION_SIZE = 0.4
+"""The memory of an attempt, relative to a full batch."""
+MAXIMUM_ATTEMPT_COUNT = 8
+"""Includes those that wait for paused workers. A worker that resumes runs all of them at once."""
 UPLOAD_IDLE_SECONDS = 1.0
 DISCARD_SECONDS = 20.0
 """A mask of an open job is deleted once it has been unusable for this long, while the group had a quorum."""
@@ -64,6 +67,7 @@ class MaskPool:
         self._spent_names: set[str] = set()
         """Given to a batch, or made by a failed attempt."""
         self._unusable_since: dict[str, float] = {}
+        self._leaders = LeaderPool()
         self._staged_count = 0
         self._next_start_time = self._next_collection_time = self._delay_seconds = 0.0
 
@@ -125,13 +129,14 @@ class MaskPool:
             self._next_start_time = max(self._next_start_time, now + UPLOAD_IDLE_SECONDS)
         self._staged_count = staged_count
         links = [context.registry.links[index] for index in context.list_usable_workers(self._group_index)]
+        loads = [each.attempt.get_load() for each in self._preparations if not each.has_succeeded]
         return (
             now >= self._next_start_time
             and context.has_quorum(self._group_index)
             and not self._has_tasks()
             and not {each for link in links for each in link.heartbeat.progress}.difference(self._attempt_ids)
             and len(self._preparations) < MAXIMUM_ATTEMPT_COUNT
-            and admits_batch([each.attempt.get_load() for each in self._preparations if not each.has_succeeded])
+            and admits_batch([load._replace(size=PREPARATION_SIZE) for load in loads])
         )
 
     def _create_preparation(self, progress: JobProgress) -> _Preparation | None:
@@ -154,6 +159,7 @@ class MaskPool:
             omitted_workers=context.suspects.excluded_workers,
             timeout_factor=1 + min(self._delay_seconds, 7),
             follows_failure=self._delay_seconds > 0,
+            leaders=self._leaders,
         )
         self._attempt_ids.append(attempt.plan.attempt_id)
         prefix = format_object_name(job_id, "mask", attempt.plan.attempt_id.hex())

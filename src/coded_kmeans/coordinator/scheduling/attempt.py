@@ -18,12 +18,13 @@ from coded_kmeans.api.control import (
     Reported,
 )
 from coded_kmeans.api.frames import ATTEMPT_ID_BYTES
-from coded_kmeans.api.tasks import Task
+from coded_kmeans.api.tasks import AssignTask, Task
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.coordinator.scheduling.admission import BatchLoad
+from coded_kmeans.coordinator.scheduling.admission import STORED_MASKS_SIZE, BatchLoad
 from coded_kmeans.coordinator.scheduling.attempt_state import AttemptState, Disconnect, Failure, Received, Success, Tick
 from coded_kmeans.coordinator.state.cluster.registry import RESPONSIVE_SECONDS, WorkerLink, WorkerRegistry
 from coded_kmeans.coordinator.waiting import ChangeSignal
+from coded_kmeans.mpc.runtime.leader_load import LeaderLoad, LeaderPool
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
 
 TICK_SECONDS = 0.05
@@ -49,6 +50,7 @@ class Attempt:
         ignored_senders: Collection[int] = (),
         timeout_factor: float = 1.0,
         follows_failure: bool = False,
+        leaders: LeaderPool | None = None,
     ) -> None:
         self._registry, self._group, self._loop = registry, group, asyncio.get_running_loop()
         self._links = {
@@ -76,23 +78,19 @@ class Attempt:
             ignored_senders=tuple(iterate_mask(self._get_positions(ignored_senders))),
         )
         self._changed, self._started_at = ChangeSignal(), self._loop.time()
-        self._remaining_fraction, self._deal_progress, self._advanced_at = 1.0, 0, self._started_at
-        self.state = AttemptState(self.plan, group, timeout_factor, self._started_at)
+        self._progress, self._advanced_at = 0, self._started_at
+        # A faulty worker must not lead the only slice of every attempt.
+        self._load = LeaderLoad(leaders, offset=int.from_bytes(self.plan.attempt_id) % group.size)
+        self.state = AttemptState(self.plan, group, timeout_factor, self._started_at, self._load)
 
     def get_load(self) -> BatchLoad:
-        """Follow the median worker. One that replays missed messages advances even while the others wait for it.
-
-        The first hop follows the deal and the largest local computations, so until then any activity counts.
-        """
-        attempt_id, heartbeats = self.plan.attempt_id, [link.heartbeat for link in self._links.values()]
-        fraction = statistics.median_low(
-            [each.remaining_fractions.get(attempt_id, 1.0) for each in heartbeats] or [1.0]
-        )
-        progress = statistics.median_low([each.progress.get(attempt_id, 0) for each in heartbeats] or [0])
-        if fraction < self._remaining_fraction or (fraction == 1 and progress > self._deal_progress):
-            self._remaining_fraction, self._deal_progress = min(fraction, self._remaining_fraction), progress
-            self._advanced_at = self._loop.time()
-        return BatchLoad(self._remaining_fraction, self._loop.time() > self._advanced_at + BLOCKED_SECONDS)
+        """Follow the median worker. One that catches up advances even while the others wait for it."""
+        attempt_id, task, now = self.plan.attempt_id, self.plan.task, self._loop.time()
+        counters = [link.heartbeat.progress.get(attempt_id, 0) for link in self._links.values()]
+        if (progress := statistics.median_low(counters or [0])) > self._progress or self._load.is_queued:
+            self._progress, self._advanced_at = progress, now
+        size = STORED_MASKS_SIZE if isinstance(task, AssignTask) and task.masks else 1.0
+        return BatchLoad(self._load.unstarted_fraction, now > self._advanced_at + BLOCKED_SECONDS, size)
 
     def _find_late_positions(self) -> tuple[int, ...]:
         """Return the members that have missed a heartbeat, and then those that have received the least."""
@@ -126,7 +124,7 @@ class Attempt:
             now=self._loop.time(),
             connected=build_mask(position for position, link in links if not link.connection.is_closed),
             responsive=self._get_responsive_positions(RESPONSIVE_SECONDS) & ~self._get_positions(self._omitted_workers),
-            punctual=self._get_responsive_positions(MISSED_HEARTBEAT_SECONDS),
+            timely=self._get_responsive_positions(MISSED_HEARTBEAT_SECONDS),
             progress={
                 position: link.heartbeat.progress[attempt_id]
                 for position, link in links
@@ -159,6 +157,7 @@ class Attempt:
             await asyncio.sleep(TICK_SECONDS)
 
     def end(self) -> None:
+        self._load.close()
         self._registry.attempt_handlers.pop(self.plan.attempt_id, None)
         for link in self._links.values():
             link.connection.discard(self.plan.attempt_id)

@@ -24,10 +24,11 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple, TypeAlias
 
-from coded_kmeans.api.control import BACKLOG_REASON, Decided, Failed, Finished, Plan, Reported
+from coded_kmeans.api.control import Decided, Failed, Finished, Plan, Reported
 from coded_kmeans.api.tasks import RepairTask, ValidateTask
 from coded_kmeans.coding.group import SURPLUS_COUNT, GroupParameters
 from coded_kmeans.mpc.runtime.arbiter import Arbiter
+from coded_kmeans.mpc.runtime.leader_load import LeaderLoad
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
 
 STALL_SECONDS = 8.0
@@ -54,7 +55,7 @@ class Tick(NamedTuple):
     """The positions whose connection at the start of the attempt is still open."""
     responsive: int
     """The positions that were not omitted and have a recent heartbeat, on any connection."""
-    punctual: int
+    timely: int
     """The positions that have not missed a heartbeat, omitted ones included."""
     progress: Mapping[int, int]
     """The progress counter of each position whose last heartbeat lists the attempt."""
@@ -92,12 +93,13 @@ Instruction: TypeAlias = Decided | Disconnect | Success | Failure
 
 
 class AttemptState:
-    def __init__(self, plan: Plan, group: GroupParameters, timeout_factor: float, now: float) -> None:
+    def __init__(
+        self, plan: Plan, group: GroupParameters, timeout_factor: float, now: float, load: LeaderLoad | None = None
+    ) -> None:
         self._plan, self._group, self._timeout_factor = plan, group, timeout_factor
         self._group_masks = [((1 << group.size) - 1) << start for start in range(0, len(plan.workers), group.size)]
-        self._arbiter = Arbiter(group)
+        self._arbiter = Arbiter(group, load)
         self.finished = self.failed = 0
-        self.has_exceeded_backlog = False
         self._ticked_at = now
         self._progress = -1
         self._timeout_fraction = self._degraded_seconds = self._collection_seconds = 0.0
@@ -122,7 +124,6 @@ class AttemptState:
     def _record_failure(self, position: int, message: Failed) -> None:
         workers, suspect = self._plan.workers, message.suspect_position
         self.failed |= 1 << position
-        self.has_exceeded_backlog |= message.reason == BACKLOG_REASON
         self._last_failure = f"worker {workers[position]}: {message.reason}"
         if message.is_invalid_upload and isinstance(self._plan.task, ValidateTask):
             self._invalid_reasons[workers[position]] = message.reason
@@ -147,6 +148,7 @@ class AttemptState:
         if self._timeout_fraction > 1 or self._degraded_seconds > self._timeout_factor * STALL_SECONDS:
             disconnects = map(Disconnect, iterate_mask(responsive & ~build_mask(tick.progress)))
             return [*disconnects, self._describe_stall(responsive)]
+        self._arbiter.load.live, self._arbiter.load.timely = live, tick.timely
         decisions = self._arbiter.decide(tick.now, responsive & self._group_masks[0])
         return [Decided(self._plan.attempt_id, decision) for decision in decisions]
 
@@ -170,7 +172,7 @@ class AttemptState:
 
     def _advance_timeouts(self, tick: Tick, elapsed_seconds: float, live: int) -> None:
         previous, self._progress = self._progress, sum(tick.progress.values())
-        if self._progress != previous or not self._has_quorums(tick.responsive):
+        if self._progress != previous or self._arbiter.load.is_queued or not self._has_quorums(tick.responsive):
             self._timeout_fraction = 0.0
         else:
             # The time spent waiting for a silent member must not exhaust the shorter timeout when that member resumes.
@@ -179,7 +181,7 @@ class AttemptState:
             self._timeout_fraction += elapsed_seconds / timeout_seconds
         # The running workers form a quorum only together with some that have left this attempt or were omitted. Under
         # rotating pauses such an attempt advances by one hop per rotation, and a new one would not wait at all.
-        if self._has_quorums(tick.punctual) and not self._has_quorums(tick.punctual & live):
+        if self._has_quorums(tick.timely) and not self._has_quorums(tick.timely & live):
             self._degraded_seconds += elapsed_seconds
 
     def _describe_stall(self, responsive: int) -> Failure:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from coded_kmeans.api.tasks import AssignTask, JobTask, SampleTask, TransferTask
 from coded_kmeans.coordinator.context import Context, Stall
 from coded_kmeans.coordinator.masks.pool import MaskPool
-from coded_kmeans.coordinator.scheduling.admission import MAXIMUM_BATCH_COUNT, BatchLoad, admits_batch
+from coded_kmeans.coordinator.scheduling.admission import BatchLoad, admits_batch
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure, Success
 from coded_kmeans.coordinator.scheduling.fault_handler import FaultHandler
@@ -25,13 +25,12 @@ from coded_kmeans.coordinator.waiting import (
     wait_until,
 )
 from coded_kmeans.errors import UnavailableError
+from coded_kmeans.mpc.runtime.leader_load import LeaderPool
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
 
 INPUT_STALL_SECONDS = 10.0
 RESTORATION_TIMEOUT_SECONDS = 10.0
 """How long a task waits for the repair of a suspect's inputs. Without them the suspect is not tested."""
-SLOT_COUNT = 3
-"""Of each kind of task other than batches. One more may start while one of them is blocked."""
 
 logger = logging.getLogger(__name__)
 
@@ -50,8 +49,7 @@ class GroupDriver:
         self._attempts: dict[TaskKey, Attempt] = {}
         self._waiting: set[TaskKey] = set()
         """The running tasks that have released their slots, because they lack a quorum or keep failing."""
-        self._batch_limit = float(MAXIMUM_BATCH_COUNT)
-        """Of attempts at a time. It falls when the workers' backlog limit loses one, and recovers with successes."""
+        self._leaders = LeaderPool()
 
     async def run(self) -> None:
         await retry_until_available(self._context.suspects.refresh)
@@ -94,7 +92,7 @@ class GroupDriver:
     def _get_load(self, ready: ReadyTask) -> BatchLoad:
         attempt = self._attempts.get(ready.key)
         load = attempt.get_load() if attempt else BatchLoad(1.0, is_blocked=ready.key in self._waiting)
-        return load._replace(size=ready.slot_fraction)
+        return load._replace(size=load.size * ready.slot_fraction)
 
     def _has_capacity(self, candidate: TaskKey, ready: dict[TaskKey, ReadyTask]) -> bool:
         """Each kind has its own slots, so validations and a running job cannot starve each other.
@@ -105,11 +103,9 @@ class GroupDriver:
         kind, is_new = candidate.kind, candidate not in self._running
         released = {key for key in self._waiting if not is_new or key.job_id != candidate.job_id}
         peers = [key for key in self._running if key.kind == kind and key not in released]
-        if kind == "assign":
-            return admits_batch([self._get_load(ready[key]) for key in peers])
-        shares_memory = kind == "validate" and any(key.kind == "assign" for key in self._attempts)
-        slot_count = (1 if shares_memory else SLOT_COUNT) + any(self._get_load(ready[key]).is_blocked for key in peers)
-        return kind in ("scatter", "start") or sum(ready[key].slot_fraction for key in peers) + 1 <= slot_count
+        if kind == "validate" and peers:  # The second one must also fit the memory that the batches leave.
+            peers += [key for key in self._attempts if key.kind == "assign" and key in ready]
+        return kind in ("scatter", "start") or admits_batch([self._get_load(ready[key]) for key in peers])
 
     def _list_groups(self, ready: ReadyTask) -> list[int]:
         receiver = ready.task.receiving_group_index if isinstance(ready.task, TransferTask | SampleTask) else None
@@ -139,16 +135,11 @@ class GroupDriver:
         )
         return Stall(False, reason + context.describe_suspects(self._group_index))
 
-    def _must_wait(self, ready: ReadyTask) -> bool:
-        return ready.key in self._waiting or (
-            ready.key.kind == "assign" and sum(key.kind == "assign" for key in self._attempts) + 1 > self._batch_limit
-        )
-
     async def _wait_for_quorum(self, ready: ReadyTask) -> None:
         stall_time, stalls = self._loop.time() + INPUT_STALL_SECONDS, self._context.stalls
         is_stalled = False
         with self._repairer.prioritize(ready.task.inputs, is_blocking=True):
-            while not (has_quorums := self._has_quorums(ready)) or self._must_wait(ready):
+            while not (has_quorums := self._has_quorums(ready)) or ready.key in self._waiting:
                 if has_quorums:
                     if is_stalled:
                         stalls.pop(ready.key, None)
@@ -254,6 +245,7 @@ class GroupDriver:
             omitted_workers=omitted | context.suspects.excluded_workers,
             timeout_factor=policy.timeout_factor,
             follows_failure=policy.inconsistent_count > 0,
+            leaders=self._leaders,
         )
 
     async def _run_attempt(self, ready: ReadyTask, attempt: Attempt, policy: RetryPolicy) -> Success | Failure:
@@ -275,11 +267,7 @@ class GroupDriver:
                 self._context.view.own_claims.discard((key, self._group_index))
                 attempt.end()
         if isinstance(outcome, Success):
-            if ready.row_count:
-                self._batch_limit = min(self._batch_limit + 1 / 4, MAXIMUM_BATCH_COUNT)
             self._tasks.create_task(self._finish_attempt(attempt, policy)).add_done_callback(lambda _: attempt.end())
-        elif attempt.state.has_exceeded_backlog:
-            self._batch_limit = max(min(self._batch_limit, len(self._attempts) + 1) / 2, 1)
         return outcome
 
     async def _finish_attempt(self, attempt: Attempt, policy: RetryPolicy) -> None:

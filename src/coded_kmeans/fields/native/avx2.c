@@ -32,6 +32,11 @@ __attribute__((constructor)) static void compute_nibble_products(void) {
         }
 }
 
+INLINE vector scale_binary(vector value, uint8_t coefficient) {
+    return look_up_nibbles(nibble_products[coefficient][0], value & LOW_NIBBLES) ^
+           look_up_nibbles(nibble_products[coefficient][1], value >> 4 & LOW_NIBBLES);
+}
+
 enum { BINARY_TILE_ROWS = 3, BINARY_TILE_VECTORS = 3 };
 
 INLINE void prepare_binary(void *restrict prepared, const uint8_t *restrict coefficients, size_t count) {

@@ -28,6 +28,10 @@ INLINE vector multiply_binary(vector left, vector right) {
     return (vector)_mm512_gf2p8mul_epi8((__m512i)left, (__m512i)right);
 }
 
+INLINE vector scale_binary(vector value, uint8_t coefficient) {
+    return multiply_binary(value, (vector)_mm512_set1_epi8(coefficient));
+}
+
 /* Multiplies each byte of `value` by the 8x8 bit matrix in the same word of `matrices`. */
 INLINE vector apply_bit_matrices(vector matrices, vector value) {
     return (vector)_mm512_gf2p8affine_epi64_epi8((__m512i)value, (__m512i)matrices, 0);

@@ -46,6 +46,15 @@ struct matmul_task {
     const uint8_t *const *addends;
 };
 
+/* Line by line, output = addend + the weighted sum of one set's lines, bit-transposed in GF(2**8). `table` is
+ * lines[row][set][member]. The addend continues with zeros, and `skipped_set` yields no line. */
+struct line_task {
+    uint8_t *output;
+    const uint8_t *addend, *table, *weights;
+    size_t addend_size, row_count, set_count, set_size, skipped_set;
+};
+enum { LINE_BYTES = 64 };
+
 /* `output` may equal `left` or `right`. */
 typedef void elementwise_kernel(uint8_t *output, const uint8_t *left, const uint8_t *right, size_t size);
 
@@ -56,6 +65,8 @@ struct instruction_set {
     bool (*matmul[FIELD_COUNT])(const struct matmul_task *task); /* Returns false if allocation fails. */
     void (*multiply_transposed)(uint8_t *output, const uint8_t *const *left, size_t left_count,
                                 const uint8_t *const *right, size_t right_count, size_t row_size);
+    void (*add_lines[FIELD_COUNT])(struct line_task task);
+    uint64_t (*compute_digest[FIELD_COUNT])(const uint8_t *values, size_t size);
     void (*transpose_bits)(uint8_t *output, const uint8_t *values, size_t size);
     void (*apply_linear_map)(uint8_t *output, const uint8_t *table, const uint8_t *values, size_t size);
     void (*run_gates)(uint8_t *wires, size_t width, const struct gate *gates, size_t gate_count, uint64_t *checksums);

@@ -184,6 +184,38 @@ METHOD(multiply_transposed) {
     Py_RETURN_NONE;
 }
 
+METHOD(add_lines) {
+    unsigned char field, set_size, skipped_set;
+    BUFFER(output); BUFFER(addend); BUFFER(table); BUFFER(weights);
+    if (!PyArg_ParseTuple(arguments, "bw*y*y*y*bb", &field, &output, &addend, &table, &weights, &set_size, &skipped_set))
+        return NULL;
+    REQUIRE(field < FIELD_COUNT && set_size, "unknown field %d, or set_size is 0", field);
+    Py_ssize_t set_count = weights.len / element_sizes[field] / set_size;
+    REQUIRE(skipped_set < set_count, "skipped_set %d is not one of %zd sets", skipped_set, set_count);
+    Py_ssize_t row_count = table.len / (set_count * set_size * LINE_BYTES);
+    REQUIRE(is_product(output.len, row_count, set_count - 1, LINE_BYTES) && addend.len <= output.len,
+            "output of %zd bytes does not match %zd rows of %zd sets, and an addend of %zd bytes", output.len, row_count,
+            set_count, addend.len);
+    struct line_task task = {output.buf, addend.buf, table.buf, weights.buf, addend.len, row_count, set_count, set_size,
+                             skipped_set};
+    RUN_KERNEL(table.len, kernels->add_lines[field](task));
+    Py_RETURN_NONE;
+}
+
+METHOD(compute_digests) {
+    unsigned char field;
+    ROWS(rows);
+    if (!PyArg_ParseTuple(arguments, "bO&", &field, acquire_rows, &rows)) return NULL;
+    REQUIRE(field < FIELD_COUNT, "unknown field %d", field);
+    PyObject *digests = PyList_New(rows.count);
+    for (Py_ssize_t index = 0; digests && index < rows.count; index++) {
+        PyObject *digest = PyLong_FromUnsignedLongLong(selected_set->compute_digest[field](rows.starts[index], rows.size));
+        if (digest) PyList_SET_ITEM(digests, index, digest);
+        else Py_CLEAR(digests);
+    }
+    return digests;
+}
+
 static PyObject *map_words(PyObject *arguments, void (*kernel)(uint8_t *, const uint8_t *, size_t)) {
     BUFFER(output); BUFFER(values);
     if (!PyArg_ParseTuple(arguments, "w*y*", &output, &values)) return NULL;
@@ -328,7 +360,7 @@ METHOD(select_instruction_set) {
 static PyMethodDef methods[] = {
     EXPORT(apply_elementwise), EXPORT(reduce_axis), EXPORT(matmul), EXPORT(multiply_transposed), EXPORT(invert_words),
     EXPORT(transpose_bits), EXPORT(apply_linear_map), EXPORT(run_gates), EXPORT(add_rotations), EXPORT(pack_lanes),
-    EXPORT(list_instruction_sets), EXPORT(select_instruction_set), {0},
+    EXPORT(add_lines), EXPORT(compute_digests), EXPORT(list_instruction_sets), EXPORT(select_instruction_set), {0},
 };
 
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_kernels", .m_size = -1, .m_methods = methods};
@@ -340,7 +372,8 @@ PyMODINIT_FUNC PyInit__kernels(void) {
                    PyModule_AddIntMacro(module, ADD) || PyModule_AddIntMacro(module, SUBTRACT) ||
                    PyModule_AddIntMacro(module, MULTIPLY) || PyModule_AddIntMacro(module, XOR_GATE) ||
                    PyModule_AddIntMacro(module, MULTIPLY_GATE) || PyModule_AddIntMacro(module, ROTATE_GATE) ||
-                   PyModule_AddIntMacro(module, CHECKSUM_GATE) || PyModule_AddIntMacro(module, ROTATION_PERIOD)))
+                   PyModule_AddIntMacro(module, CHECKSUM_GATE) || PyModule_AddIntMacro(module, ROTATION_PERIOD) ||
+                   PyModule_AddIntMacro(module, LINE_BYTES)))
         Py_CLEAR(module);
     return module;
 }

@@ -94,6 +94,10 @@ INLINE void multiply_inner_tile(tile result, const uint8_t **left, const uint8_t
     UNROLL for (size_t row = 0; row < INNER_LEFT_ROWS; row++) result[row][0] = (vector){reduce_wide(sums[row]), 0};
 }
 
+INLINE vector scale_binary(vector value, uint8_t coefficient) {
+    return multiply_binary(value, (vector)((byte_vector){0} + coefficient));
+}
+
 #include "shared.h"
 
 const struct instruction_set portable_kernels = INSTRUCTION_SET("portable");

@@ -31,6 +31,57 @@ DEFINE_ELEMENTWISE(add_prime)
 DEFINE_ELEMENTWISE(subtract_prime)
 DEFINE_ELEMENTWISE(multiply_prime)
 
+enum { PREFETCH_DISTANCE = 4096 };
+
+INLINE void add_weighted_lines(struct line_task task, enum field field) {
+    size_t offset = 0;
+    for (size_t row = 0; row < task.row_count; row++)
+        for (size_t set = 0; set < task.set_count; set++, task.table += task.set_size * LINE_BYTES) {
+            if (set == task.skipped_set) continue;
+            vector sums[LINE_BYTES / VECTOR_SIZE] = {0};
+            for (size_t member = 0, index = set * task.set_size; member < task.set_size; member++, index++) {
+                const uint8_t *line = task.table + member * LINE_BYTES;
+                __builtin_prefetch(line + PREFETCH_DISTANCE);
+                UNROLL for (size_t part = 0; part < LINE_BYTES / VECTOR_SIZE; part++) {
+                    vector value = load_vector(line + part * VECTOR_SIZE, VECTOR_SIZE);
+                    if (field == BINARY_FIELD) sums[part] ^= scale_binary(value, task.weights[index]);
+                    else sums[part] = add_prime(
+                        sums[part], multiply_prime(value, broadcast_word(load_word(task.weights + 8 * index))));
+                }
+            }
+            UNROLL for (size_t part = 0; part < LINE_BYTES / VECTOR_SIZE; part++, offset += VECTOR_SIZE) {
+                vector addend = {0};
+                if (offset < task.addend_size) addend = load_vector(task.addend + offset, task.addend_size - offset);
+                if (field == BINARY_FIELD) addend ^= transpose_words(sums[part]);
+                else addend = add_prime(addend, sums[part]);
+                store_vector(task.output + offset, addend, VECTOR_SIZE);
+            }
+        }
+}
+
+KERNEL void add_binary_lines(struct line_task task) { add_weighted_lines(task, BINARY_FIELD); }
+KERNEL void add_prime_lines(struct line_task task) { add_weighted_lines(task, PRIME_FIELD); }
+
+KERNEL uint64_t compute_binary_digest(const uint8_t *values, size_t size) {
+    vector sums = {0};
+    uint64_t digest = 0;
+    for (size_t offset = 0; offset < size; offset += VECTOR_SIZE) sums ^= load_vector(values + offset, size - offset);
+    for (size_t lane = 0; lane < VECTOR_SIZE / 8; lane++) digest ^= sums[lane];
+    return digest;
+}
+
+/* Every bit of a word counts, also those above the 61st. */
+KERNEL uint64_t compute_prime_digest(const uint8_t *values, size_t size) {
+    vector sums = {0};
+    uint64_t digest = 0;
+    for (size_t offset = 0; offset < size; offset += VECTOR_SIZE) {
+        vector value = load_vector(values + offset, size - offset);
+        sums = SHIFT_PRIME(sums, 0) + SHIFT_PRIME(value, 0);
+    }
+    accumulate_words((uint8_t *)&digest, sums);
+    return digest;
+}
+
 KERNEL void transpose_bits(uint8_t *output, const uint8_t *values, size_t size) {
     for (size_t offset = 0; offset < size; offset += VECTOR_SIZE)
         store_vector(output + offset, transpose_words(load_vector(values + offset, size - offset)), size - offset);
@@ -142,6 +193,8 @@ KERNEL void pack_lanes(uint8_t *output, const uint8_t *values, size_t width, siz
         .elementwise = {[BINARY_FIELD] = {add_binary_arrays, add_binary_arrays, multiply_binary_arrays},       \
                         [PRIME_FIELD] = {add_prime_arrays, subtract_prime_arrays, multiply_prime_arrays}}, \
         .matmul = {[BINARY_FIELD] = matmul_binary, [PRIME_FIELD] = matmul_prime},                              \
+        .add_lines = {[BINARY_FIELD] = add_binary_lines, [PRIME_FIELD] = add_prime_lines},               \
+        .compute_digest = {[BINARY_FIELD] = compute_binary_digest, [PRIME_FIELD] = compute_prime_digest}, \
         .multiply_transposed = multiply_transposed, .transpose_bits = transpose_bits,                    \
         .apply_linear_map = apply_linear_map, .run_gates = run_gates, .pack_lanes = pack_lanes,          \
     }

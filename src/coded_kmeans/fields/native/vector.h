@@ -21,6 +21,7 @@ INLINE vector load_partial(const uint8_t *source, size_t size);
 INLINE void store_partial(uint8_t *destination, vector value, size_t size);
 INLINE vector multiply_low_halves(vector left, vector right); /* 32 x 32 -> 64 bits in each word. */
 INLINE vector multiply_binary(vector left, vector right);
+INLINE vector scale_binary(vector value, uint8_t coefficient);
 INLINE vector transpose_words(vector value); /* Each word is an 8x8 bit matrix, most significant bit first. */
 
 INLINE vector load_vector(const uint8_t *source, size_t size) {

@@ -57,12 +57,24 @@ def _select_rows(matrix: Array, indexes: list[int]) -> Array:
 class CoordinateDealer:
     """The base of the operations that translate coordinates of `unit_count` units of `unit_size` polynomials."""
 
-    def __init__(self, program: Program, field: Field, direction: Direction, unit_count: int, unit_size: int) -> None:
+    def __init__(
+        self,
+        program: Program,
+        field: Field,
+        direction: Direction,
+        unit_count: int,
+        unit_size: int,
+        coordinate_count: int = 1,
+    ) -> None:
+        """Each worker deals `coordinate_count` free coordinates in one contribution."""
         self._deal, self._direction, self._source = program.deal, direction, get_code(field, program.group)
         self._source_size, self._target_size = unit_count * unit_size, unit_count * direction.target_unit_size
         has_secrets = direction.sample_secrets is not None
         self._source_part = Part(field, self._source_size, direction.source_degree, has_secrets)
-        self._parts = [self._source_part, self._get_target_part(coordinate_count=1)]
+        self._parts = [
+            self._source_part._replace(element_count=coordinate_count * self._source_size),
+            self._get_target_part(coordinate_count),
+        ]
         self._byte_count = program.group.size * sum(part.byte_count for part in self._parts)
 
     def _get_target_part(self, coordinate_count: int) -> Part:
@@ -77,12 +89,13 @@ class CoordinateDealer:
         return deal_round.deal_translation(part, secrets, self._translate, verify_source)
 
     def _generate_free_coordinate(self, deal_round: DealRound) -> list[Dealing]:
+        part = self._parts[SOURCE_PART]
         if sample_secrets := self._direction.sample_secrets:
-            secrets = sample_secrets(self._source_size, RandomStream())
-            source = deal_round.deal(self._source_part, secrets)
+            secrets = sample_secrets(part.element_count, RandomStream())
+            source = deal_round.deal(part, secrets)
         else:
-            source = deal_round.deal(self._source_part)
-            secrets = self._source.decode(source.read_shares(source.seeded_positions), self._source_part.degree)
+            source = deal_round.deal(part)
+            secrets = source.decode_slots(self._source.group)
         return [source, self._deal_translation(deal_round, secrets, lambda: deal_round.verify(source, secrets))]
 
 

@@ -15,6 +15,7 @@ import msgspec
 
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.mpc.runtime.arbiter import ReceiptTable
+from coded_kmeans.mpc.runtime.leader_load import LeaderLoad
 from coded_kmeans.mpc.runtime.messages import Decision, Report, build_mask, decode_mask, iterate_mask
 
 NO_OWNER = -1
@@ -40,7 +41,7 @@ class PivotReport(Report, frozen=True):
     owners: tuple[bytes, ...]
     """For each round, the bitmask of the pivot owners whose deal the worker holds."""
 
-    def create_agreement(self, group: GroupParameters, dealers: Sequence[int]) -> "PivotAgreement":
+    def create_agreement(self, group: GroupParameters, dealers: Sequence[int], load: LeaderLoad) -> "PivotAgreement":
         return PivotAgreement(group, self.step, self.roles, dealers)
 
 

@@ -6,6 +6,7 @@ where the code's additions are XORs: `(a - b)**2`, one product each. The XORs of
 
 import functools
 from collections import defaultdict
+from collections.abc import Callable
 
 import numpy as np
 
@@ -59,13 +60,15 @@ def create_prime_direction(group: GroupParameters) -> Direction:
     return Direction(group.degree, PRIME_FIELD, LANE_COUNT, 1, sample_secrets, translate)
 
 
-def add_coordinate_bits(code: ConversionCode, coordinates: Sharing) -> Sharing:
+def add_coordinate_bits(
+    code: ConversionCode, coordinates: Sharing, reduce_degree: Callable[[Sharing], Sharing] = reshare
+) -> Sharing:
     """Return bits[row of the code, :], the product over F_2 of B and the F_p bits coordinates[coordinate, :]."""
     levels, width = [coordinates], coordinates.shape[1]
     additions, outputs = _schedule_additions(code)
     for pairs in additions:
         differences = compute(functools.partial(_subtract_terms, pairs), *levels, shape=(len(pairs), width))
-        levels.append(reshare(differences * differences))
+        levels.append(reduce_degree(differences * differences))
     return compute(functools.partial(_gather_terms, outputs), *levels, shape=(len(outputs), width))
 
 

@@ -1,7 +1,5 @@
-"""Stored masks: the conversion to binary with its adders moved before the cutoff (journal/stored-masks.md).
+"""Masks: random values that are shared in both fields, and let a slice convert between them through its leader.
 
-A mask is a random `r = B z`, shared in F_p and, for its top bits, in GF(2**8). To convert `s`, the group opens
-`m = s * 2**(61 - w) + offset + r`, owners deal the top bits of `m`, and one subtraction gives the bits of `s`.
-
-A mask that served two attempts would reveal the difference of their values (leak). worker/shares.py enforces that.
+A slice computes its masks itself, unless its batch has stored ones. `values` and `labels` have the two directions,
+`coordinates` their dealing, `slicing` and `format` the sizes, and `storage`, `encoding` and `packing` the objects.
 """

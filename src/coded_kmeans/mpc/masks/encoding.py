@@ -1,8 +1,7 @@
-"""One worker's share of a mask as the bytes of an object.
+"""One worker's F_p shares of a mask as bytes.
 
-It has one word per coordinate, which says whether its dealer sent a seed, then those dealers' F_p messages as they
-arrived, the binary shares, and the label masks in GF(2**8) and in F_p. Most messages are seeds, so `r = B z` is
-computed again when the mask is used.
+They are one word per coordinate, followed by each coordinate's seed or shares. The word is the offset in the seed's
+stream, or NO_SEED. Most coordinates are seeds, so `r = B z` is computed only when the mask is used.
 """
 
 from collections.abc import Sequence
@@ -12,11 +11,12 @@ import numpy as np
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
-from coded_kmeans.fields.random import SEED_BYTES
+from coded_kmeans.fields.random import SEED_BYTES, RandomStream
+from coded_kmeans.mpc.masks.coordinates import SourceShares
 from coded_kmeans.mpc.masks.format import MaskFormat
-from coded_kmeans.mpc.runtime.dealing import ShareReader
 from coded_kmeans.mpc.runtime.program import Sharing
-from coded_kmeans.mpc.runtime.session import Payload
+
+NO_SEED = 2**64 - 1
 
 
 class EncodedShares(Sharing):
@@ -26,19 +26,28 @@ class EncodedShares(Sharing):
         return shares.ndim == 1 and shares.dtype == self.field.dtype
 
 
-def encode_coordinates(readers: Sequence[ShareReader]) -> Array:
-    """Return the part of an object that precedes the binary shares."""
-    flags = np.array([reader.is_seed for reader in readers], np.uint64)
-    return np.frombuffer(b"".join([flags.data, *(reader.message for reader in readers)]), np.uint8)
+def encode_coordinates(mask_format: MaskFormat, group: GroupParameters, sources: Sequence[SourceShares]) -> Array:
+    part = mask_format.get_prime_part(group)
+    offsets = np.array([index * part.byte_count if reader.is_seed else NO_SEED for reader, index in sources], np.uint64)
+    contents = [reader.message if reader.is_seed else reader.read(part.element_count).data for reader, _ in sources]
+    return np.frombuffer(b"".join([offsets.data, *contents]), np.uint8)
 
 
-def decode_mask_shares(mask_format: MaskFormat, group: GroupParameters, data: Payload) -> tuple[Array, Array]:
-    """Return the F_p shares[row of the code, unit * lane] of `r`, and the bytes that follow the coordinates."""
-    code, part, view = mask_format.get_code(group), mask_format.get_prime_part(group), memoryview(data)
-    flags = np.frombuffer(view, np.uint64, code.length)
-    coordinates, start = [], flags.nbytes
-    for is_seed in map(bool, flags):
-        end = start + (SEED_BYTES if is_seed else part.byte_count)
-        coordinates.append(ShareReader(part, view[start:end], is_seed).read())
-        start = end
-    return code.multiply(PRIME_FIELD, coordinates), np.frombuffer(view[start:], np.uint8)
+def measure_encoding(mask_format: MaskFormat, group: GroupParameters, data: Array) -> int:
+    """Return the length of the encoding at the start of `data`."""
+    offsets = np.frombuffer(data, np.uint64, mask_format.get_code(group).length)
+    sizes = np.where(offsets == NO_SEED, mask_format.get_prime_part(group).byte_count, SEED_BYTES)
+    return offsets.nbytes + int(sizes.sum())
+
+
+def decode_mask_shares(mask_format: MaskFormat, group: GroupParameters, data: Array) -> Array:
+    """Return the F_p shares[row of the code, unit * lane] of `r`."""
+    code, size = mask_format.get_code(group), mask_format.get_prime_part(group).byte_count
+    offsets, content = np.frombuffer(data, np.uint64, code.length), data.tobytes()
+    coordinates: list[bytes | memoryview] = []
+    start = offsets.nbytes
+    for offset in offsets.tolist():
+        item = content[start : (start := start + (size if offset == NO_SEED else SEED_BYTES))]
+        coordinates.append(item if offset == NO_SEED else RandomStream(item, offset).read(size).data)
+    words = np.frombuffer(bytearray().join(coordinates), np.uint64).reshape(code.length, -1)
+    return code.multiply(PRIME_FIELD, list(PRIME_FIELD.reduce_random_words(words)))

@@ -1,10 +1,10 @@
-"""The public sizes of stored masks. A mask is one object, and hides a fixed number of units."""
+"""The public sizes of masks. A mask hides a fixed number of units."""
 
 import msgspec
 
 from coded_kmeans.coding.conversion_code import ConversionCode, get_conversion_code
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
-from coded_kmeans.coding.rotation_code import MAXIMUM_BIT_COUNT, get_rotation_code
+from coded_kmeans.coding.rotation_code import get_rotation_code
 from coded_kmeans.fields.prime import PRIME_BITS, PRIME_FIELD
 from coded_kmeans.fields.random import SEED_BYTES
 from coded_kmeans.mpc.runtime.dealing import Part
@@ -23,6 +23,7 @@ class MaskFormat(msgspec.Struct, frozen=True):
     """Whether the bits are stored at the product degree, eight to a coefficient."""
     label_unit_count: int = 0
     """The units of label bits that a mask also hides."""
+    masks_per_object: int = 1
 
     def add_label_masks(self, group: GroupParameters, cluster_count: int, label_bits: int) -> "MaskFormat":
         """Return the format with masks for the labels of its scores. A compact one saves more with further masks."""
@@ -44,19 +45,19 @@ class MaskFormat(msgspec.Struct, frozen=True):
     def get_code(self, group: GroupParameters) -> ConversionCode:
         """Return a code whose distance over F_p is above T (leak)."""
         code = get_rotation_code(group) if self.uses_rotation_code else get_conversion_code(group, is_prime=True)
-        if code is None or self.coordinate_unit_count % code.period or self.count_dealt_bits(group) > PRIME_BITS:
+        if code is None or self.coordinate_unit_count % code.period:
             raise ValueError(f"{self} is impossible in {group}")
         return code
 
     def count_units(self, group: GroupParameters) -> int:
         return len(self.get_code(group).pivots) * self.coordinate_unit_count
 
-    def count_masks(self, group: GroupParameters, unit_count: int) -> int:
-        """Return the number of masks that hide `unit_count` units. The rest of the last one is discarded."""
-        return -(-unit_count // self.count_units(group))
+    def count_objects(self, mask_count: int) -> int:
+        """Return the number of objects that hold `mask_count` masks. The rest of the last one is discarded."""
+        return -(-mask_count // self.masks_per_object)
 
     def get_prime_part(self, group: GroupParameters) -> Part:
-        """Return the dealing of one coordinate. Owners see whole polynomials, so it has the product degree (leak)."""
+        """Return the dealing of one coordinate. Leaders see whole polynomials, so it has the product degree (leak)."""
         return Part(PRIME_FIELD, self.coordinate_unit_count * LANE_COUNT, group.product_degree)
 
     def count_stripe_words(self, group: GroupParameters) -> tuple[int, int]:
@@ -69,39 +70,32 @@ class MaskFormat(msgspec.Struct, frozen=True):
             return self.count_stripe_words(group)[1] * WORD_BYTES * group.stripe_count
         return self.stored_bit_count * self.count_units(group)
 
-    def _count_bytes(self, group: GroupParameters, unseeded_count: float) -> int:
+    def _count_encoding_bytes(self, group: GroupParameters, unseeded_count: float) -> int:
         length, share_bytes = self.get_code(group).length, self.get_prime_part(group).byte_count
-        coordinate_bytes = length * (WORD_BYTES + SEED_BYTES) + round(min(unseeded_count, length) * share_bytes)
-        return coordinate_bytes + self.count_binary_bytes(group) + self.label_byte_count
+        return length * (WORD_BYTES + SEED_BYTES) + round(min(unseeded_count, length) * share_bytes)
+
+    def _count_bytes(self, group: GroupParameters, encoding_bytes: int) -> int:
+        return self.masks_per_object * (encoding_bytes + self.count_binary_bytes(group) + self.label_byte_count)
+
+    def estimate_encoding_bytes(self, group: GroupParameters) -> int:
+        """Return the mean size of one mask's F_p part."""
+        unseeded_fraction = 1 - (group.product_degree + 1) / group.size
+        return self._count_encoding_bytes(group, self.get_code(group).length * unseeded_fraction)
 
     def estimate_bytes(self, group: GroupParameters) -> int:
-        """Return the mean size of a worker's share. It depends on which dealers gave that worker a seed."""
-        return self._count_bytes(group, self.get_code(group).length * (1 - (group.product_degree + 1) / group.size))
+        """Return the mean size of a worker's object. It depends on which dealers gave that worker a seed."""
+        return self._count_bytes(group, self.estimate_encoding_bytes(group))
 
     def estimate_largest_bytes(self, group: GroupParameters) -> int:
         """Return the mean size over many masks on the workers that get the fewest seeds. It limits a disk budget."""
-        return self._count_bytes(group, group.size - group.product_degree - 1)
+        return self._count_bytes(group, self._count_encoding_bytes(group, group.size - group.product_degree - 1))
 
     def count_maximum_bytes(self, group: GroupParameters) -> int:
         """Return the largest size of a share. The T late dealers of a plan may all send explicit shares to it."""
-        return self._count_bytes(group, group.size - group.product_degree - 1 + group.privacy_threshold)
+        unseeded_count = group.size - group.product_degree - 1 + group.privacy_threshold
+        return self._count_bytes(group, self._count_encoding_bytes(group, unseeded_count))
 
 
-def choose_mask_format(
-    group: GroupParameters, bit_count: int, unit_count: int, mask_count: int, is_compact: bool
-) -> MaskFormat | None:
-    """Return the cheapest format of which at most `mask_count` masks hide `unit_count` units, if one is possible."""
-    if MaskFormat(bit_count, 1).count_dealt_bits(group) > PRIME_BITS:
-        return None
-
-    def create_format(code: ConversionCode) -> MaskFormat:
-        period_count = -(-unit_count // (mask_count * len(code.pivots) * code.period))
-        return MaskFormat(bit_count, period_count * code.period, code.period > 1, is_compact)
-
-    def estimate_traffic(mask_format: MaskFormat) -> float:
-        coordinate_unit_count = mask_format.count_masks(group, unit_count) * mask_format.coordinate_unit_count
-        return coordinate_unit_count * (2 * mask_format.get_code(group).addition_count / group.stripe_count + 1)
-
-    rotation_code = get_rotation_code(group) if bit_count <= MAXIMUM_BIT_COUNT else None
-    codes = filter(None, [get_conversion_code(group, is_prime=True), rotation_code])
-    return min(map(create_format, codes), key=estimate_traffic)
+def fits_mask(group: GroupParameters, bit_count: int) -> bool:
+    """Return whether values of `bit_count` bits leave a mask its guard bits."""
+    return MaskFormat(bit_count, 1).count_dealt_bits(group) <= PRIME_BITS

@@ -1,9 +1,11 @@
-"""Label masks: the conversion to F_p with its XOR network moved before the cutoff.
+"""Label masks, which convert bits to F_p within a slice.
 
 A label mask is a random bit `r`, shared in both fields. It is `B z` over F_2, and each coordinate of `z` comes from
-another dealer, so it is uniform even given T coordinates (leak). To convert `b`, the group opens `m = b + r`, owners
-deal `m` in F_p, and `b = (m - r)**2`. As `m` may be public, any worker can own any part of it.
+another dealer, so it is uniform even given T coordinates (leak). To convert `b`, the group opens `m = b + r` to the
+leader, which deals `m` in F_p, and `b = (m - r)**2`.
 """
+
+from typing import NamedTuple
 
 import numpy as np
 
@@ -11,68 +13,47 @@ from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.field import Array
-from coded_kmeans.fields.prime import PRIME_FIELD
-from coded_kmeans.mpc.conversion.owners import SOURCE_PART, TARGET_PART, CoordinateDealer, PivotExchange
-from coded_kmeans.mpc.conversion.pivot_agreement import Roles
 from coded_kmeans.mpc.conversion.to_prime import add_coordinate_bits, create_prime_direction
+from coded_kmeans.mpc.masks.coordinates import MaskCoordinates, SourceShares
 from coded_kmeans.mpc.primitives.opening import verify_shares
-from coded_kmeans.mpc.primitives.reshare import reshare
-from coded_kmeans.mpc.runtime.program import Program, Sharing, compute, concatenate, pad_rows
-from coded_kmeans.mpc.runtime.session import Session, Step
+from coded_kmeans.mpc.runtime.program import Sharing
+from coded_kmeans.mpc.slices.primitives import open_and_translate, reshare
+from coded_kmeans.mpc.slices.program import SliceProgram
 
 
-class _RandomCoordinates(CoordinateDealer):
-    def __init__(self, program: Program, coordinate_count: int, unit_count: int) -> None:
-        group = program.group
-        super().__init__(program, BINARY_FIELD, create_prime_direction(group), unit_count, 1)
-        self._contribution = program.deal.reserve_contribution(self._generate_free_coordinate, self._parts)
-        self.binary = Sharing(program, BINARY_FIELD, group.degree, (coordinate_count, unit_count))
-        self.prime = Sharing(program, PRIME_FIELD, group.degree, (coordinate_count, unit_count * LANE_COUNT))
-        program.add_operation(self._collect_shares, [], [self.binary, self.prime])
+class LabelMasks(NamedTuple):
+    """One slice's random embedded bits[unit], and the same bits[unit * lane] in F_p. Both have degree D."""
 
-    async def _collect_shares(self, session: Session, _: Step) -> list[Array | None]:
-        def collect() -> list[Array | None]:
-            parts = map(self._contribution.take_shares, (SOURCE_PART, TARGET_PART))
-            dealers = self._deal.dealers[: len(self.binary)]
-            return [np.stack([readers[dealer].read() for dealer in dealers]) for readers in parts]
-
-        return await session.channel.compute(collect, self._byte_count)
+    binary: Sharing
+    prime: Sharing
 
 
-def prepare_label_masks(program: Program, unit_count: int) -> tuple[Sharing, Sharing]:
-    """Return random embedded bits[unit], and the same bits[unit * lane] in F_p. Both are checked, and have degree D."""
-    code = get_conversion_code(program.group, is_prime=False)
-    coordinates = _RandomCoordinates(program, code.length, -(-unit_count // len(code.pivots)))
-    binary = compute(
-        lambda shares: code.multiply(BINARY_FIELD, list(shares)).ravel()[:unit_count],
-        coordinates.binary,
-        shape=(unit_count,),
-    )
+def compute_label_masks(program: SliceProgram, unit_count: int) -> LabelMasks:
+    """Return new masks of `unit_count` units for each slice."""
+    batch, group = program.batch, program.group
+    code, direction = get_conversion_code(group, is_prime=False), create_prime_direction(group)
+    width = -(-unit_count // len(code.pivots))
+    binary = Sharing(batch, BINARY_FIELD, group.degree, (program.slice_count, unit_count))
+
+    def multiply_coordinates(masks: list[list[SourceShares]]) -> list[Array]:
+        data = b"".join(reader.read(width).data for sources in masks for reader, _ in sources)
+        coordinates = np.frombuffer(data, np.uint8).reshape(len(masks), code.length, width).swapaxes(0, 1)
+        return [code.multiply(BINARY_FIELD, list(coordinates)).swapaxes(0, 1).reshape(len(masks), -1)[:, :unit_count]]
+
+    batch.stage, program.stage = "coordinates", "label masks"
+    coordinates = MaskCoordinates(batch, BINARY_FIELD, direction, code, program.slice_count, width, 1)
+    targets = coordinates.collect_shares([binary], multiply_coordinates)
     verify_shares([binary])
-    verify_shares([coordinates.prime])  # A wrong share would become a factor (leak).
-    prime = add_coordinate_bits(code, coordinates.prime).reshape(-1)[: unit_count * LANE_COUNT]
-    verify_shares([prime])
-    return binary, prime
+    prime = add_coordinate_bits(code, program.load_rows(targets)[0], reshare)
+    return LabelMasks(program.load_rows(binary)[0], prime.reshape(-1)[: unit_count * LANE_COUNT])
 
 
-class _BitOpening(PivotExchange):
-    """Opens masked[unit] in at most Q parts, which their owners deal as `dealt`[unit * lane]."""
-
-    def __init__(self, masked: Sharing) -> None:
-        group = masked.program.group
-        parts = pad_rows(masked, -(-len(masked) // group.quorum))
-        super().__init__(masked.program, BINARY_FIELD, create_prime_direction(group), parts.shape[1], 1)
-        self._roles = Roles(len(parts), 1, 0)
-        self.dealt = concatenate(self._add_exchange(parts))[: len(masked) * LANE_COUNT]
-
-
-def convert_with_label_masks(bits: Sharing, binary_masks: Sharing, prime_masks: Sharing) -> Sharing:
-    """As `convert_to_prime`. The flat masks are those of `prepare_label_masks`, and serve nothing else (leak)."""
-    if len(binary_masks) < bits.size:
-        raise ValueError(f"{len(binary_masks)} units of label masks cannot hide {bits.size} units")
+def convert_with_label_masks(bits: Sharing, masks: LabelMasks) -> Sharing:
+    """Return degree-D F_p bits[..., unit * lane] of the embedded bits[..., unit]. `masks` serve nothing else (leak)."""
+    if len(masks.binary) < bits.size:
+        raise ValueError(f"{len(masks.binary)} units of label masks cannot hide {bits.size} units")
     bits.program.stage = "convert to prime"
-    differences = (
-        _BitOpening(bits.reshape(-1) + binary_masks[: bits.size]).dealt - prime_masks[: bits.size * LANE_COUNT]
-    )
-    verify_shares([differences])  # A wrong dealt or stored share would become a factor (leak).
+    masked = bits.reshape(-1, 1) + masks.binary[: bits.size, None]
+    dealt = open_and_translate(masked, create_prime_direction(bits.program.group))
+    differences = dealt - masks.prime[: bits.size * LANE_COUNT]
     return reshare(differences * differences).reshape(*bits.shape[:-1], -1)

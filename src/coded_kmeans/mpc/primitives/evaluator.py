@@ -8,6 +8,7 @@ wire therefore keeps a checksum from the layer that makes it, and every layer th
 """
 
 import functools
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -31,34 +32,43 @@ def get_depth_price(group: GroupParameters, unit_count: int) -> float:
     return 2.0 ** (int(HOP_PRICE_BYTES / gate_bytes_per_hop).bit_length() - 1)
 
 
-def _list_row_counts(circuit: Circuit) -> list[int]:
-    """Return the rows of the wires in each layer. They move to a smaller array once that saves half of the memory."""
-    counts = [circuit.row_count]
-    for layer in circuit.layers[1:]:
-        counts.append(layer.row_count if 2 * layer.row_count <= counts[-1] else counts[-1])
-    return counts
+def check_circuit_inputs(circuit: Circuit, inputs: Sequence[Sharing]) -> int:
+    """Return the number of units in inputs[..., unit]. Raise ValueError unless they are the circuit's input wires."""
+    width, degree = inputs[0].shape[-1], inputs[0].program.group.degree
+    if sum(each.size for each in inputs) != circuit.input_count * width or any(
+        (each.field, each.shape[-1]) != (BINARY_FIELD, width) or each.degree > degree for each in inputs
+    ):
+        shapes = ", ".join(str(each.shape) for each in inputs)
+        raise ValueError(f"inputs has shape {shapes}, expected {circuit.input_count} binary wires of degree D")
+    return width
 
 
-def _run_layer(
-    session: Session, circuit: Circuit, checksums: Array, index: int, row_count: int, values: Array, wires: Array | None
-) -> list[Array | None]:
-    """Store the inputs or the previous layer's products. Return this layer's products or the outputs, and the wires."""
-    layer = circuit.layers[index]
-    if wires is None:
-        wires = np.empty((row_count, values.shape[-1]), np.uint8)
-        wires[ZERO], wires[ONE] = 0, ONES
-        wires[FIRST_INPUT : FIRST_INPUT + circuit.input_count].reshape(values.shape)[...] = values
-    else:
-        if row_count < len(wires):
-            wires = wires[:row_count].copy()
-        wires[circuit.layers[index - 1].destinations] = values
-    gate_checksums = BINARY_FIELD.run_gates(wires, layer.gates)
-    if not np.array_equal(gate_checksums[layer.verifying_gates], checksums[layer.verified_rows]):
-        raise session.create_self_check_error("a wire")
-    checksums[layer.saved_rows] = gate_checksums[layer.saving_gates]
-    if index == circuit.depth:
-        return [np.take(wires, circuit.outputs, axis=0), wires]
-    return [wires[layer.product_start :][: len(layer.destinations)], wires]
+class Wires:
+    """One worker's shares of the live wires in one evaluation of `circuit`."""
+
+    def __init__(self, session: Session, circuit: Circuit, inputs: Sequence[Array]) -> None:
+        self._session, self._circuit, self._layer_index = session, circuit, 0
+        self._checksums = np.zeros(circuit.row_count, np.uint64)
+        self._rows = np.empty((circuit.row_count, width := inputs[0].shape[-1]), np.uint8)
+        self._rows[ZERO], self._rows[ONE], start = 0, ONES, FIRST_INPUT
+        for shares in inputs:
+            self._rows[start : (start := start + shares.size // width)].reshape(shares.shape)[...] = shares
+
+    def run_layer(self, reshared: Array | None = None) -> Array:
+        """Store the previous layer's `reshared` products. Return this layer's products, or finally the outputs."""
+        circuit, index = self._circuit, self._layer_index
+        layer, self._layer_index = circuit.layers[index], index + 1
+        if reshared is not None:
+            if 2 * layer.row_count <= len(self._rows):
+                self._rows = self._rows[: layer.row_count].copy()
+            self._rows[circuit.layers[index - 1].destinations] = reshared
+        checksums = BINARY_FIELD.run_gates(self._rows, layer.gates)
+        if checksums[layer.verifying_gates].tobytes() != self._checksums[layer.verified_rows].tobytes():
+            raise self._session.create_self_check_error("a wire")
+        self._checksums[layer.saved_rows] = checksums[layer.saving_gates]
+        if index == circuit.depth:
+            return np.take(self._rows, circuit.outputs, axis=0)
+        return self._rows[layer.product_start : layer.product_start + len(layer.destinations)]
 
 
 def evaluate_circuit(circuit: Circuit, inputs: Sharing) -> Sharing:
@@ -67,28 +77,24 @@ def evaluate_circuit(circuit: Circuit, inputs: Sharing) -> Sharing:
     The leading axes of `inputs`, in C order, are the input wires. Every slot must be an embedding of four bits.
     Workers see only reshares. An output is an XOR of inputs and reshared wires, and so is not a fresh sharing.
     """
-    program, width, row_counts = inputs.program, inputs.shape[-1], _list_row_counts(circuit)
-    degree, checksums = program.group.degree, np.zeros(circuit.row_count, np.uint64)
-    if (inputs.field, inputs.size) != (BINARY_FIELD, circuit.input_count * width) or inputs.degree > degree:
-        raise ValueError(f"inputs has shape {inputs.shape}, expected {circuit.input_count} binary wires of degree D")
+    program, width, degree = inputs.program, check_circuit_inputs(circuit, [inputs]), inputs.program.group.degree
+    live_wires: list[Wires] = []
 
-    async def run(
-        index: int, session: Session, _: Step, values: Array, wires: Array | None = None
-    ) -> list[Array | None]:
-        byte_count = values.nbytes + len(circuit.layers[index].gates) * width // 8
-        return await session.channel.compute(
-            functools.partial(_run_layer, session, circuit, checksums, index, row_counts[index], values, wires),
-            byte_count,
-        )
+    async def run(index: int, session: Session, _: Step, shares: Array) -> list[Array | None]:
+        def run_layer() -> Array:
+            wires = live_wires.pop() if index else Wires(session, circuit, [shares])
+            if index < circuit.depth:
+                live_wires.append(wires)
+            return wires.run_layer(shares if index else None)
 
-    state = [inputs]
+        byte_count = shares.nbytes + len(circuit.layers[index].gates) * width // 8
+        return [await session.channel.compute(run_layer, byte_count)]
+
+    values = inputs
     for index, layer in enumerate(circuit.layers):
         is_last = index == circuit.depth
         row_count = len(circuit.outputs if is_last else layer.destinations)
-        values = inputs.derive(degree=degree if is_last else 2 * degree, shape=(row_count, width))
-        wires = inputs.derive(degree=2 * degree, shape=(row_counts[index], width))
-        program.add_operation(
-            functools.partial(run, index), state, [values, wires], kind="effect" if index else "gates"
-        )
-        state = [values if is_last else reshare(values, reembed_slots), wires]
-    return state[0]
+        output = inputs.derive(degree=degree if is_last else 2 * degree, shape=(row_count, width))
+        program.add_operation(functools.partial(run, index), [values], [output], kind="effect" if index else "gates")
+        values = output if is_last else reshare(output, reembed_slots)
+    return values

@@ -15,6 +15,7 @@ from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum
 from coded_kmeans.mpc.primitives.sources import sample_challenge, sample_polynomials
 from coded_kmeans.mpc.runtime.codeword import Codeword, receive_codeword
 from coded_kmeans.mpc.runtime.cost import Hop
+from coded_kmeans.mpc.runtime.pads import ExtractedPadPool
 from coded_kmeans.mpc.runtime.program import Sharing, compute, concatenate
 from coded_kmeans.mpc.runtime.session import Session, Step
 
@@ -33,11 +34,12 @@ def count_combinations(field: Field) -> int:
     return COMPRESSED_BYTES // field.dtype.itemsize
 
 
-def compress(values: Sharing) -> Sharing:
+def compress(values: Sharing, sample: Callable[..., Sharing] = sample_challenge) -> Sharing:
     """Return combinations[index] of all polynomials of `values`, with public random coefficients and the same degree.
 
     A coefficient is the product of one for its row and one for its column, which keeps the challenge small. The
-    combinations depend on the data, so they must be masked before they are opened.
+    combinations depend on the data, so they must be masked before they are opened. `sample` replaces
+    `sample_challenge` within a slice.
     """
     program, field, count = values.program, values.field, count_combinations(values.field)
     width = min(max(-(-values.size // COMPRESSION_ROW_COUNT), 1), MAXIMUM_COMPRESSION_WIDTH)
@@ -47,9 +49,9 @@ def compress(values: Sharing) -> Sharing:
         return field.matmul(challenge, split_rows(shares, width, row_count))
 
     columns = compute(
-        combine_rows, sample_challenge(program, field, count, row_count), values, shape=(count, width), is_product=True
+        combine_rows, sample(program, field, count, row_count), values, shape=(count, width), is_product=True
     )
-    return (columns * sample_challenge(program, field, count, width)).sum(axis=1)
+    return (columns * sample(program, field, count, width)).sum(axis=1)
 
 
 def _broadcast(values: Sharing, inspect: Callable[[Session, Codeword, Array], None], answer_count: int = 0) -> None:
@@ -124,7 +126,23 @@ def verify_shares(
 
     def compare_shares(session: Session, codeword: Codeword, shares: Array) -> None:
         diagnose(session, codeword)
-        if not np.array_equal(codeword.evaluate((session.members.index(session.position),))[0], shares):
-            raise session.create_self_check_error(f"a share in the {field.name} field")
+        codeword.verify_own_share(session, shares)
 
     _broadcast(compress(flat) + (sample_check_masks(flat) if masks is None else masks), compare_shares, answer_count)
+
+
+def verify_product_shares(values: Sharing) -> None:
+    """As `verify_shares`, for polynomials of the product degree. The check's own masks have that degree too (leak)."""
+    program, field, group = values.program, values.field, values.program.group
+    combinations = compress(values)
+    width = -(-len(combinations) // group.privacy_threshold)
+    take_pads = program.deal.reserve_pads(ExtractedPadPool, field, group.product_degree, width)
+
+    async def run(session: Session, step: Step, shares: Array) -> list[Array | None]:
+        masked = field.add(shares, np.concatenate(take_pads().shares)[: len(shares)])
+        session.send(step, 0, ((position, masked) for position in session.members))
+        codeword = await receive_codeword(session, step, 0, get_code(field, group), group.product_degree)
+        codeword.verify_own_share(session, masked)
+        return []
+
+    program.add_operation(run, [combinations], [], [Hop(group.size - 1, len(combinations) * field.dtype.itemsize)])

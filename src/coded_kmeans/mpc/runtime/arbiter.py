@@ -12,6 +12,7 @@ from collections.abc import Hashable, Iterable
 from typing import Generic, TypeVar
 
 from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.mpc.runtime.leader_load import LeaderLoad
 from coded_kmeans.mpc.runtime.messages import (
     DEAL_STEP,
     Agreement,
@@ -33,6 +34,11 @@ class ReceiptTable(Generic[Item]):
         self.masks: defaultdict[Item, int] = defaultdict(int)
         self._quorum = quorum
 
+    def record_items(self, position: int, items: Iterable[Item]) -> None:
+        """Record that the worker at `position` holds `items`."""
+        for item in items:
+            self.masks[item] |= 1 << position
+
     def count_holders(self, item: Item, responsive: int) -> int:
         """Return how many positions in the bitmask `responsive` hold `item`."""
         return (self.masks[item] & responsive).bit_count()
@@ -50,8 +56,8 @@ class ReceiptTable(Generic[Item]):
 class Arbiter:
     """Has no clock and no I/O: reports go in, and decisions come out."""
 
-    def __init__(self, group: GroupParameters) -> None:
-        self._group = group
+    def __init__(self, group: GroupParameters, load: LeaderLoad | None = None) -> None:
+        self._group, self.load = group, load or LeaderLoad()
         self._received_deals = [0] * group.size
         self._deals = ReceiptTable[int](group.quorum)
         self._dealers: tuple[int, ...] = ()
@@ -64,12 +70,11 @@ class Arbiter:
             return
         if isinstance(report, DealReport):
             dealers = decode_mask(report.dealers)
-            for dealer in iterate_mask(dealers & ~self._received_deals[position]):
-                self._deals.masks[dealer] |= 1 << position
+            self._deals.record_items(position, iterate_mask(dealers & ~self._received_deals[position]))
             self._received_deals[position] |= dealers
             return
         if report.step not in self._agreements:
-            self._agreements[report.step] = report.create_agreement(self._group, self._dealers)
+            self._agreements[report.step] = report.create_agreement(self._group, self._dealers, self.load)
         self._agreements[report.step].record_report(position, report)
 
     def decide(self, now: float, responsive: int) -> list[Decision]:

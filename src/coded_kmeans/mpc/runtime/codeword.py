@@ -60,6 +60,11 @@ class Codeword:
         """Return values[target, column] of the polynomials, by default in the slots."""
         return self.decode(lambda points: self.code.get_interpolation(points, targets or self.code.slot_points))
 
+    def verify_own_share(self, session: Session, shares: Array) -> None:
+        """Raise ProtocolError unless the answers are consistent, and this worker's `shares` agree with them."""
+        if not np.array_equal(self.evaluate((session.members.index(session.position),))[0], shares):
+            raise session.create_self_check_error(f"a share in the {self.code.field.name} field")
+
     def complete(self, targets: Points) -> list[Buffer]:
         """As `evaluate`, but the checked answers themselves stand for their points."""
         values: dict[int, Buffer] = dict(zip(self.points, self.answers.values(), strict=True))

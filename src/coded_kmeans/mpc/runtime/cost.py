@@ -23,10 +23,12 @@ class Cost:
     message_count: int
     largest_message_bytes: int
     hop_count: int
+    memory_bytes: int = 0
+    """An estimate of what the worker holds while the attempt runs."""
 
 
-def add_hops(hops: Iterable[Hop], hop_count: int) -> Cost:
+def add_hops(hops: Iterable[Hop], hop_count: int, memory_bytes: int) -> Cost:
     """Return the cost of `hops`, which take `hop_count` consecutive one-way trips."""
     counts, sizes = zip(Hop(0, 0), *hops, strict=True)
     sent_bytes = sum(count * size for count, size in zip(counts, sizes, strict=True))
-    return Cost(round(sent_bytes), round(sum(counts)), max(sizes), hop_count)
+    return Cost(round(sent_bytes), round(sum(counts)), max(sizes), hop_count, memory_bytes)

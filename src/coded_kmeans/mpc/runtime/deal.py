@@ -18,6 +18,22 @@ from coded_kmeans.mpc.runtime.pads import PadPool, Pads
 from coded_kmeans.mpc.runtime.session import Session, Step
 
 
+def watch_deals(session: Session, step: Step, hops: range, on_deal: Callable[[int], None]) -> None:
+    """Whenever a dealer's message has arrived in all `hops`, pass the bitmask of all such dealers to `on_deal`."""
+    part_counts: Counter[int] = Counter()
+    complete_dealers = 0
+
+    def record_part(dealer: int) -> None:
+        nonlocal complete_dealers
+        part_counts[dealer] += 1
+        if part_counts[dealer] == len(hops):
+            complete_dealers |= 1 << dealer
+            on_deal(complete_dealers)
+
+    for hop in hops:
+        session.inboxes[step.get_tag(hop)].watch(record_part)
+
+
 class Deal:
     """The randomness that the operations of one program have reserved."""
 
@@ -48,21 +64,10 @@ class Deal:
         """Return the messages of the deal, which all travel at once."""
         return [hop for part in self._list_parts() for hop in part.list_hops(self._group)]
 
-    def _report_complete_deals(self, session: Session, step: Step) -> None:
-        part_count = len(self._list_parts())
-        part_counts: Counter[int] = Counter()
-        complete_dealers = 0
-
-        def record_part(dealer: int) -> None:
-            nonlocal complete_dealers
-            part_counts[dealer] += 1
-            if part_counts[dealer] == part_count and not self.dealers:
-                complete_dealers |= 1 << dealer
-                is_urgent = complete_dealers.bit_count() in (self._group.quorum, self._group.size)
-                session.channel.report(DealReport(DEAL_STEP, encode_mask(complete_dealers)), is_urgent)
-
-        for hop in range(part_count):
-            session.inboxes[step.get_tag(hop)].watch(record_part)
+    def _report_deals(self, session: Session, dealers: int) -> None:
+        if not self.dealers:
+            is_urgent = dealers.bit_count() in (self._group.quorum, self._group.size)
+            session.channel.report(DealReport(DEAL_STEP, encode_mask(dealers)), is_urgent)
 
     async def run(self, session: Session, late_positions: Points) -> None:
         """Deal, and keep the shares of the agreed dealers. Members of a receiving group only learn the decision."""
@@ -73,7 +78,7 @@ class Deal:
             await session.receive_decision(DEAL_STEP)
             return
         step = session.begin_step(DEAL_STEP)
-        self._report_complete_deals(session, step)
+        watch_deals(session, step, range(len(parts)), functools.partial(self._report_deals, session))
         byte_count = self._group.size * sum(part.byte_count for part in parts)
         deal_round, hops = DealRound(session, step, late_positions), iter(range(len(parts)))
         for contribution in self._contributions:

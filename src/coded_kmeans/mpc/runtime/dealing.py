@@ -24,6 +24,7 @@ from coded_kmeans.mpc.runtime.session import Payload, Session, Step
 SELF_CHECK_COUNTS = {"prime": 2, "binary": 5}
 """The most syndromes per column in a worker's check of its own work. Random errors pass that many with 2**-40."""
 BLOCK_BYTES = 2**17
+ALL_SLOTS = slice(None)
 
 
 class Part(NamedTuple):
@@ -33,7 +34,8 @@ class Part(NamedTuple):
     element_count: int
     degree: int
     has_secrets: bool = False
-    """Whether the dealer fixes the slots, which requires degree D. Otherwise the polynomials are uniform."""
+    """Whether the dealer fixes `degree + 1 - T` slots, from `first_slot` on. Otherwise the polynomials are uniform."""
+    first_slot: int = 0
 
     @property
     def byte_count(self) -> int:
@@ -44,6 +46,11 @@ class Part(NamedTuple):
         """Return the polynomials that are expanded at a time. All at once could take more memory than the batch."""
         size = BLOCK_BYTES // self.field.dtype.itemsize
         return [min(size, self.element_count - start) for start in range(0, self.element_count, size)] or [0]
+
+    def get_slots(self, group: GroupParameters) -> slice:
+        """Return the slots that have a meaning."""
+        count = self.degree + 1 - group.privacy_threshold if self.has_secrets else group.slot_count
+        return slice(self.first_slot, self.first_slot + count)
 
     def count_seeds(self, group: GroupParameters) -> int:
         """Return the number of receivers whose shares the dealer may choose."""
@@ -92,14 +99,55 @@ class Dealing(NamedTuple):
         """Return all the shares of `positions`."""
         return {position: reader.read() for position, reader in self.open_readers(positions).items()}
 
+    def decode_slots(self, group: GroupParameters) -> Array:
+        """Return the slots[slot, column] of uniform polynomials."""
+        code, readers = get_code(self.part.field, group), self.open_readers(self.seeded_positions).values()
+        blocks = [
+            code.evaluate(self.seeded_positions, code.slot_points, [reader.read(count) for reader in readers])
+            for count in self.part.list_block_sizes()
+        ]
+        return np.concatenate(blocks, axis=1)
+
 
 def verify_polynomials(
-    session: Session, code: LagrangeCode, degree: int, shares: Shares, secrets: Array | None
+    session: Session, code: LagrangeCode, degree: int, shares: Shares, secrets: Array | None, slots: slice = ALL_SLOTS
 ) -> None:
-    """Raise ProtocolError unless this worker's own `shares` and secrets[slot, :] lie on polynomials of `degree`."""
-    values = dict(shares) if secrets is None else {**shares, **dict(zip(code.slot_points, secrets, strict=True))}
+    """Raise ProtocolError unless this worker's own `shares` and secrets[`slots`, :] lie on polynomials of `degree`."""
+    values = {**shares, **({} if secrets is None else dict(zip(code.slot_points[slots], secrets[slots], strict=True)))}
     if code.compute_syndromes(values, min(len(values) - degree - 1, SELF_CHECK_COUNTS[code.field.name])).any():
         raise session.create_self_check_error("a dealing")
+
+
+def create_dealing(group: GroupParameters, part: Part, seeds: dict[int, bytes], secrets: Array | None) -> Dealing:
+    """Return the dealing in which the keys of `seeds` expand theirs. The caller must pass it to `verify_dealing`."""
+    code, slots = get_code(part.field, group), part.get_slots(group)
+    if len(seeds) != part.count_seeds(group):
+        raise ValueError(f"seeds has {len(seeds)} entries, expected {part.count_seeds(group)}")
+    readers = [ShareReader(part, seed, is_seed=True) for seed in seeds.values()]
+    targets = tuple(receiver for receiver in code.worker_points if receiver not in seeds)
+    if secrets is None:
+        blocks = [
+            code.evaluate(tuple(seeds), targets, [reader.read(count) for reader in readers])
+            for count in part.list_block_sizes()
+        ]
+        shares = np.concatenate(blocks, axis=1)
+    else:
+        values = [*(reader.read() for reader in readers), *secrets[slots]]
+        shares = code.evaluate((*seeds, *code.slot_points[slots]), targets, values)
+    messages = dict(zip(targets, shares, strict=True))
+    messages |= {receiver: np.frombuffer(seed, np.uint8) for receiver, seed in seeds.items()}
+    return Dealing(part, [messages[receiver] for receiver in code.worker_points], tuple(seeds))
+
+
+def verify_dealing(session: Session, dealing: Dealing, secrets: Array | None) -> None:
+    """Raise ProtocolError unless the messages give polynomials of the right degree, with secrets[slot, column]."""
+    part, code = dealing.part, get_code(dealing.part.field, session.group)
+    readers, start = dealing.open_readers(code.worker_points), 0
+    for count in part.list_block_sizes():
+        shares = {position: reader.read(count) for position, reader in readers.items()}
+        block = None if secrets is None else secrets[:, start : start + count]
+        verify_polynomials(session, code, part.degree, shares, block, part.get_slots(session.group))
+        start += count
 
 
 class DealRound:
@@ -124,37 +172,17 @@ class DealRound:
         The caller must pass it to `verify` before it sends the messages.
         """
         session, tag = self.session, self._step.get_tag(self._next_hop)
-        code = get_code(part.field, session.group)
         self._next_hop += 1
         seeds = {
             receiver: session.channel.create_seed(receiver, tag)
-            for receiver in code.worker_points
+            for receiver in range(session.group.size)
             if self._is_seeded(part, session.position, receiver)
         }
-        readers = [ShareReader(part, seed, is_seed=True) for seed in seeds.values()]
-        targets = tuple(receiver for receiver in code.worker_points if receiver not in seeds)
-        if secrets is None:
-            blocks = [
-                code.evaluate(tuple(seeds), targets, [reader.read(count) for reader in readers])
-                for count in part.list_block_sizes()
-            ]
-            shares = np.concatenate(blocks, axis=1)
-        else:
-            values = [*(reader.read() for reader in readers), *secrets]
-            shares = code.evaluate((*seeds, *code.slot_points), targets, values)
-        messages = dict(zip(targets, shares, strict=True))
-        messages |= {receiver: np.frombuffer(seed, np.uint8) for receiver, seed in seeds.items()}
-        return Dealing(part, [messages[receiver] for receiver in code.worker_points], tuple(seeds))
+        return create_dealing(session.group, part, seeds, secrets)
 
     def verify(self, dealing: Dealing, secrets: Array | None = None) -> None:
-        """Raise ProtocolError unless the messages give polynomials of the right degree, with secrets[slot, column]."""
-        code = get_code(dealing.part.field, self.session.group)
-        readers, start = dealing.open_readers(code.worker_points), 0
-        for count in dealing.part.list_block_sizes():
-            shares = {position: reader.read(count) for position, reader in readers.items()}
-            block = None if secrets is None else secrets[:, start : start + count]
-            verify_polynomials(self.session, code, dealing.part.degree, shares, block)
-            start += count
+        """As `verify_dealing`."""
+        verify_dealing(self.session, dealing, secrets)
 
     def deal_translation(
         self, part: Part, secrets: Array, translate: Callable[[Array], Array], verify_secrets: Callable[[], None]

@@ -63,7 +63,7 @@ def _get_layout(array: Array | None) -> object:
     return None if array is None else array.__array_interface__
 
 
-def _count_bytes(operations: Sequence[Operation]) -> int:
+def count_operand_bytes(operations: Sequence[Operation]) -> int:
     return sum(
         each.size * each.field.dtype.itemsize
         for operation in operations
@@ -78,17 +78,47 @@ class _Guard(NamedTuple):
     checksum: int
 
 
-class _Execution:
-    def __init__(self, program: Program, session: Session) -> None:
-        self._session, self._guarded = session, _find_guarded_sharings(program)
-        self._last_uses = {
-            each: operation for operation in program.operations for each in (*operation.outputs, *operation.inputs)
+class Lifetimes:
+    """Which sharings of a program have a checksum, and after which operation each is freed."""
+
+    def __init__(self, program: Program) -> None:
+        self.guarded, self.results = _find_guarded_sharings(program), set(program.outputs.values())
+        self.last_uses = {
+            each: operation
+            for operation in program.operations
+            for each in (*operation.outputs, *operation.inputs)
+            if each not in self.results
         }
-        for sharing in program.outputs.values():
-            self._last_uses.pop(sharing, None)
+
+
+class Execution:
+    """The live shares of one execution of a program."""
+
+    def __init__(self, lifetimes: Lifetimes, session: Session) -> None:
+        self._session, self._guarded = session, lifetimes.guarded
+        self._last_uses, self._results = lifetimes.last_uses, lifetimes.results
         self.shares: dict[Sharing, Array | None] = {}
         self.guards: dict[Sharing, _Guard] = {}
-        self._results = set(program.outputs.values())
+
+    def add_input(self, sharing: Sharing, shares: Array, checksum: int | None) -> None:
+        """Provide shares that no operation makes. Guarded ones need the `checksum` from when they were made."""
+        assert sharing.matches_shares(shares)
+        self.shares[sharing] = shares
+        if checksum is not None:
+            self.guards[sharing] = _Guard(shares, checksum)
+
+    def get_shares(self, sharing: Sharing) -> Array:
+        shares = self.shares[sharing]
+        assert shares is not None
+        return shares
+
+    def get_inputs(self, operation: Operation) -> list[Array | None]:
+        return [self.shares[each] for each in operation.inputs]
+
+    def finish_operation(self, operation: Operation) -> None:
+        """Check and free the inputs that the caller has read."""
+        self._verify_operation(operation, ())
+        self._release_shares(operation, operation.inputs)
 
     def _is_repeated(self, operation: Operation) -> bool:
         return operation.kind != "gates" and _checks_inputs(operation, self._guarded)
@@ -96,7 +126,7 @@ class _Execution:
     def _has_guarded_outputs(self, operation: Operation) -> bool:
         return self._is_repeated(operation) or not self._guarded.isdisjoint(operation.outputs)
 
-    def _save_outputs(self, operation: Operation, outputs: Sequence[Array | None]) -> None:
+    def save_outputs(self, operation: Operation, outputs: Sequence[Array | None]) -> None:
         for sharing, shares in zip(operation.outputs, outputs, strict=True):
             assert shares is None or sharing.matches_shares(shares)
             self.shares[sharing] = shares
@@ -116,8 +146,8 @@ class _Execution:
             if _compute_checksums([shares for _, shares in compared]) != expected:
                 raise self._session.create_self_check_error("a local result or its input")
 
-    def _release_shares(self, operation: Operation) -> None:
-        for sharing in {*operation.outputs, *operation.inputs}:
+    def _release_shares(self, operation: Operation, sharings: Sequence[Sharing]) -> None:
+        for sharing in set(sharings):
             if self._last_uses.get(sharing) is operation:
                 del self.shares[sharing]
                 self.guards.pop(sharing, None)
@@ -132,7 +162,7 @@ class _Execution:
 
     def _run_kernel(self, operation: Operation) -> None:
         assert operation.kernel is not None
-        inputs = [self.shares[each] for each in operation.inputs]
+        inputs = self.get_inputs(operation)
         (output,) = operation.kernel(*inputs)
         if self._inherits_guard(operation, output):
             if _get_layout(output) != _get_layout(*operation.kernel(*inputs)):
@@ -140,34 +170,36 @@ class _Execution:
             self.shares[operation.outputs[0]] = output
             self.guards[operation.outputs[0]] = self.guards[operation.inputs[0]]
         elif operation.check and output is not None:
-            self._save_outputs(operation, [output])
+            self.save_outputs(operation, [output])
             if not operation.check(output, *inputs):
                 raise self._session.create_self_check_error("a product")
             self._verify_operation(operation, ())
         else:
-            self._save_outputs(operation, [output])
+            self.save_outputs(operation, [output])
             self._verify_operation(operation, operation.kernel(*inputs) if self._is_repeated(operation) else ())
 
-    def _run_kernels(self, operations: Sequence[Operation]) -> None:
+    def run_kernels(self, operations: Sequence[Operation]) -> None:
         for operation in operations:
             self._run_kernel(operation)
-            self._release_shares(operation)
+            self._release_shares(operation, [*operation.outputs, *operation.inputs])
 
     async def run_local_operations(self, operations: Sequence[Operation]) -> None:
         """Run them in one call: a switch to a thread and back can take longer than a hundred small kernels."""
-        await self._session.channel.compute(functools.partial(self._run_kernels, operations), _count_bytes(operations))
+        await self._session.channel.compute(
+            functools.partial(self.run_kernels, operations), count_operand_bytes(operations)
+        )
 
     async def run_operation(self, operation: Operation, step: Step) -> None:
         assert operation.run is not None
-        session, inputs = self._session, [self.shares[each] for each in operation.inputs]
-        byte_count = _count_bytes([operation]) // CHECKSUM_SPEEDUP
+        session, inputs = self._session, self.get_inputs(operation)
+        byte_count = count_operand_bytes([operation]) // CHECKSUM_SPEEDUP
         outputs = await operation.run(session, step, *inputs)
-        save_outputs = functools.partial(self._save_outputs, operation, outputs)
+        save_outputs = functools.partial(self.save_outputs, operation, outputs)
         await session.channel.compute(save_outputs, byte_count * self._has_guarded_outputs(operation))
         repeated = await operation.run(session, step, *inputs) if self._is_repeated(operation) else ()
         if _checks_inputs(operation, self._guarded):
             await session.channel.compute(functools.partial(self._verify_operation, operation, repeated), byte_count)
-        self._release_shares(operation)
+        self._release_shares(operation, [*operation.outputs, *operation.inputs])
 
 
 async def run_program(program: Program, session: Session, late_positions: Points = ()) -> dict[str, Output]:
@@ -177,9 +209,8 @@ async def run_program(program: Program, session: Session, late_positions: Points
     slower workers after this returns.
     """
     await program.deal.run(session, late_positions)
-    execution = _Execution(program, session)
+    execution = Execution(Lifetimes(program), session)
     step_numbers = itertools.count(DEAL_STEP + 1)
-    sent_bytes = sum(operation.sent_bytes for operation in program.operations) or 1
     for (stage, is_local), operations in itertools.groupby(program.operations, lambda each: (each.stage, not each.run)):
         session.enter_stage(stage)
         if is_local:
@@ -187,7 +218,6 @@ async def run_program(program: Program, session: Session, late_positions: Points
             continue
         for operation in operations:
             await execution.run_operation(operation, session.begin_step(next(step_numbers)))
-            session.remaining_fraction -= operation.sent_bytes / sent_bytes
     run_pending_checks(session)
     return {
         name: Output(shares, execution.guards[sharing].checksum)

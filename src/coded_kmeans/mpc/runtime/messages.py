@@ -7,11 +7,14 @@ A bitmask is a set of positions: an integer in memory, and little-endian bytes i
 """
 
 from collections.abc import Iterable, Iterator, Sequence
-from typing import Any, ClassVar, Protocol
+from typing import TYPE_CHECKING, Any, ClassVar, Protocol
 
 import msgspec
 
 from coded_kmeans.coding.group import GroupParameters
+
+if TYPE_CHECKING:
+    from coded_kmeans.mpc.runtime.leader_load import LeaderLoad
 
 DEAL_STEP = 0
 
@@ -39,7 +42,7 @@ class Report(msgspec.Struct, frozen=True, tag=True):
 
     step: int
 
-    def create_agreement(self, group: GroupParameters, dealers: Sequence[int]) -> Agreement:
+    def create_agreement(self, group: GroupParameters, dealers: Sequence[int], load: "LeaderLoad") -> Agreement:
         """Return the agreement of a step whose first report this is. `dealers` are those of the agreed deal."""
         raise NotImplementedError
 

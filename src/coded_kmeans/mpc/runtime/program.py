@@ -118,6 +118,10 @@ class Operation:
     kernel: Callable[..., Sequence[Array | None]] | None = None
     check: Callable[..., bool] | None = None
     """Takes the kernel's output and inputs, and returns whether they match. It replaces the kernel's second run."""
+    hop_count: int | None = None
+    """Its consecutive one-way trips, if they are not one for each of `hops`."""
+    memory_bytes: int | None = None
+    """What a worker holds for it. By default that is all its messages, as on a worker that has fallen behind."""
 
     @property
     def sent_bytes(self) -> float:
@@ -144,9 +148,13 @@ class Program:
         outputs: Sequence[Sharing],
         hops: Sequence[Hop] = (),
         kind: OperationKind = "effect",
+        hop_count: int | None = None,
+        memory_bytes: int | None = None,
     ) -> None:
         """Append an operation that computes the new sharings `outputs` from `inputs`, and sends `hops`."""
-        self.operations.append(Operation(self.stage, kind, run, inputs, outputs, hops))
+        self.operations.append(
+            Operation(self.stage, kind, run, inputs, outputs, hops, hop_count=hop_count, memory_bytes=memory_bytes)
+        )
 
     def read_objects(self, names: Sequence[str], field: Field, shape: Shape, is_required: bool = True) -> Sharing:
         """Return the stored degree-D objects `names`, joined along the last axis of `shape`.
@@ -166,13 +174,18 @@ class Program:
                 await session.channel.compute(lambda: np.concatenate(parts, -1), sum(part.nbytes for part in parts))
             ]
 
-        self.add_operation(run, [], [output := Sharing(self, field, self.group.degree, shape)], kind="function")
+        output = Sharing(self, field, self.group.degree, shape)
+        self.add_operation(run, [], [output], kind="function", memory_bytes=2 * output.size * field.dtype.itemsize)
         return output
 
     def predict_cost(self) -> Cost:
         """Return one worker's traffic in the deal and in all operations."""
-        hops = [hop for operation in self.operations for hop in operation.hops]
-        return add_hops(self.deal.list_hops() + hops, hop_count=1 + len(hops))
+        operations = [Operation("deal", "effect", None, (), (), self.deal.list_hops(), hop_count=1), *self.operations]
+        return add_hops(
+            [hop for operation in operations for hop in operation.hops],
+            sum(operation.hop_count or len(operation.hops) for operation in operations),
+            round(sum(operation.memory_bytes or operation.sent_bytes for operation in self.operations)),
+        )
 
 
 def compute(

@@ -20,12 +20,16 @@ from coded_kmeans.fields.random import RandomStream
 from coded_kmeans.mpc.runtime.messages import Decision, Report
 
 Payload: TypeAlias = bytes | bytearray | memoryview
+FrameHandler: TypeAlias = Callable[[int, bytes, Payload], None]
+"""Takes the sender, the header and the payload."""
 Result = TypeVar("Result")
 
 DIGEST_BYTES = 14
 STEP_BYTES = 4
 HOP_BYTES = 2
-TAG_BYTES = DIGEST_BYTES + STEP_BYTES + HOP_BYTES
+PREFIX_BYTES = DIGEST_BYTES + STEP_BYTES
+TAG_BYTES = PREFIX_BYTES + HOP_BYTES
+"""A longer tag ends with the header of a frame, which goes to its step's `FrameHandler` and to no inbox."""
 
 
 class ProtocolError(CodedKMeansError):
@@ -125,6 +129,10 @@ class Inbox:
         return messages
 
 
+async def _raise_error(error: Exception) -> None:
+    raise error
+
+
 class Session:
     """`plan_digest` is the SHA-256 digest of the attempt's plan. `tasks` ends with the attempt."""
 
@@ -141,6 +149,8 @@ class Session:
         """The latest step that each position is known to have begun."""
         self._plan_digest, self._digest = plan_digest, plan_digest[:DIGEST_BYTES]
         self._stage = ""
+        self._frame_handlers: dict[bytes, FrameHandler] = {}
+        self._early_frames: defaultdict[bytes, list[tuple[int, bytes, Payload]]] = defaultdict(list)
         self._tasks = tasks
         self._decisions: defaultdict[int, asyncio.Queue[Decision]] = defaultdict(asyncio.Queue)
 
@@ -167,16 +177,36 @@ class Session:
 
     def add_message(self, sender: int, tag: bytes, payload: Payload) -> None:
         """Deliver a message from the position `sender`."""
-        self._latest_steps[sender] = max(self._latest_steps[sender], get_step_number(tag))
-        self.inboxes[tag].add(sender, payload)
+        if len(tag) <= TAG_BYTES:
+            self._latest_steps[sender] = max(self._latest_steps[sender], get_step_number(tag))
+            self.inboxes[tag].add(sender, payload)
+        elif handler := self._frame_handlers.get(tag[:PREFIX_BYTES]):
+            try:
+                handler(sender, tag[PREFIX_BYTES:], payload)
+            except Exception as error:  # It must end the attempt, and not the sender's connection.
+                self.start_background_task(_raise_error(error))
+        else:
+            self._early_frames[tag[:PREFIX_BYTES]].append((sender, tag[PREFIX_BYTES:], payload))
+
+    def watch_frames(self, step: Step, handler: FrameHandler) -> None:
+        """Pass the frames of `step`, past and future, to `handler`. Replaces the previous handler."""
+        self._frame_handlers[step.prefix] = handler
+        for frame in self._early_frames.pop(step.prefix, ()):
+            handler(*frame)
+
+    def discard_messages(self) -> None:
+        """Free all received messages."""
+        self._early_frames.clear()
+        for inbox in self.inboxes.values():
+            inbox.close()
 
     def has_passed(self, position: int, step: Step) -> bool:
         """Return whether that worker is known to have begun a later step."""
         return self._latest_steps[position] > step.number
 
-    def start_background_task(self, task: Coroutine[Any, Any, None]) -> None:
+    def start_background_task(self, task: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         """Run work that only other workers wait for, until the attempt ends."""
-        self._tasks.create_task(task)
+        return self._tasks.create_task(task)
 
     def add_decision(self, decision: Decision) -> None:
         """Deliver a decision of the arbiter."""

@@ -1,0 +1,119 @@
+"""Stored masks: their preparation as objects, and the use of those objects by a batch.
+
+An object holds `masks_per_object` masks: the bits of all, their label masks in GF(2**8) and in F_p, and then the
+encoding of each.
+"""
+
+import functools
+import itertools
+from collections.abc import Sequence
+
+import numpy as np
+
+from coded_kmeans.coding.group import LANE_COUNT
+from coded_kmeans.fields.binary import BINARY_FIELD
+from coded_kmeans.fields.field import Array
+from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.mpc.masks.encoding import EncodedShares, measure_encoding
+from coded_kmeans.mpc.masks.format import MaskFormat
+from coded_kmeans.mpc.masks.labels import LabelMasks, compute_label_masks
+from coded_kmeans.mpc.masks.packing import pack_bits, unpack_bits
+from coded_kmeans.mpc.masks.values import ValueMasks, compute_value_masks
+from coded_kmeans.mpc.primitives.opening import verify_product_shares, verify_shares
+from coded_kmeans.mpc.runtime.program import Program, Sharing
+from coded_kmeans.mpc.runtime.session import Payload, Session, Step
+from coded_kmeans.mpc.slices.program import SliceProgram
+from coded_kmeans.mpc.slices.runner import run_slices
+
+
+def prepare_masks(batch: Program, mask_format: MaskFormat, object_count: int) -> Sequence[Sharing]:
+    """Return `object_count` objects of independent masks. Their shares of degree D are checked against the others'."""
+    count = mask_format.masks_per_object
+    program = SliceProgram(batch, object_count * count)
+    masks = compute_value_masks(program, mask_format)
+    label_masks = compute_label_masks(program, mask_format.label_unit_count) if mask_format.label_unit_count else ()
+    parts = run_slices(program, [masks.bits.reshape(-1), *label_masks])
+    batch.stage = "result check"
+    for part in parts:
+        verify_shares([part])
+    if mask_format.is_compact:
+        batch.stage = "pack"
+        parts[0] = pack_bits(parts[0], mask_format)
+        verify_product_shares(parts[0])
+
+    def join_parts(arrays: Sequence[Array], start: int) -> Array:
+        own_parts = [np.ascontiguousarray(part[start:][:count]).view(np.uint8).ravel() for part in arrays[: len(parts)]]
+        return np.concatenate([*own_parts, *arrays[len(parts) + start :][:count]])
+
+    async def run(session: Session, _: Step, *arrays: Array) -> Sequence[Array]:
+        starts = range(0, program.slice_count, count)
+        return await session.channel.compute(lambda: [join_parts(arrays, start) for start in starts], parts[0].size)
+
+    shape = (mask_format.estimate_bytes(batch.group),)
+    objects = [EncodedShares(batch, BINARY_FIELD, 0, shape) for _ in range(object_count)]
+    batch.add_operation(run, [*parts, *masks.encodings], objects, kind="function")
+    return objects
+
+
+def _read_masks(
+    batch: Program, mask_format: MaskFormat, names: Sequence[str]
+) -> tuple[list[Sharing], Sequence[Sharing]]:
+    """Return the bits and both label masks as sharings[mask, :], and the encoding of each mask."""
+    group, count, label_count = batch.group, mask_format.masks_per_object, mask_format.label_unit_count
+    mask_count, degree = len(names) * count, group.product_degree if mask_format.is_compact else group.degree
+    parts = [
+        Sharing(batch, BINARY_FIELD, degree, (mask_count, mask_format.count_binary_bytes(group))),
+        Sharing(batch, BINARY_FIELD, group.degree, (mask_count, label_count)),
+        Sharing(batch, PRIME_FIELD, group.degree, (mask_count, label_count * LANE_COUNT)),
+    ]
+    shape = (mask_format.estimate_encoding_bytes(group),)
+    encodings = [EncodedShares(batch, BINARY_FIELD, 0, shape) for _ in range(mask_count)]
+
+    def split_objects(objects: list[Payload | None]) -> list[Array]:
+        arrays = [np.empty(part.shape, part.field.dtype) for part in parts]
+        for start in range(0, mask_count, count):
+            data = np.frombuffer(objects.pop(0) or b"", np.uint8)
+            for array in arrays[: len(parts)]:
+                own = array[start:][:count].view(np.uint8).reshape(-1)
+                own[:], data = np.split(data, [len(own)])
+            for _ in range(count):
+                encoding, data = np.split(data, [measure_encoding(mask_format, group, data)])
+                arrays.append(encoding.copy())
+        return arrays
+
+    async def run(session: Session, _: Step) -> list[Array]:
+        objects = [await session.channel.read_object(name, is_required=True) for name in names]
+        return await session.channel.compute(functools.partial(split_objects, objects), parts[0].size)
+
+    batch.add_operation(run, [], list(itertools.chain(parts, encodings)))
+    return parts, encodings
+
+
+def load_stored_masks(
+    program: SliceProgram, mask_format: MaskFormat, names: Sequence[str], mask_count: int, needs_label_masks: bool
+) -> tuple[ValueMasks, LabelMasks | None]:
+    """Give each slice `mask_count` masks of its own. `names` are objects that no other attempt reads (leak)."""
+    batch, total_count = program.batch, program.slice_count * mask_count
+    if not len(names) == len(set(names)) == mask_format.count_objects(total_count):
+        raise ValueError(f"{len(set(names))} distinct objects of {mask_format} do not fit {total_count} masks")
+    batch.stage = "read"
+    (bits, binary_labels, prime_labels), encodings = _read_masks(batch, mask_format, names)
+    if mask_format.is_compact:
+        batch.stage = "unpack"
+        bits = unpack_bits(bits, mask_format)
+    batch.stage = "mask check"
+    verify_shares([bits])  # A wrong stored share would become a factor (leak).
+    shape = mask_format.stored_bit_count, mask_count * mask_format.count_units(batch.group)
+
+    def select_bits(slice_index: int, shares: Array) -> Array:
+        own = shares[slice_index * mask_count :][:mask_count]
+        return own.reshape(mask_count, shape[0], -1).swapaxes(0, 1).reshape(shape)
+
+    value_masks = ValueMasks(
+        mask_format, encodings[:total_count], program.load(select_bits, [bits], bits.derive(shape=shape))
+    )
+    if not (needs_label_masks and mask_format.label_unit_count):
+        return value_masks, None
+    verify_shares([prime_labels])
+    label_masks = (program.load_rows(each, mask_count).reshape(-1) for each in (binary_labels, prime_labels))
+    return value_masks, LabelMasks(*label_masks)

@@ -1,0 +1,74 @@
+"""What the concurrent attempts of one group know about each other's leaders. Sets of positions are bitmasks."""
+
+import functools
+import operator
+from collections import defaultdict
+
+from coded_kmeans.mpc.runtime.messages import build_mask
+
+SLOW_LEADER_SECONDS = 30.0
+"""For this long after a later run has overtaken its own, a worker leads only if no other can."""
+
+
+class LeaderPool:
+    """One group's workers as leaders."""
+
+    def __init__(self) -> None:
+        self.loads: list[LeaderLoad] = []
+        """Of the running attempts, oldest first."""
+        self._slow_times: dict[int, float] = {}
+
+    def add_run_weights(self) -> defaultdict[int, float]:
+        """Return each position's runs in all attempts."""
+        weights = defaultdict[int, float](float)
+        for load in self.loads:
+            for position, weight in load.run_weights.items():
+                weights[position] += weight
+        return weights
+
+    def is_idle(self, leaders: int, weight_limit: float) -> bool:
+        """Return whether the runs of `leaders` weigh less than `weight_limit`, and no slice waits for a leader."""
+        weight = sum(weight for position, weight in self.add_run_weights().items() if leaders >> position & 1)
+        return weight < weight_limit and not any(load.awaited_leaders for load in self.loads)
+
+    def record_slow_leader(self, position: int, now: float) -> None:
+        self._slow_times[position] = now
+
+    def find_slow_leaders(self, now: float) -> int:
+        return build_mask(position for position, time in self._slow_times.items() if now < time + SLOW_LEADER_SECONDS)
+
+
+class LeaderLoad:
+    """One attempt's entry in `pool`, until `close`. Among equally loaded leaders, those from `offset` on come first."""
+
+    def __init__(self, pool: LeaderPool | None = None, offset: int = 0) -> None:
+        self.pool, self.offset = pool or LeaderPool(), offset
+        self.pool.loads.append(self)
+        self.live = -1
+        """The positions that have not left the attempt."""
+        self.timely = -1
+        """The positions that have not missed a heartbeat."""
+        self.run_weights = defaultdict[int, float](float)
+        self.awaited_leaders = 0
+        """The positions of which the attempt needs one, as soon as it has capacity."""
+        self.unstarted_fraction = 1.0
+        """Of the attempt's slices."""
+
+    @property
+    def is_queued(self) -> bool:
+        """Whether the attempt waits for leaders that are busy in other attempts. Their own timeouts bound that."""
+        others = [load for load in self.pool.loads if load is not self]
+        return any(self.awaited_leaders & build_mask(load.run_weights) for load in others)
+
+    def find_reserved_leaders(self) -> int:
+        """Return the positions that older attempts wait for."""
+        older = self.pool.loads[: self.pool.loads.index(self)]
+        return functools.reduce(operator.or_, (load.awaited_leaders for load in older), 0)
+
+    def clear(self) -> None:
+        """Record that the attempt needs no further leader."""
+        self.run_weights.clear()
+        self.awaited_leaders, self.unstarted_fraction = 0, 0.0
+
+    def close(self) -> None:
+        self.pool.loads = [load for load in self.pool.loads if load is not self]

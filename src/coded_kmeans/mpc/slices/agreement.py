@@ -1,0 +1,259 @@
+"""The arbiter's side of a batch's slices, as a state machine without a clock or I/O: reports in, decisions out.
+
+Theory of operation
+-------------------
+An epoch is *opened*, and *agreed* once a quorum holds the deals of enough anchors. Each worker may then lead one run
+with it. A batch plans fewer runs than that, so slow and absent workers can skip theirs, and some remain for takeovers.
+
+A slice *waits* if it has no run, or if all its runs are overdue. It goes to the least loaded worker that is timely and
+has capacity; `LeaderLoad` counts its runs in all attempts. Fast workers finish sooner, and so lead more.
+
+    The run's leader            Overdue in a busy group       Overdue in an idle group
+    has left the attempt        at once                       at once
+    has missed a heartbeat      after BUSY_WINDOW_SECONDS     at once
+    makes no progress           after BUSY_WINDOW_SECONDS     after STALL_SECONDS
+    would need, of a median     more than BUSY_RUN_FACTOR     more than IDLE_RUN_FACTOR
+    run's time
+
+A further run costs a busy group as much as it gains, so there it only keeps a batch from holding its memory for long.
+The agreement ends with a selection of one run per slice whose results one responsive quorum holds.
+"""
+
+import bisect
+import functools
+import math
+import operator
+import statistics
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.mpc.runtime.arbiter import ReceiptTable
+from coded_kmeans.mpc.runtime.leader_load import LeaderLoad
+from coded_kmeans.mpc.runtime.messages import Decision, Report, build_mask, decode_mask, iterate_mask
+from coded_kmeans.mpc.slices.messages import RunSchedule, RunSelection
+from coded_kmeans.mpc.slices.pads import count_anchor_sets
+
+PLANNED_LEADER_FRACTION = 0.8
+RUNS_PER_LEADER = 2.0
+BLOCKED_RUN_WEIGHT = 0.7
+"""The load of a run without progress for IDLE_WINDOW_SECONDS. It needs memory, but no link."""
+SPARE_EPOCH_COUNT = 2
+IDLE_WINDOW_SECONDS, BUSY_WINDOW_SECONDS = 1.5, 6.0
+"""The time over which a run's rate is measured."""
+IDLE_RUN_FACTOR, BUSY_RUN_FACTOR = 1.0, 2.0
+STALL_SECONDS = 4.0
+RESULT_TIMEOUT_SECONDS = 2.0
+"""Once no worker has obtained a result for this long, finished runs that too few hold are repeated."""
+
+
+def count_epoch_slices(group: GroupParameters) -> int:
+    """Return the number of slices for which a batch plans one epoch."""
+    return min(math.ceil(PLANNED_LEADER_FRACTION * group.size), group.quorum)
+
+
+def count_planned_epochs(group: GroupParameters, slice_count: int) -> int:
+    return -(-slice_count // count_epoch_slices(group))
+
+
+class SliceReport(Report, frozen=True):
+    """The first report says that the worker has reached the slices."""
+
+    slice_count: int
+    step_count: int
+    dealers: dict[int, bytes]
+    """For each epoch that is not agreed, the bitmask of the dealers from whom the worker has received every part."""
+    led_steps: dict[int, int]
+    """The completed steps of each run that the worker leads."""
+    results: bytes
+    """The bitmask of the run ids whose result the worker holds."""
+
+    def create_agreement(self, group: GroupParameters, dealers: Sequence[int], load: LeaderLoad) -> "SliceAgreement":
+        return SliceAgreement(group, self, load)
+
+
+@dataclass
+class _Run:
+    run_id: int
+    leader: int
+    history: list[tuple[float, int]]
+    """The start, and then the time at which each new step count was known."""
+    reported_step: int = 0
+    is_active: bool = True
+    is_finished: bool = False
+
+    def count_steps_since(self, time: float) -> int:
+        return self.reported_step - self.history[max(bisect.bisect(self.history, (time, 0)) - 1, 0)][1]
+
+
+class SliceAgreement:
+    """The `Agreement` of one batch's slices."""
+
+    def __init__(self, group: GroupParameters, first_report: SliceReport, load: LeaderLoad) -> None:
+        self._group, self._load = group, load
+        self._step, self._step_count = first_report.step, first_report.step_count
+        self._slices: list[list[_Run]] = [[] for _ in range(first_report.slice_count)]
+        self._runs: dict[int, _Run] = {}
+        self._free_leaders: list[int] = []
+        """For each agreed epoch, the bitmask of the workers that have not led with it."""
+        self._deals: ReceiptTable[int] | None = None
+        """Of the open epoch. There is at most one."""
+        self._results = ReceiptTable[int](group.quorum)
+        self._reported_deals, self._reported_results = Counter[int](), Counter[int]()
+        self._run_durations: list[float] = []
+        self._has_new_results, self._last_result_time = False, 0.0
+
+    def record_report(self, position: int, report: SliceReport) -> None:
+        if self._deals is not None:
+            dealers = decode_mask(report.dealers.get(len(self._free_leaders), b""))
+            self._deals.record_items(position, iterate_mask(dealers & ~self._reported_deals[position]))
+            self._reported_deals[position] |= dealers
+        new_results = decode_mask(report.results) & ~self._reported_results[position]
+        self._results.record_items(position, iterate_mask(new_results))
+        self._reported_results[position] |= new_results
+        self._has_new_results |= bool(new_results)
+        for run_id, step in report.led_steps.items():
+            self._runs[run_id].reported_step = step
+
+    def decide(self, now: float, responsive: int) -> Decision | None:
+        cancelled_runs = self._update_runs(now, responsive)
+        best_ids = [self._find_best_run(runs, responsive) for runs in self._slices]
+        holders = [0 if run_id is None else self._results.masks[run_id] for run_id in best_ids]
+        if functools.reduce(operator.and_, holders, responsive).bit_count() >= self._group.quorum:
+            self._load.clear()
+            return RunSelection(self._step, tuple(run_id or 0 for run_id in best_ids))
+        self._publish_runs(now)
+        agreed_epochs = self._agree_on_epoch(responsive)
+        has_quorum = responsive.bit_count() >= self._group.quorum
+        if None in best_ids:
+            waiting = self._list_waiting_slices(now) if has_quorum else []
+        else:
+            is_late = has_quorum and now > self._last_result_time + RESULT_TIMEOUT_SECONDS
+            waiting = self._list_lost_slices(now, holders, responsive) if is_late else []
+        leaders = responsive & self._load.timely or responsive
+        started_runs = self._start_runs(now, waiting, leaders)
+        opened_epochs = self._open_epoch(len(waiting) - len(started_runs), leaders)
+        if opened_epochs or agreed_epochs or started_runs or cancelled_runs:
+            return RunSchedule(self._step, opened_epochs, agreed_epochs, started_runs, cancelled_runs)
+        return None
+
+    def _update_runs(self, now: float, responsive: int) -> tuple[int, ...]:
+        """Record the reported progress. Cancel and return the runs of slices whose result a quorum holds."""
+        if self._has_new_results:
+            self._has_new_results, self._last_result_time = False, now
+        cancelled = []
+        for runs in self._slices:
+            for run in runs:
+                if run.is_active and run.reported_step > run.history[-1][1]:
+                    run.history.append((now, run.reported_step))
+                    if run.reported_step == self._step_count:
+                        run.is_active, run.is_finished, self._last_result_time = False, True, now
+                        self._run_durations.append(now - run.history[0][0])
+            if len(runs) > 1 and (best_id := self._find_best_run(runs, responsive)) is not None:
+                best = self._runs[best_id]
+                has_quorum = self._results.count_holders(best_id, responsive) >= self._group.quorum
+                for run in runs:  # A run that started after the best had finished replaces lost results.
+                    if has_quorum and run.is_active and run.history[0][0] < best.history[-1][0]:
+                        run.is_active = False
+                        cancelled.append(run.run_id)
+                        if run.history[0][0] < best.history[0][0] and self._load.timely >> run.leader & 1:
+                            self._load.pool.record_slow_leader(run.leader, now)
+        return tuple(cancelled)
+
+    def _find_best_run(self, runs: list[_Run], responsive: int) -> int | None:
+        run_ids = [run.run_id for run in runs if run.is_finished]
+        return max(run_ids, key=lambda run_id: self._results.count_holders(run_id, responsive), default=None)
+
+    def _publish_runs(self, now: float) -> None:
+        weights = self._load.run_weights
+        weights.clear()
+        for run in self._runs.values():
+            if run.is_active:
+                weights[run.leader] += BLOCKED_RUN_WEIGHT if now > run.history[-1][0] + IDLE_WINDOW_SECONDS else 1
+
+    def _agree_on_epoch(self, responsive: int) -> dict[int, tuple[int, ...]]:
+        """All sets are complete, or the epoch is never used (leak)."""
+        group, count = self._group, count_anchor_sets(self._group) * self._group.privacy_threshold
+        if self._deals is None or len(dealers := self._deals.select_common(range(group.size), responsive)) < count:
+            return {}
+        self._deals = None
+        self._free_leaders.append(build_mask(range(group.size)))
+        return {len(self._free_leaders) - 1: tuple(sorted(dealers[:count]))}
+
+    def _open_epoch(self, waiting_count: int, leaders: int) -> dict[int, tuple[int, ...]]:
+        group, epoch = self._group, len(self._free_leaders)
+        lacks_pads = waiting_count > sum((free & leaders).bit_count() for free in self._free_leaders)
+        if self._deals is not None or epoch >= (
+            count_planned_epochs(group, len(self._slices)) + SPARE_EPOCH_COUNT * lacks_pads
+        ):
+            return {}
+        self._deals, self._reported_deals = ReceiptTable(group.quorum), Counter()
+        arrivals = [each for each in range(group.size) if each not in self._reported_results]
+        latest_first = sorted([*arrivals, *reversed(self._reported_results)], key=lambda each: leaders >> each & 1)
+        return {epoch: tuple(latest_first[: group.privacy_threshold])}
+
+    def _is_overdue(self, run: _Run, now: float, is_idle: bool, median_seconds: float) -> bool:
+        if not run.is_active or not (self._load.live & (self._load.timely if is_idle else -1)) >> run.leader & 1:
+            return True
+        window_seconds = IDLE_WINDOW_SECONDS if is_idle else BUSY_WINDOW_SECONDS
+        if now < run.history[0][0] + window_seconds:
+            return False
+        if not (step_count := run.count_steps_since(now - window_seconds)):
+            return now > run.history[-1][0] + STALL_SECONDS
+        if now > run.history[-1][0] + IDLE_WINDOW_SECONDS or run.history[-1][0] > run.history[-2][0] + STALL_SECONDS:
+            return False  # The rate of a window with a pause says nothing about the time after it.
+        rate = max(step_count / window_seconds, run.count_steps_since(now - IDLE_WINDOW_SECONDS) / IDLE_WINDOW_SECONDS)
+        factor = IDLE_RUN_FACTOR if is_idle else BUSY_RUN_FACTOR
+        is_old = now > run.history[0][0] + factor * median_seconds / 2
+        return is_old and self._step_count - run.reported_step > rate * factor * median_seconds
+
+    def _needs_run(self, runs: list[_Run], now: float, is_idle: bool, median_seconds: float) -> bool:
+        """Of S + 1 leaders, one is up. One more run makes up for lost frames."""
+        is_below_limit = len(runs) < self._group.fault_threshold + 2
+        return is_below_limit and all(self._is_overdue(run, now, is_idle, median_seconds) for run in runs)
+
+    def _list_waiting_slices(self, now: float) -> list[int]:
+        is_idle = self._load.pool.is_idle(self._load.timely, self._group.size / 2)
+        median_seconds = statistics.median(self._run_durations or [math.inf])
+        return [
+            index
+            for index, runs in enumerate(self._slices)
+            if not any(run.is_finished for run in runs) and self._needs_run(runs, now, is_idle, median_seconds)
+        ]
+
+    def _list_lost_slices(self, now: float, holders: list[int], responsive: int) -> list[int]:
+        """Return the slices of which the quorum with the most results lacks one."""
+        ranking = sorted(iterate_mask(responsive), key=lambda each: -self._reported_results[each].bit_count())
+        quorum = build_mask(ranking[: self._group.quorum])
+        return [
+            index
+            for index, runs in enumerate(self._slices)
+            if quorum & ~holders[index] and self._needs_run(runs, now, True, math.inf)
+        ]
+
+    def _start_runs(self, now: float, waiting: list[int], leaders: int) -> dict[int, int]:
+        load, size, started = self._load, self._group.size, {}
+        weights, reserved = load.pool.add_run_weights(), load.find_reserved_leaders()
+        slow_leaders = load.pool.find_slow_leaders(now)
+        load.awaited_leaders = 0
+        for index in waiting:
+            candidates = leaders & functools.reduce(operator.or_, self._free_leaders, 0)
+            candidates &= ~build_mask(run.leader for run in self._slices[index] if run.is_active)
+            candidates = candidates & ~slow_leaders or candidates
+            ranks = [
+                (weights[each], (each - load.offset) % size, each) for each in iterate_mask(candidates & ~reserved)
+            ]
+            weight, _, leader = min(ranks, default=(math.inf, 0, 0))
+            if weight >= RUNS_PER_LEADER:
+                load.awaited_leaders = candidates
+                break
+            epoch = next(epoch for epoch, free in enumerate(self._free_leaders) if free >> leader & 1)
+            self._free_leaders[epoch] ^= 1 << leader
+            run = self._runs[epoch * size + leader] = _Run(epoch * size + leader, leader, [(now, 0)])
+            self._slices[index].append(run)
+            started[run.run_id] = index
+            weights[leader] += 1
+            load.run_weights[leader] += 1
+        load.unstarted_fraction = sum(not runs for runs in self._slices) / len(self._slices)
+        return started

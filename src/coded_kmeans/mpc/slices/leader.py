@@ -1,0 +1,121 @@
+"""One run from its leader's side, as a state machine without a clock or I/O, and the computation of one step.
+
+What a leader decodes is uniform only for a coalition that includes no further value of the pad code. So neither it nor
+a digest of it may reach another worker, the coordinator or a log (leak). A follower gets the digest of its own share.
+"""
+
+from collections.abc import Callable
+
+from coded_kmeans.coding.group import SURPLUS_COUNT, GroupParameters
+from coded_kmeans.coding.lagrange import Points, get_code
+from coded_kmeans.fields.field import DIGEST_BYTES, Array
+from coded_kmeans.mpc.runtime.codeword import PENDING_CHECK_COUNT, Codeword
+from coded_kmeans.mpc.runtime.dealing import Dealing, create_dealing, verify_dealing, verify_polynomials
+from coded_kmeans.mpc.runtime.session import Payload, ProtocolError, Session
+from coded_kmeans.mpc.slices.messages import REQUEST, SEEDS, SHARES, Frames
+from coded_kmeans.mpc.slices.program import Exchange
+
+REQUEST_WINDOW = 2
+"""A follower with this many unanswered requests gets the next only after a reply, so a slow link has no backlog."""
+
+
+def _decode_replies(session: Session, replies: Codeword) -> Array:
+    try:
+        return replies.evaluate()
+    except ProtocolError:
+        if replies.code.is_consistent(replies.answers, replies.degree):
+            raise session.create_self_check_error("a decoding") from None
+        raise
+
+
+def _pack_messages(dealings: list[Dealing], positions: Points) -> list[bytes]:
+    digests = [each.part.field.compute_digests(tuple(each.read_shares(positions).values())) for each in dealings]
+    return [
+        b"".join(
+            item
+            for dealing, digest in zip(dealings, digests, strict=True)
+            for item in (dealing.messages[position].data, digest[position].to_bytes(DIGEST_BYTES, "little"))
+        )
+        for position in positions
+    ]
+
+
+def deal_answers(
+    session: Session, exchange: Exchange, replies: Codeword, create_seeds: Callable[[int], dict[int, bytes]]
+) -> list[bytes]:
+    """Return each worker's message. `create_seeds` gives T secret seeds for the dealing with that index (leak).
+
+    A dealing has no redundancy, so the leader afterwards checks the slots against the replies, translates them again,
+    and checks that against the shares and the seeds. The digests protect the shares from then on.
+    """
+    slots = _decode_replies(session, replies)
+    secrets = exchange.translate(slots)
+    dealings = [
+        create_dealing(session.group, part, create_seeds(index), secrets)
+        for index, part in enumerate(exchange.dealings)
+    ]
+    messages = _pack_messages(dealings, replies.code.worker_points)
+    verify_polynomials(session, replies.code, replies.degree, replies.answers, slots)
+    secrets = exchange.translate(slots)
+    for dealing in dealings:
+        verify_dealing(session, dealing, secrets)
+    return messages
+
+
+class Leader:
+    """Collects replies until `has_quorum`. Then `get_replies`, `deal_answers` and `advance` begin the next step."""
+
+    def __init__(self, group: GroupParameters, position: int, exchanges: list[Exchange]) -> None:
+        self._group, self._position, self._exchanges = group, position, exchanges
+        self.step = 0
+        self._followers = [(position + offset) % group.size for offset in range(1, group.size + 1)]
+        self._replies: dict[int, dict[int, Payload]] = {0: {}}
+        """By step, in the order of arrival. With E < 2, recent steps are kept to check their further replies."""
+        self._replied_steps = [-1] * group.size
+        self._requested_steps = [0] * group.size
+
+    @property
+    def has_quorum(self) -> bool:
+        return len(self._replies[self.step]) >= self._group.quorum
+
+    def start(self) -> Frames:
+        return Frames(0, REQUEST, [(position, b"") for position in self._followers])
+
+    def record_reply(self, sender: int, step: int, payload: Payload) -> Frames | None:
+        """Return a new request if the reply came too late and the sender has no other."""
+        self._replied_steps[sender] = max(self._replied_steps[sender], step)
+        replies = self._replies.get(step)
+        if replies is not None and len(replies) <= self._group.product_degree + SURPLUS_COUNT:
+            replies.setdefault(sender, payload)
+            if len(replies) > self._group.quorum:
+                self.get_replies(step).evaluate()
+        if step < self.step < len(self._exchanges) and self._requested_steps[sender] < self.step:
+            self._requested_steps[sender] = self.step
+            return Frames(self.step, REQUEST, [(sender, b"")])
+        return None
+
+    def get_replies(self, step: int) -> Codeword:
+        exchange = self._exchanges[step]
+        code, answers = get_code(exchange.reply.field, self._group), dict(sorted(self._replies[step].items()))
+        return Codeword(code, exchange.reply.degree, answers, exchange.stage)
+
+    def choose_seeded_positions(self) -> Points:
+        """Return the T followers that have been silent the longest, and then those that replied last."""
+        replies = self._replies[self.step]
+        absent = sorted((each for each in self._followers if each not in replies), key=self._replied_steps.__getitem__)
+        latest_first = [each for each in (*absent, *reversed(replies)) if each != self._position]
+        return tuple(sorted(latest_first[: self._group.privacy_threshold]))
+
+    def advance(self, messages: list[bytes], seeded_positions: Points) -> list[Frames]:
+        """Return the frames that carry the `messages` of the current step, and request the next."""
+        step, self.step = self.step, self.step + 1
+        self._replies[self.step] = {}
+        self._replies.pop(step - PENDING_CHECK_COUNT * (self._group.surplus_count < SURPLUS_COUNT), None)
+        hops: dict[int, list[tuple[int, Payload]]] = {}
+        for position in self._followers:
+            flags = SEEDS if position in seeded_positions else SHARES
+            if self._replied_steps[position] >= self.step - REQUEST_WINDOW:
+                flags |= REQUEST
+                self._requested_steps[position] = self.step
+            hops.setdefault(flags, []).append((position, messages[position]))
+        return [Frames(step, flags, hop) for flags, hop in hops.items()]

@@ -1,0 +1,134 @@
+"""The pads of one epoch, which are T-wise independent between leaders, as in ATLAS (Goyal et al., CRYPTO 2021).
+
+The epoch's dealers form disjoint sets of T anchors. An anchor deals uniform polynomials of the product degree (leak),
+and sharings of a linear map of their slots. Leader `j` uses the value at `j` of the polynomial of degree T - 1 through
+a set's T pads (leak). A coalition knows one such value per member: an anchor's own, or the one that hides what a
+leader decodes. Any T values are independent, so a leader must skip the set that it belongs to (leak), and must use
+each pad once (leak). In GF(2**8) the code runs on bit-transposed bytes, so that it commutes with F_2-linear maps.
+
+A table is pads[row, dealer, byte]. A leader's pad is one line per row and set, so the kernel reads memory in order.
+"""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.coding.lagrange import Points, get_code
+from coded_kmeans.fields.field import DIGEST_BYTES, LINE_BYTES, Array, Buffer, Field
+from coded_kmeans.mpc.runtime.dealing import Part, ShareReader
+
+
+@dataclass(frozen=True)
+class SlotMap:
+    """What a reshare computes: one sharing of each of the `parts` of `function(slots)`."""
+
+    field: Field
+    function: Callable[[Array], Array]
+    """A linear map of slots[slot, column] that keeps the shape and treats all columns alike."""
+    parts: tuple[range, ...]
+
+    def list_dealings(self, group: GroupParameters, element_count: int) -> tuple[Part, ...]:
+        """Return the shape of each part's sharing. It has T free shares, whatever its degree (leak)."""
+        free_count = group.privacy_threshold
+        return tuple(
+            Part(self.field, element_count, len(each) + free_count - 1, True, each.start) for each in self.parts
+        )
+
+
+class PadRange(NamedTuple):
+    """The rows of one exchange, which is the `exchange_index`-th to use the table with `table_index`."""
+
+    table_index: int
+    exchange_index: int
+    rows: slice
+
+
+def count_anchor_sets(group: GroupParameters) -> int:
+    """Return the number of sets that a quorum can fill. It is at least 2."""
+    return group.quorum // group.privacy_threshold
+
+
+class PadLayout:
+    """Gives each exchange of a slice its own rows (leak)."""
+
+    def __init__(self, group: GroupParameters) -> None:
+        self.group = group
+        self.row_boundaries: dict[SlotMap, list[int]] = {}
+
+    def reserve_pads(self, slot_map: SlotMap, element_count: int) -> PadRange:
+        boundaries = self.row_boundaries.setdefault(slot_map, [0])
+        row_bytes = (count_anchor_sets(self.group) - 1) * LINE_BYTES
+        boundaries.append(boundaries[-1] + max(-(-element_count * slot_map.field.dtype.itemsize // row_bytes), 1))
+        return PadRange(list(self.row_boundaries).index(slot_map), len(boundaries) - 2, slice(*boundaries[-2:]))
+
+    def list_parts(self, slot_map: SlotMap) -> list[Part]:
+        """Return what one anchor deals: the pads, and then their map. A further row masks the epoch's check (leak)."""
+        element_count = (self.row_boundaries[slot_map][-1] + 1) * LINE_BYTES // slot_map.field.dtype.itemsize
+        pads = Part(slot_map.field, element_count, self.group.product_degree)
+        return [pads, *slot_map.list_dealings(self.group, element_count)]
+
+
+def _build_table(field: Field, readers: Iterable[ShareReader], shape: tuple[int, int]) -> Array:
+    table = np.empty((*shape, LINE_BYTES // field.dtype.itemsize), field.dtype)
+    lines = table.view(f"V{LINE_BYTES}")[..., 0]
+    for index, reader in enumerate(readers):
+        lines[:, index] = field.transpose_bits(reader.read()).view(lines.dtype)
+    return table
+
+
+class PadTable:
+    """One worker's shares of an epoch's pads for one slot map. `readers` has the dealers' shares of each part."""
+
+    def __init__(
+        self, layout: PadLayout, slot_map: SlotMap, dealers: Points, readers: list[dict[int, ShareReader]]
+    ) -> None:
+        self.field = field = slot_map.field
+        code, boundaries = get_code(field, layout.group), layout.row_boundaries[slot_map]
+        self._anchor_count = count = layout.group.privacy_threshold
+        anchor_sets = [dealers[start : start + count] for start in range(0, len(dealers), count)]
+        self._skipped_sets = [
+            dealers.index(leader) // count if leader in dealers else 0 for leader in code.worker_points
+        ]
+        weights = np.stack([code.get_interpolation(anchors, code.worker_points) for anchors in anchor_sets], axis=1)
+        weights[code.worker_points, self._skipped_sets] = 0
+        self._weights = weights.reshape(len(weights), -1)
+        self._negated_weights = field.subtract(0, self._weights)
+        self._pads, *self._mapped_pads = (
+            _build_table(field, each.values(), (boundaries[-1] + 1, len(dealers))) for each in readers
+        )
+        self._digests: list[Array] = []
+        """For each part, digests[leader, exchange] of the negated mapped pads."""
+        self.check_shares = np.zeros(2 * DIGEST_BYTES // field.dtype.itemsize, field.dtype)
+        """The masked sums of all anchors' and of all leaders' digests. They have at most degree D."""
+        for table in self._mapped_pads:
+            self._add_digests(table, boundaries)
+
+    def _add_digests(self, table: Array, boundaries: list[int]) -> None:
+        field, dealer_count, size = self.field, table.shape[1], DIGEST_BYTES // self.field.dtype.itemsize
+        lines = np.stack([field.sum(rows, axis=0) for rows in np.split(table, boundaries[1:])[:-1]], axis=1)
+        anchor_digests = field.sum(lines.reshape(-1, LINE_BYTES // DIGEST_BYTES, size), axis=1)
+        leader_digests = field.matmul(self._negated_weights, anchor_digests.reshape(dealer_count, -1))
+        self._digests.append(field.transpose_bits(leader_digests).view(np.uint64))
+        sums = np.concatenate([field.sum(each.reshape(-1, size), axis=0) for each in (anchor_digests, leader_digests)])
+        masked = field.add(sums, field.sum(table[-1], axis=0)[: len(sums)])
+        self.check_shares = field.add(self.check_shares, field.transpose_bits(masked))
+
+    def add_pads(self, leader: int, pads: PadRange, shares: Array) -> Array:
+        """Return the flat `shares` plus the pads of the product degree."""
+        return self.field.add_lines(
+            shares, self._pads[pads.rows], self._weights[leader], self._anchor_count, self._skipped_sets[leader]
+        )[: len(shares)]
+
+    def subtract_mapped_pads(
+        self, leader: int, pads: PadRange, part_index: int, shares: Buffer, digest: int
+    ) -> Array | None:
+        """Return `shares` less the mapped pads, in whole rows, or None if that does not match their `digest`."""
+        field, table = self.field, self._mapped_pads[part_index][pads.rows]
+        result = field.add_lines(
+            shares, table, self._negated_weights[leader], self._anchor_count, self._skipped_sets[leader]
+        )
+        expected = field.add_digests(digest, self._digests[part_index].item(leader, pads.exchange_index))
+        return result if field.compute_digests((result,)) == [expected] else None

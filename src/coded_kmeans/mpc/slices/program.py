@@ -1,0 +1,123 @@
+"""The plan of a slice: what it loads from its batch, its local operations, and its exchanges with the leader.
+
+The program holds no state of a run, so all runs of a batch's slices share it. A slice that is shorter than the others
+is padded with zeros.
+"""
+
+import functools
+from collections.abc import Callable, Generator, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple, TypeAlias
+
+import numpy as np
+
+from coded_kmeans.fields.field import Array
+from coded_kmeans.mpc.runtime.dealing import Part
+from coded_kmeans.mpc.runtime.execution import Lifetimes, count_operand_bytes
+from coded_kmeans.mpc.runtime.program import Operation, OperationKind, Program, Sharing
+from coded_kmeans.mpc.slices.pads import PadLayout, PadRange
+
+Transcript: TypeAlias = Generator[Array, Sequence[Array], Sequence[Array]]
+"""Yields the flat shares that enter each exchange, and is sent those of its dealings. Returns the outputs."""
+
+
+@dataclass(frozen=True)
+class Exchange:
+    """One round trip. The leader decodes the `reply`, and deals `translate` of its slots[slot, column]."""
+
+    stage: str
+    reply: Part
+    translate: Callable[[Array], Array]
+    dealings: tuple[Part, ...]
+    pads: PadRange | None = None
+    is_opening: bool = False
+    """Whether the leader learns the mapped slots. The pads then hide only the rest of the polynomials."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Interaction(Operation):
+    """An operation with exchanges. `start` takes the session and the inputs, which it has read when it returns."""
+
+    start: Callable[..., Transcript]
+    steps: range
+
+
+class Load(NamedTuple):
+    """`select` takes the index of a slice and the shares of the batch's `sources`, and returns those of `sharing`."""
+
+    sharing: Sharing
+    select: Callable[..., Array]
+    sources: Sequence[Sharing]
+
+
+def _select_columns(width: int, slice_index: int, shares: Array) -> Array:
+    columns = np.zeros((*shares.shape[:-1], width), shares.dtype)
+    selected = shares[..., slice_index * width :][..., :width]
+    columns[..., : selected.shape[-1]] = selected
+    return columns
+
+
+class SliceProgram(Program):
+    """The program of each of `slice_count` slices of `batch`. The index of an exchange is its *step*."""
+
+    def __init__(self, batch: Program, slice_count: int) -> None:
+        super().__init__(batch.group)
+        self.batch, self.slice_count, self.stage = batch, slice_count, batch.stage
+        self.pad_layout = PadLayout(batch.group)
+        self.loads: list[Load] = []
+        self.exchanges: list[Exchange] = []
+        self.reshare_steps: dict[Sharing, range] = {}
+        """The steps whose dealings alone determine a sharing."""
+
+    def load(self, select: Callable[..., Array], sources: Sequence[Sharing], template: Sharing) -> Sharing:
+        """Return an input with the field, degree and shape of `template`. All runs of a slice get the same (leak)."""
+        self.loads.append(Load(template.derive(program=self), select, sources))
+        return self.loads[-1].sharing
+
+    def load_whole(self, values: Sharing) -> Sharing:
+        """Return `values` in every slice."""
+        return self.load(lambda _, shares: shares, [values], values)
+
+    def load_rows(self, values: Sharing, row_count: int = 1) -> Sharing:
+        """Return each slice's own `row_count` entries along the first axis of `values`."""
+        template = values.derive(shape=(row_count, *values.shape[1:]))
+        return self.load(lambda index, shares: shares[index * row_count :][:row_count], [values], template)
+
+    def load_columns(self, values: Sharing, width: int) -> Sharing:
+        """Return each slice's own `width` entries along the last axis of `values`."""
+        template = values.derive(shape=(*values.shape[:-1], width))
+        return self.load(functools.partial(_select_columns, width), [values], template)
+
+    def add_interaction(
+        self,
+        start: Callable[..., Transcript],
+        inputs: Sequence[Sharing],
+        outputs: Sequence[Sharing],
+        exchanges: Sequence[Exchange],
+        kind: OperationKind = "effect",
+    ) -> range:
+        """Append an operation whose transcript has `exchanges`, and return their steps."""
+        steps = range(len(self.exchanges), len(self.exchanges) + len(exchanges))
+        self.operations.append(Interaction(self.stage, kind, None, inputs, outputs, start=start, steps=steps))
+        self.exchanges += exchanges
+        return steps
+
+    @functools.cached_property
+    def lifetimes(self) -> Lifetimes:
+        """Like the other cached properties, this requires the complete program."""
+        return Lifetimes(self)
+
+    @functools.cached_property
+    def result_steps(self) -> frozenset[int]:
+        """The steps that determine all outputs, or none if an output also depends on earlier ones."""
+        steps = [self.reshare_steps.get(output, ()) for output in self.outputs.values()]
+        return frozenset(step for each in steps for step in each) if all(steps) else frozenset()
+
+    @functools.cached_property
+    def local_byte_counts(self) -> list[int]:
+        """The size of the operands of the operations that begin just before each step, and after the last."""
+        byte_counts, step = [0] * (len(self.exchanges) + 1), 0
+        for operation in self.operations:
+            byte_counts[step] += count_operand_bytes([operation])
+            step = operation.steps.stop if isinstance(operation, Interaction) else step
+        return byte_counts

@@ -1,0 +1,324 @@
+"""Runs a batch's slices on one worker: connects the leaders, followers and epochs to the session."""
+
+import asyncio
+import functools
+import heapq
+from collections.abc import Sequence
+
+import numpy as np
+
+from coded_kmeans.coding.lagrange import Points
+from coded_kmeans.fields.field import DIGEST_BYTES, Array
+from coded_kmeans.fields.random import SEED_BYTES
+from coded_kmeans.mpc.runtime.cost import Hop
+from coded_kmeans.mpc.runtime.execution import Execution, compute_checksum, count_operand_bytes
+from coded_kmeans.mpc.runtime.messages import encode_mask
+from coded_kmeans.mpc.runtime.program import Sharing
+from coded_kmeans.mpc.runtime.session import Payload, Session, Step
+from coded_kmeans.mpc.slices.agreement import SliceReport, count_planned_epochs
+from coded_kmeans.mpc.slices.anchors import Epoch
+from coded_kmeans.mpc.slices.follower import Follower
+from coded_kmeans.mpc.slices.leader import Leader, deal_answers
+from coded_kmeans.mpc.slices.messages import HEADER, REPLY, Frames, RunSchedule, RunSelection
+from coded_kmeans.mpc.slices.pads import PadTable
+from coded_kmeans.mpc.slices.program import Load, SliceProgram
+
+PAD_STAGE = "slices"
+LARGE_WORK_BYTES = 2**20
+"""A follower's step with more local work than this leaves the event loop."""
+STEPS_PER_TURN = 16
+"""The event loop receives frames after this many steps of followers."""
+
+
+class _Inputs:
+    """The batch's shares that the slices load, and the checksums of each slice's factors among them."""
+
+    def __init__(self, program: SliceProgram) -> None:
+        self._program = program
+        self.sources = list(dict.fromkeys(each for load in program.loads for each in load.sources))
+        self._factors = [load for load in program.loads if load.sharing in program.lifetimes.guarded]
+        self.factor_sources = list(dict.fromkeys(each for load in self._factors for each in load.sources))
+        self._checksums: dict[tuple[Sharing, int], int] = {}
+
+    @staticmethod
+    def _select_shares(load: Load, slice_index: int, shares: dict[Sharing, Array]) -> Array:
+        return np.ascontiguousarray(load.select(slice_index, *map(shares.__getitem__, load.sources)))
+
+    async def record_checksums(self, session: Session, _: Step, *arrays: Array) -> list[Array | None]:
+        shares = dict(zip(self.factor_sources, arrays, strict=True))
+
+        def compute_checksums() -> None:
+            for load in self._factors:
+                for index in range(self._program.slice_count):
+                    self._checksums[load.sharing, index] = compute_checksum(self._select_shares(load, index, shares))
+
+        await session.channel.compute(compute_checksums, sum(each.nbytes for each in arrays))
+        return []
+
+    def load_slice(self, shares: dict[Sharing, Array], slice_index: int, execution: Execution) -> None:
+        for load in self._program.loads:
+            checksum = self._checksums.get((load.sharing, slice_index))
+            execution.add_input(load.sharing, self._select_shares(load, slice_index, shares), checksum)
+
+
+class _WorkQueue:
+    """Followers with work, by epoch and step. Those of one step read the same pads, which then stay in the cache."""
+
+    def __init__(self) -> None:
+        self.heap: list[tuple[int, int, int]] = []
+        self.has_work = asyncio.Event()
+
+
+class _Runner:
+    def __init__(
+        self, program: SliceProgram, inputs: _Inputs, session: Session, step: Step, arrays: Sequence[Array]
+    ) -> None:
+        self._program, self._session, self._step, self._size = program, session, step, session.group.size
+        self._load_slice = functools.partial(inputs.load_slice, dict(zip(inputs.sources, arrays, strict=True)))
+        self._epochs: dict[int, Epoch] = {}
+        self._tables: dict[int, list[PadTable]] = {}
+        self._slice_indexes: dict[int, int] = {}
+        self._followers: dict[int, Follower] = {}
+        self._queues = _WorkQueue(), _WorkQueue()
+        self._busy_runs: set[int] = set()
+        self._cancelled_runs: set[int] = set()
+        self._leaders: dict[int, tuple[Leader, asyncio.Event]] = {}
+        self._leader_tasks: dict[int, asyncio.Task[None]] = {}
+        self._tasks: list[asyncio.Task[None]] = []
+        self._received_deals: dict[int, bytes] = {}
+        self._led_steps: dict[int, int] = {}
+        self._results = 0
+        self._missing_slices = set(range(program.slice_count))
+        self._has_new_result = asyncio.Event()
+
+    async def run(self) -> list[Array | None]:
+        """Return each output of the selected runs, with a first axis for the slices."""
+        session, program = self._session, self._program
+        for queue, byte_count in zip(self._queues, (0, LARGE_WORK_BYTES), strict=True):
+            self._tasks.append(session.start_background_task(self._serve_queue(queue, byte_count)))
+        session.watch_frames(self._step, self._receive_frame)
+        self._report(is_urgent=True)
+        while isinstance(decision := await session.receive_decision(self._step.number), RunSchedule):
+            self._apply_schedule(decision)
+        assert isinstance(decision, RunSelection)
+        if [self._slice_indexes.get(run_id) for run_id in decision.run_ids] != list(range(program.slice_count)):
+            raise RuntimeError("the selection does not have exactly one run of each slice")
+        for run_id in self._slice_indexes.keys() - decision.run_ids:
+            self._cancel_run(run_id)
+        results = []
+        for run_id in decision.run_ids:
+            while (result := self._get_follower(run_id).result) is None:
+                self._has_new_result.clear()
+                await self._has_new_result.wait()
+            results.append(result)
+        return [
+            np.stack(arrays).reshape(len(arrays), *output.shape)
+            for output, arrays in zip(program.outputs.values(), zip(*results, strict=True), strict=True)
+        ]
+
+    def close(self) -> None:
+        """Free the pads and the runs at once. The garbage collector would find their cycles late."""
+        self._session.watch_frames(self._step, lambda *_: None)
+        for task in (*self._tasks, *self._leader_tasks.values()):
+            task.cancel()
+        for each in (self._tables, self._followers, self._leaders, self._leader_tasks, self._tasks):
+            each.clear()
+        del self._load_slice
+
+    def _report(self, is_urgent: bool) -> None:
+        report = SliceReport(
+            self._step.number,
+            self._program.slice_count,
+            len(self._program.exchanges),
+            dict(self._received_deals),
+            dict(self._led_steps),
+            encode_mask(self._results),
+        )
+        self._session.channel.report(report, is_urgent)
+
+    def _send_frames(self, run_id: int, frames: Frames) -> None:
+        tag = self._step.prefix + HEADER.pack(run_id, frames.step, frames.flags)
+        self._session.channel.send(tag, frames.messages, self._program.exchanges[frames.step].stage)
+
+    def _receive_frame(self, sender: int, header: bytes, payload: Payload) -> None:
+        run_id, step, flags = HEADER.unpack(header)
+        if flags != REPLY:
+            if run_id % self._size == sender:
+                (follower := self._get_follower(run_id)).record_frame(step, flags, payload)
+                self._schedule_follower(run_id, follower)
+        elif run_id in self._leaders:
+            leader, has_quorum = self._leaders[run_id]
+            if request := leader.record_reply(sender, step, payload):
+                self._send_frames(run_id, request)
+            if leader.has_quorum:
+                has_quorum.set()
+
+    def _apply_schedule(self, schedule: RunSchedule) -> None:
+        session = self._session
+        for index, late_positions in schedule.opened_epochs.items():
+            if index in self._epochs:
+                raise RuntimeError(f"epoch {index} was opened twice")
+            self._epochs[index] = Epoch(session, self._step, self._program.pad_layout, index, late_positions)
+            self._tasks.append(session.start_background_task(self._run_epoch(index)))
+        for index, dealers in schedule.agreed_epochs.items():
+            self._epochs[index].dealers.set_result(dealers)
+            self._received_deals.pop(index, None)
+        for run_id, slice_index in schedule.started_runs.items():
+            if run_id in self._slice_indexes:
+                raise RuntimeError(f"run {run_id} was started twice")
+            self._slice_indexes[run_id] = slice_index
+            if run_id // self._size in self._tables:
+                self._start_follower(run_id)
+            if run_id % self._size == session.position:
+                self._leader_tasks[run_id] = session.start_background_task(self._lead_run(run_id))
+        for run_id in schedule.cancelled_runs:
+            self._cancel_run(run_id)
+
+    async def _run_epoch(self, index: int) -> None:
+        epoch = self._epochs[index]
+
+        def report_deals(dealers: int) -> None:
+            if not epoch.dealers.done():
+                self._received_deals[index] = encode_mask(dealers)
+                self._report(is_urgent=dealers.bit_count() in (self._session.group.quorum, self._size))
+
+        await epoch.deal_pads(report_deals)
+        self._tables[index] = await epoch.receive_pads()
+        for run_id in self._slice_indexes:
+            if run_id // self._size == index:
+                self._start_follower(run_id)
+
+    def _create_seeds(self, run_id: int, step: int, positions: Points, part_index: int) -> dict[int, bytes]:
+        """Seeds differ by run, step and dealing (leak)."""
+        tag = self._step.prefix + HEADER.pack(run_id, step, part_index)
+        return {position: self._session.channel.create_seed(position, tag) for position in positions}
+
+    async def _lead_run(self, run_id: int) -> None:
+        session, exchanges = self._session, self._program.exchanges
+        leader, has_quorum = self._leaders[run_id] = Leader(session.group, session.position, exchanges), asyncio.Event()
+        self._send_frames(run_id, leader.start())
+        for step, exchange in enumerate(exchanges):
+            await has_quorum.wait()
+            seeded_positions = leader.choose_seeded_positions()
+            create_seeds = functools.partial(self._create_seeds, run_id, step, seeded_positions)
+            hops = leader.advance(
+                await session.channel.compute(
+                    functools.partial(deal_answers, session, exchange, leader.get_replies(step), create_seeds),
+                    self._size * exchange.dealings[0].byte_count,
+                ),
+                seeded_positions,
+            )
+            has_quorum.clear()
+            while hops:
+                self._send_frames(run_id, hops.pop())
+            self._led_steps[run_id] = leader.step
+            self._report(is_urgent=leader.step == len(exchanges))
+
+    def _get_follower(self, run_id: int) -> Follower:
+        if (follower := self._followers.get(run_id)) is None:
+            follower = self._followers[run_id] = Follower(self._program, self._session, run_id % self._size)
+        return follower
+
+    def _start_follower(self, run_id: int) -> None:
+        follower = self._get_follower(run_id)
+        load_inputs = functools.partial(self._load_slice, self._slice_indexes[run_id])
+        follower.start(self._tables[run_id // self._size], load_inputs)
+        self._schedule_follower(run_id, follower)
+
+    def _cancel_run(self, run_id: int) -> None:
+        self._cancelled_runs.add(run_id)
+        if run_id not in self._busy_runs:
+            self._get_follower(run_id).end()
+        if task := self._leader_tasks.pop(run_id, None):
+            task.cancel()
+            self._leaders.pop(run_id, None)
+
+    def _schedule_follower(self, run_id: int, follower: Follower) -> None:
+        if run_id not in self._busy_runs and (byte_count := follower.estimate_work()) is not None:
+            self._busy_runs.add(run_id)
+            queue = self._queues[byte_count >= LARGE_WORK_BYTES]
+            heapq.heappush(queue.heap, (run_id // self._size, follower.step, run_id))
+            queue.has_work.set()
+
+    async def _serve_queue(self, queue: _WorkQueue, byte_count: int) -> None:
+        while await queue.has_work.wait():
+            for _ in range(STEPS_PER_TURN):
+                if not queue.heap:
+                    queue.has_work.clear()
+                    break
+                await self._advance_follower(heapq.heappop(queue.heap)[2], byte_count)
+            else:
+                await asyncio.sleep(0)
+
+    async def _advance_follower(self, run_id: int, byte_count: int) -> None:
+        follower = self._followers[run_id]
+        if run_id not in self._cancelled_runs and (
+            reply := await self._session.channel.compute(follower.advance, byte_count)
+        ):
+            self._send_frames(run_id, reply)
+        self._busy_runs.remove(run_id)
+        if follower.result is None and run_id not in self._cancelled_runs:
+            return self._schedule_follower(run_id, follower)
+        follower.end()
+        if follower.result is not None:
+            self._results |= 1 << run_id
+            self._missing_slices.discard(self._slice_indexes[run_id])
+            self._has_new_result.set()
+            self._report(is_urgent=not self._missing_slices)
+        return None
+
+
+def _list_hops(program: SliceProgram) -> list[Hop]:
+    """Return one worker's mean messages if each slice has one run, and every follower replies to every step."""
+    group, hops = program.group, []
+    for slot_map in program.pad_layout.row_boundaries:
+        epoch_hops = [hop for part in program.pad_layout.list_parts(slot_map) for hop in part.list_hops(group)]
+        epoch_hops.append(Hop(group.size - 1, 2 * DIGEST_BYTES))
+        hops += [Hop(count * count_planned_epochs(group, program.slice_count), size) for count, size in epoch_hops]
+    run_count, seed_count = program.slice_count / group.size, group.privacy_threshold
+    for exchange in program.exchanges:
+        dealt_bytes = sum(part.byte_count + DIGEST_BYTES for part in exchange.dealings)
+        hops += [
+            Hop(run_count * (group.size - 1), exchange.reply.byte_count),
+            Hop(run_count * (group.size - 1 - seed_count), dealt_bytes),
+            Hop(run_count * seed_count, len(exchange.dealings) * (SEED_BYTES + DIGEST_BYTES)),
+        ]
+    return hops
+
+
+def _estimate_memory(program: SliceProgram, sharings: Sequence[Sharing]) -> int:
+    """Count `sharings`, the pads, and the largest operation's operands for the half of the slices that run at once."""
+    group, layout = program.group, program.pad_layout
+    pad_bytes = sum(part.byte_count for slot_map in layout.row_boundaries for part in layout.list_parts(slot_map))
+    run_bytes = max(count_operand_bytes([operation]) for operation in program.operations)
+    return (
+        sum(each.size * each.field.dtype.itemsize for each in sharings)
+        + count_planned_epochs(group, program.slice_count) * group.quorum * pad_bytes
+        + program.slice_count * run_bytes // 2
+    )
+
+
+def run_slices(program: SliceProgram, outputs: Sequence[Sharing]) -> list[Sharing]:
+    """Complete `program`, and return its `outputs` as sharings[slice, ...] of the batch. The caller must check them.
+
+    If every output is the result of a `reshare`, a worker that has missed a run needs only those steps.
+    """
+    program.outputs = {str(index): output for index, output in enumerate(outputs)}
+    batch, inputs = program.batch, _Inputs(program)
+
+    async def run(session: Session, step: Step, *arrays: Array) -> list[Array | None]:
+        runner = _Runner(program, inputs, session, step, arrays)
+        try:
+            return await runner.run()
+        finally:
+            runner.close()
+
+    batch.stage = PAD_STAGE
+    batch.add_operation(inputs.record_checksums, inputs.factor_sources, [], kind="gates")
+    results = [each.derive(program=batch, shape=(program.slice_count, *each.shape)) for each in outputs]
+    memory_bytes = _estimate_memory(program, [*inputs.sources, *results])
+    hop_count = 2 * (1 + len(program.exchanges))
+    batch.add_operation(
+        run, inputs.sources, results, _list_hops(program), hop_count=hop_count, memory_bytes=memory_bytes
+    )
+    return list(results)
