@@ -1,7 +1,5 @@
 """Both forms of the sums, on shares."""
 
-from functools import partial
-
 import numpy as np
 import pytest
 from hypothesis import given, settings, strategies
@@ -9,8 +7,8 @@ from hypothesis import given, settings, strategies
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.fields.prime import PRIME, PRIME_FIELD
 from coded_kmeans.lloyd.sums import expand_one_hot, list_slot_parts, prefers_triple_products, sum_triple_products
-from coded_kmeans.mpc.primitives.reshare import reshare_slot_sum
-from tests.support.protocol import ALL_FAULTS, Faults, Network
+from coded_kmeans.mpc.slices.primitives import reshare, reshare_slot_sum
+from tests.support.protocol import ALL_FAULTS, Faults, Network, wrap_in_slice
 from tests.support.sharing import SEEDS, draw_groups, open_shares, share_secrets
 
 MAIN_GROUP = GroupParameters(150, 15, 15, 2)
@@ -29,7 +27,7 @@ def check_triple_products(network, cluster_count, seed):
     rows = generator.integers(2**16, size=(group.slot_count, 3, 24))
     row_shares = share_secrets(PRIME_FIELD, group, group.degree, rows, generator)
     totals = network.run_function(
-        lambda *inputs: reshare_slot_sum(sum_triple_products(*inputs, cluster_count)), row_shares, bits
+        wrap_in_slice(lambda *inputs: reshare_slot_sum(sum_triple_products(*inputs, cluster_count))), row_shares, bits
     )
     expected = np.zeros((cluster_count, 3), np.int64)
     np.add.at(expected, labels, rows.swapaxes(1, 2))
@@ -40,7 +38,11 @@ def check_triple_products(network, cluster_count, seed):
 def test_one_hot_vector(cluster_count):
     group = GroupParameters(8, 1, 1, 2)
     labels, bits = share_labels(group, cluster_count, np.random.default_rng(0))
-    one_hot = Network(group).run_function(partial(expand_one_hot, value_count=cluster_count), bits)
+
+    def expand_bits(bits):
+        return expand_one_hot(reshare(bits), cluster_count)  # A slice needs at least one exchange.
+
+    one_hot = Network(group).run_function(wrap_in_slice(expand_bits), bits)
     np.testing.assert_array_equal(
         open_shares(PRIME_FIELD, group, one_hot), labels[:, None] == np.arange(cluster_count)[:, None]
     )
@@ -57,7 +59,7 @@ def test_triple_products_in_the_main_group():
     check_triple_products(Network(MAIN_GROUP, faults=Faults(stopped_positions=frozenset(range(0, 150, 10)))), 64, 0)
 
 
-def test_triple_products_are_chosen_only_for_large_batches_of_many_clusters_and_few_features():
+def test_triple_products_are_chosen_only_for_large_slices_of_many_clusters_and_few_features():
     assert [prefers_triple_products(MAIN_GROUP, count, 33, 10**5) for count in (2, 16, 37, 64, 256)] == [False] * 3 + [
         True
     ] * 2

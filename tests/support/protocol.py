@@ -18,7 +18,10 @@ from coded_kmeans.mpc.runtime.arbiter import Arbiter
 from coded_kmeans.mpc.runtime.execution import run_program
 from coded_kmeans.mpc.runtime.messages import build_mask
 from coded_kmeans.mpc.runtime.program import Program, Sharing
-from coded_kmeans.mpc.runtime.session import ProtocolError, Session
+from coded_kmeans.mpc.runtime.session import PREFIX_BYTES, TAG_BYTES, ProtocolError, Session
+from coded_kmeans.mpc.slices.messages import HEADER, REPLY
+from coded_kmeans.mpc.slices.program import SliceProgram
+from coded_kmeans.mpc.slices.runner import run_slices
 from coded_kmeans.worker.pair_keys import PairKeys
 
 TICK_SECONDS = 0.001
@@ -40,7 +43,10 @@ class Faults:
     max_delay_ticks: int = 0
     duplicate_probability: float = 0.0
     drops_messages: bool = False
-    """Each receiver loses the messages of S senders under each tag, stopped workers included."""
+    """Each receiver loses the messages of S senders under each tag, stopped workers included.
+
+    A leader loses all replies of S followers to a run. A follower needs every frame, so a dropped one arrives late.
+    """
     pause_seconds: float = 0.0
     """The period after which another S workers of each group are paused."""
     stopped_positions: frozenset = frozenset()
@@ -52,6 +58,12 @@ NO_FAULTS = Faults()
 ALL_FAULTS = Faults(max_delay_ticks=4, duplicate_probability=0.1, drops_messages=True, pause_seconds=0.15)
 
 
+class FrameHeader(NamedTuple):
+    run_id: int
+    step: int
+    flags: int
+
+
 @dataclass(frozen=True)
 class Message:
     sender: int
@@ -61,6 +73,19 @@ class Message:
     conversion_count: int
     """The number of pivot decisions that the sender had received."""
     payload: bytes
+
+    @property
+    def frame_header(self):
+        """None unless the message is a frame between a slice's leader and a follower."""
+        return FrameHeader(*HEADER.unpack(self.tag[PREFIX_BYTES:])) if len(self.tag) > TAG_BYTES else None
+
+
+def _is_reply(message):
+    return (header := message.frame_header) is not None and header.flags == REPLY
+
+
+def _tolerates_loss(message):
+    return _is_reply(message) if message.frame_header else message.stage in LOSS_TOLERANT_STAGES
 
 
 class _VirtualSelector(selectors.SelectSelector):
@@ -165,7 +190,7 @@ class Network:
         self.messages.append(message)
         is_dropped = self.faults.drops_messages and message.sender in self._choose_dropped_senders(message)
         payload = self.intercept_message(message)
-        if payload is None or (is_dropped and message.stage in LOSS_TOLERANT_STAGES):
+        if payload is None or (is_dropped and _tolerates_loss(message)):
             return
         for _ in range(1 + (self._random.random() < self.faults.duplicate_probability)):
             delay = self._choose_delay() + LATE_DELIVERY_SECONDS * is_dropped
@@ -178,7 +203,7 @@ class Network:
             self._call_later(delay, self._arbiter.record_report, position, report)
 
     def _choose_dropped_senders(self, message):
-        key = message.tag, message.receiver
+        key = message.frame_header.run_id if _is_reply(message) else message.tag, message.receiver
         if key not in self._dropped_senders:
             running = [sender for sender in range(self.group.size) if sender not in self.stopped_positions]
             self._dropped_senders[key] = self._random.sample(running, max(len(running) - self.group.quorum, 0))
@@ -330,6 +355,16 @@ def bind_function(function, *inputs):
         return program
 
     return build_program
+
+
+def wrap_in_slice(function):
+    """Return a function of a batch's sharings that evaluates `function`, which has one result, in a single slice."""
+
+    def run_in_slice(*inputs):
+        program = SliceProgram(inputs[0].program, 1)
+        return run_slices(program, [function(*map(program.load_whole, inputs))])[0][0]
+
+    return run_in_slice
 
 
 def bind_coroutine(run, reserve=lambda program: ()):
