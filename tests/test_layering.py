@@ -27,13 +27,16 @@ LAYERS = (
 LAYER_INDEXES = {package: index for index, packages in enumerate(LAYERS) for package in packages}
 PURE_MODULES = {
     *("abc", "bisect", "collections", "concurrent", "dataclasses", "functools", "hashlib", "heapq", "itertools"),
-    *("math", "typing", "cryptography", "msgspec", "numpy", "xxhash"),
+    *("math", "operator", "statistics", "struct", "typing", "cryptography", "msgspec", "numpy", "xxhash"),
 }
 PURE_ATTRIBUTES = {
-    *("asyncio.Event", "asyncio.Queue", "asyncio.TaskGroup"),
+    *("asyncio.Event", "asyncio.Future", "asyncio.Queue", "asyncio.Task", "asyncio.TaskGroup"),
     *("os.cpu_count", "os.urandom", "sys.float_info"),
 }
 """What the pure layers may use of modules that also have I/O or clocks."""
+PURE_CALLS = ("asyncio.sleep(0)", "asyncio.get_running_loop().create_future()")
+"""Other uses of these functions would reach a clock."""
+SLICE_LOADS = {"program.load", "self.load"}
 IO_NAMES = {"open", "print", "input", "load", "loadtxt", "save", "savez", "savetxt", "fromfile", "tofile", "memmap"}
 
 
@@ -54,6 +57,8 @@ def find_layer_violations(package, source):
 
 
 def find_impure_names(source):
+    for call in PURE_CALLS:
+        source = source.replace(call, "None")
     tree, restricted_modules = ast.parse(source), {name.partition(".")[0] for name in PURE_ATTRIBUTES}
     names = {name for name in list_imports(tree) if name.partition(".")[0] not in {*PURE_MODULES, "coded_kmeans"}}
     for node in ast.walk(tree):
@@ -61,7 +66,7 @@ def find_impure_names(source):
             names.add(ast.unparse(node))
         if isinstance(node, ast.Call) and ast.unparse(node.func).rpartition(".")[2] in IO_NAMES:
             names.add(ast.unparse(node.func))
-    return names - restricted_modules - PURE_ATTRIBUTES
+    return names - restricted_modules - PURE_ATTRIBUTES - SLICE_LOADS
 
 
 def iterate_modules():
@@ -99,7 +104,15 @@ def test_upward_and_lateral_imports_are_detected(source):
 
 @pytest.mark.parametrize(
     "source",
-    ["import socket", "from time import monotonic", "asyncio.sleep(1)", "from os import stat", "np.load(path)"],
+    [
+        "import socket",
+        "from time import monotonic",
+        "asyncio.sleep(1)",
+        "from os import stat",
+        "np.load(path)",
+        "asyncio.sleep(0.1)",
+        "asyncio.get_running_loop().time()",
+    ],
 )
 def test_impure_names_are_detected(source):
     assert find_impure_names(source)

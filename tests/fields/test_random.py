@@ -1,6 +1,7 @@
 import numpy as np
 import pytest
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+from hypothesis import given, settings, strategies
 
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME, PRIME_FIELD
@@ -16,6 +17,33 @@ def test_stream_is_the_encrypted_counter_sequence_for_any_read_sizes():
     counters[:, 1] = np.arange(len(counters))
     assert b"".join(chunks) == Cipher(algorithms.AES(SEED), modes.ECB()).encryptor().update(counters.tobytes())
     assert all(chunk.flags.writeable and chunk.dtype == np.uint8 for chunk in chunks)
+
+
+@settings(deadline=None)
+@given(
+    boundary=strategies.sampled_from([0, 2**12, 2**20, 2**32, 2**36, 2**63]),
+    distance=strategies.integers(-200, 200),
+    byte_counts=strategies.lists(strategies.integers(0, 300), min_size=1, max_size=3),
+)
+def test_offset_selects_a_part_of_the_encrypted_counter_sequence(boundary, distance, byte_counts):
+    """The counter carries into a further byte at the boundaries."""
+    offset, byte_count = abs(boundary + distance), sum(byte_counts)
+    counters = b"".join(counter.to_bytes(16) for counter in range(offset // 16, (offset + byte_count) // 16 + 1))
+    expected = Cipher(algorithms.AES(SEED), modes.ECB()).encryptor().update(counters)[offset % 16 :][:byte_count]
+    assert b"".join(map(RandomStream(SEED, offset).read, byte_counts)) == expected
+
+
+@settings(deadline=None)
+@given(skipped_count=strategies.integers(0, 1000), element_count=strategies.integers(0, 100))
+def test_prime_sample_can_be_recomputed_from_an_offset(skipped_count, element_count):
+    expected = PRIME_FIELD.sample(RandomStream(SEED), skipped_count + element_count)[skipped_count:]
+    words = RandomStream(SEED, 8 * skipped_count).read(8 * element_count).view(np.uint64)
+    np.testing.assert_array_equal(PRIME_FIELD.reduce_random_words(words), expected)
+
+
+def test_negative_offset_is_refused():
+    with pytest.raises(OverflowError):
+        RandomStream(SEED, -1)
 
 
 def test_default_seeds_differ():

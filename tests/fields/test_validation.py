@@ -18,6 +18,14 @@ def add_rotations(sums, output_rows, row_count, width=1024):
     return PRIME_FIELD.add_rotations(inputs, np.array(sums, np.int32), np.array(output_rows, np.int32), row_count)
 
 
+def add_lines(
+    field=PRIME, output_bytes=256, addend_bytes=0, table_bytes=768, weight_bytes=48, set_size=2, skipped_set=0
+):
+    """The defaults are valid: 2 rows of 3 sets."""
+    inputs = bytes(addend_bytes), bytes(table_bytes), bytes(weight_bytes)
+    _kernels.add_lines(field, bytearray(output_bytes), *inputs, set_size, skipped_set)
+
+
 @pytest.mark.parametrize(
     ("message", "function"),
     [
@@ -48,6 +56,17 @@ def add_rotations(sums, output_rows, row_count, width=1024):
             ("sum 0 has", lambda instruction=instruction: add_rotations([instruction], [1], 2))
             for instruction in [(0, 1, 1, 0), (2, 0, 0, 0), (1, 2, 0, 0), (1, 0, -1, 0), (1, 0, 1, 0), (1, 0, 0, 512)]
         ),
+        ("set_size is 0", lambda: add_lines(set_size=0)),
+        ("unknown field 2", lambda: add_lines(field=2)),
+        ("skipped_set 3 is not one of 3", lambda: add_lines(skipped_set=3)),
+        ("skipped_set 0 is not one of 0", lambda: add_lines(weight_bytes=15)),
+        ("output of 256 bytes", lambda: add_lines(weight_bytes=47)),
+        ("output of 255 bytes", lambda: add_lines(output_bytes=255)),
+        ("output of 320 bytes", lambda: add_lines(output_bytes=320)),
+        ("does not match 1 rows", lambda: add_lines(table_bytes=767)),
+        ("addend of 264 bytes", lambda: add_lines(addend_bytes=264)),
+        ("unknown field 2", lambda: _kernels.compute_digests(2, (bytes(8),))),
+        ("row 1 has 8 bytes, expected 16", lambda: PRIME_FIELD.compute_digests((bytes(16), bytes(8)))),
         ("unknown field", lambda: _kernels.apply_elementwise(2, ADD, bytearray(8), bytes(8), bytes(8))),
         ("divide the output", lambda: _kernels.apply_elementwise(PRIME, ADD, bytearray(8), bytes(8), b"")),
         ("whole elements", lambda: _kernels.apply_elementwise(PRIME, ADD, bytearray(8), bytes(8), bytes(4))),
@@ -81,3 +100,11 @@ def test_matmul_releases_row_buffers_after_success_and_failure():
         PRIME_FIELD.matmul(WORDS, rows)
     for row in rows:
         row.clear()
+
+
+@pytest.mark.parametrize("name", ["set_size", "skipped_set"])
+@pytest.mark.parametrize("value", [-1, 258])
+def test_set_size_and_skipped_set_do_not_wrap_around(name, value):
+    add_lines()
+    with pytest.raises(OverflowError):
+        add_lines(**{name: value})

@@ -2,17 +2,20 @@
 
 import functools
 
-import numpy as np
-
 from coded_kmeans.api.tasks import PrepareTask
-from coded_kmeans.coding.group import LANE_COUNT
-from coded_kmeans.mpc.masks.consumption import MaskedConversions
+from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
+from coded_kmeans.mpc.masks.labels import compute_label_masks, convert_with_label_masks
+from coded_kmeans.mpc.masks.storage import load_stored_masks
+from coded_kmeans.mpc.masks.values import compute_value_masks, convert_with_value_masks, get_scale
+from coded_kmeans.mpc.runtime.session import ProtocolError
+from coded_kmeans.mpc.slices.program import SliceProgram
+from coded_kmeans.mpc.slices.runner import run_slices
 from coded_kmeans.planning.programs import build_program
-from tests.support.protocol import Input, Network, bind_function
+from tests.support.protocol import NO_FAULTS, Input, Network, bind_function
 
 
-def bind_preparation(mask_format, mask_count):
-    return functools.partial(build_program, task=PrepareTask(mask_format, mask_count))
+def bind_preparation(mask_format, object_count):
+    return functools.partial(build_program, task=PrepareTask(mask_format, object_count))
 
 
 def create_corrupting_network(group, index):
@@ -20,7 +23,8 @@ def create_corrupting_network(group, index):
     network = Network(group)
 
     def corrupt_message(message):
-        return bytes([message.payload[0] ^ (len(network.messages) == index + 1)]) + message.payload[1:]
+        is_target = len(network.messages) == index + 1
+        return bytes([message.payload[0] ^ 1]) + message.payload[1:] if is_target else message.payload
 
     network.intercept_message = corrupt_message
     return network
@@ -32,22 +36,58 @@ def collect_objects(outputs):
     return {name: {position: shares[name].tobytes() for position, shares in outputs.items()} for name in names}
 
 
-def bind_conversion(group, shares, mask_format, names):
-    """`shares` are shares[worker, unit, lane] of the product degree."""
-
-    def convert(values):
-        return MaskedConversions(mask_format, list(names)).convert_to_binary(values, mask_format.bit_count)
-
-    return bind_function(convert, Input(shares, group.product_degree))
+def prepare_objects(group, mask_format, object_count, faults=NO_FAULTS):
+    return collect_objects(Network(group, faults=faults).run(bind_preparation(mask_format, object_count)))
 
 
-def bind_label_conversion(group, shares, mask_format, names):
-    """`shares` are embedded shares[worker, unit] of degree D. The masks of the scores hide zeros."""
+def check_corrupted_preparations(mask_format, check_objects):
+    """Change the first byte of one message of each hop. A message that nobody uses must leave the masks intact."""
+    group = GroupParameters(6, 1, 1, 2)
+    (network := Network(group)).run(bind_preparation(mask_format, 1))
+    first_indexes, detected_stages = {}, set()
+    for index, message in enumerate(network.messages):
+        if message.payload and message.sender != message.receiver:
+            first_indexes.setdefault((message.tag, message.stage), index)
+    for (_, stage), index in first_indexes.items():
+        try:
+            outputs = create_corrupting_network(group, index).run(bind_preparation(mask_format, 1))
+        except ProtocolError:
+            detected_stages.add(stage)
+        else:
+            check_objects(Network(group), collect_objects(outputs))
+    assert detected_stages == {stage for _, stage in first_indexes}
 
-    def convert(values, bits):
-        conversions = MaskedConversions(mask_format, list(names))
-        conversions.convert_to_binary(values, mask_format.bit_count)
-        return conversions.convert_to_prime(bits)
 
-    zeros = np.zeros((group.size, len(names) * mask_format.count_units(group), LANE_COUNT), np.uint64)
-    return bind_function(convert, zeros, shares)
+def bind_conversion(group, shares, mask_format, names, mask_count=1):
+    """`shares` are shares[worker, unit, lane] of the product degree. Each slice uses `mask_count` masks.
+
+    Without `names`, each slice computes its mask.
+    """
+    slice_unit_count, bit_count = mask_count * mask_format.count_units(group), mask_format.bit_count
+
+    def convert_values(values):
+        program = SliceProgram(values.program, -(-len(values) // slice_unit_count))
+        if names:
+            masks, _ = load_stored_masks(program, mask_format, list(names), mask_count, needs_label_masks=False)
+        else:
+            masks = compute_value_masks(program, mask_format)
+        own_values = program.load_columns(values.reshape(-1), -(-len(values) // program.slice_count) * LANE_COUNT)
+        (bits,) = run_slices(program, [convert_with_value_masks(own_values * get_scale(bit_count), masks)])
+        return bits.swap_axes(0, 1).reshape(bit_count, -1)[:, : len(values)]
+
+    return bind_function(convert_values, Input(shares, group.product_degree))
+
+
+def bind_label_conversion(shares, mask_format, names, mask_count=1):
+    """As `bind_conversion`, for embedded shares[worker, unit] of degree D."""
+
+    def convert_bits(bits):
+        program = SliceProgram(bits.program, -(-len(bits) // (mask_count * mask_format.label_unit_count)))
+        if names:
+            _, masks = load_stored_masks(program, mask_format, list(names), mask_count, needs_label_masks=True)
+        else:
+            masks = compute_label_masks(program, mask_format.label_unit_count)
+        own_bits = program.load_columns(bits, -(-len(bits) // program.slice_count))
+        return run_slices(program, [convert_with_label_masks(own_bits, masks)])[0].reshape(-1)[: len(bits) * LANE_COUNT]
+
+    return bind_function(convert_bits, shares)

@@ -120,9 +120,10 @@ def test_sent_bytes_excludes_frames_discarded_from_a_connection(harness):
         (receiver,), sender = await start_stalled_receivers(harness, 1)
         for _ in range(100):
             sender.mesh.send(0, b"", bytes(100_000), b"key")
-        assert sender.mesh.list_queued_bytes()[0] > 50 * 100_000
+        connection = sender.mesh._peers[0].get_link().connection
+        assert connection.queued_bytes > 50 * 100_000
         sender.mesh.discard(b"key")
-        assert sender.mesh.list_queued_bytes()[0] <= MAXIMUM_COMMITTED_BYTES
+        assert connection.queued_bytes <= MAXIMUM_COMMITTED_BYTES
         sender.mesh.send(0, b"last", b"", None)
         receiver.resume_reading()
         await harness.wait_until(lambda: (1, b"last", b"") in receiver.frames)

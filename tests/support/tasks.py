@@ -7,9 +7,15 @@ import numpy as np
 
 from coded_kmeans.api.tasks import AssignTask, UpdateTask, ValidateTask
 from coded_kmeans.lloyd.layout import ShareLayout, encode_centers, encode_rows
+from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.quantization import quantize_rows
 from coded_kmeans.planning.programs import build_program
 from tests.support.protocol import NO_FAULTS, Network
+
+
+def create_parameters(cluster_count, feature_count, precision_bits):
+    bounds = {"lower_bounds": (0.0,) * feature_count, "upper_bounds": (1.0,) * feature_count}
+    return JobParameters(cluster_count=cluster_count, iteration_count=1, precision_bits=precision_bits, **bounds)
 
 
 class TaskRunner:
