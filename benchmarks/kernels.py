@@ -14,6 +14,7 @@ import numpy as np
 
 from coded_kmeans.fields import _kernels
 from coded_kmeans.fields.binary import BINARY_FIELD, MULTIPLY_GATE, XOR_GATE
+from coded_kmeans.fields.field import LINE_BYTES
 from coded_kmeans.fields.prime import PRIME_FIELD, pack_lanes
 from coded_kmeans.fields.random import RandomStream
 
@@ -54,6 +55,9 @@ def generate_array_cases(stream: RandomStream) -> Iterator[Case]:
         yield f"{field.name} sum 256x256", large.size, partial(field.sum, large, 0)
         yield f"{field.name} invert 256x256", large.size, partial(field.invert, large)
         yield f"{field.name} sample 2**20", 2**20, partial(field.sample, stream, 2**20)
+        pads, weights = field.sample(stream, 100, 135, LINE_BYTES // field.dtype.itemsize), field.sample(stream, 135)
+        yield f"{field.name} add_lines 100x9x15", pads.size, partial(field.add_lines, b"", pads, weights, 15, 0)
+        yield f"{field.name} compute_digests 256x256", large.size, partial(field.compute_digests, (large,))
     values, table = stream.read(2**20), BINARY_FIELD.multiply(np.arange(256), 7)
     yield "transpose_bits 2**20", values.size, partial(BINARY_FIELD.transpose_bits, values)
     yield "apply_linear_map 2**20", values.size, partial(BINARY_FIELD.apply_linear_map, table, values)

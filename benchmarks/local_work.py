@@ -1,7 +1,8 @@
 """Measure the CPU time and the live memory of one worker in one batch, by stage, in one process and without a network.
 
 The worker runs the production program. Its peers are replaced by copies of its own messages: equal answers lie on a
-constant polynomial, so every check runs and passes. The results are meaningless, and the copies are not timed.
+constant polynomial, so every check runs and passes. It leads one slice per epoch, and follows all others with copies of
+its own dealings. The results are meaningless, and the copies are not timed.
 """
 
 import argparse
@@ -15,25 +16,29 @@ from collections import Counter
 from collections.abc import Callable, Iterable
 
 import numpy as np
+from msgspec.structs import replace
 
 from coded_kmeans.api.tasks import AssignTask, PrepareTask, Task
 from coded_kmeans.coding.group import GroupParameters, choose_groups
-from coded_kmeans.coordinator.scheduling.admission import BatchLoad, admits_batch
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import SEED_BYTES, RandomStream
+from coded_kmeans.lloyd.assignment import plan_batch
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.parameters import JobParameters
-from coded_kmeans.mpc.conversion.pivot_agreement import PivotAssignment, PivotDecision, PivotReport
-from coded_kmeans.mpc.masks.format import choose_mask_format
 from coded_kmeans.mpc.runtime.execution import run_program
-from coded_kmeans.mpc.runtime.messages import DEAL_STEP, DealDecision, Report
-from coded_kmeans.mpc.runtime.session import DIGEST_BYTES, HOP_BYTES, Payload, Result, Session
+from coded_kmeans.mpc.runtime.messages import DEAL_STEP, DealDecision, Report, decode_mask
+from coded_kmeans.mpc.runtime.session import PREFIX_BYTES, TAG_BYTES, Payload, Result, Session
+from coded_kmeans.mpc.slices.agreement import SliceReport, count_epoch_slices
+from coded_kmeans.mpc.slices.messages import HEADER, REPLY, RunSchedule, RunSelection
+from coded_kmeans.mpc.slices.pads import count_anchor_sets
+from coded_kmeans.mpc.slices.runner import PAD_STAGE
 from coded_kmeans.planning.programs import build_program
 from coded_kmeans.worker.heap import retain_heap
 
 POSITION = 0
-SEGMENT_BLOCK_COUNT = 960
-MASK_COUNT = 32
+SEGMENT_BLOCK_COUNT = 948
+
+Answer = tuple[int, bytes, Payload]  # Sender, tag, payload.
 
 
 class EchoChannel:
@@ -43,7 +48,11 @@ class EchoChannel:
 
     def __init__(self, group: GroupParameters, objects: dict[str, bytes]) -> None:
         self.group, self.objects = group, objects
-        self._pivot_counts: dict[int, Counter[int]] = {}
+        self._epoch_runs: dict[int, dict[int, int]] = {}
+        """For each epoch, the slice index of each run id."""
+        self._agreed_epochs: set[int] = set()
+        self._replies: dict[tuple[int, int], dict[int, Payload]] = {}
+        """By epoch and step, and then by leader."""
         self._stage, self._start_time = "prepare", time.thread_time()
         self.stage_seconds: Counter[str] = Counter()
         self.kernel_seconds: Counter[tuple[str, str]] = Counter()
@@ -51,37 +60,60 @@ class EchoChannel:
 
     def send(self, tag: bytes, messages: Iterable[tuple[int, Payload]], stage: str) -> None:
         start_time, size, sent = time.thread_time(), self.group.size, dict(messages)
-        step, hop = int.from_bytes(tag[DIGEST_BYTES:-HOP_BYTES]), int.from_bytes(tag[-HOP_BYTES:])
-        if step == DEAL_STEP:  # Seeds go to a dealer's successors, so the mirror image has the right sizes.
-            answers = {dealer: bytes(sent[-dealer % size]) for dealer in range(size)}
-        elif (counts := self._pivot_counts.get(step)) and hop:
-            share = bytes(max(sent.values(), key=len))
-            share = share[: len(share) // counts[POSITION]]
-            answers = {
-                owner: os.urandom(SEED_BYTES) if -owner % size < self.group.privacy_threshold else share * count
-                for owner, count in counts.items()
-            }
-            self.session.add_decision(PivotDecision(step, (0,) * counts.total()))
+        if len(tag) > TAG_BYTES:
+            answers = self._echo_frames(tag[:PREFIX_BYTES], *HEADER.unpack(tag[PREFIX_BYTES:]), sent)
+        elif stage in (
+            "deal",
+            PAD_STAGE,
+        ):  # Seeds go to a dealer's successors, so the mirror image has the right sizes.
+            answers = [(dealer, tag, bytes(sent[-dealer % size])) for dealer in range(size)]
         else:
-            answers = {sender: bytes(sent[POSITION]) for sender in range(size) if POSITION in sent}
+            answers = [(sender, tag, bytes(sent[POSITION])) for sender in range(size) if POSITION in sent]
         self._start_time += time.thread_time() - start_time
-        asyncio.get_running_loop().call_soon(self._deliver_answers, tag, answers)
+        if answers:
+            asyncio.get_running_loop().call_soon(self._deliver_answers, answers)
 
-    def _deliver_answers(self, tag: bytes, answers: dict[int, bytes]) -> None:
-        for sender, payload in answers.items():
-            self.session.add_message(sender, tag, payload)
+    def _echo_frames(self, prefix: bytes, run_id: int, step: int, flags: int, sent: dict[int, Payload]) -> list[Answer]:
+        """The worker's own run advances once the worker has replied to all leaders, so it skips no reply."""
+        size = self.group.size
+        runs = self._epoch_runs[epoch := run_id // size]
+        if flags != REPLY:
+            return [
+                (each % size, prefix + HEADER.pack(each, step, flags), bytearray(sent[POSITION]))
+                for each in runs
+                if POSITION in sent
+            ]
+        (replies := self._replies.setdefault((epoch, step), {})).update(sent)
+        if len(replies) < len(runs):
+            return []
+        del self._replies[epoch, step]
+        tag = prefix + HEADER.pack(epoch * size + POSITION, step, REPLY)
+        return [(sender, tag, bytearray(replies[POSITION])) for sender in range(size)]
+
+    def _deliver_answers(self, answers: list[Answer]) -> None:
+        for answer in answers:
+            self.session.add_message(*answer)
 
     def report(self, report: Report, is_urgent: bool) -> None:
-        if report.step in self._pivot_counts:
-            return
-        if isinstance(report, PivotReport):
-            count = report.roles.instance_count * report.roles.pivot_count
-            owners = tuple(pivot % self.group.size for pivot in range(count))
-            self._pivot_counts[report.step] = Counter(owners)
-            self.session.add_decision(PivotAssignment(report.step, owners))
-        elif is_urgent:
-            self._pivot_counts[DEAL_STEP] = Counter()
+        if isinstance(report, SliceReport):
+            self._schedule_runs(report)
+        elif decode_mask(report.dealers).bit_count() == self.group.size:
             self.session.add_decision(DealDecision(DEAL_STEP, tuple(range(self.group.quorum))))
+
+    def _schedule_runs(self, report: SliceReport) -> None:
+        group, add_decision = self.group, self.session.add_decision
+        if not self._epoch_runs:
+            for index in range(report.slice_count):
+                epoch, leader = divmod(index, count_epoch_slices(group))
+                self._epoch_runs.setdefault(epoch, {})[epoch * group.size + leader] = index
+            add_decision(RunSchedule(report.step, dict.fromkeys(self._epoch_runs, ()), {}, {}, ()))
+        anchors = tuple(range(count_anchor_sets(group) * group.privacy_threshold))
+        for epoch, dealers in report.dealers.items():
+            if decode_mask(dealers).bit_count() == group.size and epoch not in self._agreed_epochs:
+                self._agreed_epochs.add(epoch)
+                add_decision(RunSchedule(report.step, {}, {epoch: anchors}, self._epoch_runs[epoch], ()))
+        if decode_mask(report.results).bit_count() == report.slice_count:
+            add_decision(RunSelection(report.step, tuple(each for runs in self._epoch_runs.values() for each in runs)))
 
     def create_seed(self, receiver: int, tag: bytes) -> bytes:
         return os.urandom(SEED_BYTES)
@@ -117,16 +149,9 @@ async def run_task(channel: EchoChannel, task: Task) -> EchoChannel:
     return channel
 
 
-async def run_pass(create_channel: Callable[[], EchoChannel], task: Task, batch_count: int) -> None:
-    """Run overlapping batches, which take turns kernel by kernel, under the coordinator's rule of admission."""
-    running: dict[asyncio.Task[EchoChannel], EchoChannel] = {}
-    while batch_count or running:
-        loads = [BatchLoad(channel.session.remaining_fraction, False) for channel in running.values()]
-        if batch_count and admits_batch(loads):
-            batch_count, channel = batch_count - 1, create_channel()
-            running[asyncio.create_task(run_task(channel, task))] = channel
-        await asyncio.sleep(0)
-        running = {each: channel for each, channel in running.items() if not (each.done() and each.result())}
+async def run_batches(create_channel: Callable[[], EchoChannel], task: Task, batch_count: int) -> None:
+    """Run concurrent batches, which take turns kernel by kernel."""
+    await asyncio.gather(*(run_task(create_channel(), task) for _ in range(batch_count)))
 
 
 def create_task(kind: str, layout: ShareLayout, row_count: int, objects: dict[str, bytes]) -> Task:
@@ -140,11 +165,9 @@ def create_task(kind: str, layout: ShareLayout, row_count: int, objects: dict[st
     objects["centers"] = np.ones(layout.get_format("centers").shape, np.uint64).tobytes()
     if kind == "direct":
         return AssignTask(parameters, segments, block_count, "centers", False, True)
-    unit_count = block_count * parameters.cluster_count
-    mask_format = choose_mask_format(group, parameters.score_bits, unit_count, MASK_COUNT, "compact" in kind)
-    assert mask_format is not None
+    mask_format = replace(plan_batch(group, parameters, block_count).mask_format, is_compact="compact" in kind)
     mask_format = mask_format.add_label_masks(group, parameters.cluster_count, parameters.label_bits)
-    preparation = PrepareTask(mask_format, mask_format.count_masks(group, unit_count))
+    preparation = PrepareTask(mask_format, plan_batch(group, parameters, block_count, mask_format).object_count)
     if "prepare" in kind:
         return preparation
     asyncio.run(run_task(EchoChannel(group, objects), preparation))
@@ -155,11 +178,11 @@ def create_task(kind: str, layout: ShareLayout, row_count: int, objects: dict[st
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("kind", choices=["direct", "masks", "compact", "prepare", "prepare-compact"])
-    parser.add_argument("--rows", type=int, default=12_000_000)
+    parser.add_argument("--rows", type=int, default=7_800_000)
     parser.add_argument("--workers", type=int, default=150)
     parser.add_argument("--threshold", type=int, default=15)
     parser.add_argument("--repeats", type=int, default=3, help="The fastest run is reported.")
-    parser.add_argument("--batches", type=int, default=0, help="Then run a pass of this many, for its memory.")
+    parser.add_argument("--batches", type=int, default=0, help="Then run this many at once, for their memory.")
     parser.add_argument("--kernels", action="store_true", help="List the kernels of each stage.")
     arguments = parser.parse_args()
     retain_heap()
@@ -185,7 +208,7 @@ def main() -> None:
             if arguments.kernels and kernel_stage == stage and kernel_seconds > 0.005:
                 print(f"  {name:<34}{kernel_seconds:8.3f}")
     print(f"{'total':<36}{fastest.stage_seconds.total():8.3f}{max(peak_bytes.values()) / 2**20:10.0f}")
-    asyncio.run(run_pass(create_channel, task, arguments.batches))
+    asyncio.run(run_batches(create_channel, task, arguments.batches))
     print(f"peak resident MiB, inputs included: {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1024}")
 
 

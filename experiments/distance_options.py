@@ -16,17 +16,22 @@ from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import RandomStream
+from coded_kmeans.lloyd.assignment import plan_batch
 from coded_kmeans.lloyd.sums import sum_clusters
-from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit, get_depth_price
+from coded_kmeans.mpc.masks.labels import compute_label_masks, convert_with_label_masks
+from coded_kmeans.mpc.masks.slicing import plan_slices
+from coded_kmeans.mpc.masks.values import compute_value_masks, convert_with_value_masks
 from coded_kmeans.mpc.primitives.reshare import reshare
 from coded_kmeans.mpc.runtime.program import Program
+from coded_kmeans.mpc.slices import primitives
+from coded_kmeans.mpc.slices.program import SliceProgram
+from coded_kmeans.mpc.slices.runner import run_slices
 from experiments.consortium import (
     BLOCK_COUNT,
     CLUSTER_COUNT,
     FEATURE_COUNT,
     GROUP,
     PARAMETERS,
-    add_conversion,
     declare_input,
     predict_pass_cost,
     predict_row_cost,
@@ -34,32 +39,45 @@ from experiments.consortium import (
 from experiments.secfc import compute_coded_distances
 
 TIMED_COLUMN_COUNT = 4096
+SLICING = plan_batch(GROUP, PARAMETERS, BLOCK_COUNT)
 
 
-def _add_argmin(program: Program, bit_count: int) -> None:
-    scores = declare_input(program, CLUSTER_COUNT, bit_count, BLOCK_COUNT, field=BINARY_FIELD)
-    rounds = plan_tournament(CLUSTER_COUNT, bit_count, get_depth_price(GROUP, BLOCK_COUNT))
-    evaluate_circuit(build_argmin_circuit(CLUSTER_COUNT, bit_count, rounds), scores)
+def _add_conversion(batch: Program, value_count: int, bit_count: int = PARAMETERS.score_bits) -> None:
+    slicing = plan_slices(GROUP, bit_count, BLOCK_COUNT, value_count)
+    program = SliceProgram(batch, slicing.slice_count)
+    values = declare_input(program, value_count * slicing.item_count, LANE_COUNT)
+    run_slices(program, [convert_with_value_masks(values, compute_value_masks(program, slicing.mask_format))])
 
 
-def _add_reshare(program: Program, count: int) -> None:
-    reshare(declare_input(program, count))
+def _add_argmin(batch: Program, bit_count: int) -> None:
+    program = SliceProgram(batch, SLICING.slice_count)
+    scores = declare_input(program, CLUSTER_COUNT, bit_count, SLICING.item_count, field=BINARY_FIELD)
+    rounds = plan_tournament(CLUSTER_COUNT, bit_count, primitives.get_depth_price(SLICING.item_count))
+    run_slices(program, [primitives.evaluate_circuit(build_argmin_circuit(CLUSTER_COUNT, bit_count, rounds), scores)])
 
 
-def _add_summation(program: Program) -> None:
-    rows = declare_input(program, FEATURE_COUNT + 1, BLOCK_COUNT * LANE_COUNT)
-    sum_clusters(rows, declare_input(program, PARAMETERS.label_bits, BLOCK_COUNT, field=BINARY_FIELD), PARAMETERS)
+def _add_reshare(batch: Program, value_count: int) -> None:
+    program = SliceProgram(batch, SLICING.slice_count)
+    run_slices(program, [primitives.reshare(declare_input(program, value_count * SLICING.item_count, LANE_COUNT))])
+
+
+def _add_summation(batch: Program) -> None:
+    program = SliceProgram(batch, SLICING.slice_count)
+    rows = declare_input(program, FEATURE_COUNT + 1, SLICING.item_count * LANE_COUNT)
+    labels = declare_input(program, PARAMETERS.label_bits, SLICING.item_count, field=BINARY_FIELD)
+    bits = convert_with_label_masks(labels, compute_label_masks(program, labels.size))
+    run_slices(program, [sum_clusters(rows, bits, CLUSTER_COUNT)])
 
 
 def print_predictions() -> None:
-    bits, score_count = PARAMETERS.score_bits, CLUSTER_COUNT * BLOCK_COUNT * LANE_COUNT
+    bits = PARAMETERS.score_bits
     operations: dict[str, Callable[[Program], object]] = {
-        "reshare the norms": partial(_add_reshare, count=CLUSTER_COUNT),
-        "reshare the scores": partial(_add_reshare, count=score_count),
-        "reshare every squared difference": partial(_add_reshare, count=score_count * FEATURE_COUNT),
-        "convert k scores": partial(add_conversion, value_count=CLUSTER_COUNT),
-        "convert k - 1 values": partial(add_conversion, value_count=CLUSTER_COUNT - 1),
-        "convert k - 1 differences": partial(add_conversion, value_count=CLUSTER_COUNT - 1, bit_count=bits + 1),
+        "reshare the norms": lambda batch: reshare(declare_input(batch, CLUSTER_COUNT)),
+        "reshare the scores": partial(_add_reshare, value_count=CLUSTER_COUNT),
+        "reshare every squared difference": partial(_add_reshare, value_count=CLUSTER_COUNT * FEATURE_COUNT),
+        "convert k scores": partial(_add_conversion, value_count=CLUSTER_COUNT),
+        "convert k - 1 values": partial(_add_conversion, value_count=CLUSTER_COUNT - 1),
+        "convert k - 1 differences": partial(_add_conversion, value_count=CLUSTER_COUNT - 1, bit_count=bits + 1),
         "argmin of scores": partial(_add_argmin, bit_count=bits),
         "argmin of differences": partial(_add_argmin, bit_count=bits + 1),
         "summation": _add_summation,

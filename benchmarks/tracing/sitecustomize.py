@@ -1,4 +1,4 @@
-"""Records, for every hop, how long a worker waited and for whom. benchmarks/plot_waits.py draws the records.
+"""Records, for every hop outside slices, how long a worker waited and for whom. benchmarks/plot_waits.py draws that.
 
 Start the workers with this directory on PYTHONPATH and with CODED_KMEANS_TRACE_DIRECTORY set. Each writes
 `waits-<pid>.csv`: attempt, step, hop, position, start and end in Unix milliseconds, last sender, message bytes.

@@ -1,7 +1,7 @@
 """Removes every check against corruption, to measure their cost (journal/checks-cost.md). Never use it on real data.
 
 With this directory on PYTHONPATH, `coded-kmeans benchmark` and benchmarks/local_work.py run without surplus answers,
-repeated operations, checksums in memory, and checks of dealings and results. Uploads are still validated.
+repeated operations, checksums in memory, digests, and checks of dealings and results. Uploads are still validated.
 """
 
 import sys
@@ -11,6 +11,9 @@ if any("coded" in argument or "local_work" in argument for argument in sys.orig_
 
     from coded_kmeans.circuits import schedule
     from coded_kmeans.coding.group import GroupParameters
+    from coded_kmeans.fields.binary import BinaryField
+    from coded_kmeans.fields.field import Field
+    from coded_kmeans.fields.prime import PrimeField
     from coded_kmeans.mpc.primitives import opening
     from coded_kmeans.mpc.runtime import dealing, execution
 
@@ -24,12 +27,19 @@ if any("coded" in argument or "local_work" in argument for argument in sys.orig_
     def deal_unchecked_translation(deal_round, part, secrets, translate, _verify_secrets):
         return deal_round.deal(part, translate(secrets))
 
+    def add_zero_digests(table, _pads, boundaries):
+        table._digests.append(np.zeros((len(table._weights), len(boundaries)), np.uint64))
+
     GroupParameters.add_surplus = lambda group: group
     schedule._Scheduler.build_layer = build_unchecked_layer
-    dealing.DealRound.verify = lambda *_: None
+    dealing.verify_dealing = dealing.verify_polynomials = lambda *_: None
     dealing.DealRound.deal_translation = deal_unchecked_translation
     execution._checks_inputs = lambda *_: False
     opening.verify_shares = lambda *_, **__: None
     from coded_kmeans.mpc.runtime import codeword
+    from coded_kmeans.mpc.slices.pads import PadTable
 
     codeword.SURPLUS_COUNT = 0
+    Field.compute_digests = lambda _, rows: [0] * len(rows)
+    BinaryField.add_digests = PrimeField.add_digests = lambda *_: 0
+    PadTable._add_digests = add_zero_digests
