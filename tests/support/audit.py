@@ -16,6 +16,7 @@ import numpy as np
 
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME, PRIME_FIELD
+from coded_kmeans.mpc.slices.messages import SEEDS
 from tests.support.echelon import create_basis
 from tests.support.protocol import Message
 from tests.support.randomness import CLIENT, IdealRandomness
@@ -65,6 +66,10 @@ class Recorder:
         for worker, share in enumerate(shares):
             self._add_message(index, Message(worker, holder, b"", "download", 0, bytes(share)))
 
+    def record_publication(self, payload, observer):
+        """Record `payload` as a message to `observer` whose sender is in no coalition, so it is always in the view."""
+        self._add_message(next(self._attempt_indexes), Message(CLIENT, observer, b"", "public", 0, payload))
+
     def upload_shares(self, encode, *arguments):
         """Record and return the shares of a client's `encode(*arguments)`."""
         with self.randomness.patch_streams(next(self._attempt_indexes)):
@@ -80,15 +85,20 @@ def record_execution(scenario, variant=0, **randomness_options):
 
 
 def classify_messages(executions):
-    """Return the field of each message. A random GF(2**8) message looks like F_p with probability at most 1/8."""
+    """Return the field of each message. A random GF(2**8) message looks like F_p with probability at most 1/8.
 
-    def is_prime(payload):
-        return len(payload) % 8 == 0 and (np.frombuffer(payload, np.uint64) < PRIME).all()
+    A frame with seeds is classified by its last digest. In GF(2**8), that of fewer than 8 shares is a small number.
+    """
 
-    return {
-        key: PRIME_FIELD if all(is_prime(other.messages[key].payload) for other in executions) else BINARY_FIELD
-        for key in executions[0].messages
-    }
+    def classify_message(key, message):
+        payloads = [each.messages[key].payload for each in executions]
+        if message.frame_header and message.frame_header.flags & SEEDS:
+            is_prime = 2**56 <= max(int.from_bytes(payload[-8:], "little") for payload in payloads) < PRIME
+        else:
+            is_prime = len(message.payload) % 8 == 0 and (np.frombuffer(b"".join(payloads), np.uint64) < PRIME).all()
+        return PRIME_FIELD if is_prime else BINARY_FIELD
+
+    return {key: classify_message(key, message) for key, message in executions[0].messages.items()}
 
 
 class RankTest:

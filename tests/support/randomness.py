@@ -29,7 +29,7 @@ def _generate_bytes(key, stream_id, byte_count):
 
 
 class IdealRandomness:
-    """Streams are independent functions of `key`, except that equal constructor arguments give equal streams.
+    """Streams are independent functions of `key`, except that equal seeds give one stream, whatever the offset.
 
     The bytes of `resampled_intervals` are functions of `trial` instead. With `is_zeroed`, workers read only zeros.
     """
@@ -57,16 +57,17 @@ class IdealRandomness:
         """Replace all sources of randomness. `workers` maps positions to workers. Equal scopes repeat their bytes."""
         stream_counts = Counter()
 
-        def initialize_stream(stream, seed=None, *arguments, **options):
+        def initialize_stream(stream, seed=None, offset=0):
             position = CURRENT_POSITION.get()
             stream.owner = CLIENT if position is None else workers[position]
             if seed is None:
                 stream_counts[stream.owner] += 1
                 stream.stream_id = scope, stream.owner, stream_counts[stream.owner]
             else:
-                stream.stream_id = bytes(seed), repr((arguments, options))
+                stream.stream_id = (bytes(seed),)
                 self._seeds[stream.stream_id] = bytes(seed)
-            stream.offset = 0
+            stream.offset = offset
+            self._boundaries[stream.stream_id].add(offset)
             self._owners[stream.stream_id].add(stream.owner)
 
         def read_stream(stream, byte_count):
