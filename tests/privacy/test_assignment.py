@@ -1,22 +1,25 @@
-"""Rank tests of the tournament and of the sums as triple products. test_production_size.py has their linear steps."""
+"""Rank tests of the tournament, of the sums as triple products and of a whole pass, in slices that a colluder leads."""
 
 from functools import partial
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from coded_kmeans.api.tasks import AssignTask, PrepareTask
 from coded_kmeans.circuits.tournament import Round, build_argmin_circuit
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.rmfe import EMBED
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
-from coded_kmeans.lloyd import sums
-from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
-from coded_kmeans.mpc.primitives.reshare import reshare, reshare_in_parts, reshare_slot_sum
-from coded_kmeans.mpc.runtime.pads import ExtractedPadPool
+from coded_kmeans.lloyd import assignment, sums
+from coded_kmeans.mpc.masks.format import MaskFormat
+from coded_kmeans.mpc.masks.slicing import Slicing
+from coded_kmeans.mpc.slices.primitives import evaluate_circuit, reshare_slot_sum
+from tests.privacy.slice_support import Script, bind_slices, list_runs, patch_agreement, set_pad_degree
 from tests.support import scenarios
 from tests.support.audit import RankTest
-from tests.support.protocol import Network, bind_function
+from tests.support.protocol import Network
 
 GROUP = GroupParameters(5, 1, 0)
 """The smallest group with two parts."""
@@ -37,11 +40,12 @@ def measure_sum_leak(group, coalition):
         shares = scenarios.create_inputs(
             PRIME_FIELD, group, coalition, group.degree, 3 * COLUMN_COUNT, variant, secrets
         )
-        outputs = recorder.run_attempt(Network(group), bind_function(sum_rows, shares.reshape(group.size, 3, -1)))
+        outputs = recorder.run_attempt(Network(group), bind_slices(sum_rows, shares.reshape(group.size, 1, 3, -1)))
         recorder.record_download([outputs[position]["0"] for position in range(group.size)], group.size)
 
     assert len(sums.list_slot_parts(group)) > 1
-    return RankTest(run_scenario, (*coalition, group.size)).measure_leak(PRIME_FIELD)
+    with patch_agreement(Script(list_runs(coalition[0]), coalition)):
+        return RankTest(run_scenario, (*coalition, group.size)).measure_leak(PRIME_FIELD)
 
 
 @pytest.mark.parametrize(
@@ -53,17 +57,14 @@ def test_triple_products_reveal_only_the_totals(group, coalition):
     assert measure_sum_leak(group, coalition) == 0
 
 
-def test_parts_that_share_their_pads_leak(monkeypatch):
-    monkeypatch.setattr(sums, "reshare_in_parts", partial(reshare_in_parts, pool_type=scenarios.SharedSecondHopPadPool))
+def test_other_slots_of_a_part_leak_unless_they_are_multiplied_by_zero(monkeypatch):
+    encode_public = sums.encode_public
+    monkeypatch.setattr(sums, "encode_public", lambda program, field, slots: encode_public(program, field, slots | 1))
     assert measure_sum_leak(GROUP, (4,)) > 0
 
 
 def test_products_leak_if_their_pads_mask_only_the_slots(monkeypatch):
-    class StoredDegreePadPool(ExtractedPadPool):
-        def __init__(self, code, _):
-            super().__init__(code, code.group.degree)
-
-    monkeypatch.setattr(sums, "reshare", partial(reshare, pool_type=StoredDegreePadPool))
+    set_pad_degree(monkeypatch, GROUP.degree)
     assert measure_sum_leak(GROUP, (4,)) > 0
 
 
@@ -75,7 +76,25 @@ def test_tournament_on_differences_leaks_only_with_zeroed_pads():
     def run_scenario(recorder, variant):
         secrets = EMBED[np.random.default_rng([2, variant]).integers(16, size=3)]
         shares = scenarios.create_inputs(BINARY_FIELD, group, coalition, group.degree, 3, variant, secrets)
-        recorder.run_attempt(Network(group), bind_function(partial(evaluate_circuit, circuit), shares[..., None]))
+        recorder.run_attempt(Network(group), bind_slices(partial(evaluate_circuit, circuit), shares[:, None, :, None]))
 
-    assert RankTest(run_scenario, coalition).measure_leak(BINARY_FIELD) == 0
-    assert RankTest(run_scenario, coalition, is_zeroed=True).measure_leak(BINARY_FIELD) > 0
+    with patch_agreement(Script(list_runs(*coalition), coalition)):
+        assert RankTest(run_scenario, coalition).measure_leak(BINARY_FIELD) == 0
+        assert RankTest(run_scenario, coalition, is_zeroed=True).measure_leak(BINARY_FIELD) > 0
+
+
+def test_prime_messages_of_a_pass_with_stored_masks(monkeypatch):
+    """The colluder leads both slices, of which the second is padded. The first also has a run under another leader."""
+    group, coalition, block_count = GroupParameters(3, 1, 0), (1,), 3
+    mask_format = MaskFormat(scenarios.PARAMETERS.score_bits, 4, label_unit_count=2, masks_per_object=2)
+    monkeypatch.setattr(assignment, "plan_batch", lambda *_: Slicing(mask_format, 2, 2, 1))
+
+    def run_scenario(recorder, variant):
+        runner = scenarios.create_task_runner(recorder, group)
+        rows, centers = map(runner.store_shares, scenarios.create_pass_inputs(group, coalition, variant, block_count))
+        masks = tuple(runner.run_task(PrepareTask(mask_format, 1)).values())
+        task = AssignTask(runner.parameters, (rows,), block_count, centers, True, True)
+        assert runner.run_task(replace(task, masks=masks, mask_format=mask_format)).keys() == {"labels", "totals"}
+
+    with patch_agreement(Script(((0, 1, 0), (0, 2, 0), (1, 1, 1)), coalition)):
+        assert RankTest(run_scenario, coalition).measure_field_leak(PRIME_FIELD) == 0

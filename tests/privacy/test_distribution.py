@@ -2,6 +2,8 @@
 
 import math
 from collections import defaultdict
+from functools import partial
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -9,8 +11,11 @@ import pytest
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.lloyd.layout import encode_centers, encode_rows
+from coded_kmeans.planning.programs import build_program
+from tests.privacy.slice_support import is_reply
+from tests.slices.support import create_batch
 from tests.support.audit import Recorder, classify_messages
-from tests.support.protocol import ALL_FAULTS, NO_FAULTS
+from tests.support.protocol import ALL_FAULTS, NO_FAULTS, Network
 from tests.support.randomness import IdealRandomness
 from tests.support.scenarios import run_iteration, run_validation
 
@@ -39,6 +44,15 @@ def record_validation(data_set_index, key, group=VALIDATION_GROUP, faults=NO_FAU
     return recorder, run_validation(recorder, group, rows, row_count, faults)
 
 
+def record_pass_with_stored_masks(data_set_index, key, group, faults):
+    recorder, networks = Recorder(IdealRandomness((data_set_index, key))), [Network(group, 0, faults) for _ in range(2)]
+    batch = create_batch(group, 3 * group.block_row_count, seed=data_set_index)
+    batch.prepare_masks(SimpleNamespace(run=partial(recorder.run_attempt, networks[0])))
+    networks[1].objects = batch.objects
+    batch.check_results(recorder.run_attempt(networks[1], partial(build_program, task=batch.task)))
+    return recorder, networks
+
+
 def record_samples(sample_count, is_zeroed=False, record=record_iteration):
     """Return the executions of the first data set, followed by those of the second."""
     return [record(index, key, is_zeroed=is_zeroed)[0] for index in range(2) for key in range(sample_count)]
@@ -51,10 +65,12 @@ def list_observations(executions, coalition, group):
     """
     fields, polynomials = classify_messages(executions), defaultdict(dict)
     for key, message in executions[0].messages.items():
-        if message.receiver in coalition:
+        if message.receiver in coalition and message.payload:
             values = np.frombuffer(b"".join(other.messages[key].payload for other in executions), fields[key].dtype)
             yield message.stage, values.view(np.uint8).reshape(len(executions), -1)
-            context = key[0], message.tag, message.stage, fields[key], len(values)
+            # A leader's frames of one step differ in their flags.
+            tag = message.tag[:-1] + bytes([is_reply(message)]) if message.frame_header else message.tag
+            context = key[0], tag, message.stage, fields[key], len(values)
             polynomials[*context, "from", message.sender][message.receiver] = values
             polynomials[*context, "to", message.receiver][message.sender] = values
     for (_, _, stage, field, *_), shares in polynomials.items():
@@ -94,7 +110,9 @@ def test_only_more_than_t_workers_distinguish_the_data_sets():
 
 
 def test_zeroed_pads_are_detected_in_the_nonlinear_stages():
-    assert {"argmin", "division"} <= find_distinguishable_stages(record_samples(50, is_zeroed=True), (2, 3))
+    assert {"open to binary", "argmin", "division"} <= find_distinguishable_stages(
+        record_samples(50, is_zeroed=True), (2, 3)
+    )
 
 
 def test_validation_distinguishes_valid_data_sets_only_with_zeroed_pads():
@@ -108,7 +126,7 @@ def test_validation_distinguishes_valid_data_sets_only_with_zeroed_pads():
     assert "open to binary" in find_stages(40, is_zeroed=True)
 
 
-@pytest.mark.parametrize("record", [record_iteration, record_validation])
+@pytest.mark.parametrize("record", [record_iteration, record_validation, record_pass_with_stored_masks])
 @pytest.mark.parametrize("group", [GroupParameters(3, 1, 0), GroupParameters(9, 2, 2, 2)], ids=["S0-E0", "S2-E2"])
 def test_traffic_and_the_coordinators_view_depend_on_neither_data_nor_randomness(group, record):
     def record_metadata(data_set_index):

@@ -18,12 +18,12 @@ from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.mpc.conversion import coordinates
 from coded_kmeans.mpc.conversion.coordinates import TARGET_PART
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
-from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
+from coded_kmeans.mpc.primitives.evaluator import Wires, evaluate_circuit
 from coded_kmeans.mpc.primitives.reshare import reshare
 from coded_kmeans.mpc.runtime import execution
 from tests.support import scenarios
 from tests.support.audit import RankTest
-from tests.support.protocol import Network, bind_function
+from tests.support.protocol import CURRENT_POSITION, Network, bind_function
 
 GROUP = GroupParameters(6, 1, 1, 2)
 COALITION, FAULTY_POSITION = (4,), 3
@@ -86,18 +86,22 @@ def test_flipped_factor_leaks_only_without_checksums(monkeypatch, distance):
     check_leak_and_reports(*measure_fault_leak(PRIME_FIELD, multiply_with_a_fault))
 
 
-def test_flipped_wire_leaks_only_without_checksums():
-    """The third input waits for the product of the first two."""
+def test_flipped_wire_leaks_only_without_checksums(monkeypatch):
+    """The third input waits for the product of the first two. Slices use the same `Wires`."""
     builder = CircuitBuilder(3)
     first, second, third = builder.inputs
     circuit = compile_circuit(builder, [builder.add_and(builder.add_and(first, second), third)])
 
-    def evaluate_with_a_fault(values):
-        outputs = evaluate_circuit(circuit, values)
-        _, second_layer, _ = (operation for operation in values.program.operations if len(operation.outputs) == 2)
-        flip_input(values.program, second_layer, 1)
-        return outputs
+    def run_layer_after_a_fault(wires, reshared=None):
+        if CURRENT_POSITION.get() == FAULTY_POSITION and wires._layer_index == 1:
+            wires._rows ^= 1
+        return run_layer(wires, reshared)
 
+    def evaluate_with_a_fault(values):
+        return evaluate_circuit(circuit, values)
+
+    run_layer = Wires.run_layer
+    monkeypatch.setattr(Wires, "run_layer", run_layer_after_a_fault)
     check_leak_is_prevented(*measure_fault_leak(BINARY_FIELD, evaluate_with_a_fault))
     no_checks = dict.fromkeys(["verified_rows", "verifying_gates"], np.empty(0, np.intp))
     circuit = replace(circuit, layers=[replace(layer, **no_checks) for layer in circuit.layers])

@@ -17,6 +17,7 @@ from coded_kmeans.mpc.primitives.sources import sample_challenge
 from coded_kmeans.mpc.runtime.pads import ExtractedPadPool
 from coded_kmeans.mpc.runtime.program import Sharing
 from coded_kmeans.planning import programs
+from tests.privacy.slice_support import Script, list_runs, patch_agreement
 from tests.support import scenarios
 from tests.support.audit import RankTest
 from tests.support.protocol import Input, Network, bind_function
@@ -184,8 +185,9 @@ def create_validation_scenario(group, coalition):
 
 
 def test_prime_messages_of_a_whole_validation_leak_only_without_masks(monkeypatch):
-    """test_distribution.py covers its binary messages."""
+    """The colluder leads the slice. test_distribution.py covers the binary messages."""
     scenario = create_validation_scenario(GroupParameters(3, 1, 0), (1,))
-    assert RankTest(scenario, (1,)).measure_field_leak(PRIME_FIELD) == 0
-    use_masks_of_lower_degree(monkeypatch)
-    assert RankTest(scenario, (1,)).measure_field_leak(PRIME_FIELD) > 0
+    with patch_agreement(Script(list_runs(1), late_positions=(1,))):
+        assert RankTest(scenario, (1,)).measure_field_leak(PRIME_FIELD) == 0
+        use_masks_of_lower_degree(monkeypatch)
+        assert RankTest(scenario, (1,)).measure_field_leak(PRIME_FIELD) > 0

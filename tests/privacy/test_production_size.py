@@ -1,4 +1,4 @@
-"""Rank tests of the linear steps at n = 150, T = S = 15 and E = 2. Each execution is also its own negative control."""
+"""Rank tests of the lockstep steps at n = 150, T = S = 15 and E = 2. Each execution is its own negative control."""
 
 from functools import partial
 
@@ -11,16 +11,15 @@ from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.coding.rmfe import EMBED
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
-from coded_kmeans.lloyd.sums import list_slot_parts
 from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
 from coded_kmeans.mpc.primitives.repair import repair_shares
-from coded_kmeans.mpc.primitives.reshare import reshare_in_parts, reshare_slot_sum, transfer
+from coded_kmeans.mpc.primitives.reshare import reshare_slot_sum, transfer
 from coded_kmeans.mpc.primitives.stripes import FROM_KINGS, TO_KINGS
-from coded_kmeans.mpc.runtime.pads import ExtractedPadPool, SelfDealtPadPool
+from coded_kmeans.mpc.runtime.pads import ExtractedPadPool
 from tests.support.column_audit import INPUT_COLUMN_COUNT, ColumnAudit, predict_owners
 from tests.support.protocol import Input, bind_coroutine, bind_function
-from tests.support.scenarios import SharedSecondHopPadPool, reshare_product
+from tests.support.scenarios import reshare_product
 from tests.support.sharing import FIELDS, sample_elements
 
 GROUP = GroupParameters(150, 15, 15, 2)
@@ -61,16 +60,6 @@ def test_reshare(field, function):
         assert len(audit.list_messages(COALITION, hop)) == 13 * 135
         check_threshold(audit, hop)
     assert audit.measure_leak() == 0
-
-
-@pytest.mark.parametrize("pool_type", [SelfDealtPadPool, SharedSecondHopPadPool])
-def test_reshare_in_parts_leaks_only_if_the_parts_share_their_pads(pool_type):
-    audit, parts = ColumnAudit(PRIME_FIELD, GROUP, COALITION, 8 * 15 + SPARE_COLUMN_COUNT), list_slot_parts(GROUP)
-    audit.run(bind_function(partial(reshare_in_parts, parts=parts, pool_type=pool_type), create_striped_inputs(audit)))
-    assert len(parts) == 3
-    for hop in range(1 + len(parts)):
-        check_threshold(audit, hop)
-    assert (audit.measure_leak() == 0) == (pool_type is SelfDealtPadPool)
 
 
 def test_transfer():

@@ -11,6 +11,7 @@ from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.layout import encode_centers, encode_rows
 from coded_kmeans.mpc.conversion.pivot_agreement import NO_OWNER
+from tests.privacy.slice_support import Script, list_runs, patch_agreement
 from tests.support import scenarios
 from tests.support.audit import RankTest
 from tests.support.protocol import Faults
@@ -146,10 +147,10 @@ def test_count_opening(group, coalition):
 
 
 def test_prime_messages_of_a_whole_iteration():
-    group, coalition = GroupParameters(3, 1, 0), (1,)
-    assert (
-        RankTest(scenarios.create_iteration_scenario(group, coalition), coalition).measure_field_leak(PRIME_FIELD) == 0
-    )
+    """The colluder leads the slice."""
+    scenario = scenarios.create_iteration_scenario(GroupParameters(3, 1, 0), (1,))
+    with patch_agreement(Script(list_runs(1), late_positions=(1,))):
+        assert RankTest(scenario, (1,)).measure_field_leak(PRIME_FIELD) == 0
 
 
 def test_binary_reshare_with_shares_longer_than_a_seed():

@@ -12,9 +12,11 @@ from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import SEED_BYTES
+from coded_kmeans.mpc.masks import slicing
 from coded_kmeans.mpc.runtime import pads
 from coded_kmeans.mpc.runtime.dealing import DealRound, Part
 from coded_kmeans.mpc.runtime.session import Session
+from coded_kmeans.mpc.slices.runner import PAD_STAGE
 from coded_kmeans.worker.pair_keys import PairKeys
 from tests.support import scenarios
 from tests.support.audit import RankTest, record_execution
@@ -42,6 +44,10 @@ def share_seeds_between_dealings(monkeypatch):
     monkeypatch.setattr(PairKeys, "create_seed", lambda *arguments: create_seed(*arguments[:-1], tag=b""))
 
 
+def list_steps(messages):
+    return {message.frame_header[:2] for message in messages if message.frame_header}
+
+
 def list_misused_seeds():
     """Return the seeds of a pass that are not in exactly one message, or that a third worker expands."""
     group, block_count = GROUP, 16
@@ -57,19 +63,23 @@ def list_misused_seeds():
         return stream
 
     create_challenge_stream, challenge_seeds, seed_links = Session.create_challenge_stream, set(), defaultdict(list)
-    with mock.patch.object(Session, "create_challenge_stream", record_challenge):
+    with (
+        mock.patch.object(Session, "create_challenge_stream", record_challenge),
+        mock.patch.object(slicing, "MAXIMUM_MASK_UNITS", 8),
+    ):
         execution = record_execution(run_scenario)
     seed_owners = execution.randomness.seed_owners
     for message in execution.messages.values():
         for seed in seed_owners:
             if seed in message.payload:
                 seed_links[seed].append(message)
-    # Every part of the deal, and the pivots of both conversions.
+    # Every part of the deal and of the epochs, and every step of every run.
+    seed_messages = [message for messages in seed_links.values() for message in messages]
     deal_tags = {message.tag for message in execution.messages.values() if message.stage == "deal"}
-    seed_tags = {message.tag for messages in seed_links.values() for message in messages}
-    assert len(deal_tags) == 8
-    assert deal_tags <= seed_tags
-    assert len(seed_tags - deal_tags) == 2
+    assert deal_tags and deal_tags <= {message.tag for message in seed_messages}
+    assert any(message.stage == PAD_STAGE for message in seed_messages)
+    assert list_steps(seed_messages) == list_steps(execution.messages.values())
+    assert len({run_id for run_id, _ in list_steps(seed_messages)}) > 1
     assert seed_links.keys() == seed_owners.keys() - challenge_seeds
     return [
         seed

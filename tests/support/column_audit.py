@@ -16,8 +16,10 @@ import numpy as np
 from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.fields.random import RandomStream
 from coded_kmeans.mpc.conversion.pivot_agreement import PivotReport, Roles
-from coded_kmeans.mpc.runtime.dealing import DealRound
+from coded_kmeans.mpc.runtime import dealing
+from coded_kmeans.mpc.runtime.leader_load import LeaderLoad
 from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.mpc.slices import leader
 from tests.support.echelon import create_basis
 from tests.support.protocol import CURRENT_POSITION, Network
 from tests.support.sharing import interpolate_shares
@@ -29,7 +31,7 @@ INPUT_COLUMN_COUNT = 16
 def predict_owners(group, code):
     """Return owners[instance, coordinate], if all workers deal and reach the conversion in the order of positions."""
     roles, dealers = Roles(code.instance_count, len(code.pivots), len(code.free_coordinates)), range(group.quorum)
-    agreement = PivotReport(0, roles, ()).create_agreement(group, dealers)
+    agreement = PivotReport(0, roles, ()).create_agreement(group, dealers, LeaderLoad())
     for position in range(group.size):
         agreement.record_report(position, PivotReport(0, roles, ()))
     owners = np.empty((code.instance_count, code.length), int)
@@ -71,8 +73,9 @@ class ColumnAudit:
     def _choose_shares(self, dealer, part, secrets):
         code = get_code(part.field, self.group)
         if secrets is not None:
-            rows = [*secrets, *np.zeros((len(self._zero_points), part.element_count), part.field.dtype)]
-            return code.evaluate((*code.slot_points, *self._zero_points), code.worker_points, np.array(rows))
+            slots = part.get_slots(self.group)
+            rows = [*secrets[slots], *np.zeros((len(self._zero_points), part.element_count), part.field.dtype)]
+            return code.evaluate((*code.slot_points[slots], *self._zero_points), code.worker_points, np.array(rows))
         if dealer in self.coalition or part.field is not self.field or not self.directions:
             return np.zeros((self.group.size, part.element_count), part.field.dtype)
         factors = self.sample_factors(len(self.directions), part.element_count)
@@ -89,26 +92,21 @@ class ColumnAudit:
 
     def run(self, build_program):
         """Run the production code, with the production seeds. Only the bytes that a seed expands to are chosen."""
-        deal = DealRound.deal
+        create_dealing = dealing.create_dealing
 
-        def deal_chosen_shares(deal_round, part, secrets=None):
-            channel = deal_round.session.channel
-            shares, create_seed = self._choose_shares(deal_round.session.position, part, secrets), channel.create_seed
-
-            def record_seed(receiver, tag):
-                seed = create_seed(receiver, tag)
+        def deal_chosen_shares(group, part, seeds, secrets):
+            shares = self._choose_shares(CURRENT_POSITION.get(), part, secrets)
+            for receiver, seed in seeds.items():
                 assert seed not in self._streams
-                self._streams[seed] = shares[receiver].view(np.uint8)
-                return seed
+                self._streams[seed] = shares[receiver].view(np.uint8).copy()
+            return create_dealing(group, part, seeds, secrets)
 
-            with mock.patch.object(channel, "create_seed", record_seed):
-                return deal(deal_round, part, secrets)
-
-        def initialize_stream(stream, seed=None):
-            stream.seed, stream.offset = seed, 0
+        def initialize_stream(stream, seed=None, offset=0):
+            stream.seed, stream.offset = seed, offset
 
         with (
-            mock.patch.object(DealRound, "deal", deal_chosen_shares),
+            mock.patch.object(dealing, "create_dealing", deal_chosen_shares),
+            mock.patch.object(leader, "create_dealing", deal_chosen_shares),
             mock.patch.object(RandomStream, "__init__", initialize_stream),
             mock.patch.object(RandomStream, "read", lambda stream, count: self._read_stream(stream, count)),
         ):
@@ -131,6 +129,9 @@ class ColumnAudit:
             if hop is None or (message.stage != "deal" and message.tag[-1] == hop)
         ]
 
+    def expand_seed(self, seed):
+        return self._streams[seed]
+
     def read_message(self, message):
         """Return the bytes of the payload, or those that it is the seed of."""
         return self._streams.get(message.payload, np.frombuffer(message.payload, np.uint8))
@@ -142,7 +143,11 @@ class ColumnAudit:
             if (content := self.read_message(message)).any():
                 assert message.stage != "deal", "a dealing of the directions must be zero at the coalition"
                 parts.append(content.view(self.field.dtype).reshape(shape))
-        columns, basis = np.concatenate(parts).swapaxes(0, 1), create_basis(self.field)
+        return self.count_input_dimensions(np.concatenate(parts).swapaxes(0, 1))
+
+    def count_input_dimensions(self, columns):
+        """Return the dimensions that the input columns add to the span of the other columns[column, ...] of a view."""
+        basis = create_basis(self.field)
         is_new = [basis.add_vector(self.field.subtract(column, columns[0])) for column in columns[1:]]
         assert not any(is_new[-2 * INPUT_COLUMN_COUNT : -INPUT_COLUMN_COUNT]), "too few columns to span the randomness"
         return sum(is_new[-INPUT_COLUMN_COUNT:])

@@ -20,7 +20,7 @@ from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
 from coded_kmeans.mpc.primitives.evaluator import reembed_slots
 from coded_kmeans.mpc.primitives.repair import repair_shares
 from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum, transfer
-from coded_kmeans.mpc.runtime.pads import ExtractedPadPool, SelfDealtPadPool
+from coded_kmeans.mpc.runtime.pads import ExtractedPadPool
 from coded_kmeans.mpc.runtime.session import ProtocolError
 from tests.support.audit import Recorder
 from tests.support.protocol import NO_FAULTS, Input, Network, bind_coroutine, bind_function
@@ -36,14 +36,6 @@ PARAMETERS = JobParameters(
     upper_bounds=(3.0,),
     minimum_cluster_size=2,
 )
-
-
-class SharedSecondHopPadPool(SelfDealtPadPool):
-    """A defect for one reshare in parts: all second hops use the pads of the first."""
-
-    def build_pads(self, dealt, position):
-        first_hop, *second_hops = super().build_pads(dealt, position)
-        return [first_hop, *[second_hops[0]] * len(second_hops)]
 
 
 def create_inputs(field, group, coalition, degree, count, variant, secrets=None):
@@ -250,15 +242,21 @@ def run_iteration(recorder, group, rows, centers, faults=NO_FAULTS):
     return runner.networks
 
 
+def create_pass_inputs(group, coalition, variant, block_count=1):
+    """Return the shares of random rows and centers for PARAMETERS."""
+    generator, column_count = np.random.default_rng([2, variant]), block_count * LANE_COUNT
+    rows = np.ones((group.slot_count, 2, column_count), np.uint64)
+    rows[:, 0] = generator.integers(4, size=(group.slot_count, column_count))
+    centers = np.tile(generator.integers(4, size=2), (group.slot_count, 1))
+    return [
+        create_inputs(PRIME_FIELD, group, coalition, group.degree, values[0].size, variant, values)
+        for values in (rows, centers)
+    ]
+
+
 def create_iteration_scenario(group, coalition):
     def run_scenario(recorder, variant):
-        generator = np.random.default_rng([2, variant])
-        rows = np.ones((group.slot_count, 2, LANE_COUNT), np.uint64)
-        rows[:, 0] = generator.integers(4, size=(group.slot_count, LANE_COUNT))
-        centers = np.tile(generator.integers(4, size=2), (group.slot_count, 1))
-        row_shares = create_inputs(PRIME_FIELD, group, coalition, group.degree, 2 * LANE_COUNT, variant, rows)
-        center_shares = create_inputs(PRIME_FIELD, group, coalition, group.degree, 2, variant, centers)
-        run_iteration(recorder, group, row_shares, center_shares)
+        run_iteration(recorder, group, *create_pass_inputs(group, coalition, variant))
 
     return run_scenario
 
