@@ -19,7 +19,7 @@ from coded_kmeans.mpc.slices.primitives import get_slice_program, reshare, resha
 
 MULTIPLICATIONS_PER_BYTE = 32
 """So many local multiplications cost about as much as one byte of traffic (journal/triple-products.md)."""
-MINIMUM_SAVING_BYTES = 2**17
+MINIMUM_SAVING_BYTES = 2**16
 """Per worker and slice. Below it, the many small operations of triple products take longer than the bytes."""
 
 

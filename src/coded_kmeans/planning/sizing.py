@@ -7,9 +7,9 @@ import math
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.tasks import AssignTask, ValidateTask
+from coded_kmeans.lloyd.assignment import plan_batch
 from coded_kmeans.lloyd.layout import ShareKind, ShareLayout
 from coded_kmeans.lloyd.parameters import JobParameters
-from coded_kmeans.mpc.masks.slicing import MAXIMUM_MASK_UNITS
 from coded_kmeans.mpc.runtime.cost import Cost
 from coded_kmeans.mpc.slices.agreement import count_epoch_slices
 from coded_kmeans.net.interface import MAXIMUM_PAYLOAD_BYTES
@@ -17,7 +17,7 @@ from coded_kmeans.planning.programs import build_program
 
 BATCHES_IN_FLIGHT = 3
 """For predictions: about how many are in their large hops at a time."""
-BATCH_BUDGET_FRACTION = 0.25
+BATCH_BUDGET_FRACTION = 0.26
 """The part of a worker's memory budget for one batch without stored masks."""
 MAXIMUM_SEGMENT_BLOCKS = 1024
 MAXIMUM_SEGMENT_BYTES = 2**20
@@ -58,14 +58,16 @@ def _choose_block_limit(probe_cost: Cost, memory_bytes: float) -> int:
 
 
 def choose_batch_block_limit(cluster: ClusterConfig, parameters: JobParameters) -> int:
-    """Return the most blocks in one batch. If that is more than one epoch, they are whole epochs of full slices."""
+    """Return the most blocks in one batch. They fill the masks of the slices of whole epochs."""
     layout, memory_bytes = (
         ShareLayout(cluster.group, parameters),
         cluster.worker_memory_budget_bytes * BATCH_BUDGET_FRACTION,
     )
     block_limit = _choose_block_limit(predict_batch_cost(layout, _PROBE_BLOCK_COUNT), memory_bytes)
-    epoch_block_count = count_epoch_slices(layout.group) * max(MAXIMUM_MASK_UNITS // parameters.cluster_count, 1)
-    return block_limit // epoch_block_count * epoch_block_count or block_limit
+    code = plan_batch(layout.group, parameters, block_limit).mask_format.get_code(layout.group)
+    period_unit_count, slice_count = len(code.pivots) * code.period, count_epoch_slices(layout.group)
+    period_count = block_limit * parameters.cluster_count // (slice_count * period_unit_count)
+    return slice_count * (period_count * period_unit_count // parameters.cluster_count) or block_limit
 
 
 def choose_validation_block_limit(layout: ShareLayout, batch_block_limit: int) -> int:

@@ -10,11 +10,12 @@ from coded_kmeans.mpc.masks.format import MaskFormat
 from coded_kmeans.mpc.slices.agreement import count_epoch_slices, count_planned_epochs
 from coded_kmeans.mpc.slices.pads import count_anchor_sets
 
-MAXIMUM_MASK_UNITS = 20_224
-"""One period of the rotation code. A layer of its adders is a frame of about 90 kB (journal/slices.md)."""
+MAXIMUM_MASK_UNITS = 4 * 20_224
+"""Four periods of the rotation code. A frame costs as much CPU time as tens of kB, so slices are large
+(journal/slices.md). In a large group, the memory of a batch limits them before this does."""
 MAXIMUM_STORED_MASKS_PER_SLICE = 2
 """Without the adders, a slice needs two masks for frames of a similar size."""
-UNITS_PER_FRAME_PRICE = 4096
+UNITS_PER_FRAME_PRICE = 16384
 """A further slice costs every worker its frames, and relieves the leaders and the anchors of n times its share."""
 
 

@@ -175,7 +175,7 @@ class Program:
             ]
 
         output = Sharing(self, field, self.group.degree, shape)
-        self.add_operation(run, [], [output], kind="function", memory_bytes=2 * output.size * field.dtype.itemsize)
+        self.add_operation(run, [], [output], kind="function", memory_bytes=output.size * field.dtype.itemsize)
         return output
 
     def predict_cost(self) -> Cost:
