@@ -87,7 +87,7 @@ class Field(ABC):
         return output
 
     def add_lines(self, addend: Buffer, table: Array, weights: Array, set_size: int, skipped_set: int) -> Array:
-        """Return `transpose_bits` of the flat sums[row, set, :] of `weights[member] * table[row, member, :]`, plus `addend`.
+        """Return `transpose_bits` of the flat sums[row, set, :] of `weights[i] * table[row, i]`, plus `addend`.
 
         A line has LINE_BYTES. `set_size` members form a set, and `skipped_set` has no sums. `addend` may be shorter.
         """
