@@ -34,14 +34,10 @@ class PrimeField(Field):
         return a
 
     def sample(self, stream: RandomStream, *shape: int) -> Array:
-        words = stream.read(math.prod(shape) * self.dtype.itemsize).view(self.dtype)
-        return self.reduce_random_words(words).reshape(shape)
-
-    def reduce_random_words(self, words: Array) -> Array:
-        """Keep 61 bits of each, in place, and replace p by p - 1: a statistical distance below 2**-61."""
-        words &= PRIME
-        np.minimum(words, PRIME - 1, out=words)
-        return words
+        """Return 61 random bits per element, with p replaced by p - 1: a statistical distance below 2**-61."""
+        words = stream.read(math.prod(shape) * self.dtype.itemsize)
+        _kernels.reduce_random_words(words, words)
+        return words.view(self.dtype).reshape(shape)
 
     def multiply_transposed(self, left: Array | Sequence[Array], right: Array) -> Array:
         """Return `left @ right.T` for shapes (m, n) and (k, n): inner products along a long, contiguous axis."""

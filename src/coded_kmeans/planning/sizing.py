@@ -4,6 +4,7 @@ import bisect
 import functools
 import itertools
 import math
+from collections.abc import Callable
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.tasks import AssignTask, ValidateTask
@@ -27,7 +28,7 @@ TAPER_FRACTIONS = (0.5,)
 local work, and the last slices run alone. A smaller batch shortens both (journal/slices.md)."""
 MINIMUM_TAPERED_BLOCKS = 4096
 """A smaller batch's time depends on its hop count more than on its size."""
-_PROBE_BLOCK_COUNT = 2**16
+_PROBE_BLOCK_COUNT, _PROBE_COUNT = 2**16, 6
 
 
 def count_disk_bytes(layout: ShareLayout, block_count: int) -> int:
@@ -49,12 +50,16 @@ def predict_validation_cost(layout: ShareLayout, block_count: int) -> Cost:
     return build_program(layout.group, task).predict_cost()
 
 
-def _choose_block_limit(probe_cost: Cost, memory_bytes: float) -> int:
-    scale = min(
-        memory_bytes / probe_cost.memory_bytes,
-        MAXIMUM_PAYLOAD_BYTES / 8 / probe_cost.largest_message_bytes,
-    )
-    return max(int(scale * _PROBE_BLOCK_COUNT), 1)
+def _choose_block_limit(predict_cost: Callable[[int], Cost], memory_bytes: float) -> int:
+    """Scale a probe to the limits. A smaller batch needs more memory per block, since fewer slices share the pads."""
+    block_count = _PROBE_BLOCK_COUNT
+    for index in range(_PROBE_COUNT):
+        cost = predict_cost(block_count)
+        scale = min(memory_bytes / cost.memory_bytes, MAXIMUM_PAYLOAD_BYTES / 8 / cost.largest_message_bytes)
+        if index and scale >= 1:
+            break
+        block_count = max(int(scale * block_count), 1)
+    return block_count
 
 
 def choose_batch_block_limit(cluster: ClusterConfig, parameters: JobParameters) -> int:
@@ -63,7 +68,7 @@ def choose_batch_block_limit(cluster: ClusterConfig, parameters: JobParameters) 
         ShareLayout(cluster.group, parameters),
         cluster.worker_memory_budget_bytes * BATCH_BUDGET_FRACTION,
     )
-    block_limit = _choose_block_limit(predict_batch_cost(layout, _PROBE_BLOCK_COUNT), memory_bytes)
+    block_limit = _choose_block_limit(functools.partial(predict_batch_cost, layout), memory_bytes)
     code = plan_batch(layout.group, parameters, block_limit).mask_format.get_code(layout.group)
     period_unit_count, slice_count = len(code.pivots) * code.period, count_epoch_slices(layout.group)
     period_count = block_limit * parameters.cluster_count // (slice_count * period_unit_count)
@@ -72,10 +77,9 @@ def choose_batch_block_limit(cluster: ClusterConfig, parameters: JobParameters) 
 
 def choose_validation_block_limit(layout: ShareLayout, batch_block_limit: int) -> int:
     """Return the most blocks in one validation: no more than in a batch, and in no more memory."""
-    batch_bytes = predict_batch_cost(layout, _PROBE_BLOCK_COUNT).memory_bytes
-    memory_bytes = batch_bytes * batch_block_limit / _PROBE_BLOCK_COUNT
+    memory_bytes = predict_batch_cost(layout, batch_block_limit).memory_bytes
     return min(
-        _choose_block_limit(predict_validation_cost(layout, _PROBE_BLOCK_COUNT), memory_bytes),
+        _choose_block_limit(functools.partial(predict_validation_cost, layout), memory_bytes),
         batch_block_limit,
     )
 

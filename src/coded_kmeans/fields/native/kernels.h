@@ -67,6 +67,7 @@ struct instruction_set {
                                 const uint8_t *const *right, size_t right_count, size_t row_size);
     void (*add_lines[FIELD_COUNT])(struct line_task task);
     uint64_t (*compute_digest[FIELD_COUNT])(const uint8_t *values, size_t size);
+    void (*reduce_random_words)(uint8_t *output, const uint8_t *values, size_t size);
     void (*transpose_bits)(uint8_t *output, const uint8_t *values, size_t size);
     void (*apply_linear_map)(uint8_t *output, const uint8_t *table, const uint8_t *values, size_t size);
     void (*run_gates)(uint8_t *wires, size_t width, const struct gate *gates, size_t gate_count, uint64_t *checksums);

@@ -227,6 +227,8 @@ static PyObject *map_words(PyObject *arguments, void (*kernel)(uint8_t *, const 
 
 METHOD(invert_words) { return map_words(arguments, invert_prime); }
 
+METHOD(reduce_random_words) { return map_words(arguments, selected_set->reduce_random_words); }
+
 METHOD(transpose_bits) { return map_words(arguments, selected_set->transpose_bits); }
 
 METHOD(apply_linear_map) {
@@ -360,7 +362,8 @@ METHOD(select_instruction_set) {
 static PyMethodDef methods[] = {
     EXPORT(apply_elementwise), EXPORT(reduce_axis), EXPORT(matmul), EXPORT(multiply_transposed), EXPORT(invert_words),
     EXPORT(transpose_bits), EXPORT(apply_linear_map), EXPORT(run_gates), EXPORT(add_rotations), EXPORT(pack_lanes),
-    EXPORT(add_lines), EXPORT(compute_digests), EXPORT(list_instruction_sets), EXPORT(select_instruction_set), {0},
+    EXPORT(add_lines), EXPORT(compute_digests), EXPORT(reduce_random_words),
+    EXPORT(list_instruction_sets), EXPORT(select_instruction_set), {0},
 };
 
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_kernels", .m_size = -1, .m_methods = methods};

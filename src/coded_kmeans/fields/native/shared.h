@@ -82,6 +82,13 @@ KERNEL uint64_t compute_prime_digest(const uint8_t *values, size_t size) {
     return digest;
 }
 
+KERNEL void reduce_random_words(uint8_t *output, const uint8_t *values, size_t size) {
+    for (size_t offset = 0; offset < size; offset += VECTOR_SIZE) {
+        vector words = load_vector(values + offset, size - offset) & PRIME;
+        store_vector(output + offset, words - ((words + 1) >> PRIME_BITS), size - offset);
+    }
+}
+
 KERNEL void transpose_bits(uint8_t *output, const uint8_t *values, size_t size) {
     for (size_t offset = 0; offset < size; offset += VECTOR_SIZE)
         store_vector(output + offset, transpose_words(load_vector(values + offset, size - offset)), size - offset);
@@ -196,5 +203,6 @@ KERNEL void pack_lanes(uint8_t *output, const uint8_t *values, size_t width, siz
         .add_lines = {[BINARY_FIELD] = add_binary_lines, [PRIME_FIELD] = add_prime_lines},               \
         .compute_digest = {[BINARY_FIELD] = compute_binary_digest, [PRIME_FIELD] = compute_prime_digest}, \
         .multiply_transposed = multiply_transposed, .transpose_bits = transpose_bits,                    \
+        .reduce_random_words = reduce_random_words,                                                      \
         .apply_linear_map = apply_linear_map, .run_gates = run_gates, .pack_lanes = pack_lanes,          \
     }

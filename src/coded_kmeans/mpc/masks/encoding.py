@@ -42,12 +42,13 @@ def measure_encoding(mask_format: MaskFormat, group: GroupParameters, data: Arra
 
 def decode_mask_shares(mask_format: MaskFormat, group: GroupParameters, data: Array) -> Array:
     """Return the F_p shares[row of the code, unit * lane] of `r`."""
-    code, size = mask_format.get_code(group), mask_format.get_prime_part(group).byte_count
-    offsets, content = np.frombuffer(data, np.uint64, code.length), data.tobytes()
-    coordinates: list[bytes | memoryview] = []
+    code, part = mask_format.get_code(group), mask_format.get_prime_part(group)
+    offsets, coordinates = np.frombuffer(data, np.uint64, code.length), []
     start = offsets.nbytes
     for offset in offsets.tolist():
-        item = content[start : (start := start + (size if offset == NO_SEED else SEED_BYTES))]
-        coordinates.append(item if offset == NO_SEED else RandomStream(item, offset).read(size).data)
-    words = np.frombuffer(bytearray().join(coordinates), np.uint64).reshape(code.length, -1)
-    return code.multiply(PRIME_FIELD, list(PRIME_FIELD.reduce_random_words(words)))
+        item = data[start : (start := start + (part.byte_count if offset == NO_SEED else SEED_BYTES))]
+        if offset == NO_SEED:
+            coordinates.append(item.view(np.uint64))
+        else:
+            coordinates.append(PRIME_FIELD.sample(RandomStream(item.tobytes(), offset), part.element_count))
+    return code.multiply(PRIME_FIELD, coordinates)

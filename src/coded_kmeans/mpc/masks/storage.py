@@ -14,7 +14,7 @@ from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
-from coded_kmeans.mpc.masks.encoding import EncodedShares, measure_encoding
+from coded_kmeans.mpc.masks.encoding import EncodedShares, decode_mask_shares, measure_encoding
 from coded_kmeans.mpc.masks.format import MaskFormat
 from coded_kmeans.mpc.masks.labels import LabelMasks, compute_label_masks
 from coded_kmeans.mpc.masks.packing import pack_bits, unpack_bits
@@ -26,11 +26,27 @@ from coded_kmeans.mpc.slices.program import SliceProgram
 from coded_kmeans.mpc.slices.runner import run_slices
 
 
+def _verify_encodings(batch: Program, masks: ValueMasks) -> None:
+    """Check the sum of the masks' F_p parts. A wrong share would otherwise fail the batch that uses it."""
+
+    def add_masks(encodings: Sequence[Array]) -> list[Array]:
+        shares = (decode_mask_shares(masks.format, batch.group, each) for each in encodings)
+        return [functools.reduce(PRIME_FIELD.add, shares).ravel()]
+
+    async def run(session: Session, _: Step, *encodings: Array) -> list[Array]:
+        return await session.channel.compute(functools.partial(add_masks, encodings), len(encodings) * total.size)
+
+    total = Sharing(batch, PRIME_FIELD, batch.group.product_degree, (masks.bits.shape[1] * LANE_COUNT,))
+    batch.add_operation(run, masks.encodings, [total])
+    verify_product_shares(total)
+
+
 def prepare_masks(batch: Program, mask_format: MaskFormat, object_count: int) -> Sequence[Sharing]:
-    """Return `object_count` objects of independent masks. Their shares of degree D are checked against the others'."""
+    """Return `object_count` objects of independent masks. All their shares are checked against the others'."""
     count = mask_format.masks_per_object
     program = SliceProgram(batch, object_count * count)
     masks = compute_value_masks(program, mask_format)
+    _verify_encodings(batch, masks)
     label_masks = compute_label_masks(program, mask_format.label_unit_count) if mask_format.label_unit_count else ()
     parts = run_slices(program, [masks.bits.reshape(-1), *label_masks])
     batch.stage = "result check"

@@ -49,6 +49,8 @@ class LeaderLoad:
         self.timely = -1
         """The positions that have not missed a heartbeat."""
         self.run_weights = defaultdict[int, float](float)
+        self.is_advancing = False
+        """Whether any of the attempt's runs is not blocked."""
         self.awaited_leaders = 0
         """The positions of which the attempt needs one, as soon as it has capacity."""
         self.unstarted_fraction = 1.0
@@ -56,8 +58,12 @@ class LeaderLoad:
 
     @property
     def is_queued(self) -> bool:
-        """Whether the attempt waits for leaders that are busy in other attempts. Their own timeouts bound that."""
+        """Whether the attempt waits for leaders that are busy in other attempts. Their own timeouts bound that.
+
+        One whose runs are all blocked, and that waits for leaders itself, does not count: that could be a deadlock.
+        """
         others = [load for load in self.pool.loads if load is not self]
+        others = [load for load in others if load.is_advancing or not load.awaited_leaders]
         return any(self.awaited_leaders & build_mask(load.run_weights) for load in others)
 
     def find_reserved_leaders(self) -> int:

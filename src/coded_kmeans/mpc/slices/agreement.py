@@ -131,9 +131,10 @@ class SliceAgreement:
         else:
             is_late = has_quorum and now > self._last_result_time + RESULT_TIMEOUT_SECONDS
             waiting = self._list_lost_slices(now, holders, responsive) if is_late else []
-        leaders = responsive & self._load.timely or responsive
+        arrived = responsive & build_mask(self._reported_results)
+        leaders = arrived & self._load.timely or arrived
         started_runs = self._start_runs(now, waiting, leaders)
-        opened_epochs = self._open_epoch(len(waiting) - len(started_runs), leaders)
+        opened_epochs = self._open_epoch(len(waiting) - len(started_runs), leaders, responsive & self._load.timely)
         if opened_epochs or agreed_epochs or started_runs or cancelled_runs:
             return RunSchedule(self._step, opened_epochs, agreed_epochs, started_runs, cancelled_runs)
         return None
@@ -166,11 +167,14 @@ class SliceAgreement:
         return max(run_ids, key=lambda run_id: self._results.count_holders(run_id, responsive), default=None)
 
     def _publish_runs(self, now: float) -> None:
-        weights = self._load.run_weights
-        weights.clear()
+        load = self._load
+        load.run_weights.clear()
+        load.is_advancing = False
         for run in self._runs.values():
             if run.is_active:
-                weights[run.leader] += BLOCKED_RUN_WEIGHT if now > run.history[-1][0] + IDLE_WINDOW_SECONDS else 1
+                is_blocked = now > run.history[-1][0] + IDLE_WINDOW_SECONDS
+                load.run_weights[run.leader] += BLOCKED_RUN_WEIGHT if is_blocked else 1
+                load.is_advancing |= not is_blocked
 
     def _agree_on_epoch(self, responsive: int) -> dict[int, tuple[int, ...]]:
         """All sets are complete, or the epoch is never used (leak)."""
@@ -181,7 +185,7 @@ class SliceAgreement:
         self._free_leaders.append(build_mask(range(group.size)))
         return {len(self._free_leaders) - 1: tuple(sorted(dealers[:count]))}
 
-    def _open_epoch(self, waiting_count: int, leaders: int) -> dict[int, tuple[int, ...]]:
+    def _open_epoch(self, waiting_count: int, leaders: int, running: int) -> dict[int, tuple[int, ...]]:
         group, epoch = self._group, len(self._free_leaders)
         lacks_pads = waiting_count > sum((free & leaders).bit_count() for free in self._free_leaders)
         if self._deals is not None or epoch >= (
@@ -190,7 +194,7 @@ class SliceAgreement:
             return {}
         self._deals, self._reported_deals = ReceiptTable(group.quorum), Counter()
         arrivals = [each for each in range(group.size) if each not in self._reported_results]
-        latest_first = sorted([*arrivals, *reversed(self._reported_results)], key=lambda each: leaders >> each & 1)
+        latest_first = sorted([*arrivals, *reversed(self._reported_results)], key=lambda each: running >> each & 1)
         return {epoch: tuple(latest_first[: group.privacy_threshold])}
 
     def _is_overdue(self, run: _Run, now: float, is_idle: bool, median_seconds: float) -> bool:

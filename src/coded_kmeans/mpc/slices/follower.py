@@ -45,7 +45,8 @@ class Follower:
         self._shares: Array | None = None
         """What this worker has yet to send in `step`."""
         self._dealings: dict[int, tuple[bool, Payload]] = {}
-        self._is_reply_requested = self._has_ended = False
+        self._requested_step = self._replied_step = -1
+        self._has_ended = False
         self.result: Sequence[Array] | None = None
 
     def start(self, tables: Sequence[PadTable], load_inputs: Callable[[Execution], None]) -> None:
@@ -63,7 +64,10 @@ class Follower:
         if flags & (SHARES | SEEDS) and step >= self.step and not self._has_ended:
             self._dealings.setdefault(step, (bool(flags & SEEDS), payload))
         if flags & REQUEST:
-            self._is_reply_requested = True
+            self._requested_step = max(self._requested_step, step + bool(flags & (SHARES | SEEDS)))
+
+    def _can_reply(self) -> bool:
+        return self._shares is not None and self._replied_step < self._requested_step <= self.step
 
     def _can_skip_to_result(self) -> bool:
         steps = self._program.result_steps
@@ -77,7 +81,7 @@ class Follower:
             return 0
         if self.step < 0 or self.step in self._dealings:
             return self._program.local_byte_counts[self.step + 1]
-        return 0 if self._is_reply_requested and self._shares is not None else None
+        return 0 if self._can_reply() else None
 
     def advance(self) -> Frames | None:
         """Apply at most one step. Return the reply if the leader has requested one and no later step has arrived."""
@@ -90,9 +94,9 @@ class Follower:
             return None
         if self.step < 0 or self.step in dealings:
             self._apply_step()
-        if self._shares is None or not self._is_reply_requested or self.step in dealings:
+        if self._shares is None or not self._can_reply() or self.step in dealings:
             return None
-        shares, self._shares, self._is_reply_requested = self._shares, None, False
+        shares, self._shares, self._replied_step = self._shares, None, self.step
         reply = self._add_pads(program.exchanges[self.step], shares)
         return Frames(self.step, REPLY, [(self._leader, reply.data.cast("B"))])
 
@@ -118,7 +122,9 @@ class Follower:
             if (difference := table.subtract_mapped_pads(self._leader, exchange.pads, 0, shares, digest)) is None:
                 raise self._session.create_self_check_error("a pad")
             shares = table.field.multiply(difference[: len(shares)], ONES)
-        return table.add_pads(self._leader, exchange.pads, shares)
+        if (reply := table.add_pads(self._leader, exchange.pads, shares)) is None:
+            raise self._session.create_self_check_error("a pad")
+        return reply
 
     def _read_dealings(self, step: int) -> list[Array]:
         """Return this worker's flat shares of each result of the exchange."""

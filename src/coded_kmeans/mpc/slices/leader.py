@@ -87,12 +87,18 @@ class Leader:
         replies = self._replies.get(step)
         if replies is not None and len(replies) <= self._group.product_degree + SURPLUS_COUNT:
             replies.setdefault(sender, payload)
-            if len(replies) > self._group.quorum:
-                self.get_replies(step).evaluate()
+            # Only SURPLUS_COUNT syndromes locate a wrong reply. `advance` checks fewer, unless the run ends first.
+            can_locate = len(replies) > self._group.product_degree + SURPLUS_COUNT
+            if can_locate or step + PENDING_CHECK_COUNT >= len(self._exchanges):
+                self._verify_further_replies(step)
         if step < self.step < len(self._exchanges) and self._requested_steps[sender] < self.step:
             self._requested_steps[sender] = self.step
             return Frames(self.step, REQUEST, [(sender, b"")])
         return None
+
+    def _verify_further_replies(self, step: int) -> None:
+        if len(self._replies.get(step, ())) > self._group.quorum:
+            self.get_replies(step).evaluate()
 
     def get_replies(self, step: int) -> Codeword:
         exchange = self._exchanges[step]
@@ -110,7 +116,9 @@ class Leader:
         """Return the frames that carry the `messages` of the current step, and request the next."""
         step, self.step = self.step, self.step + 1
         self._replies[self.step] = {}
-        self._replies.pop(step - PENDING_CHECK_COUNT * (self._group.surplus_count < SURPLUS_COUNT), None)
+        closed_step = step - PENDING_CHECK_COUNT * (self._group.surplus_count < SURPLUS_COUNT)
+        self._verify_further_replies(closed_step)
+        self._replies.pop(closed_step, None)
         hops: dict[int, list[tuple[int, Payload]]] = {}
         for position in self._followers:
             flags = SEEDS if position in seeded_positions else SHARES

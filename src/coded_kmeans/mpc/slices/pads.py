@@ -19,6 +19,7 @@ from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.lagrange import Points, get_code
 from coded_kmeans.fields.field import DIGEST_BYTES, LINE_BYTES, Array, Buffer, Field
 from coded_kmeans.mpc.runtime.dealing import Part, ShareReader
+from coded_kmeans.mpc.runtime.execution import compute_checksum
 
 
 @dataclass(frozen=True)
@@ -95,6 +96,7 @@ class PadTable:
         weights = np.stack([code.get_interpolation(anchors, code.worker_points) for anchors in anchor_sets], axis=1)
         weights[code.worker_points, self._skipped_sets] = 0
         self._weights = weights.reshape(len(weights), -1)
+        self._weight_checksums = list(map(compute_checksum, self._weights))
         self._negated_weights = field.subtract(0, self._weights)
         self._pads, *self._mapped_pads = (
             _build_table(field, each.values(), (boundaries[-1] + 1, len(dealers))) for each in readers
@@ -116,11 +118,13 @@ class PadTable:
         masked = field.add(sums, field.sum(table[-1], axis=0)[: len(sums)])
         self.check_shares = field.add(self.check_shares, field.transpose_bits(masked))
 
-    def add_pads(self, leader: int, pads: PadRange, shares: Array) -> Array:
-        """Return the flat `shares` plus the pads of the product degree."""
-        return self.field.add_lines(
-            shares, self._pads[pads.rows], self._weights[leader], self._anchor_count, self._skipped_sets[leader]
-        )[: len(shares)]
+    def add_pads(self, leader: int, pads: PadRange, shares: Array) -> Array | None:
+        """Return the flat `shares` plus the pads of the product degree, or None if a weight has changed (leak)."""
+        weights = self._weights[leader]
+        sums = self.field.add_lines(
+            shares, self._pads[pads.rows], weights, self._anchor_count, self._skipped_sets[leader]
+        )
+        return sums[: len(shares)] if compute_checksum(weights) == self._weight_checksums[leader] else None
 
     def subtract_mapped_pads(
         self, leader: int, pads: PadRange, part_index: int, shares: Buffer, digest: int

@@ -14,6 +14,7 @@ from coded_kmeans.mpc.conversion.owners import Direction
 from coded_kmeans.mpc.primitives.evaluator import Wires, check_circuit_inputs, reembed_slots
 from coded_kmeans.mpc.primitives.reshare import add_slots, keep_slots
 from coded_kmeans.mpc.runtime.dealing import Part
+from coded_kmeans.mpc.runtime.execution import compute_checksum
 from coded_kmeans.mpc.runtime.program import Sharing
 from coded_kmeans.mpc.runtime.session import Session
 from coded_kmeans.mpc.slices.pads import SlotMap
@@ -60,21 +61,29 @@ def _plan_reshare(program: SliceProgram, slot_map: SlotMap, size: int) -> tuple[
     ]
 
 
-def _exchange_ranges(shares: Array, ranges: list[slice]) -> Transcript:
+def _exchange_ranges(session: Session, shares: Array, ranges: list[slice], row_count: int = 1) -> Transcript:
+    """Exchange each range of the flat `shares`. Return each dealing's results, joined within their `row_count` rows.
+
+    A result waits for the later hops and then becomes a factor, so it keeps a checksum until it is copied (leak).
+    """
     if len(ranges) == 1:
         return (yield shares.reshape(-1))
-    flat, dealt = shares.reshape(-1), []
+    flat, dealt, checksums = shares.reshape(-1), [], list[int]()
     for each in ranges:
         dealt.append((yield flat[each]))
-    return [np.concatenate(part) for part in zip(*dealt, strict=True)]
+        checksums += map(compute_checksum, dealt[-1])
+    results = [np.hstack([each.reshape(row_count, -1) for each in part]) for part in zip(*dealt, strict=True)]
+    if checksums != [compute_checksum(each) for hop in dealt for each in hop]:
+        raise session.create_self_check_error("a waiting share")
+    return results
 
 
 def _add_reshare(values: Sharing, slot_map: SlotMap) -> tuple[list[Sharing], range]:
     program = get_slice_program(values)
     ranges, exchanges = _plan_reshare(program, slot_map, values.size)
 
-    def start(_: Session, shares: Array) -> Transcript:
-        parts = yield from _exchange_ranges(np.ascontiguousarray(shares), ranges)
+    def start(session: Session, shares: Array) -> Transcript:
+        parts = yield from _exchange_ranges(session, np.ascontiguousarray(shares), ranges)
         return [part.reshape(values.shape) for part in parts]
 
     outputs = [values.derive(degree=part.degree) for part in exchanges[0].dealings]
@@ -125,11 +134,10 @@ def open_and_translate(masked: Sharing, direction: Direction) -> Sharing:
     def translate(slots: Array) -> Array:
         return direction.translate((reembed_slots(slots) if slot_map else slots)[:, None]).reshape(len(slots), -1)
 
-    def start(_: Session, shares: Array) -> Transcript:
-        dealt = []
-        for units in ranges:
-            dealt.append((yield shares[units].ravel())[0].reshape(row_count, -1))
-        return [np.concatenate(dealt, axis=1)]
+    def start(session: Session, shares: Array) -> Transcript:
+        element_ranges = [slice(each.start * unit_size, each.stop * unit_size) for each in ranges]
+        (dealt,) = yield from _exchange_ranges(session, np.ascontiguousarray(shares), element_ranges, row_count)
+        return [dealt.reshape(row_count, -1)]
 
     exchanges = [
         Exchange(
@@ -153,15 +161,15 @@ def evaluate_circuit(circuit: Circuit, *inputs: Sharing) -> Sharing:
     slot_map = _create_slot_map(inputs[0], reembed_slots)
     layers = [_plan_reshare(program, slot_map, len(layer.destinations) * width) for layer in circuit.layers[:-1]]
 
-    def exchange_layers(wires: Wires, values: Array) -> Transcript:
+    def exchange_layers(session: Session, wires: Wires, values: Array) -> Transcript:
         for ranges, _ in layers:
-            (products,) = yield from _exchange_ranges(values, ranges)
+            (products,) = yield from _exchange_ranges(session, values, ranges)
             values = wires.run_layer(products.reshape(-1, width))
         return [values]
 
     def start(session: Session, *shares: Array) -> Transcript:
         wires = Wires(session, circuit, shares)
-        return exchange_layers(wires, wires.run_layer())
+        return exchange_layers(session, wires, wires.run_layer())
 
     output = inputs[0].derive(degree=program.group.degree, shape=(len(circuit.outputs), width))
     exchanges = [exchange for _, each in layers for exchange in each]

@@ -7,10 +7,12 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.lagrange import Points
 from coded_kmeans.fields.field import DIGEST_BYTES, Array
 from coded_kmeans.fields.random import SEED_BYTES
 from coded_kmeans.mpc.runtime.cost import Hop
+from coded_kmeans.mpc.runtime.dealing import Part
 from coded_kmeans.mpc.runtime.execution import Execution, compute_checksum, count_operand_bytes
 from coded_kmeans.mpc.runtime.messages import encode_mask
 from coded_kmeans.mpc.runtime.program import Sharing
@@ -268,12 +270,20 @@ class _Runner:
         return None
 
 
+def _list_pad_hops(group: GroupParameters, part: Part) -> list[Hop]:
+    """The late positions take all T seeds of a sharing of secrets, so most anchors keep shares instead of a seed."""
+    if not part.has_secrets:
+        return part.list_hops(group)
+    seed_count = group.privacy_threshold * (group.size - 1) / group.size
+    return [Hop(group.size - 1 - seed_count, part.byte_count), Hop(seed_count, SEED_BYTES)]
+
+
 def _list_hops(program: SliceProgram) -> list[Hop]:
     """Return one worker's mean messages if each slice has one run, and every follower replies to every step."""
     group, hops = program.group, []
     for slot_map in program.pad_layout.row_boundaries:
-        epoch_hops = [hop for part in program.pad_layout.list_parts(slot_map) for hop in part.list_hops(group)]
-        epoch_hops.append(Hop(group.size - 1, 2 * DIGEST_BYTES))
+        epoch_hops = [hop for part in program.pad_layout.list_parts(slot_map) for hop in _list_pad_hops(group, part)]
+        epoch_hops += [Hop(group.size - 1, count * DIGEST_BYTES) for count in (1 + len(slot_map.parts), 2)]
         hops += [Hop(count * count_planned_epochs(group, program.slice_count), size) for count, size in epoch_hops]
     run_count, seed_count = program.slice_count / group.size, group.privacy_threshold
     for exchange in program.exchanges:
@@ -303,6 +313,8 @@ def run_slices(program: SliceProgram, outputs: Sequence[Sharing]) -> list[Sharin
 
     If every output is the result of a `reshare`, a worker that has missed a run needs only those steps.
     """
+    if not program.exchanges:
+        raise ValueError("a slice needs at least one exchange")
     program.outputs = {str(index): output for index, output in enumerate(outputs)}
     batch, inputs = program.batch, _Inputs(program)
 
