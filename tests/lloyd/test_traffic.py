@@ -9,16 +9,18 @@ import numpy as np
 import pytest
 
 from coded_kmeans.api.config import ClusterConfig
-from coded_kmeans.api.tasks import AssignTask, UpdateTask
+from coded_kmeans.api.tasks import AssignTask, PrepareTask, UpdateTask, ValidateTask
 from coded_kmeans.circuits.tournament import build_argmin_circuit, plan_tournament
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.layout import ShareLayout
-from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.mpc.masks import slicing
+from coded_kmeans.mpc.masks.format import MaskFormat
 from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
 from coded_kmeans.mpc.primitives.stripes import FROM_KINGS, TO_KINGS
 from coded_kmeans.mpc.runtime.session import HOP_BYTES
+from coded_kmeans.mpc.slices.runner import PAD_STAGE
 from coded_kmeans.planning.programs import build_program
 from coded_kmeans.planning.sizing import (
     choose_batch_block_limit,
@@ -26,22 +28,14 @@ from coded_kmeans.planning.sizing import (
     choose_segment_block_count,
     predict_batch_cost,
 )
+from tests.slices.support import create_batch
 from tests.support.protocol import Network, bind_function
 from tests.support.randomness import IdealRandomness
 from tests.support.sharing import embed_bits, open_shares, share_secrets
+from tests.support.tasks import create_parameters
 
 GROUP = GroupParameters(9, 2, 2)
 DELAY_SECONDS = 10
-
-
-def create_parameters(cluster_count, feature_count, precision_bits):
-    return JobParameters(
-        cluster_count=cluster_count,
-        iteration_count=1,
-        precision_bits=precision_bits,
-        lower_bounds=(0.0,) * feature_count,
-        upper_bounds=(1.0,) * feature_count,
-    )
 
 
 def store_inputs(network, **inputs):
@@ -66,19 +60,59 @@ def prepare_update(network):
     return partial(build_program, task=UpdateTask(create_parameters(8, 4, 8), 8, ("totals",), "centers", None, 2))
 
 
-@pytest.mark.parametrize("group", [GROUP, GroupParameters(24, 3, 3, 2)], ids=["n9-E0", "n24-E2"])
+def prepare_stored_pass(network, is_compact):
+    batch = create_batch(network.group, 200 * network.group.block_row_count, cluster_count=5)
+    batch.prepare_masks(is_compact=is_compact)
+    network.objects = batch.objects
+    return partial(build_program, task=batch.task)
+
+
+def prepare_validation(network):
+    batch = create_batch(network.group, 200 * network.group.block_row_count)
+    network.objects = batch.objects
+    return partial(build_program, task=ValidateTask(batch.layout.parameters, ("rows",), (len(batch.rows),), ("copy",)))
+
+
+def prepare_mask_task(_network, **format_options):
+    return partial(build_program, task=PrepareTask(MaskFormat(17, 40, masks_per_object=2, **format_options), 4))
+
+
+TASK_PREPARATIONS = {
+    "pass": partial(prepare_pass, block_count=200),
+    "stored_pass": partial(prepare_stored_pass, is_compact=False),
+    "compact_pass": partial(prepare_stored_pass, is_compact=True),
+    "preparation": partial(prepare_mask_task, label_unit_count=24),
+    "compact_preparation": partial(prepare_mask_task, is_compact=True),
+    "validation": prepare_validation,
+    "update": prepare_update,
+}
+
+
+def count_consecutive_hops(messages):
+    """All parts of the deal travel at once. So do all epochs, which have a deal and a check, and all runs."""
+    steps = {message.frame_header.step for message in messages if message.frame_header}
+    tags = {
+        message.tag for message in messages if not message.frame_header and message.stage not in ("deal", PAD_STAGE)
+    }
+    return 1 + len(tags) + 2 * (len(steps) + bool(steps))
+
+
 @pytest.mark.parametrize(
-    "prepare_task", [partial(prepare_pass, block_count=200), prepare_update], ids=["pass", "update"]
+    "group", [GroupParameters(4, 1, 1), GROUP, GroupParameters(24, 3, 3, 2)], ids=["n4-E0", "n9-E0", "n24-E2"]
 )
-def test_predicted_cost_matches_the_messages(group, prepare_task):
+@pytest.mark.parametrize("name", TASK_PREPARATIONS)
+def test_predicted_cost_matches_the_messages(monkeypatch, group, name):
+    monkeypatch.setattr(slicing, "MAXIMUM_MASK_UNITS", 128)  # The smaller groups need several epochs.
     network = Network(group)
-    build_task_program = prepare_task(network)
+    build_task_program = TASK_PREPARATIONS[name](network)
     cost = build_task_program(group).predict_cost()
     network.run(build_task_program)
     sizes = [len(message.payload) for message in network.messages if message.sender != message.receiver]
-    assert sum(sizes) == pytest.approx(group.size * cost.sent_bytes, rel=0.03)
+    assert sum(sizes) == pytest.approx(
+        group.size * cost.sent_bytes, rel=0.03 if name in ("update", "validation") else 0.005
+    )
     assert max(sizes) <= cost.largest_message_bytes
-    assert len({message.tag for message in network.messages if message.stage != "deal"}) + 1 == cost.hop_count
+    assert count_consecutive_hops(network.messages) == cost.hop_count
 
 
 def predict_main_job_cost(surplus_count, block_count):
@@ -168,7 +202,7 @@ def test_late_worker_skips_messages_and_obtains_identical_shares(late_position):
 
 @pytest.mark.parametrize("late_position", [0, 8])
 def test_late_worker_obtains_consistent_shares_of_a_pass(late_position):
-    """Other workers own the pivots than without the delay, so the polynomials differ and only the secrets are equal."""
+    """Other workers lead than without the delay, so the polynomials differ and only the secrets are equal."""
     networks = {position: Network(GROUP) for position in (late_position, None)}
     runs = [
         run_with_late_worker(network, prepare_pass(network, 4), position)[0] for position, network in networks.items()

@@ -1,5 +1,7 @@
 """Validation on shares accepts exactly what an honest client encodes."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 from hypothesis import given, settings, strategies
@@ -11,6 +13,8 @@ from coded_kmeans.lloyd import validation
 from coded_kmeans.lloyd.layout import ShareLayout, encode_rows
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.validation import InvalidUploadError
+from coded_kmeans.mpc.masks.format import MaskFormat
+from coded_kmeans.mpc.masks.slicing import Slicing
 from coded_kmeans.mpc.primitives import opening
 from coded_kmeans.mpc.runtime.session import ProtocolError
 from coded_kmeans.planning.sizing import predict_batch_cost, predict_validation_cost
@@ -114,6 +118,54 @@ def test_several_sets(monkeypatch):
     assert validate_shares(encode_altered_rows({}, 2**PRECISION_BITS - 1))[1]
     with pytest.raises(InvalidUploadError):
         validate_shares(encode_altered_rows({(2, 0, 1): 2 ** (PRECISION_BITS + 3) + 1}, 0))
+
+
+@pytest.fixture
+def set_slice_size(monkeypatch):
+    """Return a function that sets the units per slice. The segments have 8 units."""
+
+    def plan_fixed_slices(unit_count, group, bit_count, item_count, _):
+        return Slicing(MaskFormat(bit_count, unit_count), -(-item_count // unit_count), unit_count, 1)
+
+    return lambda unit_count: monkeypatch.setattr(validation, "plan_slices", partial(plan_fixed_slices, unit_count))
+
+
+@pytest.mark.parametrize("unit_count", [1, 3, 7, 8])
+def test_padding_of_a_slice_is_valid(set_slice_size, unit_count):
+    set_slice_size(unit_count)
+    assert len(validate_shares(encode_altered_rows({}, 2**PRECISION_BITS - 1), ALL_FAULTS)[1]) == len(ROW_COUNTS)
+
+
+@pytest.mark.parametrize("column", [0, 1])
+@pytest.mark.parametrize("segment", range(len(ROW_COUNTS)))
+def test_high_bit_is_refused_in_every_slot_lane_and_unit_of_every_slice(set_slice_size, segment, column):
+    """In a real row, only the slices' test refuses the value. The last of the 3 slices is padded."""
+    set_slice_size(3)
+    row_count = ROW_COUNTS[segment]
+    for row in range(row_count + -row_count % GROUP.block_row_count):
+        value = 1 << PRECISION_BITS + row % (WIDTH - PRECISION_BITS)
+        with pytest.raises(InvalidUploadError, match="^a value is outside" if row < row_count else "padding row"):
+            validate_shares(encode_altered_rows({(segment, row, column): value}, 0))
+
+
+@pytest.mark.parametrize(
+    "index", [(0, 0, 0), (1, 12, 0), (2, 0, 1), (2, 7, 1)], ids=["first", "end", "last", "padding"]
+)
+def test_every_invalid_value_is_refused_at_the_boundaries_of_slices(set_slice_size, index):
+    set_slice_size(3)
+    for value in INVALID_VALUES:
+        with pytest.raises(InvalidUploadError):
+            validate_shares(encode_altered_rows({index: value}, 2**PRECISION_BITS - 1))
+
+
+@pytest.mark.parametrize(
+    "other_index", [(0, 0, 1), (1, 0, 0), (0, 2, 0), (0, 1, 0)], ids=["slice", "unit", "lane", "slot"]
+)
+def test_two_equal_high_bits_do_not_cancel(set_slice_size, other_index):
+    """All slices use the same challenge, so the first case gives two slices equal combinations in GF(2**8)."""
+    set_slice_size(4)
+    with pytest.raises(InvalidUploadError, match=r"^a value is outside"):
+        validate_shares(encode_altered_rows(dict.fromkeys([(0, 0, 0), other_index], 2**PRECISION_BITS), 0), ALL_FAULTS)
 
 
 @pytest.mark.parametrize("position", [0, GROUP.size - 1])

@@ -1,5 +1,6 @@
 """Preparation and use of masks on the in-memory network."""
 
+import collections
 import functools
 
 from coded_kmeans.api.tasks import PrepareTask
@@ -37,7 +38,9 @@ def collect_objects(outputs):
 
 
 def prepare_objects(group, mask_format, object_count, faults=NO_FAULTS):
-    return collect_objects(Network(group, faults=faults).run(bind_preparation(mask_format, object_count)))
+    network = Network(group, faults=faults)
+    network.messages = collections.deque(maxlen=0)  # Those of 150 workers take several GB.
+    return collect_objects(network.run(bind_preparation(mask_format, object_count)))
 
 
 def check_corrupted_preparations(mask_format, check_objects):

@@ -1,18 +1,21 @@
-"""Exactness of the conversion with stored masks, and the detection of corrupted masks."""
+"""Exactness of the conversion with stored and with computed masks, and the detection of corrupted masks."""
 
 import numpy as np
 import pytest
+from hypothesis import given, settings, strategies
 
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
-from coded_kmeans.coding.rotation_code import rotate_units
+from coded_kmeans.coding.rotation_code import MAXIMUM_BIT_COUNT, get_rotation_code, rotate_units
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME, PRIME_BITS, PRIME_FIELD
-from coded_kmeans.mpc.masks.consumption import compute_offsets
-from coded_kmeans.mpc.masks.format import MaskFormat, choose_mask_format
+from coded_kmeans.mpc.masks import coordinates
+from coded_kmeans.mpc.masks.format import MaskFormat, fits_mask
+from coded_kmeans.mpc.masks.values import compute_offsets
 from coded_kmeans.mpc.runtime.session import ProtocolError
-from tests.masks.support import bind_conversion, bind_preparation, collect_objects, create_corrupting_network
-from tests.support.protocol import NO_FAULTS, Faults, Network, stop_first_pivot_owners
-from tests.support.sharing import extract_bits, open_shares, share_secrets
+from coded_kmeans.mpc.slices.messages import RunSchedule
+from tests.masks.support import bind_conversion, bind_preparation, check_corrupted_preparations, prepare_objects
+from tests.support.protocol import ALL_FAULTS, Faults, Network
+from tests.support.sharing import SEEDS, draw_groups, extract_bits, open_shares, share_secrets
 
 MAIN_GROUP, SMALL_GROUP = GroupParameters(150, 15, 15, 2), GroupParameters(9, 2, 1, 2)
 PAUSES = Faults(max_delay_ticks=4, duplicate_probability=0.1, pause_seconds=0.15, late_positions=(1,))
@@ -24,20 +27,25 @@ def create_values(generator, bit_count, *shape):
     return values
 
 
-def prepare_objects(group, mask_format, mask_count, faults=NO_FAULTS):
-    return collect_objects(Network(group, faults=faults).run(bind_preparation(mask_format, mask_count)))
-
-
-def check_conversion(network, mask_format, objects):
-    """The last mask is partly unused."""
-    group, generator, network.objects = network.group, np.random.default_rng(0), objects
-    unit_count = len(objects) * mask_format.count_units(group) - 1
-    values = create_values(generator, mask_format.bit_count, group.slot_count, unit_count)
-    shares = share_secrets(PRIME_FIELD, group, group.product_degree, values, generator)
-    outputs = network.run(bind_conversion(group, shares, mask_format, objects))
+def convert_values(network, mask_format, objects, values, mask_count=1):
+    """Return the integers that the converted bits of values[slot, unit, lane] represent."""
+    group, network.objects = network.group, objects
+    shares = share_secrets(PRIME_FIELD, group, group.product_degree, values, np.random.default_rng(0))
+    outputs = network.run(bind_conversion(group, shares, mask_format, objects, mask_count))
     bits = extract_bits(open_shares(BINARY_FIELD, group, {index: each["0"] for index, each in outputs.items()}))
-    results = sum(bits[:, index].astype(np.uint64) << index for index in range(mask_format.bit_count))
-    np.testing.assert_array_equal(results, values)
+    return sum(bits[:, index].astype(np.uint64) << index for index in range(mask_format.bit_count))
+
+
+def check_conversion(network, mask_format, objects, mask_count=1):
+    """The last mask of each slice is partly unused, and the last slice is padded. Without `objects` there are two."""
+    group, slice_count = network.group, len(objects) * mask_format.masks_per_object // mask_count or 2
+    unit_count = slice_count * (mask_count * mask_format.count_units(group) - 1) - 1
+    values = create_values(np.random.default_rng(0), mask_format.bit_count, group.slot_count, unit_count)
+    np.testing.assert_array_equal(convert_values(network, mask_format, objects, values, mask_count), values)
+
+
+def find_maximum_bit_count(group):
+    return max(bit_count for bit_count in range(PRIME_BITS) if fits_mask(group, bit_count))
 
 
 @pytest.mark.parametrize("is_compact", [False, True])
@@ -62,11 +70,74 @@ def test_rotation_code_on_shares_with_s_workers_down():
     check_conversion(Network(MAIN_GROUP, faults=faults), mask_format, objects)
 
 
-def test_any_worker_replaces_a_silent_owner():
+def test_rotation_code_on_shares_at_the_maximum_width(monkeypatch):
+    """Three workers use the main group's code and guard bits. The messages of 150 would need tens of GB."""
+    assert find_maximum_bit_count(MAIN_GROUP) == MAXIMUM_BIT_COUNT
+    monkeypatch.setattr(GroupParameters, "guard_bits", MAIN_GROUP.guard_bits)
+    monkeypatch.setattr("coded_kmeans.mpc.masks.format.get_rotation_code", lambda _: get_rotation_code(MAIN_GROUP))
+    check_conversion(Network(GroupParameters(3, 1, 0)), MaskFormat(MAXIMUM_BIT_COUNT, 256, uses_rotation_code=True), {})
+
+
+@pytest.mark.parametrize("is_compact", [False, True])
+@pytest.mark.parametrize(
+    ("masks_per_object", "object_count", "mask_count"), [(3, 1, 1), (3, 3, 2), (1, 4, 2), (2, 3, 3)]
+)
+def test_slices_and_objects_may_have_different_mask_counts(masks_per_object, object_count, mask_count, is_compact):
+    mask_format = MaskFormat(6, 5, is_compact=is_compact, masks_per_object=masks_per_object)
+    objects = prepare_objects(SMALL_GROUP, mask_format, object_count, PAUSES)
+    sizes = [len(data) for shares in objects.values() for data in shares.values()]
+    assert max(sizes) <= mask_format.count_maximum_bytes(SMALL_GROUP)
+    check_conversion(Network(SMALL_GROUP), mask_format, objects, mask_count)
+
+
+def test_coordinates_may_be_dealt_in_several_contributions(monkeypatch):
+    mask_format = MaskFormat(6, 5, label_unit_count=3)
+    hop_counts = []
+    for byte_limit in (2**30, 1000, 1):
+        monkeypatch.setattr(coordinates, "MAXIMUM_DEALING_BYTES", byte_limit)
+        hop_counts.append(len(bind_preparation(mask_format, 7)(SMALL_GROUP).deal.list_hops()))
+        check_conversion(Network(SMALL_GROUP), mask_format, prepare_objects(SMALL_GROUP, mask_format, 7))
+    assert hop_counts[0] < hop_counts[1] < hop_counts[2]
+
+
+@settings(max_examples=20, deadline=None)
+@given(group=draw_groups(10), is_widest=strategies.booleans(), seed=SEEDS)
+def test_computed_masks_are_exact_at_the_extreme_widths(group, is_widest, seed):
+    mask_format = MaskFormat(find_maximum_bit_count(group) if is_widest else 2, 5)
+    check_conversion(Network(group, seed, ALL_FAULTS), mask_format, {})
+
+
+@pytest.mark.parametrize("bit_count", [4, 31, 45, 58])
+def test_signed_values_are_converted_modulo_the_width(bit_count):
+    """The range check of a validation relies on this, for values in `(-2**bit_count, 2**bit_count)`."""
+    generator, limit, mask_format = np.random.default_rng(0), 2**bit_count, MaskFormat(bit_count, 200)
+    values = generator.integers(
+        1 - limit, limit, (SMALL_GROUP.slot_count, mask_format.count_units(SMALL_GROUP), LANE_COUNT)
+    )
+    values[..., :3] = generator.choice(
+        [1 - limit, 2 - limit, -2, -1, 0, 1, limit - 2, limit - 1], values[..., :3].shape
+    )
+    np.testing.assert_array_equal(convert_values(Network(SMALL_GROUP), mask_format, {}, values % PRIME), values % limit)
+
+
+@pytest.mark.parametrize("names", [["mask-0"], ["mask-0", "mask-0"], ["mask-0", "mask-1", "mask-2"]])
+def test_missing_repeated_and_surplus_objects_are_refused(names):
+    mask_format = MaskFormat(8, 5)
+    shares = np.zeros((SMALL_GROUP.size, 2 * mask_format.count_units(SMALL_GROUP), LANE_COUNT), np.uint64)
+    with pytest.raises(ValueError, match="do not fit 2 masks"):
+        bind_conversion(SMALL_GROUP, shares, mask_format, names)(SMALL_GROUP)
+
+
+def test_another_worker_replaces_a_stopped_leader():
     mask_format, network = MaskFormat(8, 5), Network(SMALL_GROUP)
-    owners = stop_first_pivot_owners(network)
+
+    def stop_first_leader(decision):
+        if isinstance(decision, RunSchedule) and decision.started_runs and not network.stopped_positions:
+            network.stopped_positions.add(min(decision.started_runs) % SMALL_GROUP.size)
+
+    network.on_decision = stop_first_leader
     check_conversion(network, mask_format, prepare_objects(SMALL_GROUP, mask_format, 2))
-    assert owners
+    assert network.stopped_positions
 
 
 @pytest.mark.parametrize("kind", ["uniform", "extremes", "zero", "dropped_bits_set"])
@@ -108,11 +179,8 @@ def test_corrupted_stored_mask_abandons_the_attempt(part, position, is_compact):
     mask_format = MaskFormat(8, 5, is_compact=is_compact)
     objects = prepare_objects(SMALL_GROUP, mask_format, 2)
     data = bytearray(objects["mask-0"][position])
-    data[
-        8 * mask_format.get_code(SMALL_GROUP).length
-        if part == "prime"
-        else -mask_format.count_binary_bytes(SMALL_GROUP)
-    ] ^= 1
+    prime_offset = mask_format.count_binary_bytes(SMALL_GROUP) + 8 * mask_format.get_code(SMALL_GROUP).length
+    data[prime_offset if part == "prime" else 0] ^= 1
     objects["mask-0"][position] = bytes(data)
     with pytest.raises(ProtocolError):
         check_conversion(Network(SMALL_GROUP, faults=Faults(stopped_positions=frozenset({8}))), mask_format, objects)
@@ -120,27 +188,5 @@ def test_corrupted_stored_mask_abandons_the_attempt(part, position, is_compact):
 
 @pytest.mark.parametrize("is_compact", [False, True])
 def test_no_corrupted_message_of_a_preparation_gives_a_wrong_mask(is_compact):
-    """The first byte of one message of each hop is changed. A message that nobody uses leaves the masks intact."""
-    group, mask_format = GroupParameters(6, 1, 1, 2), MaskFormat(2, 5, is_compact=is_compact)
-    (network := Network(group)).run(bind_preparation(mask_format, 1))
-    first_indexes = {
-        (message.tag, message.stage): index
-        for index, message in enumerate(network.messages)
-        if (message.sender, message.receiver) == (1, 3)
-    }
-    detected_stages = set()
-    for (_, stage), index in first_indexes.items():
-        network = create_corrupting_network(group, index)
-        try:
-            objects = collect_objects(network.run(bind_preparation(mask_format, 1)))
-        except ProtocolError:
-            detected_stages.add(stage)
-        else:
-            check_conversion(Network(group), mask_format, objects)
-    assert detected_stages == {stage for _, stage in first_indexes}
-
-
-def test_format_follows_the_group_and_the_size():
-    assert choose_mask_format(MAIN_GROUP, 37, 2_000_000, 16, False) == MaskFormat(37, 1792, True)
-    assert not choose_mask_format(MAIN_GROUP, 37, 1000, 16, False).uses_rotation_code
-    assert choose_mask_format(MAIN_GROUP, 57, 2_000_000, 16, False) is None
+    mask_format = MaskFormat(2, 5, is_compact=is_compact)
+    check_corrupted_preparations(mask_format, lambda network, objects: check_conversion(network, mask_format, objects))

@@ -12,10 +12,13 @@ from coded_kmeans.mpc.masks import labels
 from coded_kmeans.mpc.masks.format import MaskFormat
 from coded_kmeans.mpc.runtime.program import Program
 from coded_kmeans.mpc.runtime.session import ProtocolError
-from tests.masks.support import bind_label_conversion, bind_preparation, collect_objects, create_corrupting_network
+from coded_kmeans.mpc.slices.messages import REPLY
+from coded_kmeans.mpc.slices.program import SliceProgram
+from coded_kmeans.mpc.slices.runner import PAD_STAGE, run_slices
+from tests.masks.support import bind_label_conversion, check_corrupted_preparations, prepare_objects
 from tests.support import scenarios
 from tests.support.audit import RankTest
-from tests.support.protocol import Faults, Network, bind_function
+from tests.support.protocol import Faults, Network, bind_function, wrap_in_slice
 from tests.support.sharing import open_shares, share_secrets
 
 GROUP, AUDITED_GROUP = GroupParameters(9, 2, 1, 2), GroupParameters(4, 1, 1)
@@ -23,50 +26,38 @@ FORMAT = MaskFormat(2, 3, label_unit_count=7)
 PAUSES = Faults(max_delay_ticks=4, duplicate_probability=0.1, pause_seconds=0.15, late_positions=(1,))
 
 
-def check_conversion(network, objects):
-    """The last mask is partly unused."""
+def check_conversion(network, objects, mask_count=1):
+    """The last mask is partly unused. Without `objects`, two slices compute their masks."""
     group, generator, network.objects = network.group, np.random.default_rng(0), objects
-    nibbles = generator.integers(16, size=(group.slot_count, len(objects) * FORMAT.label_unit_count - 2))
+    nibbles = generator.integers(16, size=(group.slot_count, (len(objects) or 2) * FORMAT.label_unit_count - 2))
     shares = share_secrets(BINARY_FIELD, group, group.degree, EMBED[nibbles], generator)
-    outputs = network.run(bind_label_conversion(group, shares, FORMAT, objects))
+    outputs = network.run(bind_label_conversion(shares, FORMAT, objects, mask_count))
     bits = open_shares(PRIME_FIELD, group, {index: each["0"] for index, each in outputs.items()})
     np.testing.assert_array_equal(bits.reshape(*nibbles.shape, -1), nibbles[..., None] >> np.arange(LANE_COUNT) & 1)
 
 
 @pytest.mark.parametrize("group", [GroupParameters(3, 1, 0), GROUP, GroupParameters(22, 4, 3, 2)], ids=str)
 def test_conversion_is_exact_under_pauses(group):
-    objects = collect_objects(Network(group, faults=PAUSES).run(bind_preparation(FORMAT, 3)))
+    objects = prepare_objects(group, FORMAT, 3, PAUSES)
     assert max(map(len, objects["mask-0"].values())) <= FORMAT.count_maximum_bytes(group)
-    check_conversion(Network(group, faults=PAUSES), objects)
+    for mask_count in (1, 3):
+        check_conversion(Network(group, faults=PAUSES), objects, mask_count)
+    check_conversion(Network(group, faults=PAUSES), {})
 
 
-@pytest.mark.parametrize(("field", "position"), [("binary", 0), ("binary", 4), ("prime", 0), ("prime", 7)])
+@pytest.mark.parametrize("position", [0, 4, 7])
+@pytest.mark.parametrize("field", ["binary", "prime"])
 def test_corrupted_stored_mask_abandons_the_attempt(field, position):
-    """The owners decode the binary shares of the first `D + 1 + E` positions, and use no others."""
-    offset = FORMAT.label_unit_count * (field == "prime")
-    objects = collect_objects(Network(GROUP).run(bind_preparation(FORMAT, 2)))
+    objects = prepare_objects(GROUP, FORMAT, 2)
     data = bytearray(objects["mask-0"][position])
-    data[offset - FORMAT.label_byte_count] ^= 1
+    data[FORMAT.count_binary_bytes(GROUP) + FORMAT.label_unit_count * (field == "prime")] ^= 1
     objects["mask-0"][position] = bytes(data)
     with pytest.raises(ProtocolError):
         check_conversion(Network(GROUP, faults=Faults(stopped_positions=frozenset({8}))), objects)
 
 
 def test_no_corrupted_message_of_a_preparation_gives_a_wrong_mask():
-    """The first byte of one message of each hop is changed. A message that nobody uses leaves the masks intact."""
-    group, error_count = GroupParameters(6, 1, 1, 2), 0
-    (network := Network(group)).run(bind_preparation(FORMAT, 1))
-    for index, original in enumerate(network.messages):
-        if (original.sender, original.receiver) != (1, 3) or original.stage not in ("deal", "label masks"):
-            continue
-        network = create_corrupting_network(group, index)
-        try:
-            objects = collect_objects(network.run(bind_preparation(FORMAT, 1)))
-        except ProtocolError:
-            error_count += original.stage == "label masks"
-        else:
-            check_conversion(Network(group), objects)
-    assert error_count
+    check_corrupted_preparations(FORMAT, check_conversion)
 
 
 def test_only_the_default_form_has_label_masks():
@@ -81,9 +72,15 @@ def create_scenario(group, coalition, use_count=1):
     fixed = coalition[: group.privacy_threshold]  # More shares cannot be the same for all inputs.
 
     def build_preparation(group):
-        program = Program(group)
-        program.outputs = dict(zip("bp", labels.prepare_label_masks(program, unit_count), strict=True))
-        return program
+        program = SliceProgram(batch := Program(group), 1)
+        batch.outputs = dict(
+            zip("bp", run_slices(program, labels.compute_label_masks(program, unit_count)), strict=True)
+        )
+        return batch
+
+    @wrap_in_slice
+    def convert_bits(bits, *masks):
+        return labels.convert_with_label_masks(bits, labels.LabelMasks(*masks))
 
     def run_scenario(recorder, variant):
         outputs = recorder.run_attempt(Network(group), build_preparation)
@@ -92,17 +89,25 @@ def create_scenario(group, coalition, use_count=1):
             secrets = EMBED[np.random.default_rng([2, index]).integers(16, size=unit_count * group.slot_count)]
             shares = scenarios.create_inputs(BINARY_FIELD, group, fixed, group.degree, unit_count, index, secrets)
             network = Network(group)
-            recorder.run_attempt(network, bind_function(labels.convert_with_label_masks, shares, *masks))
-            opening_tag = next(each.tag for each in network.messages if each.stage == "convert to prime")
-            for message in network.messages:
-                if message.tag == opening_tag:
-                    recorder.record_download([message.payload], group.size)
+            recorder.run_attempt(network, bind_function(convert_bits, shares, *masks))
+            openings = [each.payload for each in network.messages if (each.frame_header or ())[1:] == (0, REPLY)]
+            assert len(openings) == group.size
+            recorder.record_download(openings, group.size)
 
     return run_scenario
 
 
+class RankTestWithKnownPads(RankTest):
+    """The label masks alone must hide the opened bits, so the coalition may know the pads of all epochs."""
+
+    def __init__(self, scenario, coalition):
+        super().__init__(scenario, coalition)
+        pad_keys = {key for key, message in self._baseline.messages.items() if message.stage == PAD_STAGE}
+        self._influences = {interval: keys for interval, keys in self._influences.items() if not keys & pad_keys}
+
+
 def measure_opening_leak(group, coalition, use_count=1):
-    test = RankTest(create_scenario(group, coalition, use_count), (*coalition, group.size))
+    test = RankTestWithKnownPads(create_scenario(group, coalition, use_count), (*coalition, group.size))
     return test.measure_field_leak(BINARY_FIELD)
 
 
