@@ -29,6 +29,7 @@ from coded_kmeans.mpc.runtime.execution import run_program
 from coded_kmeans.mpc.runtime.messages import DEAL_STEP, DealDecision, Report, decode_mask
 from coded_kmeans.mpc.runtime.session import PREFIX_BYTES, TAG_BYTES, Payload, Result, Session
 from coded_kmeans.mpc.slices.agreement import SliceReport, count_epoch_slices
+from coded_kmeans.mpc.slices.anchors import CHECKSUM_STAGE
 from coded_kmeans.mpc.slices.messages import HEADER, REPLY, RunSchedule, RunSelection
 from coded_kmeans.mpc.slices.pads import count_anchor_sets
 from coded_kmeans.mpc.slices.runner import PAD_STAGE
@@ -62,10 +63,8 @@ class EchoChannel:
         start_time, size, sent = time.thread_time(), self.group.size, dict(messages)
         if len(tag) > TAG_BYTES:
             answers = self._echo_frames(tag[:PREFIX_BYTES], *HEADER.unpack(tag[PREFIX_BYTES:]), sent)
-        elif stage in (
-            "deal",
-            PAD_STAGE,
-        ):  # Seeds go to a dealer's successors, so the mirror image has the right sizes.
+        elif stage in ("deal", PAD_STAGE, CHECKSUM_STAGE):
+            # Seeds go to a dealer's successors, so the mirror image has the right sizes.
             answers = [(dealer, tag, bytes(sent[-dealer % size])) for dealer in range(size)]
         else:
             answers = [(sender, tag, bytes(sent[POSITION])) for sender in range(size) if POSITION in sent]

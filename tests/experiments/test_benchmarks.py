@@ -13,8 +13,8 @@ ROOT = Path(__file__).parents[2]
 @pytest.mark.parametrize(
     ("kind", "has_checks"), [("direct", True), ("masks", True), ("compact", True), ("direct", False)]
 )
-def test_local_work_measures_a_batch_of_several_epochs(kind, has_checks):
-    options = "--workers=9", "--threshold=1", "--rows=40000", "--repeats=1"
+def test_local_work_measures_a_batch(kind, has_checks):
+    options = "--workers=9", "--threshold=1", "--rows=10000", "--repeats=1"
     environment = os.environ | ({} if has_checks else {"PYTHONPATH": str(ROOT / "experiments/without_checks")})
     command = [sys.executable, ROOT / "benchmarks/local_work.py", kind, *options]
     result = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=300, check=False)

@@ -1,4 +1,4 @@
-"""Compares `add_lines` and `compute_digests` of every instruction set with Python integers and plain numpy."""
+"""Compares the kernels for pads and digests of every instruction set with Python integers and plain numpy."""
 
 import functools
 import operator
@@ -120,3 +120,17 @@ def test_every_flipped_bit_changes_the_digest(field, element_count):
     row = generate_elements(field, element_count).view(np.uint8)
     flipped_rows = row ^ np.packbits(np.eye(8 * len(row), dtype=np.uint8), axis=1)
     assert field.compute_digests((row,))[0] not in field.compute_digests(tuple(flipped_rows))
+
+
+@property_settings
+@given(
+    words=st.lists(
+        st.sampled_from([0, PRIME - 1, PRIME, PRIME + 1, 2**64 - 1]) | st.integers(0, 2**64 - 1), max_size=40
+    ),
+    offset=st.integers(0, 63),
+)
+def test_random_words_are_reduced_in_place(words, offset):
+    data = embed_in_buffer(np.array(words, np.uint64).tobytes(), offset)
+    _kernels.reduce_random_words(data, data)
+    expected = np.array([min(word & PRIME, PRIME - 1) for word in words], np.uint64)
+    assert data.obj == embed_in_buffer(expected.tobytes(), offset).obj

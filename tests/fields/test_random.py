@@ -37,8 +37,8 @@ def test_offset_selects_a_part_of_the_encrypted_counter_sequence(boundary, dista
 @given(skipped_count=strategies.integers(0, 1000), element_count=strategies.integers(0, 100))
 def test_prime_sample_can_be_recomputed_from_an_offset(skipped_count, element_count):
     expected = PRIME_FIELD.sample(RandomStream(SEED), skipped_count + element_count)[skipped_count:]
-    words = RandomStream(SEED, 8 * skipped_count).read(8 * element_count).view(np.uint64)
-    np.testing.assert_array_equal(PRIME_FIELD.reduce_random_words(words), expected)
+    actual = PRIME_FIELD.sample(RandomStream(SEED, 8 * skipped_count), element_count)
+    np.testing.assert_array_equal(actual, expected)
 
 
 def test_negative_offset_is_refused():

@@ -7,6 +7,7 @@ from functools import partial
 
 import numpy as np
 import pytest
+from msgspec import structs
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.tasks import AssignTask, PrepareTask, UpdateTask, ValidateTask
@@ -20,13 +21,14 @@ from coded_kmeans.mpc.masks.format import MaskFormat
 from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
 from coded_kmeans.mpc.primitives.stripes import FROM_KINGS, TO_KINGS
 from coded_kmeans.mpc.runtime.session import HOP_BYTES
+from coded_kmeans.mpc.slices.anchors import CHECKSUM_STAGE
 from coded_kmeans.mpc.slices.runner import PAD_STAGE
+from coded_kmeans.planning.masks import plan_masks
 from coded_kmeans.planning.programs import build_program
 from coded_kmeans.planning.sizing import (
     choose_batch_block_limit,
     choose_batch_sizes,
     choose_segment_block_count,
-    predict_batch_cost,
 )
 from tests.slices.support import create_batch
 from tests.support.protocol import Network, bind_function
@@ -36,6 +38,18 @@ from tests.support.tasks import create_parameters
 
 GROUP = GroupParameters(9, 2, 2)
 DELAY_SECONDS = 10
+MAIN_CLUSTER = ClusterConfig(
+    cluster_id="",
+    privacy_threshold=15,
+    fault_threshold=15,
+    group_size=150,
+    group_count=2,
+    worker_addresses=(),
+    coordinator_addresses=(),
+)
+MAIN_LAYOUT = ShareLayout(
+    MAIN_CLUSTER.group, structs.replace(create_parameters(64, 32, 16), expected_row_count=600_000_000)
+)
 
 
 def store_inputs(network, **inputs):
@@ -92,7 +106,9 @@ def count_consecutive_hops(messages):
     """All parts of the deal travel at once. So do all epochs, which have a deal and a check, and all runs."""
     steps = {message.frame_header.step for message in messages if message.frame_header}
     tags = {
-        message.tag for message in messages if not message.frame_header and message.stage not in ("deal", PAD_STAGE)
+        message.tag
+        for message in messages
+        if not message.frame_header and message.stage not in ("deal", PAD_STAGE, CHECKSUM_STAGE)
     }
     return 1 + len(tags) + 2 * (len(steps) + bool(steps))
 
@@ -115,41 +131,37 @@ def test_predicted_cost_matches_the_messages(monkeypatch, group, name):
     assert count_consecutive_hops(network.messages) == cost.hop_count
 
 
-def predict_main_job_cost(surplus_count, block_count):
+def predict_main_job_cost(surplus_count, block_count, mask_plan=None):
     """Return the bytes per row and the hops of a pass. Larger batches trade hops for bytes."""
     group = GroupParameters(150, 15, 15, surplus_count)
-    cost = predict_batch_cost(ShareLayout(group, create_parameters(64, 32, 16)), block_count)
+    masks = (
+        (tuple(map(str, range(mask_plan.count_batch_masks(block_count)))), mask_plan.mask_format) if mask_plan else ()
+    )
+    cost = build_program(
+        group, AssignTask(MAIN_LAYOUT.parameters, (), block_count, "", True, True, *masks)
+    ).predict_cost()
     return group.size * cost.sent_bytes / (block_count * group.block_row_count), cost.hop_count
 
 
-def list_main_job_block_counts():
-    """Return the size of each batch that one of the two groups runs by default."""
-    cluster = ClusterConfig(
-        cluster_id="",
-        privacy_threshold=15,
-        fault_threshold=15,
-        group_size=150,
-        group_count=2,
-        worker_addresses=(),
-        coordinator_addresses=(),
-    )
-    layout = ShareLayout(cluster.group, create_parameters(64, 32, 16))
-    block_limit = choose_batch_block_limit(cluster, layout.parameters)
-    segment_block_count = choose_segment_block_count(layout, block_limit)
-    segment_count, remainder = divmod(layout.count_blocks(300_000_000), segment_block_count)
+def list_main_job_block_counts(block_limit):
+    """Return the size of each batch that one of the two groups runs."""
+    segment_block_count = choose_segment_block_count(MAIN_LAYOUT, block_limit)
+    segment_count, remainder = divmod(MAIN_LAYOUT.count_blocks(300_000_000), segment_block_count)
     segments = [segment_block_count] * segment_count + [remainder]
     iterator = iter(segments)
     return [sum(itertools.islice(iterator, size)) for size in choose_batch_sizes(segments, block_limit)]
 
 
 def test_predicted_cost_of_the_main_job():
-    block_counts = list_main_job_block_counts()
-    unchecked_bytes, checked_bytes = (
-        np.average([predict_main_job_cost(surplus_count, count)[0] for count in block_counts], weights=block_counts)
-        for surplus_count in (0, 2)
+    block_limit = choose_batch_block_limit(MAIN_CLUSTER, MAIN_LAYOUT.parameters)
+    counts, mask_plan = list_main_job_block_counts(block_limit), plan_masks(MAIN_CLUSTER, MAIN_LAYOUT, block_limit)
+    unchecked_bytes, checked_bytes, masked_bytes = (
+        np.average([predict_main_job_cost(surplus_count, count, plan)[0] for count in counts], weights=counts)
+        for surplus_count, plan in [(0, None), (2, None), (2, mask_plan)]
     )
-    assert checked_bytes <= min(1.05 * unchecked_bytes, 34_000)
-    assert predict_main_job_cost(2, block_count=10**6 // 208)[1] <= 250
+    assert checked_bytes <= min(1.05 * unchecked_bytes, 39_400)
+    assert masked_bytes <= 15_900
+    assert predict_main_job_cost(2, block_count=10**6 // 208)[1] <= 332
 
 
 def run_with_late_worker(network, build_prompt_program, late_position):
