@@ -50,7 +50,7 @@ class MaskedRun:
             for owner, name, value in (
                 (JobSpec, "create", functools.partial(JobSpec.create, expected_row_count=row_count)),
                 (Attempt, "run", record_attempt),
-                (mask_planning, "MINIMUM_MASK_UNITS", 1),
+                (mask_planning, "MINIMUM_OBJECT_UNITS", 1),
             ):
                 patches.enter_context(mock.patch.object(owner, name, value))
             patches.callback(mask_planning.plan_masks.cache_clear)
@@ -173,7 +173,7 @@ def test_every_batch_uses_masks(compact_masks):
     run = MaskedRun(create_scenario(cluster_changes={"compact_masks": compact_masks}))
     assert not run.violations and not run.list_batches(is_masked=False)
     assert run.list_batches(is_masked=True) == [Success()] * BATCH_COUNT * PASS_COUNT
-    prepared_count = sum(plan.task.mask_count for plan, _, _ in run.attempts if isinstance(plan.task, PrepareTask))
+    prepared_count = sum(plan.task.object_count for plan, _, _ in run.attempts if isinstance(plan.task, PrepareTask))
     assert prepared_count == len(run.monitor.opening_attempts)
 
 
@@ -183,7 +183,7 @@ def test_masks_are_usable_after_rotating_pauses(period_seconds):
     scenario = create_scenario(mode="rotation", rotation_seconds=period_seconds, seal_seconds=400.0)
     run = MaskedRun(scenario)
     assert not run.violations and not run.list_batches(is_masked=False)
-    prepared_count = sum(plan.task.mask_count for plan, _, _ in run.attempts if isinstance(plan.task, PrepareTask))
+    prepared_count = sum(plan.task.object_count for plan, _, _ in run.attempts if isinstance(plan.task, PrepareTask))
     assert prepared_count == len(run.monitor.opening_attempts)
 
 
@@ -212,8 +212,12 @@ def test_small_budget_covers_a_part_of_the_job():
 
         cluster.scheduler.call_later(29.0, measure_disks)
 
-    run = MaskedRun(create_scenario(cluster_changes={"mask_storage_bytes": 8000}), prepare_cluster=prepare_cluster)
-    assert not run.violations and 4000 < max(peak_sizes) <= 8000
+    MaskedRun(create_scenario(), prepare_cluster=prepare_cluster)
+    budget_bytes = max(peak_sizes) * 2 // 3
+    peak_sizes.clear()
+    scenario = create_scenario(cluster_changes={"mask_storage_bytes": budget_bytes})
+    run = MaskedRun(scenario, prepare_cluster=prepare_cluster)
+    assert not run.violations and budget_bytes / 2 < max(peak_sizes) <= budget_bytes
     assert run.list_batches(is_masked=True) and run.list_batches(is_masked=False)
     assert all(outcome == Success() for _, _, outcome in run.attempts)
 
@@ -225,7 +229,7 @@ def test_preparation_never_overlaps_a_running_job_or_starts_during_another_attem
     assert not run.violations and any(is_preparation) and not any(is_preparation[first_batch:])
 
 
-def test_batches_take_the_direct_conversion_after_damage_to_masks():
+def test_batches_compute_their_masks_after_damage_to_stored_ones():
     def damage_masks(cluster):
         for disk in cluster.disks[:3]:
             disk.objects |= {name: None for name in disk.objects if is_mask_name(name)}

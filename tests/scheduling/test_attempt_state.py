@@ -2,7 +2,7 @@
 
 import pytest
 
-from coded_kmeans.api.control import BACKLOG_REASON, Decided, Failed, Finished, Plan, Reported
+from coded_kmeans.api.control import Decided, Failed, Finished, Plan, Reported
 from coded_kmeans.api.tasks import RepairTask, TransferTask, ValidateTask
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.scheduling.attempt_state import (
@@ -15,6 +15,7 @@ from coded_kmeans.coordinator.scheduling.attempt_state import (
     Success,
     Tick,
 )
+from coded_kmeans.mpc.runtime.leader_load import LeaderLoad
 from coded_kmeans.mpc.runtime.messages import DEAL_STEP, DealReport, encode_mask
 
 GROUP = GroupParameters(6, 1, 1, 2)
@@ -26,7 +27,7 @@ VALIDATE_TASK = ValidateTask(None, (), (), ())
 
 
 class Machine:
-    def __init__(self, task=VALIDATE_TASK, group_count=1, timeout_factor=1):
+    def __init__(self, task=VALIDATE_TASK, group_count=1, timeout_factor=1, load=None):
         self.positions = range(group_count * GROUP.size)
         plan = Plan(
             attempt_id=ATTEMPT_ID,
@@ -39,7 +40,7 @@ class Machine:
             task=task,
             surplus_count=GROUP.surplus_count,
         )
-        self.state, self.now = AttemptState(plan, GROUP, timeout_factor, 0.0), 0.0
+        self.state, self.now = AttemptState(plan, GROUP, timeout_factor, 0.0, load), 0.0
 
     def receive(self, message, *positions):
         for position in positions:
@@ -95,11 +96,10 @@ def test_deal_is_decided_once():
 
 def test_attempt_is_lost_without_a_quorum():
     machine = Machine()
-    machine.receive(Failed(ATTEMPT_ID, BACKLOG_REASON), 0)
+    machine.receive(Failed(ATTEMPT_ID, "it lacks a stored mask"), 0)
     assert machine.tick() == []
     (failure,) = machine.tick(closed=0b10)
-    assert failure.kind == "lost" and f"worker 10: {BACKLOG_REASON}" in failure.reason
-    assert machine.state.has_exceeded_backlog
+    assert failure.kind == "lost" and "worker 10: it lacks a stored mask" in failure.reason
 
 
 @pytest.mark.parametrize("timeout_factor", [1, 4])
@@ -116,6 +116,18 @@ def test_attempt_does_not_stall_with_progress_or_without_a_quorum_or_while_the_c
     assert not any(machine.tick(progress={0: count}) for count in range(1000))
     assert not any(machine.tick(silent=0b11) for _ in range(1000))
     assert machine.tick(seconds=1000) == []
+
+
+def test_timeout_of_a_queued_attempt_begins_when_its_leaders_are_free():
+    older = LeaderLoad()
+    load = LeaderLoad(older.pool)
+    older.run_weights[0], load.awaited_leaders = 1.0, 0b1
+    machine = Machine(load=load)
+    assert not any(machine.tick() for _ in range(1000))
+    older.close()
+    expected_time = machine.now + STALL_SECONDS
+    assert [failure.kind for failure in machine.run_until_instructions()] == ["stalled"]
+    assert machine.now == pytest.approx(expected_time, abs=3 * TICK_SECONDS)
 
 
 def test_attempt_that_needs_an_omitted_worker_is_abandoned():

@@ -6,10 +6,11 @@ from unittest import mock
 import pytest
 
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.coordinator.scheduling.admission import MINIMUM_BATCH_COUNT, BatchLoad
-from coded_kmeans.coordinator.scheduling.group_driver import SLOT_COUNT, GroupDriver
+from coded_kmeans.coordinator.scheduling.admission import BatchLoad
+from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
 from coded_kmeans.coordinator.state.catalog import TaskKey
 from coded_kmeans.coordinator.state.progress import ReadyTask
+from tests.scheduling.admission import count_admitted_batches
 from tests.simulation.scheduler import run_in_virtual_time
 
 GROUP = GroupParameters(6, 1, 1, 2)
@@ -24,15 +25,11 @@ def create_job(kind, input_name):
     )
 
 
-@pytest.mark.parametrize(
-    ("arrival_order", "expected_validation_count"),
-    [(("rows", "missing", "staged"), 1), (("missing", "staged", "rows"), SLOT_COUNT)],
-)
-def test_each_kind_gets_slots_and_a_validation_without_its_inputs_gets_none(
-    monkeypatch, arrival_order, expected_validation_count
-):
+@pytest.mark.parametrize("load", [BatchLoad(1.0, False), BatchLoad(0.0, False)], ids=["unstarted", "started"])
+@pytest.mark.parametrize("arrival_order", [("rows", "missing", "staged"), ("missing", "staged", "rows")])
+def test_each_kind_gets_slots_and_a_validation_without_its_inputs_gets_none(monkeypatch, arrival_order, load):
     async def run_forever(driver, ready):
-        driver._attempts[ready.key] = mock.Mock(get_load=lambda: BatchLoad(1.0, False))
+        driver._attempts[ready.key] = mock.Mock(get_load=lambda: load)
         await asyncio.Event().wait()
 
     async def schedule_tasks():
@@ -42,10 +39,13 @@ def test_each_kind_gets_slots_and_a_validation_without_its_inputs_gets_none(
         driver._tasks = asyncio.get_running_loop()
         for name in arrival_order:
             context.view.jobs[name] = create_job("assign" if name == "rows" else "validate", name)
-            await driver._schedule_tasks()
-            await asyncio.sleep(0)
+            for _ in range(TASK_COUNT):
+                await driver._schedule_tasks()
+                await asyncio.sleep(0)
         return sorted(key.job_id for key in driver._running)
 
     monkeypatch.setattr(GroupDriver, "_run_task", run_forever)
-    expected = ["rows"] * MINIMUM_BATCH_COUNT + ["staged"] * expected_validation_count
-    assert run_in_virtual_time(schedule_tasks()) == expected
+    validation_count = 1 if arrival_order[0] == "rows" else count_admitted_batches(load)
+    batch_count = max(count_admitted_batches(load, [BatchLoad(0.0, False)] * (validation_count - 1)), 1)
+    assert count_admitted_batches(load) >= 2
+    assert run_in_virtual_time(schedule_tasks()) == ["rows"] * batch_count + ["staged"] * validation_count

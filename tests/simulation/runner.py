@@ -70,10 +70,18 @@ class _LogMonitor(logging.Handler):
 def _patch_environment(cluster, scenario, seed, mask_monitor):
     """Seed the random bytes, capture the log, shrink the batches and observe the protocol stages."""
     read_random_bytes, enter_stage = Random(f"bytes {seed}").randbytes, WorkerAttempt.enter_stage
-    entered_stages, log_monitor = set(), _LogMonitor(cluster, scenario)
+    entered_stages, log_monitor, send = set(), _LogMonitor(cluster, scenario), WorkerAttempt.send
+
+    def enter_and_observe(attempt, stage):
+        enter_stage(attempt, stage)
+        observe_stage(attempt, stage)
+
+    def send_and_observe(attempt, tag, messages, stage):
+        """Only the frames of a slice name its stages."""
+        send(attempt, tag, messages, stage)
+        observe_stage(attempt, stage)
 
     def observe_stage(attempt, stage):
-        enter_stage(attempt, stage)
         plan = attempt.plan
         if (plan.attempt_id, stage) not in entered_stages:
             entered_stages.add((plan.attempt_id, stage))
@@ -92,8 +100,8 @@ def _patch_environment(cluster, scenario, seed, mask_monitor):
         mock.patch(
             "coded_kmeans.coordinator.handlers.creation.choose_batch_block_limit", lambda *_: scenario.batch_block_limit
         ),
+        mock.patch.multiple(WorkerAttempt, enter_stage=enter_and_observe, send=send_and_observe),
         mask_monitor.patch_workers(),
-        mock.patch.object(WorkerAttempt, "enter_stage", observe_stage),
         mock.patch.multiple(logger, handlers=[log_monitor], propagate=False),
     ):
         level = logger.level

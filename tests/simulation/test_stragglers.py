@@ -1,4 +1,4 @@
-"""Directed schedules for workers that fall behind: derived seeds, the backlog limit and the spare batch."""
+"""Directed schedules for workers that fall behind: derived seeds, and batches beside blocked ones."""
 
 import asyncio
 from dataclasses import dataclass, replace
@@ -11,23 +11,22 @@ import pytest
 from coded_kmeans.api.control import Plan
 from coded_kmeans.api.tasks import AssignTask
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.coordinator.scheduling import group_driver
-from coded_kmeans.coordinator.scheduling.admission import MINIMUM_BATCH_COUNT, BatchLoad, admits_batch
+from coded_kmeans.coordinator.scheduling import admission, group_driver
+from coded_kmeans.coordinator.scheduling.admission import BatchLoad, admits_batch
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Success
 from coded_kmeans.coordinator.state.catalog import COORDINATOR_PREFIX, CoordinatorRecord, TaskKey
 from coded_kmeans.coordinator.state.progress import ReadyTask
-from coded_kmeans.worker import service
 from coded_kmeans.worker.attempt import WorkerAttempt
 from coded_kmeans.worker.pair_keys import PairKeys
-from coded_kmeans.worker.router import FrameRouter
-from coded_kmeans.worker.shares import ShareStore
+from tests.scheduling.admission import count_admitted_batches
 from tests.simulation.runner import run_scenario
 from tests.simulation.scenario import Upload, draw_scenario
 from tests.simulation.scheduler import run_in_virtual_time
-from tests.simulation.workload import wait_until
 
 PAUSE_SECONDS = 30.0
+INITIAL_BATCH_COUNT = count_admitted_batches(BatchLoad(1.0, is_blocked=False))
+BLOCKED_BATCH_LIMIT = count_admitted_batches(BatchLoad(1.0, is_blocked=True))
 
 
 @dataclass
@@ -117,7 +116,7 @@ def measure_resumed_attempt(batches, stage, seed):
 
 
 @pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize("stage", ["scores", "adders", "one-hot"])
+@pytest.mark.parametrize("stage", ["scores", "slices", "adders", "sums"])
 def test_resumed_workers_do_not_wait_for_paused_dealers(batches, stage, seed):
     assert measure_resumed_attempt(batches, stage, seed) < PAUSE_SECONDS / 4
 
@@ -127,66 +126,6 @@ def test_resumed_workers_wait_for_paused_dealers_without_keys(monkeypatch, batch
     assert measure_resumed_attempt(batches, "scores", 0) > PAUSE_SECONDS
 
 
-@pytest.mark.parametrize(
-    ("backlogs", "expected_left"),
-    [([40, 60], []), ([150], []), ([150, 1, 0], [1]), ([0, 150, 1], [2]), ([50, 60, 50, 1], [1, 3])],
-)
-def test_router_abandons_the_attempts_that_exceed_the_backlog_limit(backlogs, expected_left):
-    router = FrameRouter(0)
-    for index, byte_count in enumerate(backlogs):
-        router.attempts[index] = mock.Mock(**{"count_backlog_bytes.return_value": byte_count})
-    router.limit_backlog(100)
-    assert [index for index, attempt in router.attempts.items() if attempt.abandon.called] == expected_left
-
-
-@pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize("byte_limit", [1, 2000])
-def test_job_finishes_within_the_backlog_limit_under_rotating_pauses(monkeypatch, batches, byte_limit, seed):
-    """Until a backlog exceeds the limit, worker 6 reads no rows and no batch finishes. Then the pauses begin."""
-    limit_backlog, excess_counts, retained_bytes, rotation_starters = FrameRouter.limit_backlog, [], [], []
-
-    def delay_until_excess(method_name, kind, hosts):
-        method = getattr(ShareStore, method_name)
-
-        async def call_after_excess(store, name, *arguments):
-            if f"/{kind}-" in name and asyncio.get_running_loop().name in hosts:
-                await wait_until(lambda: any(excess_counts))
-            return await method(store, name, *arguments)
-
-        monkeypatch.setattr(ShareStore, method_name, call_after_excess)
-
-    def observe_limit(router, limit):
-        backlogs = {attempt: size for attempt in router.attempts.values() if (size := attempt.count_backlog_bytes())}
-        assert 0 <= limit <= byte_limit
-        limit_backlog(router, limit)
-        if left := [attempt for attempt in backlogs if not attempt._is_active]:
-            oldest, kept_bytes = next(iter(backlogs)), sum(backlogs.values()) - sum(map(backlogs.get, left))
-            assert oldest not in left
-            assert kept_bytes <= max(limit, backlogs[oldest])
-            for attempt in left:
-                asyncio.get_running_loop().call_later(0.1, record_retained_bytes, attempt)
-        excess_counts.append(len(backlogs) > 1 and sum(backlogs.values()) > limit)
-        assert bool(left) == excess_counts[-1]
-        if left and rotation_starters:
-            rotation_starters.pop()()
-
-    def record_retained_bytes(attempt):
-        retained_bytes.append(attempt.count_backlog_bytes())
-
-    def prepare_cluster(cluster, injector):
-        rotation_starters.append(lambda: cluster.scheduler.call_later(0, injector.start_rotation, 1.0))
-
-    monkeypatch.setattr(service, "BACKLOG_BUDGET_FRACTION", 0)
-    monkeypatch.setattr(service, "MINIMUM_BACKLOG_BYTES", byte_limit)
-    monkeypatch.setattr(FrameRouter, "limit_backlog", observe_limit)
-    delay_until_excess("read", "rows", ["worker-6"])
-    delay_until_excess("write", "totals", [f"worker-{index}" for index in range(7)])
-    run_job(seed, 4, prepare_cluster)
-    assert any(excess_counts)
-    assert set(retained_bytes) == {0}
-    assert sum(not batch.finished_at for batch in batches) < 12, "more attempts were lost than the job has batches"
-
-
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("period_seconds", [1.0, 5.0, 30.0])
 def test_job_finishes_if_pauses_begin_before_the_workers_connect(period_seconds, seed):
@@ -194,7 +133,7 @@ def test_job_finishes_if_pauses_begin_before_the_workers_connect(period_seconds,
     run_job(seed, 1, lambda cluster, injector: cluster.scheduler.call_at(1e-3, injector.start_rotation, period_seconds))
 
 
-@pytest.mark.parametrize("blocked_count", [2, 3, 4])
+@pytest.mark.parametrize("blocked_count", range(BLOCKED_BATCH_LIMIT - 1, BLOCKED_BATCH_LIMIT + 2))
 def test_further_batches_start_beside_blocked_ones_up_to_the_memory_limit(monkeypatch, batches, blocked_count):
     """The first `blocked_count` batches receive no frame for 7.5 seconds. They must be kept."""
     receive, release_times = WorkerAttempt.receive, {}
@@ -211,7 +150,7 @@ def test_further_batches_start_beside_blocked_ones_up_to_the_memory_limit(monkey
     admitted_loads = []
 
     def record_loads(loads):
-        if is_admitted := admits_batch(loads):
+        if (is_admitted := admits_batch(loads)) and len(batches) >= 9:
             admitted_loads.append(loads)
         return is_admitted
 
@@ -222,30 +161,29 @@ def test_further_batches_start_beside_blocked_ones_up_to_the_memory_limit(monkey
     first_release_time = min(release_times[batch.plan.attempt_id] for batch in batches[:blocked_count])
     finished_count = sum(batch.finished_at < first_release_time for batch in batches)
     started_count = sum(batch.started_at < first_release_time for batch in batches)
-    assert (finished_count > 0) == (blocked_count < 3)
-    assert started_count > MINIMUM_BATCH_COUNT
-    assert started_count - finished_count <= 3
+    assert (finished_count > 0) == (blocked_count < BLOCKED_BATCH_LIMIT)
+    assert started_count > INITIAL_BATCH_COUNT
+    assert started_count - finished_count <= BLOCKED_BATCH_LIMIT
     # Nothing is blocked in the later passes.
-    assert not any(load.is_blocked for loads in admitted_loads[9:] for load in loads)
+    assert admitted_loads and not any(load.is_blocked for loads in admitted_loads for load in loads)
 
 
 @pytest.mark.parametrize(
-    ("active_fractions", "blocked_fractions", "is_expected"),
+    ("loads", "is_expected"),
     [
-        ([1.0], [], True),
-        ([1.0, 1.0], [], False),
-        ([0.7, 1.0], [], True),
-        ([0.1, 0.1, 0.5, 1.0], [], True),
-        ([0.1, 0.7, 1.0], [], False),
-        ([1.0], [0.3, 0.9], True),
-        ([1.0], [0.3, 1.0], False),
-        ([0.01] * 5, [], False),
+        ([], True),
+        ([BatchLoad(1.0, False)], True),
+        ([BatchLoad(1.0, False), BatchLoad(0.1, False)], False),
+        ([BatchLoad(1.0, False), BatchLoad(1.0, True)], True),
+        ([BatchLoad(1.0, False, 0.5)] * 2, True),
+        ([BatchLoad(0.0, False)] * 3, False),
+        ([BatchLoad(0.0, True)] * 3, False),
+        ([BatchLoad(0.0, False, 0.01)] * 5, False),
     ],
 )
-def test_admission_follows_the_remaining_traffic(active_fractions, blocked_fractions, is_expected):
-    loads = [BatchLoad(each, False) for each in active_fractions] + [
-        BatchLoad(each, True) for each in blocked_fractions
-    ]
+def test_admission_follows_the_unstarted_slices_and_the_memory(monkeypatch, loads, is_expected):
+    for name, value in {"MAXIMUM_BATCH_COUNT": 5, "UNSTARTED_LIMIT": 1.0, "SIZE_LIMIT": 2.5}.items():
+        monkeypatch.setattr(admission, name, value)
     assert admits_batch(loads) == is_expected
 
 
@@ -258,29 +196,13 @@ def test_tasks_that_wait_for_their_inputs_do_not_delay_the_next_batch(monkeypatc
         )
         driver = group_driver.GroupDriver(context, 0, {"lease": 1})
         driver._tasks = asyncio.get_running_loop()
-        for expected_count in (2, 3, 3):
+        for expected_count in (INITIAL_BATCH_COUNT, BLOCKED_BATCH_LIMIT, BLOCKED_BATCH_LIMIT):
             await driver._schedule_tasks()
             assert len(driver._running) == expected_count
             await asyncio.sleep(0.1)
 
     monkeypatch.setattr(group_driver.GroupDriver, "_has_quorums", lambda *_: False)
     run_in_virtual_time(schedule_tasks())
-
-
-@pytest.mark.parametrize(
-    ("queued_bytes", "expected_limit"), [([900, 0, 900, 0], 1000), ([900, 200, 900, 100], 700), ([900] * 4, 0)]
-)
-def test_send_queues_beyond_the_s_longest_reduce_the_backlog_limit(monkeypatch, queued_bytes, expected_limit):
-    monkeypatch.setattr(service, "MINIMUM_BACKLOG_BYTES", 1000)
-    worker = mock.Mock(_cluster=mock.Mock(worker_memory_budget_bytes=0, fault_threshold=2))
-    worker._mesh.list_queued_bytes.return_value = queued_bytes
-
-    async def check_once():
-        with pytest.raises(TimeoutError):
-            await asyncio.wait_for(service.Worker._limit_backlog_forever(worker), 1.5 * service.HEARTBEAT_SECONDS)
-
-    run_in_virtual_time(check_once())
-    worker._router.limit_backlog.assert_called_once_with(expected_limit)
 
 
 @pytest.mark.parametrize("seed", range(3))

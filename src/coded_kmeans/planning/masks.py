@@ -2,24 +2,28 @@
 
 import functools
 import itertools
+import math
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.tasks import PrepareTask
 from coded_kmeans.lloyd.assignment import plan_batch
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.mpc.masks.format import MaskFormat, fits_mask
 from coded_kmeans.mpc.slices.agreement import count_epoch_slices
-from coded_kmeans.planning.sizing import choose_batch_sizes, count_batches
+from coded_kmeans.planning.programs import build_program
+from coded_kmeans.planning.sizing import choose_batch_sizes, list_batch_intervals
 
 OBJECTS_PER_BATCH = 30
 """A batch discards half an object on average. More objects would mean more files, and more names in every inventory."""
 MINIMUM_OBJECT_UNITS = 4096
-MAXIMUM_MASKS_PER_BATCH = 128
-"""A batch that needs more is far larger than `expected_row_count` implied, and takes the direct conversion."""
-MAXIMUM_MASKS_PER_GROUP = 50_000
+MAXIMUM_OBJECTS_PER_BATCH = 128
+"""A batch that needs more is far larger than `expected_row_count` implied, and computes its masks itself."""
+MAXIMUM_OBJECTS_PER_GROUP = 50_000
 """Of one job. Every coordinator holds every worker's object names in memory."""
 
 
@@ -29,26 +33,48 @@ class MaskPlan:
     mask_format: MaskFormat
     batch_block_limit: int
 
-    def count_batch_masks(self, block_count: int) -> int:
+    def count_batch_objects(self, block_count: int) -> int:
         return plan_batch(self.layout.group, self.layout.parameters, block_count, self.mask_format).object_count
 
     def fits_batch(self, block_count: int) -> bool:
-        return self.count_batch_masks(min(max(block_count, 1), self.batch_block_limit)) <= MAXIMUM_MASKS_PER_BATCH
+        return self.count_batch_objects(min(max(block_count, 1), self.batch_block_limit)) <= MAXIMUM_OBJECTS_PER_BATCH
 
-    def count_attempt_masks(self) -> int:
+    def count_attempt_objects(self) -> int:
         """Return the most objects that one attempt prepares: those of one epoch."""
         return max(count_epoch_slices(self.layout.group) // self.mask_format.masks_per_object, 1)
 
-    def count_job_masks(self, block_counts: Sequence[int], missing_block_count: int, segment_block_count: int) -> int:
-        """Return one group's masks for all passes over segments of `block_counts`, and over the blocks yet to come."""
+    def count_job_objects(self, block_counts: Sequence[int], missing_block_count: int, segment_block_count: int) -> int:
+        """Return one group's objects for all passes over segments of `block_counts` and the blocks yet to come."""
         if missing_block_count:
-            total = sum(block_counts) + missing_block_count
-            batch_count = count_batches(total, segment_block_count, self.batch_block_limit)
-            count = batch_count * self.count_batch_masks(-(-total // batch_count))
+            count = _bound_pass_objects(self, sum(block_counts) + missing_block_count, segment_block_count)
         else:
             remaining, sizes = iter(block_counts), choose_batch_sizes(list(block_counts), self.batch_block_limit)
-            count = sum(self.count_batch_masks(sum(itertools.islice(remaining, size))) for size in sizes)
+            count = sum(self.count_batch_objects(sum(itertools.islice(remaining, size))) for size in sizes)
         return count * (self.layout.parameters.iteration_count + 1)
+
+
+@functools.lru_cache(256)
+def _bound_pass_objects(plan: MaskPlan, block_count: int, segment_block_count: int) -> int:
+    """Return objects that suffice wherever the segments end. A batch differs from its interval by less than one."""
+    intervals = list_batch_intervals(block_count, segment_block_count, plan.batch_block_limit)
+    if len(intervals) == 1:
+        return plan.count_batch_objects(block_count)
+    object_units = plan.mask_format.masks_per_object * plan.mask_format.count_units(plan.layout.group)
+    block_units, largest_count, discarded_units = plan.layout.parameters.cluster_count, 0, 0
+    for interval, batch_count in Counter(intervals).items():
+        smallest_size = max(math.floor(interval) - segment_block_count + 1, 1)
+        sizes = range(smallest_size, min(math.ceil(interval) + segment_block_count, plan.batch_block_limit + 1))
+        counts = {size: plan.count_batch_objects(size) for size in sizes}
+        largest_count += batch_count * max(counts.values())
+        discarded_units += batch_count * max(counts[size] * object_units - size * block_units for size in sizes)
+    return min(largest_count, (block_count * block_units + discarded_units) // object_units)
+
+
+@functools.lru_cache(64)
+def predict_preparation_memory(plan: MaskPlan) -> int:
+    """Return one worker's bytes for the largest attempt."""
+    task = PrepareTask(plan.mask_format, plan.count_attempt_objects())
+    return build_program(plan.layout.group, task).predict_cost().memory_bytes
 
 
 @functools.lru_cache(64)

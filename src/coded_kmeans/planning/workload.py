@@ -25,7 +25,7 @@ from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.seeding.plan import SeedingPlan, count_sampled_rows
 from coded_kmeans.mpc.runtime.cost import Cost
 from coded_kmeans.planning import sizing
-from coded_kmeans.planning.masks import MAXIMUM_MASKS_PER_GROUP, MaskPlan, plan_masks
+from coded_kmeans.planning.masks import MAXIMUM_OBJECTS_PER_GROUP, MaskPlan, plan_masks
 from coded_kmeans.planning.programs import build_program
 from coded_kmeans.planning.seeding import choose_round_count
 from coded_kmeans.planning.timing import Attempts
@@ -88,7 +88,7 @@ class Workload:
         for block_count, count in self.batches.items():
             task = AssignTask(self.parameters, (), block_count, "", True, needs_totals)
             if plan:
-                names = tuple(map(str, range(plan.count_batch_masks(block_count))))
+                names = tuple(map(str, range(plan.count_batch_objects(block_count))))
                 task = msgspec.structs.replace(task, masks=names, mask_format=plan.mask_format)
             attempts[self._predict_cost(task)] += count
         return attempts
@@ -119,20 +119,20 @@ class Workload:
         return {_add_framing(cost): attempt_count}
 
     def count_masks(self) -> tuple[MaskPlan | None, int, int]:
-        """Return the masks' plan, how many the job needs, and how many fit. Without a configured budget, all do."""
+        """Return the masks' plan, the objects that the job needs, and how many fit. Without a budget, all do."""
         if (plan := plan_masks(self.cluster, self.layout, self._block_limit)) is None:
             return None, 0, 0
-        pass_count = sum(plan.count_batch_masks(block_count) * count for block_count, count in self.batches.items())
+        pass_count = sum(plan.count_batch_objects(block_count) * count for block_count, count in self.batches.items())
         needed_count = pass_count * (self.parameters.iteration_count + 1)
-        count = min(needed_count, MAXIMUM_MASKS_PER_GROUP)
+        count = min(needed_count, MAXIMUM_OBJECTS_PER_GROUP)
         if (budget_bytes := self.cluster.mask_storage_bytes) is not None:
             count = min(budget_bytes // plan.mask_format.estimate_largest_bytes(self.layout.group), count)
-        return (plan, needed_count, count) if count >= plan.count_batch_masks(min(self.batches)) else (None, 0, 0)
+        return (plan, needed_count, count) if count >= plan.count_batch_objects(min(self.batches)) else (None, 0, 0)
 
-    def predict_preparation(self, plan: MaskPlan, mask_count: int) -> Attempts:
-        attempt_mask_count = plan.count_attempt_masks()
-        full_count, remainder = divmod(mask_count, attempt_mask_count)
-        sizes = {attempt_mask_count: full_count, remainder: 1}
+    def predict_preparation(self, plan: MaskPlan, object_count: int) -> Attempts:
+        attempt_object_count = plan.count_attempt_objects()
+        full_count, remainder = divmod(object_count, attempt_object_count)
+        sizes = {attempt_object_count: full_count, remainder: 1}
         return {
             self._predict_cost(PrepareTask(plan.mask_format, size)): count
             for size, count in sizes.items()

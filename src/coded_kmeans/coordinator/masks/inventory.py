@@ -1,4 +1,4 @@
-"""Which masks a group can use, and how many more an open job needs."""
+"""Which objects of masks a group can use, and how many more an open job needs."""
 
 from typing import NamedTuple
 
@@ -9,19 +9,19 @@ from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.mpc.runtime.messages import build_mask
-from coded_kmeans.planning.masks import MAXIMUM_MASKS_PER_GROUP, MaskPlan, plan_masks
+from coded_kmeans.planning.masks import MAXIMUM_OBJECTS_PER_GROUP, MaskPlan, plan_masks
 
 CATCH_UP_SECONDS = 60.0
 """How long a preparation waits for a member that is silent or makes no progress. Masks are never repaired."""
 
 
 class MaskSupply(NamedTuple):
-    """One job's masks in one group."""
+    """One job's objects of masks in one group."""
 
     usable_names: set[str]
     needed_count: int
     free_count: int
-    """The further masks that fit the workers' disk budget."""
+    """The further objects that fit the workers' disk budget."""
 
     @property
     def reachable_count(self) -> int:
@@ -29,7 +29,7 @@ class MaskSupply(NamedTuple):
 
 
 def count_tolerated_workers(group: GroupParameters) -> int:
-    """Return how many present workers may lack a usable mask. They cannot stand in for workers that pause."""
+    """Return how many present workers may lack a usable object. They cannot stand in for workers that pause."""
     return group.fault_threshold // 3
 
 
@@ -57,7 +57,7 @@ def get_mask_plan(context: Context, progress: JobProgress) -> MaskPlan | None:
     return plan_masks(context.cluster, progress.layout, progress.job.batch_block_limit)
 
 
-def find_usable_masks(context: Context, job_id: str, group_index: int) -> set[str]:
+def find_usable_objects(context: Context, job_id: str, group_index: int) -> set[str]:
     members, prefix = get_members(context, group_index), format_object_name(job_id, "mask", "")
     locations = context.registry.location_masks.items()
     return {name for name, holders in locations if name.startswith(prefix) and members.can_use(holders)}
@@ -71,14 +71,14 @@ def measure_supply(context: Context, progress: JobProgress, plan: MaskPlan, grou
         layout.count_blocks(each.row_count) for each in list_group_segments(progress.manifests, group_index)
     ]
     missing_block_count = layout.count_blocks(-(-missing_row_count // context.cluster.group_count))
-    needed_count = plan.count_job_masks(block_counts, missing_block_count, layout.count_blocks(job.segment_row_count))
+    needed_count = plan.count_job_objects(block_counts, missing_block_count, layout.count_blocks(job.segment_row_count))
     if not plan.fits_batch(sum(block_counts)):
         return MaskSupply(set(), needed_count, 0)
-    names = find_usable_masks(context, job.job_id, group_index)
+    names = find_usable_objects(context, job.job_id, group_index)
     free_sizes = sorted(links[index].heartbeat.free_mask_bytes for index in context.list_usable_workers(group_index))
     free_bytes = min(free_sizes[count_tolerated_workers(layout.group) :], default=0)
     free_count = free_bytes // plan.mask_format.count_maximum_bytes(layout.group)
-    return MaskSupply(names, needed_count, min(free_count, MAXIMUM_MASKS_PER_GROUP - len(names)))
+    return MaskSupply(names, needed_count, min(free_count, MAXIMUM_OBJECTS_PER_GROUP - len(names)))
 
 
 def describe_masks(context: Context, progress: JobProgress) -> MaskStatus | None:

@@ -16,7 +16,7 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.maintenance.jobs import MAXIMUM_DELETIONS
 from coded_kmeans.coordinator.masks.inventory import (
     CATCH_UP_SECONDS,
-    find_usable_masks,
+    find_usable_objects,
     get_mask_plan,
     get_members,
     measure_supply,
@@ -28,16 +28,16 @@ from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.waiting import POLL_SECONDS
 from coded_kmeans.mpc.runtime.leader_load import LeaderPool
 from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.planning.masks import predict_preparation_memory
+from coded_kmeans.planning.sizing import BATCH_BUDGET_FRACTION
 
 PERIOD_SECONDS = 0.25
 COLLECTION_SECONDS = 2.0
-PREPARATION_SIZE = 0.4
-"""The memory of an attempt, relative to a full batch."""
-MAXIMUM_ATTEMPT_COUNT = 8
-"""Includes those that wait for paused workers. A worker that resumes runs all of them at once."""
+MINIMUM_ATTEMPT_LIMIT, MAXIMUM_ATTEMPT_LIMIT = 4, 16
+"""They include the attempts that wait for paused workers. A worker that resumes runs all of them at once."""
 UPLOAD_IDLE_SECONDS = 1.0
 DISCARD_SECONDS = 20.0
-"""A mask of an open job is deleted once it has been unusable for this long, while the group had a quorum."""
+"""An object of an open job is deleted once it has been unusable for this long, while the group had a quorum."""
 MAXIMUM_DELAY_SECONDS = 60.0
 ACTIVE_STATES = ("open", "running")
 
@@ -48,6 +48,8 @@ logger = logging.getLogger(__name__)
 class _Preparation:
     attempt: Attempt
     names: list[str]
+    size: float
+    """Its memory, relative to the part of the budget that one batch may use."""
     has_succeeded: bool = False
 
 
@@ -63,7 +65,7 @@ class MaskPool:
         self._context, self._group_index, self._fence, self._has_tasks = context, group_index, fence, has_tasks
         self._loop = asyncio.get_running_loop()
         self._preparations: dict[_Preparation, asyncio.Task[None]] = {}
-        self._attempt_ids: deque[bytes] = deque(maxlen=8 * MAXIMUM_ATTEMPT_COUNT)
+        self._attempt_ids: deque[bytes] = deque(maxlen=4 * MAXIMUM_ATTEMPT_LIMIT)
         self._spent_names: set[str] = set()
         """Given to a batch, or made by a failed attempt."""
         self._unusable_since: dict[str, float] = {}
@@ -78,12 +80,12 @@ class MaskPool:
             return task, set()
         unchecked = {name for each in self._preparations if not each.has_succeeded for name in each.names}
         members = get_members(context, self._group_index)._replace(responsive=build_mask(workers))
-        names, holders = [], -1
-        for name in sorted(find_usable_masks(context, job_id, self._group_index) - self._spent_names - unchecked):
+        names, holders, object_count = [], -1, plan.count_batch_objects(task.block_count)
+        for name in sorted(find_usable_objects(context, job_id, self._group_index) - self._spent_names - unchecked):
             if members.can_use(common_holders := holders & context.registry.location_masks[name]):
                 names.append(name)
                 holders = common_holders
-                if len(names) == plan.count_batch_masks(task.block_count):
+                if len(names) == object_count:
                     self._spent_names.update(names)
                     others = {index for index in context.get_members(self._group_index) if not holders >> index & 1}
                     return replace(task, masks=tuple(names), mask_format=plan.mask_format), others
@@ -96,7 +98,7 @@ class MaskPool:
                 self._cancel_preparations()
                 if self._loop.time() >= self._next_collection_time:
                     self._next_collection_time = self._loop.time() + COLLECTION_SECONDS
-                    self._delete_useless_masks()
+                    self._delete_useless_objects()
                 for progress in self._list_open_jobs() if self._can_start() else ():
                     if preparation := self._create_preparation(progress):
                         self._preparations[preparation] = tasks.create_task(self._run_preparation(preparation))
@@ -129,14 +131,15 @@ class MaskPool:
             self._next_start_time = max(self._next_start_time, now + UPLOAD_IDLE_SECONDS)
         self._staged_count = staged_count
         links = [context.registry.links[index] for index in context.list_usable_workers(self._group_index)]
-        loads = [each.attempt.get_load() for each in self._preparations if not each.has_succeeded]
+        loads = [
+            each.attempt.get_load()._replace(size=each.size) for each in self._preparations if not each.has_succeeded
+        ]
         return (
             now >= self._next_start_time
             and context.has_quorum(self._group_index)
             and not self._has_tasks()
             and not {each for link in links for each in link.heartbeat.progress}.difference(self._attempt_ids)
-            and len(self._preparations) < MAXIMUM_ATTEMPT_COUNT
-            and admits_batch([load._replace(size=PREPARATION_SIZE) for load in loads])
+            and admits_batch(loads)
         )
 
     def _create_preparation(self, progress: JobProgress) -> _Preparation | None:
@@ -146,7 +149,11 @@ class MaskPool:
         supply = measure_supply(context, progress, plan, self._group_index)
         pending = {name for each in self._preparations for name in each.names}
         missing_count = supply.needed_count - len(supply.usable_names | {name for name in pending if job_id in name})
-        if (count := min(missing_count, supply.free_count - len(pending), plan.count_attempt_masks())) <= 0:
+        if (count := min(missing_count, supply.free_count - len(pending), plan.count_attempt_objects())) <= 0:
+            return None
+        attempt_limit = context.cluster.worker_memory_budget_bytes / predict_preparation_memory(plan)
+        attempt_limit = min(max(attempt_limit, MINIMUM_ATTEMPT_LIMIT), MAXIMUM_ATTEMPT_LIMIT)
+        if len(self._preparations) + 1 > attempt_limit:
             return None
         attempt = Attempt(
             context.registry,
@@ -163,7 +170,8 @@ class MaskPool:
         )
         self._attempt_ids.append(attempt.plan.attempt_id)
         prefix = format_object_name(job_id, "mask", attempt.plan.attempt_id.hex())
-        return _Preparation(attempt, [f"{prefix}-{index}" for index in range(count)])
+        names = [f"{prefix}-{index}" for index in range(count)]
+        return _Preparation(attempt, names, 1 / (attempt_limit * BATCH_BUDGET_FRACTION))
 
     async def _run_preparation(self, preparation: _Preparation) -> None:
         attempt, context = preparation.attempt, self._context
@@ -198,7 +206,7 @@ class MaskPool:
                 progress, progressed_at = sum(counters), self._loop.time()
             await asyncio.sleep(POLL_SECONDS)
 
-    def _delete_useless_masks(self) -> None:
+    def _delete_useless_objects(self) -> None:
         """A running job keeps its masks until it ends: a worker that was paused may still need one for an attempt."""
         context, now, group = self._context, self._loop.time(), self._context.cluster.group
         usable_workers, locations = context.list_usable_workers(self._group_index), context.registry.location_masks

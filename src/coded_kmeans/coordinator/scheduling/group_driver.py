@@ -105,7 +105,11 @@ class GroupDriver:
         peers = [key for key in self._running if key.kind == kind and key not in released]
         if kind == "validate" and peers:  # The second one must also fit the memory that the batches leave.
             peers += [key for key in self._attempts if key.kind == "assign" and key in ready]
-        return kind in ("scatter", "start") or admits_batch([self._get_load(ready[key]) for key in peers])
+        loads = [self._get_load(ready[key]) for key in peers]
+        if kind == "assign" and peers:  # Further validations have started before the job, and only occupy memory.
+            validations = [ready[key] for key in self._attempts if key.kind == "validate" and key in ready]
+            loads += [self._get_load(each)._replace(is_blocked=True) for each in validations[1:]]
+        return kind in ("scatter", "start") or admits_batch(loads)
 
     def _list_groups(self, ready: ReadyTask) -> list[int]:
         receiver = ready.task.receiving_group_index if isinstance(ready.task, TransferTask | SampleTask) else None
@@ -183,7 +187,7 @@ class GroupDriver:
                 chosen = policy.choose_omitted(slacks)
                 omitted = chosen | self._list_omitted_without_inputs(policy, slacks[0])
                 task = ready.task
-                if isinstance(task, AssignTask) and not policy.failure_count:  # A retry takes the direct conversion.
+                if isinstance(task, AssignTask) and not policy.failure_count:  # A retry computes its own masks.
                     task, omitted = self._masks.add_masks(key.job_id, task, slacks[0].workers)
                 attempt = self._create_attempt(ready, task, policy, omitted)
                 if isinstance(outcome := await self._run_attempt(ready, attempt, policy), Success):
