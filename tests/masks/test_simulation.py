@@ -24,6 +24,7 @@ from tests.masks.monitor import MaskMonitor
 from tests.simulation.disk import SimulatedDisk
 from tests.simulation.runner import run_scenario
 from tests.simulation.scenario import FIRST_CHECKED_SEED, FIRST_CORRUPTION_SEED, Upload, draw_scenario
+from tests.simulation.slicing import use_smallest_slices
 
 BATCH_COUNT, PASS_COUNT, WORKER_COUNT = 4, 3, 9
 
@@ -55,6 +56,9 @@ class MaskedRun:
                 patches.enter_context(mock.patch.object(owner, name, value))
             patches.callback(mask_planning.plan_masks.cache_clear)
             self.violations = run_scenario(scenario, seed, prepare_cluster=add_monitor).violations
+
+    def count_prepared_objects(self):
+        return sum(plan.task.object_count for plan, _, _ in self.attempts if isinstance(plan.task, PrepareTask))
 
     def list_batches(self, is_masked):
         """Return the outcomes of the assignment attempts with or without masks."""
@@ -173,8 +177,7 @@ def test_every_batch_uses_masks(compact_masks):
     run = MaskedRun(create_scenario(cluster_changes={"compact_masks": compact_masks}))
     assert not run.violations and not run.list_batches(is_masked=False)
     assert run.list_batches(is_masked=True) == [Success()] * BATCH_COUNT * PASS_COUNT
-    prepared_count = sum(plan.task.object_count for plan, _, _ in run.attempts if isinstance(plan.task, PrepareTask))
-    assert prepared_count == len(run.monitor.opening_attempts)
+    assert run.count_prepared_objects() == len(run.monitor.opening_attempts)
 
 
 @pytest.mark.parametrize("period_seconds", [1.0, 5.0, 30.0])
@@ -183,8 +186,24 @@ def test_masks_are_usable_after_rotating_pauses(period_seconds):
     scenario = create_scenario(mode="rotation", rotation_seconds=period_seconds, seal_seconds=400.0)
     run = MaskedRun(scenario)
     assert not run.violations and not run.list_batches(is_masked=False)
-    prepared_count = sum(plan.task.object_count for plan, _, _ in run.attempts if isinstance(plan.task, PrepareTask))
-    assert prepared_count == len(run.monitor.opening_attempts)
+    assert run.count_prepared_objects() == len(run.monitor.opening_attempts)
+
+
+@pytest.mark.parametrize("period_seconds", [1.0, 5.0, 30.0])
+def test_batches_of_many_slices_use_all_masks_under_rotating_pauses(period_seconds):
+    """A socket buffer holds few frames, so a paused leader keeps some that a resumed worker needs."""
+    scenario = create_scenario(
+        mode="rotation",
+        rotation_seconds=period_seconds,
+        seal_seconds=150.0,
+        batch_block_limit=8,
+        latency_seconds=0.05,
+        socket_buffer_bytes=256,
+    )
+    with use_smallest_slices():
+        run = MaskedRun(scenario)
+    assert not run.violations and not run.list_batches(is_masked=False)
+    assert run.count_prepared_objects() == len(run.monitor.opening_attempts) > len(run.list_batches(is_masked=True))
 
 
 def test_preparation_that_waits_for_a_member_ends_with_its_job(monkeypatch):

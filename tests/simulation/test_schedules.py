@@ -31,6 +31,7 @@ from tests.simulation.scenario import (
     UPLOAD_DEFECTS,
     draw_scenario,
 )
+from tests.simulation.slicing import use_smallest_slices
 
 REGRESSION_SEEDS = (644, 1023, 1413)
 """A coordinator is cut off from one group and holds the lease of another."""
@@ -44,6 +45,12 @@ SEEDS = (*REGRESSION_SEEDS, *range(120), *range(FIRST_WITHDRAWAL_SEED, FIRST_WIT
 def test_schedule_keeps_promises(seed):
     violations = run_seed(seed).violations
     assert not violations, f"{violations[0]}\nreplay: python -m tests.simulation --seeds {seed} --verbose"
+
+
+@pytest.mark.parametrize("seed", [*range(15), *CHECKED_SEEDS[:5]])
+def test_schedule_with_many_slices_keeps_promises(seed):
+    with use_smallest_slices():
+        assert not run_seed(seed).violations
 
 
 def test_schedules_with_stored_masks_keep_promises():

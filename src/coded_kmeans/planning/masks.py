@@ -21,6 +21,8 @@ from coded_kmeans.planning.sizing import choose_batch_sizes, list_batch_interval
 OBJECTS_PER_BATCH = 30
 """A batch discards half an object on average. More objects would mean more files, and more names in every inventory."""
 MINIMUM_OBJECT_UNITS = 4096
+PADDING_FRACTION = 0.005
+"""Each upload pads its last block. The masks of a job with one batch leave room for that."""
 MAXIMUM_OBJECTS_PER_BATCH = 128
 """A batch that needs more is far larger than `expected_row_count` implied, and computes its masks itself."""
 MAXIMUM_OBJECTS_PER_GROUP = 50_000
@@ -88,6 +90,7 @@ def plan_masks(cluster: ClusterConfig, layout: ShareLayout, batch_block_limit: i
     ):
         return None
     block_count = -(-layout.count_blocks(parameters.expected_row_count) // cluster.group_count)
+    block_count += int(PADDING_FRACTION * block_count)
     slicing = plan_batch(layout.group, parameters, min(block_count, batch_block_limit))
     least_count = min(-(-MINIMUM_OBJECT_UNITS // slicing.mask_format.count_units(layout.group)), slicing.slice_count)
     count = max(-(-slicing.slice_count // OBJECTS_PER_BATCH), least_count)

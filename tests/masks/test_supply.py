@@ -1,0 +1,69 @@
+"""The objects of masks that a job prepares before its uploads, compared with those that its sealed batches need."""
+
+import functools
+
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.lloyd.layout import ShareLayout
+from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.planning.masks import plan_masks
+from coded_kmeans.planning.sizing import choose_batch_block_limit, choose_segment_block_count
+
+
+@functools.cache
+def plan_job(group_size, cluster_count, row_count, block_limit=None):
+    """Return the plan of the masks, and the block count of a full segment."""
+    cluster = ClusterConfig(
+        cluster_id="test",
+        privacy_threshold=group_size // 10,
+        fault_threshold=group_size // 10,
+        group_size=group_size,
+        group_count=1,
+        worker_addresses=tuple(f"worker-{index}:1" for index in range(group_size)),
+        coordinator_addresses=("coordinator:1",),
+    )
+    parameters = JobParameters(
+        cluster_count=cluster_count,
+        iteration_count=1,
+        precision_bits=16,
+        lower_bounds=(0.0,) * 32,
+        upper_bounds=(1.0,) * 32,
+        expected_row_count=row_count,
+    )
+    layout = ShareLayout(cluster.group, parameters)
+    block_limit = block_limit or choose_batch_block_limit(cluster, parameters)
+    return plan_masks(cluster, layout, block_limit), choose_segment_block_count(layout, block_limit)
+
+
+def count_objects(plan, segment_block_count, random):
+    """Return the prepared and the used objects, for up to 40 uploads of uneven sizes."""
+    block_count, segments = plan.layout.count_blocks(plan.layout.parameters.expected_row_count), []
+    ends = sorted(random.sample(range(block_count), random.randrange(40)))
+    for start, end in zip([0, *ends], [*ends, block_count], strict=True):
+        segments += [min(segment_block_count, end - each) for each in range(start, end, segment_block_count)]
+    return (
+        plan.count_job_objects([], block_count, segment_block_count),
+        plan.count_job_objects(segments, 0, segment_block_count),
+    )
+
+
+@settings(deadline=None, max_examples=150, derandomize=True)
+@given(st.sampled_from([30, 150]), st.sampled_from([1, 10, 30, 100, 1000]), st.randoms(use_true_random=True))
+def test_default_batches_use_95_percent_of_the_prepared_objects(group_size, million_row_count, random):
+    prepared_count, used_count = count_objects(*plan_job(group_size, 64, million_row_count * 10**6), random)
+    assert 0.95 * prepared_count <= used_count <= prepared_count
+
+
+@settings(deadline=None, max_examples=150, derandomize=True)
+@given(
+    st.sampled_from([10, 30]),
+    st.sampled_from([2, 7, 64, 256]),
+    st.integers(10**4, 10**7),
+    st.integers(8, 6000),
+    st.randoms(use_true_random=True),
+)
+def test_prepared_objects_suffice_for_batches_of_any_size(group_size, cluster_count, row_count, block_limit, random):
+    prepared_count, used_count = count_objects(*plan_job(group_size, cluster_count, row_count, block_limit), random)
+    assert used_count <= prepared_count
