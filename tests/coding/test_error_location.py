@@ -43,3 +43,12 @@ def test_15_wrong_shares_are_located_in_a_group_of_150_with_15_absent(field):
     errors = {(position, 1): int(generator.integers(1, 256)) for position in range(0, 135, 9)}
     shares = create_shares(field, group, range(135), errors)
     assert find_wrong_positions(get_code(field, group), shares, group.degree) == set(range(0, 135, 9))
+
+
+@pytest.mark.parametrize("word", [2**61 - 1, 2**61, 2**63 + 5, 2**64 - 1])
+@pytest.mark.parametrize("position", range(0, 16, 5))
+def test_word_outside_the_prime_field_is_located(position, word):
+    group = GroupParameters(16, 2, 2, 2)
+    shares = create_shares(PRIME_FIELD, group, range(16), {(7, 0): 1})
+    shares[position][0] = word
+    assert find_wrong_positions(get_code(PRIME_FIELD, group), shares, group.degree) == {position, 7}

@@ -9,7 +9,13 @@ import numpy as np
 
 from coded_kmeans.coding.group import SURPLUS_COUNT
 from coded_kmeans.coding.lagrange import LagrangeCode, Shares
-from coded_kmeans.fields.field import Array, Field
+from coded_kmeans.fields.field import Array, Buffer, Field
+from coded_kmeans.fields.prime import PRIME, PRIME_FIELD
+
+
+def _is_canonical(field: Field, share: Buffer) -> bool:
+    """The kernels are not linear in words of p and above, so the syndromes of such a share would locate nobody."""
+    return field is not PRIME_FIELD or bool(np.frombuffer(bytes(share), field.dtype).max(initial=0) < PRIME)
 
 
 def find_wrong_positions(code: LagrangeCode, shares: Shares, degree: int) -> set[int] | None:
@@ -18,7 +24,8 @@ def find_wrong_positions(code: LagrangeCode, shares: Shares, degree: int) -> set
     At least `degree + 1 + max(SURPLUS_COUNT, e)` shares remain after e are excluded. So no other polynomial agrees with
     as many shares, and a wrong one would need more than `max(SURPLUS_COUNT, e)` wrong shares that agree with it.
     """
-    field, positions = code.field, sorted(shares)
+    field = code.field
+    positions = [position for position in sorted(shares) if _is_canonical(field, shares[position])]
     while (surplus_count := len(positions) - degree - 1) >= max(SURPLUS_COUNT, len(shares) - len(positions)):
         points = np.array(positions, field.dtype)
         syndromes = code.compute_syndromes({position: shares[position] for position in positions}, surplus_count)
