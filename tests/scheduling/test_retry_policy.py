@@ -24,7 +24,10 @@ ATTEMPT_LIMIT = 300
 
 @dataclass
 class Run:
-    """One task. `get_reports(run, participants)` returns an attempt's reports, which are empty if it succeeds."""
+    """One task. `get_reports(run, participants)` returns an attempt's reports, which are empty if it succeeds.
+
+    `leader` is that of the attempt's first slice.
+    """
 
     get_reports: object
     is_validated: bool = True
@@ -47,6 +50,7 @@ class Run:
             participants = [index for index in workers if index not in self.omitted]
             assert len(participants) >= QUORUM
             self.attempt_count += 1
+            self.leader = policy.first_leader or Random(self.attempt_count).choice(participants)
             if not (reports := self.get_reports(self, participants)):
                 self.outcome = "succeeded"
             elif verdict := policy.record_failure(Failure("inconsistent", "", reports=reports), slacks, self.omitted):
@@ -72,6 +76,23 @@ def report_wrong_stored_share(run, participants):
     return {} if run.verdicts else report_faulty_sender(run, participants)
 
 
+def report_wrong_reply(run, participants):
+    return {run.leader: FAULTY} if FAULTY in participants else {}
+
+
+def report_wrong_stored_row(run, participants):
+    return {} if run.verdicts else report_wrong_reply(run, participants)
+
+
+def report_wrong_stored_row_of_another_slice(run, participants):
+    return {} if run.verdicts or FAULTY not in participants else {participants[run.attempt_count]: FAULTY}
+
+
+def report_faulty_leader(run, participants):
+    """The batch has one slice, which the faulty worker leads in the first attempt."""
+    return report_faulty_sender(run, participants) if run.attempt_count == 1 or run.leader == FAULTY else {}
+
+
 def report_self_check(_, participants):
     return {FAULTY: FAULTY} if FAULTY in participants else {}
 
@@ -91,6 +112,15 @@ def report_faulty_receiver(run, participants):
     return {FAULTY: VICTIM if run.attempt_count % 5 else None} if FAULTY in participants else {}
 
 
+def report_receiver_with_random_victims(run, participants):
+    """For example a leader in whose memory the replies change."""
+    return {FAULTY: Random(run.attempt_count).choice(participants[-3:])} if FAULTY in participants else {}
+
+
+def report_leader_with_one_victim(_, participants):
+    return {VICTIM: FAULTY} if FAULTY in participants and VICTIM in participants else {}
+
+
 def report_unlocated_fault(_, participants):
     return dict.fromkeys(participants[:5]) if FAULTY in participants else {}
 
@@ -103,6 +133,7 @@ MISLEADING_FAULTS = [
     report_dealer_with_one_victim,
     report_dealer_with_random_victims,
     report_faulty_receiver,
+    report_receiver_with_random_victims,
     report_unlocated_fault,
 ]
 
@@ -125,23 +156,30 @@ def test_one_transient_fault_blames_and_omits_nobody():
 
 @pytest.mark.parametrize("down_count", [0, 15])
 @pytest.mark.parametrize("seed", range(10))
-def test_long_series_of_transient_faults_excludes_nobody_and_fails_no_job(seed, down_count):
+@pytest.mark.parametrize("report_count", [1, 5])
+def test_long_series_of_transient_faults_excludes_nobody_and_fails_no_job(report_count, seed, down_count):
     def get_reports(run, participants):
-        named = Random(f"{seed} {run.attempt_count}").choice([*participants, *[None] * 50])
-        return dict.fromkeys(participants[:5], named) if run.attempt_count < 150 else {}
+        generator = Random(f"{seed} {run.attempt_count}")
+        named = generator.choice([*participants, *[None] * 50])
+        return dict.fromkeys(generator.sample(participants, report_count), named) if run.attempt_count < 150 else {}
 
     run = Run(get_reports, down_count=down_count)
     assert (run.outcome, run.list_excluded()) == ("succeeded", [])
 
 
 @pytest.mark.parametrize("down_count", [0, 15])
-def test_wrong_stored_share_is_restored(down_count):
-    run = Run(report_wrong_stored_share, down_count=down_count)
+@pytest.mark.parametrize(
+    "get_reports", [report_wrong_stored_share, report_wrong_stored_row, report_wrong_stored_row_of_another_slice]
+)
+def test_wrong_stored_share_is_restored(get_reports, down_count):
+    run = Run(get_reports, down_count=down_count)
     assert (run.outcome, run.attempt_count, run.list_excluded()) == ("succeeded", 3, [])
     assert run.verdicts[0].worker_index == FAULTY and FAULTY not in run.omitted
 
 
-@pytest.mark.parametrize("get_reports", [report_faulty_sender, report_self_check])
+@pytest.mark.parametrize(
+    "get_reports", [report_faulty_sender, report_self_check, report_wrong_reply, report_faulty_leader]
+)
 @pytest.mark.parametrize("down_count", [0, 14])
 def test_worker_that_stays_wrong_is_excluded(get_reports, down_count):
     run = Run(get_reports, down_count=down_count)
@@ -153,6 +191,24 @@ def test_worker_that_stays_wrong_is_excluded(get_reports, down_count):
 def test_task_with_s_workers_down_succeeds_as_soon_as_a_fault_ends(get_reports):
     run = Run(lambda run, workers: get_reports(run, workers) if run.attempt_count < 100 else {}, down_count=15)
     assert (run.outcome, run.attempt_count, run.list_excluded()) == ("succeeded", 100, [])
+
+
+def test_wrong_stored_row_is_restored_although_omitting_its_worker_helped_an_earlier_task():
+    assert Run(report_wrong_stored_row, earlier_omissions=(FAULTY,)).verdicts == [Restore(FAULTY)]
+
+
+def test_faulty_leader_is_not_made_to_lead_while_s_workers_are_down():
+    run = Run(report_faulty_leader, down_count=15)
+    assert (run.outcome, run.attempt_count) == ("succeeded", 2)
+
+
+@pytest.mark.parametrize("down_count", [0, 14])
+@pytest.mark.parametrize(
+    "get_reports", [report_faulty_receiver, report_receiver_with_random_victims, report_leader_with_one_victim]
+)
+def test_one_reporter_makes_nobody_a_suspect(get_reports, down_count):
+    run = Run(get_reports, down_count=down_count)
+    assert (run.outcome, run.verdicts) == ("succeeded", [])
 
 
 def test_suspect_whose_inputs_cannot_be_restored_is_only_omitted():

@@ -27,7 +27,7 @@ class CorruptionInjector(FaultInjector):
         self._pending_flips = Counter()
         """The number of single flips that are due, by seam and worker index."""
         self._conditions = {}
-        """By seam and worker index, whether a permanent fault applies to a given stage and peer."""
+        """By seam and worker index, whether a permanent fault applies to a given stage, or role in slices, and peer."""
         self.faulty_workers = set()
         self.suspect_workers, self.excluded_workers = set(), set()
         """The workers that have ever had such a record."""
@@ -61,11 +61,12 @@ class CorruptionInjector(FaultInjector):
 
     def _is_flip_due(self, seam, attempt, peer_index):
         index, stage = attempt.plan.workers[attempt.session.position], get_stage(attempt)
+        role = attempt.sender_role if seam == "sent" else None
         if self._pending_flips[seam, index] and self._random.random() < 0.2:
             self._pending_flips[seam, index] -= 1
             self.coverage[f"{seam} bit", f"flip:{attempt.plan.task.__struct_config__.tag}/{stage}"] += 1
             self._cluster.log_event(f"worker {index} flips a {seam} bit in stage {stage}")
-        elif not ((condition := self._conditions.get((seam, index))) and condition(stage, peer_index)):
+        elif not ((condition := self._conditions.get((seam, index))) and condition(role or stage, peer_index)):
             return False
         self._cluster.corrupted_workers.add(index)
         if seam == "computed":
@@ -139,6 +140,22 @@ class CorruptionInjector(FaultInjector):
         if index is None:
             index, victim = self._random.sample(self._random.choice(self._cluster.read_groups()), 2)
         return self._corrupt_permanently("sent", index, lambda stage, peer: stage == "deal" and peer == victim)
+
+    def _corrupt_role(self, role, index, victim):
+        index = self._choose_worker_index() if index is None else index
+        return self._corrupt_permanently("sent", index, lambda each, peer: each == role and victim in (None, peer))
+
+    def corrupt_leader(self, index=None, victim=None):
+        """Its dealings to `victim`, or to all workers, change after its own check."""
+        return self._corrupt_role("leader", index, victim)
+
+    def corrupt_follower(self, index=None, victim=None):
+        """Its replies are wrong. Only one leader sees each."""
+        return self._corrupt_role("follower", index, victim)
+
+    def corrupt_anchor(self, index=None, victim=None):
+        """Its pads for `victim`, or for all workers, change after its own check."""
+        return self._corrupt_role("anchor", index, victim)
 
     def corrupt_receiver(self, index=None):
         """Some of the messages that it receives change in its memory, so that it points at healthy senders."""

@@ -94,12 +94,15 @@ def trust_local_clock(monkeypatch):
 
 
 @pytest.mark.parametrize(
-    ("plant_bug", "expected_text"),
-    [(skip_cross_check, "healthy worker"), (trust_local_clock, "before its time")],
+    ("plant_bug", "expected_text", "seeds"),
+    [
+        (skip_cross_check, "healthy worker", SEEDS),
+        (trust_local_clock, "before its time", [seed for seed in SEEDS if draw_scenario(seed).has_cutoff]),
+    ],
 )
-def test_planted_bug_is_detected(monkeypatch, plant_bug, expected_text):
+def test_planted_bug_is_detected(monkeypatch, plant_bug, expected_text, seeds):
     kinds = plant_bug(monkeypatch)
-    assert any(expected_text in violation for seed in SEEDS for violation in run_with_faults(seed, *kinds)[0])
+    assert any(expected_text in violation for seed in seeds for violation in run_with_faults(seed, *kinds)[0])
 
 
 @pytest.mark.parametrize("seed", [100003, 100004, 100007])

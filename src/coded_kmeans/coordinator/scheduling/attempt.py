@@ -51,6 +51,7 @@ class Attempt:
         timeout_factor: float = 1.0,
         follows_failure: bool = False,
         leaders: LeaderPool | None = None,
+        first_leader: int | None = None,
     ) -> None:
         self._registry, self._group, self._loop = registry, group, asyncio.get_running_loop()
         self._links = {
@@ -79,8 +80,9 @@ class Attempt:
         )
         self._changed, self._started_at = ChangeSignal(), self._loop.time()
         self._progress, self._advanced_at = 0, self._started_at
-        # A faulty worker must not lead the only slice of every attempt.
-        self._load = LeaderLoad(leaders, offset=int.from_bytes(self.plan.attempt_id) % group.size)
+        # The default is random: a faulty worker must not lead the only slice of every attempt.
+        offset = workers.index(first_leader) if first_leader in workers else int.from_bytes(self.plan.attempt_id)
+        self._load = LeaderLoad(leaders, offset % group.size)
         self.state = AttemptState(self.plan, group, timeout_factor, self._started_at, self._load)
 
     def get_load(self) -> BatchLoad:

@@ -250,6 +250,7 @@ class GroupDriver:
             timeout_factor=policy.timeout_factor,
             follows_failure=policy.inconsistent_count > 0,
             leaders=self._leaders,
+            first_leader=policy.first_leader,
         )
 
     async def _run_attempt(self, ready: ReadyTask, attempt: Attempt, policy: RetryPolicy) -> Success | Failure:

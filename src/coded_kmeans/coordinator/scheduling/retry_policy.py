@@ -15,6 +15,10 @@ receiver can make it look wrong. It is excluded only if it is still named after 
 CROSS_CHECK_COUNT times. With S workers down nobody can be omitted, so its inputs are only restored again: an exclusion
 would pause the job even after a transient fault has ended, and could not help it to advance.
 
+In slices only one leader sees a wrong reply. A single report therefore names a worker too, unless the previous such
+report came from the same worker, which may itself be faulty. The worker under test leads a run, so that its dealings
+and its own replies are checked.
+
 Unvalidated inputs may be wrong through a holder's fault. They are evidence against nobody and are never discarded, and
 their task is given up after the same sweeps. With E = 0 the answers beyond the quorum are the only check, so a sweep
 would end in a wrong result: only located workers are omitted, and never the last two further answers.
@@ -98,6 +102,8 @@ class RetryPolicy:
         self._location_counts: Counter[int] = Counter()
         self._naming_counts: Counter[int] = Counter()
         self._last_named_workers: list[int] = []
+        self._last_reporters: dict[int, int] = {}
+        """For each worker, the sender of the latest single report that pointed at it."""
         self.restored_workers: dict[int, int] = {}
         """The naming count of each suspect when it discarded its inputs."""
 
@@ -120,6 +126,11 @@ class RetryPolicy:
             is_retesting = index in self._last_named_workers and not self._has_failed_retest(index)
             is_pending = is_retesting or self.is_sweeping
         return index if is_pending else None
+
+    @property
+    def first_leader(self) -> int | None:
+        """The worker that should lead a run of the next attempt. Without a sweep, a faulty one would do so for ever."""
+        return self.tested_worker if self.is_sweeping else None
 
     def _has_failed_retest(self, worker_index: int) -> bool:
         return self._naming_counts[worker_index] >= self.restored_workers[worker_index] + RETEST_COUNT
@@ -199,10 +210,17 @@ class RetryPolicy:
         self._unlocated_count += not located
         self._location_counts.update(located)
         self._located_workers |= dict.fromkeys(located)
-        self._last_named_workers = failure.named_workers
+        self._last_named_workers = failure.named_workers or self._record_single_reports(failure)
         self._scores.update([*located, *failure.named_workers, *(failure.reports if len(failure.reports) == 1 else ())])
-        self._naming_counts.update(failure.named_workers)
-        self._naming_attempt_count += bool(failure.named_workers)
+        self._naming_counts.update(self._last_named_workers)
+        self._naming_attempt_count += bool(self._last_named_workers)
+
+    def _record_single_reports(self, failure: Failure) -> list[int]:
+        """Return the workers that `failure` points at, except those whose reporter is the same as the last time."""
+        reporters = {index: reporter for reporter, index in failure.reports.items() if index is not None}
+        named_workers = sorted(index for index, _ in reporters.items() - self._last_reporters.items())
+        self._last_reporters |= reporters
+        return named_workers
 
     def _judge_named_workers(self, dispensable_workers: Sequence[int]) -> Verdict:
         unchecked = {index for index in dispensable_workers if self._omission_counts[index] < CROSS_CHECK_COUNT}
