@@ -5,6 +5,7 @@ from collections import Counter
 from dataclasses import dataclass, replace
 
 import numpy as np
+import xxhash
 
 from coded_kmeans.circuits.builder import FIRST_INPUT, ONE, CircuitBuilder, Wire, Word
 from coded_kmeans.fields.binary import CHECKSUM_GATE, MULTIPLY_GATE, ROTATE_GATE, XOR_GATE
@@ -31,6 +32,12 @@ class Layer:
     """Neither this layer nor a later one has a wire in this row or above."""
     row_count: int = 0
     """The rows that this layer and the later ones need."""
+    checksum: int = 0
+    """`compute_checksum()` of the finished layer."""
+
+    def compute_checksum(self) -> int:
+        """Cover the arrays that select the factors. An error in the others fails the check of a wire."""
+        return xxhash.xxh3_64_intdigest(self.gates.data) ^ xxhash.xxh3_64_intdigest(self.destinations.data)
 
 
 @dataclass(frozen=True)
@@ -40,6 +47,8 @@ class Circuit:
     input_count: int
     layers: tuple[Layer, ...]
     outputs: Array
+    output_checksum: int
+    """The sum of `outputs`, which their order does not change."""
 
     @property
     def row_count(self) -> int:
@@ -172,5 +181,8 @@ def compile_circuit(builder: CircuitBuilder, outputs: Word) -> Circuit:
         row_count = max(row_count, product_start + len(layer.destinations))
         is_product = layer.gates < 0
         layer.gates[is_product] = product_start + ~layer.gates[is_product]
-        layers[index] = replace(layer, product_start=product_start, row_count=row_count)
-    return Circuit(len(builder.inputs), tuple(layers), np.array([scheduler.rows[wire] for wire in outputs], np.intp))
+        layers[index] = replace(
+            layer, product_start=product_start, row_count=row_count, checksum=layer.compute_checksum()
+        )
+    output_rows = [scheduler.rows[wire] for wire in outputs]
+    return Circuit(len(builder.inputs), tuple(layers), np.array(output_rows, np.intp), sum(output_rows))

@@ -35,6 +35,8 @@ STALL_SECONDS = 8.0
 """How long an attempt may go without progress when waiting cannot help, for example after a lost message."""
 PAUSED_STALL_SECONDS = 60.0
 """The same when a silent member may still resume and deliver what the others are waiting for."""
+TAKEOVER_SECONDS = 1.5
+"""For this long, the first messages of a further run of a slice are no progress. Its first completed step is."""
 MAXIMUM_TICK_GAP_SECONDS = 0.5
 """A longer gap means that the coordinator was paused, which says nothing about the workers."""
 COLLECTION_SECONDS = 1.0
@@ -172,7 +174,9 @@ class AttemptState:
 
     def _advance_timeouts(self, tick: Tick, elapsed_seconds: float, live: int) -> None:
         previous, self._progress = self._progress, sum(tick.progress.values())
-        if self._progress != previous or self._arbiter.load.is_queued or not self._has_quorums(tick.responsive):
+        load = self._arbiter.load
+        has_progress = self._progress != previous and tick.now > load.takeover_time + TAKEOVER_SECONDS
+        if has_progress or load.is_queued or not self._has_quorums(tick.responsive):
             self._timeout_fraction = 0.0
         else:
             # The time spent waiting for a silent member must not exhaust the shorter timeout when that member resumes.

@@ -66,9 +66,14 @@ class Wires:
         if checksums[layer.verifying_gates].tobytes() != self._checksums[layer.verified_rows].tobytes():
             raise self._session.create_self_check_error("a wire")
         self._checksums[layer.saved_rows] = checksums[layer.saving_gates]
-        if index == circuit.depth:
-            return np.take(self._rows, circuit.outputs, axis=0)
-        return self._rows[layer.product_start : layer.product_start + len(layer.destinations)]
+        if is_last := index == circuit.depth:
+            results = np.take(self._rows, circuit.outputs, axis=0)
+        else:
+            results = self._rows[layer.product_start : layer.product_start + len(layer.destinations)]
+        # A circuit is cached for hours, and an error in it would select a wrong factor (leak).
+        if layer.compute_checksum() != layer.checksum or (is_last and circuit.outputs.sum() != circuit.output_checksum):
+            raise self._session.create_self_check_error("a circuit")
+        return results
 
 
 def evaluate_circuit(circuit: Circuit, inputs: Sharing) -> Sharing:

@@ -93,12 +93,11 @@ class Arbiter:
         return decisions
 
     def find_failing_links(self, responsive: int) -> list[tuple[int, int]]:
-        """Return the (sender, receiver) positions whose missing messages block the deal."""
-        if self._dealers:
-            return []
+        """Return the (sender, receiver) positions whose missing messages block the deal or the slices."""
+        missing = self.load.silent_senders if self._dealers else dict(enumerate(~each for each in self._received_deals))
         return [
             (sender, receiver)
             for receiver in iterate_mask(responsive)
-            for sender in iterate_mask(responsive & ~self._received_deals[receiver])
+            for sender in iterate_mask(responsive & missing.get(receiver, 0))
             if sender != receiver
         ]

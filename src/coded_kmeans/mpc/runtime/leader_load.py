@@ -1,6 +1,7 @@
 """What the concurrent attempts of one group know about each other's leaders. Sets of positions are bitmasks."""
 
 import functools
+import math
 import operator
 from collections import defaultdict
 
@@ -55,6 +56,10 @@ class LeaderLoad:
         """The positions of which the attempt needs one, as soon as it has capacity."""
         self.unstarted_fraction = 1.0
         """Of the attempt's slices."""
+        self.takeover_time = -math.inf
+        """When a slice last got a further run, unless any run has completed a step since."""
+        self.silent_senders: dict[int, int] = {}
+        """For each position, those whose missing replies or deals block its runs or the open epoch."""
 
     @property
     def is_queued(self) -> bool:
@@ -74,7 +79,8 @@ class LeaderLoad:
     def clear(self) -> None:
         """Record that the attempt needs no further leader."""
         self.run_weights.clear()
-        self.awaited_leaders, self.unstarted_fraction = 0, 0.0
+        self.silent_senders.clear()
+        self.awaited_leaders, self.unstarted_fraction, self.takeover_time = 0, 0.0, -math.inf
 
     def close(self) -> None:
         self.pool.loads = [load for load in self.pool.loads if load is not self]

@@ -68,6 +68,8 @@ class SliceReport(Report, frozen=True):
     """The completed steps of each run that the worker leads."""
     results: bytes
     """The bitmask of the run ids whose result the worker holds."""
+    silent_followers: bytes = b""
+    """The bitmask of the followers whose replies a blocked run of this leader lacks."""
 
     def create_agreement(self, group: GroupParameters, dealers: Sequence[int], load: LeaderLoad) -> "SliceAgreement":
         return SliceAgreement(group, self, load)
@@ -101,6 +103,7 @@ class SliceAgreement:
         """Of the open epoch. There is at most one."""
         self._results = ReceiptTable[int](group.quorum)
         self._reported_deals, self._reported_results = Counter[int](), Counter[int]()
+        self._silent_followers: dict[int, int] = {}
         self._run_durations: list[float] = []
         self._has_new_results, self._last_result_time = False, 0.0
 
@@ -113,6 +116,7 @@ class SliceAgreement:
         self._results.record_items(position, iterate_mask(new_results))
         self._reported_results[position] |= new_results
         self._has_new_results |= bool(new_results)
+        self._silent_followers[position] = decode_mask(report.silent_followers)
         for run_id, step in report.led_steps.items():
             self._runs[run_id].reported_step = step
 
@@ -148,6 +152,7 @@ class SliceAgreement:
             for run in runs:
                 if run.is_active and run.reported_step > run.history[-1][1]:
                     run.history.append((now, run.reported_step))
+                    self._load.takeover_time = -math.inf
                     if run.reported_step == self._step_count:
                         run.is_active, run.is_finished, self._last_result_time = False, True, now
                         self._run_durations.append(now - run.history[0][0])
@@ -170,6 +175,8 @@ class SliceAgreement:
         load = self._load
         load.run_weights.clear()
         load.is_advancing = False
+        missing_deals = {each: ~self._reported_deals[each] for each in self._silent_followers} if self._deals else None
+        load.silent_senders = missing_deals or self._silent_followers
         for run in self._runs.values():
             if run.is_active:
                 is_blocked = now > run.history[-1][0] + IDLE_WINDOW_SECONDS
@@ -255,6 +262,8 @@ class SliceAgreement:
             epoch = next(epoch for epoch, free in enumerate(self._free_leaders) if free >> leader & 1)
             self._free_leaders[epoch] ^= 1 << leader
             run = self._runs[epoch * size + leader] = _Run(epoch * size + leader, leader, [(now, 0)])
+            if self._slices[index]:
+                load.takeover_time = now
             self._slices[index].append(run)
             started[run.run_id] = index
             weights[leader] += 1

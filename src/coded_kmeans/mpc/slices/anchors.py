@@ -74,12 +74,11 @@ class Epoch:
     def _build_table(
         self, slot_map: SlotMap, readers: list[dict[int, ShareReader]], checksums: dict[int, Payload]
     ) -> PadTable:
-        table = PadTable(self._layout, slot_map, tuple(readers[0]), readers)
         for dealer in sorted(checksums.keys() & readers[0].keys()):
             expected = np.frombuffer(checksums[dealer], np.uint64).tolist()
             if [compute_checksum(each[dealer].message) for each in readers] != expected:
                 raise ProtocolError("an anchor's pads differ from their checksums", dealer)
-        return table
+        return PadTable(self._layout, slot_map, tuple(readers[0]), readers)
 
     async def receive_pads(self) -> list[PadTable]:
         """Return the checked table of each slot map, once the dealers are agreed."""

@@ -10,12 +10,12 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from coded_kmeans.coding.rmfe import ONES
-from coded_kmeans.fields.field import DIGEST_BYTES, Array, Buffer
+from coded_kmeans.fields.field import DIGEST_BYTES, Array, Buffer, Field
 from coded_kmeans.fields.random import SEED_BYTES
 from coded_kmeans.mpc.runtime.dealing import ShareReader
 from coded_kmeans.mpc.runtime.execution import Execution
 from coded_kmeans.mpc.runtime.session import Payload, ProtocolError, Session
-from coded_kmeans.mpc.slices.messages import REPLY, REQUEST, SEEDS, SHARES, Frames
+from coded_kmeans.mpc.slices.messages import REPLY, REQUEST, SEEDS, SHARES, Frames, decode_digest
 from coded_kmeans.mpc.slices.pads import PadTable
 from coded_kmeans.mpc.slices.program import Exchange, Interaction, SliceProgram, Transcript
 
@@ -47,6 +47,8 @@ class Follower:
         self._dealings: dict[int, tuple[bool, Payload]] = {}
         self._requested_step = self._replied_step = -1
         self._has_ended = False
+        self._digest_checks: list[tuple[Field, Buffer, int]] = []
+        """Dealt shares are compared again once they have a checksum or were copied, so no time is unguarded (leak)."""
         self.result: Sequence[Array] | None = None
 
     def start(self, tables: Sequence[PadTable], load_inputs: Callable[[Execution], None]) -> None:
@@ -59,6 +61,7 @@ class Follower:
     def end(self) -> None:
         """Free all but the result, and ignore further frames."""
         self._has_ended, self._transcript, self._shares, self._tables, self._dealings = True, None, None, (), {}
+        self._digest_checks.clear()
 
     def record_frame(self, step: int, flags: int, payload: Payload) -> None:
         if flags & (SHARES | SEEDS) and step >= self.step and not self._has_ended:
@@ -102,13 +105,16 @@ class Follower:
 
     def _apply_step(self) -> None:
         assert self._transcript is not None
+        self._shares = None  # It may be a view of wires that the next layer frees.
+        dealt = self._read_dealings(self.step) if self.step >= 0 else []
         try:
-            self._shares = None  # It may be a view of wires that the next layer frees.
-            self._shares = (
-                self._transcript.send(self._read_dealings(self.step)) if self.step >= 0 else next(self._transcript)
-            )
+            self._shares = self._transcript.send(dealt) if dealt else next(self._transcript)
         except StopIteration as end:
             self.result = end.value
+        while self._digest_checks:
+            field, shares, digest = self._digest_checks.pop()
+            if field.compute_digests((shares,)) != [digest]:
+                raise self._session.create_self_check_error("a dealt share")
         if self.step not in self._program.result_steps:
             self._dealings.pop(self.step, None)
         self.step += 1
@@ -133,16 +139,19 @@ class Follower:
         for index, part in enumerate(exchange.dealings):
             size = SEED_BYTES if is_seeded else part.byte_count
             dealt: Buffer = ShareReader(part, message[:size], is_seed=True).read() if is_seeded else message[:size]
-            digest = int.from_bytes(message[size : size + DIGEST_BYTES], "little")
+            digest = decode_digest(part.field, message[size : size + DIGEST_BYTES])
             message = message[size + DIGEST_BYTES :]
             if exchange.pads is None or exchange.is_opening:
                 self._verify_dealt_shares(exchange, index, dealt, digest)
+                self._digest_checks.append((part.field, dealt, digest))
                 results.append(np.frombuffer(dealt, part.field.dtype))
                 continue
             table = self._tables[exchange.pads.table_index]
             if (shares := table.subtract_mapped_pads(self._leader, exchange.pads, index, dealt, digest)) is None:
                 self._verify_dealt_shares(exchange, index, dealt, digest)
                 raise self._session.create_self_check_error("a pad")
+            digest = table.subtract_mapped_digest(self._leader, exchange.pads, index, digest)
+            self._digest_checks.append((part.field, shares, digest))
             results.append(shares[: part.element_count])
         return results
 

@@ -8,11 +8,11 @@ from collections.abc import Callable
 
 from coded_kmeans.coding.group import SURPLUS_COUNT, GroupParameters
 from coded_kmeans.coding.lagrange import Points, get_code
-from coded_kmeans.fields.field import DIGEST_BYTES, Array
+from coded_kmeans.fields.field import Array
 from coded_kmeans.mpc.runtime.codeword import PENDING_CHECK_COUNT, Codeword
 from coded_kmeans.mpc.runtime.dealing import Dealing, create_dealing, verify_dealing, verify_polynomials
 from coded_kmeans.mpc.runtime.session import Payload, ProtocolError, Session
-from coded_kmeans.mpc.slices.messages import REQUEST, SEEDS, SHARES, Frames
+from coded_kmeans.mpc.slices.messages import REQUEST, SEEDS, SHARES, Frames, encode_digest
 from coded_kmeans.mpc.slices.program import Exchange
 
 REQUEST_WINDOW = 2
@@ -34,7 +34,7 @@ def _pack_messages(dealings: list[Dealing], positions: Points) -> list[bytes]:
         b"".join(
             item
             for dealing, digest in zip(dealings, digests, strict=True)
-            for item in (dealing.messages[position].data, digest[position].to_bytes(DIGEST_BYTES, "little"))
+            for item in (dealing.messages[position].data, encode_digest(dealing.part.field, digest[position]))
         )
         for position in positions
     ]
@@ -105,10 +105,13 @@ class Leader:
         code, answers = get_code(exchange.reply.field, self._group), dict(sorted(self._replies[step].items()))
         return Codeword(code, exchange.reply.degree, answers, exchange.stage)
 
+    def list_absent_followers(self) -> list[int]:
+        return [each for each in self._followers if each not in self._replies[self.step]]
+
     def choose_seeded_positions(self) -> Points:
         """Return the T followers that have been silent the longest, and then those that replied last."""
         replies = self._replies[self.step]
-        absent = sorted((each for each in self._followers if each not in replies), key=self._replied_steps.__getitem__)
+        absent = sorted(self.list_absent_followers(), key=self._replied_steps.__getitem__)
         latest_first = [each for each in (*absent, *reversed(replies)) if each != self._position]
         return tuple(sorted(latest_first[: self._group.privacy_threshold]))
 

@@ -7,6 +7,7 @@ import struct
 from collections.abc import Sequence
 from typing import ClassVar, NamedTuple
 
+from coded_kmeans.fields.field import DIGEST_BYTES, Field
 from coded_kmeans.mpc.runtime.messages import Decision
 from coded_kmeans.mpc.runtime.session import Payload
 
@@ -15,11 +16,20 @@ HEADER = struct.Struct("<IIB")
 REPLY = 1
 """From a follower: its padded shares of the step."""
 SHARES = 2
-"""From the leader: for each dealing of the step, the receiver's shares and then their digest."""
+"""From the leader: for each dealing of the step, the receiver's shares and then their encoded digest."""
 SEEDS = 4
 """The same with seeds in place of the shares. Only this frame lets a follower use a seed (leak)."""
 REQUEST = 8
 """From the leader: send one reply, of the latest step."""
+
+
+def encode_digest(field: Field, digest: int) -> bytes:
+    """Add 1. A digest is linear, so a frame whose memory was zeroed would otherwise match its own."""
+    return field.add_digests(digest, 1).to_bytes(DIGEST_BYTES, "little")
+
+
+def decode_digest(field: Field, data: Payload) -> int:
+    return field.add_digests(int.from_bytes(data, "little"), field.characteristic - 1)
 
 
 class Frames(NamedTuple):

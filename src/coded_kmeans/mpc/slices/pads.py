@@ -126,6 +126,10 @@ class PadTable:
         )
         return sums[: len(shares)] if compute_checksum(weights) == self._weight_checksums[leader] else None
 
+    def subtract_mapped_digest(self, leader: int, pads: PadRange, part_index: int, digest: int) -> int:
+        """Return the digest of the result of `subtract_mapped_pads`."""
+        return self.field.add_digests(digest, self._digests[part_index].item(leader, pads.exchange_index))
+
     def subtract_mapped_pads(
         self, leader: int, pads: PadRange, part_index: int, shares: Buffer, digest: int
     ) -> Array | None:
@@ -134,5 +138,5 @@ class PadTable:
         result = field.add_lines(
             shares, table, self._negated_weights[leader], self._anchor_count, self._skipped_sets[leader]
         )
-        expected = field.add_digests(digest, self._digests[part_index].item(leader, pads.exchange_index))
+        expected = self.subtract_mapped_digest(leader, pads, part_index, digest)
         return result if field.compute_digests((result,)) == [expected] else None

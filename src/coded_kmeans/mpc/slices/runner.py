@@ -14,7 +14,7 @@ from coded_kmeans.fields.random import SEED_BYTES
 from coded_kmeans.mpc.runtime.cost import Hop
 from coded_kmeans.mpc.runtime.dealing import Part
 from coded_kmeans.mpc.runtime.execution import Execution, compute_checksum, count_operand_bytes
-from coded_kmeans.mpc.runtime.messages import encode_mask
+from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
 from coded_kmeans.mpc.runtime.program import Sharing
 from coded_kmeans.mpc.runtime.session import Payload, Session, Step
 from coded_kmeans.mpc.slices.agreement import SliceReport, count_planned_epochs
@@ -30,6 +30,7 @@ LARGE_WORK_BYTES = 2**20
 """A follower's step with more local work than this leaves the event loop."""
 STEPS_PER_TURN = 16
 """The event loop receives frames after this many steps of followers."""
+BLOCKED_RUN_SECONDS = 2.0
 
 
 class _Inputs:
@@ -89,7 +90,7 @@ class _Runner:
         self._tasks: list[asyncio.Task[None]] = []
         self._received_deals: dict[int, bytes] = {}
         self._led_steps: dict[int, int] = {}
-        self._results = 0
+        self._results = self._silent_followers = 0
         self._missing_slices = set(range(program.slice_count))
         self._has_new_result = asyncio.Event()
 
@@ -98,6 +99,7 @@ class _Runner:
         session, program = self._session, self._program
         for queue, byte_count in zip(self._queues, (0, LARGE_WORK_BYTES), strict=True):
             self._tasks.append(session.start_background_task(self._serve_queue(queue, byte_count)))
+        self._tasks.append(session.start_background_task(self._report_blocked_runs()))
         session.watch_frames(self._step, self._receive_frame)
         self._report(is_urgent=True)
         while isinstance(decision := await session.receive_decision(self._step.number), RunSchedule):
@@ -135,8 +137,23 @@ class _Runner:
             dict(self._received_deals),
             dict(self._led_steps),
             encode_mask(self._results),
+            encode_mask(self._silent_followers),
         )
         self._session.channel.report(report, is_urgent)
+
+    async def _report_blocked_runs(self) -> None:
+        while True:
+            steps = {run_id: leader.step for run_id, (leader, _) in self._leaders.items()}
+            await asyncio.sleep(BLOCKED_RUN_SECONDS)
+            silent_followers = build_mask(
+                position
+                for run_id, (leader, _) in self._leaders.items()
+                if steps.get(run_id) == leader.step < len(self._program.exchanges)
+                for position in leader.list_absent_followers()
+            )
+            if silent_followers != self._silent_followers:
+                self._silent_followers = silent_followers
+                self._report(is_urgent=False)
 
     def _send_frames(self, run_id: int, frames: Frames) -> None:
         tag = self._step.prefix + HEADER.pack(run_id, frames.step, frames.flags)
