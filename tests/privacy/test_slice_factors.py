@@ -13,16 +13,18 @@ from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.field import DIGEST_BYTES, Field
 from coded_kmeans.fields.prime import PRIME_FIELD, PrimeField
 from coded_kmeans.fields.random import SEED_BYTES
+from coded_kmeans.mpc.conversion.owners import Direction
 from coded_kmeans.mpc.masks import coordinates, storage
 from coded_kmeans.mpc.masks.format import MaskFormat
 from coded_kmeans.mpc.masks.labels import compute_label_masks
 from coded_kmeans.mpc.runtime import execution
 from coded_kmeans.mpc.runtime.codeword import Codeword
 from coded_kmeans.mpc.runtime.dealing import ShareReader
+from coded_kmeans.mpc.slices import primitives
 from coded_kmeans.mpc.slices.follower import Follower
 from coded_kmeans.mpc.slices.messages import REQUEST, SEEDS, SHARES
 from coded_kmeans.mpc.slices.pads import PadTable
-from coded_kmeans.mpc.slices.primitives import reshare
+from coded_kmeans.mpc.slices.primitives import open_and_translate, reshare
 from tests.privacy.slice_support import Script, bind_slices, list_runs, patch_agreement, reshare_product
 from tests.support.audit import RankTest
 from tests.support.protocol import CURRENT_POSITION, Network
@@ -36,6 +38,12 @@ SCRIPT = Script(list_runs(LEADER), late_positions=(LEADER,))
 
 def multiply_reshared_values(values):
     return reshare(reshare(values[:2]).sum(axis=0) * values[2:])
+
+
+def multiply_opened_values(values):
+    """The opened values are zeros, and the leader deals them as they are."""
+    direction = Direction(GROUP.product_degree, PRIME_FIELD, 1, 1, None, lambda slots: slots)
+    return reshare(open_and_translate(values[:2, None] * 0, direction).sum(axis=1) * values[2:])
 
 
 def create_faulty_network(errors):
@@ -150,6 +158,14 @@ def test_mapped_pad_that_changes_after_the_check_leaks_only_without_its_digest(m
     check_leak_and_report(*measure_fault_leak())
 
 
+def test_changed_weight_of_the_pad_code_leaks_only_without_its_checksum(monkeypatch):
+    """A weight is a factor too. Its error puts a share of the anchor's pad into the syndromes."""
+    corrupt_pad_table(monkeypatch, lambda table: table._weights)
+    check_leak_is_prevented(*measure_fault_leak())
+    disable_checksums(monkeypatch)
+    check_leak_and_report(*measure_fault_leak())
+
+
 def test_factor_that_changes_before_a_run_loads_it_leaks_only_without_its_checksum(monkeypatch):
     def add_wrong_input(run, sharing, shares, *arguments):
         is_faulty = CURRENT_POSITION.get() == FAULTY_POSITION
@@ -161,6 +177,25 @@ def test_factor_that_changes_before_a_run_loads_it_leaks_only_without_its_checks
     check_leak_is_prevented(*measure_leak())
     disable_checksums(monkeypatch)
     check_leak_and_report(*measure_leak())
+
+
+@pytest.mark.parametrize("function", [multiply_reshared_values, multiply_opened_values])
+def test_share_that_waits_for_a_later_hop_leaks_only_without_its_checksum(monkeypatch, function):
+    """The first operation has two hops. The result of its first changes while the follower waits for the second."""
+
+    def corrupt_first_result(follower, step):
+        results = [np.array(each) for each in read_dealings(follower, step)]
+        first_result = vars(follower).setdefault("first_result", results[0])
+        if CURRENT_POSITION.get() == FAULTY_POSITION and step == 1:
+            first_result[...] = PRIME_FIELD.add(first_result, 1)
+        return results
+
+    read_dealings = Follower._read_dealings
+    monkeypatch.setattr(Follower, "_read_dealings", corrupt_first_result)
+    monkeypatch.setattr(primitives, "MAXIMUM_HOP_BYTES", 1)
+    check_leak_is_prevented(*measure_fault_leak(function=function))
+    disable_checksums(monkeypatch)
+    check_leak_and_report(*measure_fault_leak(function=function))
 
 
 def test_wrong_share_of_a_mask_coordinate_leaks_only_without_its_check(monkeypatch):
