@@ -5,6 +5,7 @@ The colluders are a whole set of anchors, so they know an honest leader's pads. 
 
 from functools import partial
 
+import numpy as np
 import pytest
 
 from coded_kmeans.coding.group import GroupParameters
@@ -13,6 +14,7 @@ from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.sums import list_slot_parts
 from coded_kmeans.mpc.runtime.session import HOP_BYTES
 from coded_kmeans.mpc.slices import primitives, runner
+from coded_kmeans.mpc.slices.anchors import Epoch
 from coded_kmeans.mpc.slices.leader import Leader
 from coded_kmeans.mpc.slices.messages import HEADER
 from tests.privacy.slice_support import Script, change_seed_tags, list_runs, measure_slice_leak, reshare_each
@@ -135,3 +137,14 @@ def test_dealing_leaks_only_with_a_digest_of_what_the_leader_decoded(monkeypatch
     assert measure_dealing_leak(field, count=2) == 0
     monkeypatch.setattr(runner, "deal_answers", append_digest)
     assert measure_dealing_leak(field, count=2) > 0
+
+
+def test_audit_refuses_a_checksum_of_the_pads_of_another_worker(monkeypatch):
+    def rotate_checksums(*arguments):
+        dealings, checksums = generate_pads(*arguments)
+        return dealings, np.roll(checksums, 1, axis=0)
+
+    generate_pads = Epoch._generate_pads
+    monkeypatch.setattr(Epoch, "_generate_pads", rotate_checksums)
+    with pytest.raises(AssertionError, match="of no received message"):
+        measure_dealing_leak()

@@ -128,7 +128,7 @@ def test_lost_dealing_leaks_only_if_the_follower_assumes_a_seed(monkeypatch):
 def test_wrong_share_of_a_mapped_pad_leaks_only_without_the_check_of_its_epoch(monkeypatch):
     def build_wrong_table(table, layout, slot_map, dealers, readers):
         if CURRENT_POSITION.get() == FAULTY_POSITION:
-            part = layout.list_parts(slot_map)[1]
+            part, readers = layout.list_parts(slot_map)[1], list(map(dict, readers))
             readers[1][dealers[0]] = ShareReader(part, PRIME_FIELD.add(readers[1][dealers[0]].read(), 1).data, False)
         initialize(table, layout, slot_map, dealers, readers)
 

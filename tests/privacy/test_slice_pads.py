@@ -52,7 +52,8 @@ def measure_leader_leak(field, coalition, runs=(), group=GROUP, **options):
 
 @pytest.mark.parametrize("coalition", list(itertools.combinations(range(GROUP.size), 2)), ids=str)
 def test_no_coalition_learns_from_an_epoch_in_which_every_worker_leads(coalition):
-    assert measure_slice_leak(GROUP, coalition, Script(list_runs(*range(GROUP.size)))) == 0
+    """An anchor's position differs from its index among the anchors."""
+    assert measure_slice_leak(GROUP, coalition, Script(list_runs(*range(GROUP.size)), anchors=(1, 2, 3, 5))) == 0
 
 
 @pytest.mark.parametrize(

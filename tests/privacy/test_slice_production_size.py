@@ -19,7 +19,7 @@ from coded_kmeans.lloyd.sums import list_slot_parts
 from coded_kmeans.mpc.masks.format import MaskFormat
 from coded_kmeans.mpc.masks.labels import compute_label_masks, convert_with_label_masks
 from coded_kmeans.mpc.masks.values import compute_value_masks, convert_with_value_masks
-from coded_kmeans.mpc.slices.messages import SEEDS
+from coded_kmeans.mpc.slices.messages import SEEDS, SHARES
 from coded_kmeans.mpc.slices.pads import count_anchor_sets
 from coded_kmeans.mpc.slices.primitives import reshare_in_parts, reshare_slot_sum
 from coded_kmeans.mpc.slices.runner import PAD_STAGE
@@ -34,37 +34,46 @@ from tests.privacy.slice_support import (
     skip_mask_circuits,
 )
 from tests.privacy.test_rotation_code import FIRST_ROW, count_missing_dimensions
+from tests.support.audit import drop_pad_checksums
 from tests.support.column_audit import INPUT_COLUMN_COUNT, ColumnAudit
 from tests.support.protocol import Input
 from tests.support.sharing import FIELDS, sample_elements
 
 GROUP = GroupParameters(150, 15, 15, 2)
-OTHER_WORKER = 140
+OTHER_WORKER = 141
+ABSENT_POSITIONS = tuple(range(1, GROUP.size, 10))
+"""In the reshares they are late for the epoch and no anchors, and no leader uses their replies."""
+ANCHORS = tuple(position for position in range(GROUP.size) if position not in ABSENT_POSITIONS)
 SPARE_COLUMN_COUNT = 3 * INPUT_COLUMN_COUNT
-WORD_BYTES = 8
+WORD_BYTES, EPOCH_CHECK_BYTES = 8, 2 * DIGEST_BYTES
 USED_SET_COUNT, LINE_WORDS = count_anchor_sets(GROUP) - 1, LINE_BYTES // WORD_BYTES
 
 
-def list_dealt_shares(audit, message):
-    """Return the shares and digests in a dealing, with its seeds expanded."""
-    if not (message.frame_header and message.frame_header.flags & SEEDS):
-        return [audit.read_message(message)]
-    items = np.frombuffer(message.payload, np.uint8).reshape(-1, SEED_BYTES + DIGEST_BYTES)
-    return [items[:, SEED_BYTES:], *(audit.expand_seed(bytes(item[:SEED_BYTES])) for item in items)]
+def check_dealings_are_constant(audit):
+    """Assert that all shares that the coalition gets from dealers are zero, and that their digests are equal."""
+    messages, digests = audit.list_messages(set(audit.coalition[: GROUP.privacy_threshold])), set()
+    part_counts = {
+        message.frame_header.step: len(message.payload) // (SEED_BYTES + DIGEST_BYTES)
+        for message in audit.network.messages
+        if message.frame_header and message.frame_header.flags & SEEDS
+    }
+    for message in drop_pad_checksums(messages):
+        if (header := message.frame_header) and header.flags & (SHARES | SEEDS):
+            for item in np.frombuffer(message.payload, np.uint8).reshape(part_counts[header.step], -1):
+                shares, digest = np.split(item, [-DIGEST_BYTES])
+                assert not (audit.expand_seed(bytes(shares)) if header.flags & SEEDS else shares).any()
+                digests.add(bytes(digest))
+        elif message.stage in ("deal", PAD_STAGE) and len(message.payload) != EPOCH_CHECK_BYTES:
+            assert not audit.read_message(message).any()
+    assert len(digests) == 1
 
 
 def run_audit(audit, script, function, inputs):
-    """Return replies[leader][sender, :] outside circuits. All that the coalition gets from dealers must be zero."""
+    """Return replies[leader][sender, :] outside circuits."""
     audit.network, replies = create_network(GROUP, script), {}
     with patch_agreement(script):
         audit.run(bind_slices(function, inputs))
-    dealings = [
-        message
-        for message in audit.list_messages(set(audit.coalition[: GROUP.privacy_threshold]))
-        if message.stage in ("deal", PAD_STAGE) or message.frame_header
-        if not is_reply(message) and len(message.payload) != 2 * DIGEST_BYTES
-    ]
-    assert dealings and not any(shares.any() for message in dealings for shares in list_dealt_shares(audit, message))
+    check_dealings_are_constant(audit)
     for message in filter(is_reply, audit.network.messages):
         if message.stage not in ("adders", "subtraction"):
             replies.setdefault(message.receiver, [b""] * GROUP.size)[message.sender] += message.payload
@@ -84,9 +93,9 @@ def drop_repeated_bits(shares):
     ("field", "function", "leaders", "anchors"),
     [
         (PRIME_FIELD, reshare_product, (3, 14, 15, 22, 31, 47, 64, 77, 96, 110, 127, 128, 134, 135, 149), ()),
-        (PRIME_FIELD, reshare_slot_sum, (149,), range(15, 29)),
+        (PRIME_FIELD, reshare_slot_sum, (149,), ANCHORS[15:29]),
         (PRIME_FIELD, partial(reshare_in_parts, parts=list_slot_parts(GROUP)), range(8, 23), ()),
-        (BINARY_FIELD, reshare_product, (3, 30, 77, 149), range(31, 42)),
+        (BINARY_FIELD, reshare_product, (3, ANCHORS[30], 71, 149), ANCHORS[31:42]),
     ],
     ids=["prime", "slot_sum", "parts", "binary"],
 )
@@ -101,8 +110,9 @@ def test_reshare(field, function, leaders, anchors):
         GROUP.size, len(leaders), USED_SET_COUNT, -1, LINE_WORDS * size
     )
     inputs = Input(lines.swapaxes(2, 3).reshape(GROUP.size, len(leaders), -1), GROUP.product_degree)
-    absent_positions = tuple(range(1, GROUP.size, 10))
-    replies = run_audit(audit, Script(list_runs(*leaders), absent_positions, (), absent_positions), function, inputs)
+    replies = run_audit(
+        audit, Script(list_runs(*leaders), ABSENT_POSITIONS, ANCHORS, ABSENT_POSITIONS), function, inputs
+    )
 
     def measure_leak(observed_leaders):
         shares = np.concatenate([replies[leader] for leader in observed_leaders])

@@ -16,7 +16,10 @@ import numpy as np
 
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME, PRIME_FIELD
+from coded_kmeans.mpc.runtime.execution import compute_checksum
+from coded_kmeans.mpc.slices.anchors import CHECKSUM_STAGE
 from coded_kmeans.mpc.slices.messages import SEEDS
+from coded_kmeans.mpc.slices.runner import PAD_STAGE
 from tests.support.echelon import create_basis
 from tests.support.protocol import Message
 from tests.support.randomness import CLIENT, IdealRandomness
@@ -26,6 +29,18 @@ CONFIRMATION_COUNTS = {PRIME_FIELD: 8, BINARY_FIELD: 40}
 PROBE_COUNT = 3
 """Executions that find the messages which a read affects. One suffices for a read of a whole word or more."""
 FIELD_SAMPLE_COUNT = 12
+
+
+def drop_pad_checksums(messages):
+    """Return `messages` without the anchors' checksums, which are not linear, and must add nothing to any view."""
+    checksums = {
+        (each.sender, each.receiver, compute_checksum(each.payload)) for each in messages if each.stage == PAD_STAGE
+    }
+    for message in messages:
+        if message.stage == CHECKSUM_STAGE:
+            for checksum in np.frombuffer(message.payload, np.uint64).tolist():
+                assert (message.sender, message.receiver, checksum) in checksums, "a checksum is of no received message"
+    return [message for message in messages if message.stage != CHECKSUM_STAGE]
 
 
 class Recorder:
@@ -49,7 +64,7 @@ class Recorder:
             with self.randomness.patch_streams(randomness_scope or index, workers):
                 return network.run(build_program)
         finally:
-            for message in network.messages:
+            for message in drop_pad_checksums(network.messages):
                 sender, receiver = workers[message.sender], workers[message.receiver]
                 is_renamed = (sender, receiver) != (message.sender, message.receiver)
                 self._add_message(index, replace(message, sender=sender, receiver=receiver) if is_renamed else message)
