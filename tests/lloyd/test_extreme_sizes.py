@@ -24,10 +24,10 @@ def list_largest_tasks(cluster, parameters):
     layout, block_count = ShareLayout(cluster.group, parameters), choose_batch_block_limit(cluster, parameters)
     row_count = choose_validation_block_limit(layout, block_count) * cluster.group.block_row_count
     mask_plan = plan_masks(cluster, layout, block_count)
-    names = tuple(map(str, range(mask_plan.count_batch_masks(block_count))))
+    names = tuple(map(str, range(mask_plan.count_batch_objects(block_count))))
     return [
         ValidateTask(parameters, (), (row_count,), ("",)),
-        PrepareTask(mask_plan.mask_format, mask_plan.count_attempt_masks()),
+        PrepareTask(mask_plan.mask_format, mask_plan.count_attempt_objects()),
         batch := AssignTask(parameters, (), block_count, "", True, True),
         replace(batch, masks=names, mask_format=mask_plan.mask_format),
     ]

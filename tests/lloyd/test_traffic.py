@@ -135,7 +135,7 @@ def predict_main_job_cost(surplus_count, block_count, mask_plan=None):
     """Return the bytes per row and the hops of a pass. Larger batches trade hops for bytes."""
     group = GroupParameters(150, 15, 15, surplus_count)
     masks = (
-        (tuple(map(str, range(mask_plan.count_batch_masks(block_count)))), mask_plan.mask_format) if mask_plan else ()
+        (tuple(map(str, range(mask_plan.count_batch_objects(block_count)))), mask_plan.mask_format) if mask_plan else ()
     )
     cost = build_program(
         group, AssignTask(MAIN_LAYOUT.parameters, (), block_count, "", True, True, *masks)
