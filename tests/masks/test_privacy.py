@@ -29,7 +29,15 @@ from coded_kmeans.mpc.slices.primitives import open_and_translate, reshare
 from coded_kmeans.mpc.slices.program import SliceProgram
 from coded_kmeans.planning.programs import build_program
 from tests.masks.support import collect_objects
-from tests.privacy.slice_support import Script, bind_slices, is_reply, list_runs, patch_agreement, skip_mask_circuits
+from tests.privacy.slice_support import (
+    Script,
+    bind_slices,
+    is_reply,
+    list_runs,
+    patch_agreement,
+    reshare_product,
+    skip_mask_circuits,
+)
 from tests.support.audit import RankTest
 from tests.support.protocol import Input, Network, bind_function
 from tests.support.scenarios import create_inputs
@@ -96,8 +104,8 @@ def measure_opening_leak(
 @parametrize_storage
 @pytest.mark.parametrize(
     ("group", "coalition"),
-    [(GROUP, (0,)), (PAIR_GROUP, (0, 4)), (GroupParameters(5, 1, 0, 2), (1,))],
-    ids=["T1", "T2", "E2"],
+    [(GroupParameters(4, 1, 0), (0,)), (PAIR_GROUP, (0, 4)), (GroupParameters(5, 1, 0, 2), (1,))],
+    ids=["odd_product_degree", "T2", "E2"],
 )
 def test_opened_values_reveal_nothing(group, coalition, is_stored):
     """The coalition deals coordinates of both masks, and leads slices."""
@@ -246,19 +254,25 @@ def test_opened_binary_product_reveals_more_than_its_bits_only_without_a_pad(mon
     """The embedded bits are zero. The slots' parts in the RMFE's kernel and the high coefficients are secret."""
     kernel = np.flatnonzero(EXTRACT[BINARY_FIELD.multiply(np.arange(256), ONES)] == 0).astype(np.uint8)
 
+    def reshare_and_open(products):
+        return [reshare_product(products[0]), open_and_translate(products[1:], create_prime_direction(SEEDED_GROUP))]
+
+    def omit_pads_of_openings(follower, exchange, shares):
+        return BINARY_FIELD.multiply(shares, ONES) if exchange.is_opening else add_pads(follower, exchange, shares)
+
     def measure_leak(degree):
         def run_scenario(recorder, variant):
             secrets = np.random.default_rng([2, variant]).choice(kernel, 2)
             shares = create_inputs(BINARY_FIELD, SEEDED_GROUP, (2,), degree, 2, variant, secrets)
-            function = functools.partial(open_and_translate, direction=create_prime_direction(SEEDED_GROUP))
             inputs = Input(shares.reshape(SEEDED_GROUP.size, 1, -1, 1), degree)
-            recorder.run_attempt(Network(SEEDED_GROUP), bind_slices(function, inputs))
+            recorder.run_attempt(Network(SEEDED_GROUP), bind_slices(reshare_and_open, inputs))
 
         with patch_agreement(Script(list_runs(2), late_positions=(2,))):
             return RankTest(run_scenario, (2,)).measure_field_leak(BINARY_FIELD)
 
+    add_pads = Follower._add_pads
     assert measure_leak(SEEDED_GROUP.product_degree) == 0
-    monkeypatch.setattr(Follower, "_add_pads", lambda _, __, shares: BINARY_FIELD.multiply(shares, ONES))
+    monkeypatch.setattr(Follower, "_add_pads", omit_pads_of_openings)
     assert 0 < measure_leak(SEEDED_GROUP.degree) < measure_leak(SEEDED_GROUP.product_degree)
 
 

@@ -3,17 +3,18 @@
 With that share of an honest worker, T colluders would hold T + 1 shares. The control disables the checksums.
 """
 
+import copy
 from dataclasses import replace
 
 import numpy as np
 import pytest
 
 from coded_kmeans.circuits.builder import CircuitBuilder
-from coded_kmeans.circuits.schedule import compile_circuit
+from coded_kmeans.circuits.schedule import Layer, compile_circuit
 from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.rmfe import EMBED
-from coded_kmeans.fields.binary import BINARY_FIELD
+from coded_kmeans.fields.binary import BINARY_FIELD, MULTIPLY_GATE
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.mpc.conversion import coordinates
 from coded_kmeans.mpc.conversion.coordinates import TARGET_PART
@@ -105,6 +106,22 @@ def test_flipped_wire_leaks_only_without_checksums(monkeypatch):
     check_leak_is_prevented(*measure_fault_leak(BINARY_FIELD, evaluate_with_a_fault))
     no_checks = dict.fromkeys(["verified_rows", "verifying_gates"], np.empty(0, np.intp))
     circuit = replace(circuit, layers=[replace(layer, **no_checks) for layer in circuit.layers])
+    check_leak_and_reports(*measure_fault_leak(BINARY_FIELD, evaluate_with_a_fault))
+
+
+def test_changed_gate_leaks_only_without_the_checksum_of_its_circuit(monkeypatch):
+    """The faulty worker squares one input instead of multiplying both."""
+    builder = CircuitBuilder(3)
+    circuit = compile_circuit(builder, [builder.add_and(*builder.inputs[:2])])
+    changed_circuit = copy.deepcopy(circuit)
+    gates = changed_circuit.layers[0].gates
+    gates[gates[:, 0] == MULTIPLY_GATE, 3] = gates[gates[:, 0] == MULTIPLY_GATE, 2]
+
+    def evaluate_with_a_fault(values):
+        return evaluate_circuit(changed_circuit if CURRENT_POSITION.get() == FAULTY_POSITION else circuit, values)
+
+    check_leak_is_prevented(*measure_fault_leak(BINARY_FIELD, evaluate_with_a_fault))
+    monkeypatch.setattr(Layer, "compute_checksum", lambda layer: layer.checksum)
     check_leak_and_reports(*measure_fault_leak(BINARY_FIELD, evaluate_with_a_fault))
 
 

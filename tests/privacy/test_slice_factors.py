@@ -100,9 +100,11 @@ def is_first_dealing(message):
     return header and header.step == 0 and header.flags & (SHARES | SEEDS) and message.receiver == FAULTY_POSITION
 
 
-def test_corrupted_dealing_leaks_only_without_its_digest(monkeypatch):
+@pytest.mark.parametrize("byte_count", [8, 2**10], ids=["first_word", "whole_frame"])
+def test_corrupted_dealing_leaks_only_without_its_digest(monkeypatch, byte_count):
     def corrupt_dealing(message):
-        return bytes(8) + message.payload[8:] if is_first_dealing(message) else message.payload
+        corrupted = message.payload[byte_count:].rjust(len(message.payload), b"\0")
+        return corrupted if is_first_dealing(message) else message.payload
 
     check_leak_is_prevented(*measure_fault_leak(corrupt_dealing), suspect_position=LEADER)
     disable_digests(monkeypatch)
@@ -153,6 +155,19 @@ def corrupt_pad_table(monkeypatch, get_array):
 
 def test_mapped_pad_that_changes_after_the_check_leaks_only_without_its_digest(monkeypatch):
     corrupt_pad_table(monkeypatch, lambda table: table._mapped_pads[0])
+    check_leak_is_prevented(*measure_fault_leak())
+    disable_digests(monkeypatch)
+    check_leak_and_report(*measure_fault_leak())
+
+
+def test_share_that_changes_before_it_has_a_checksum_leaks_only_without_its_digest(monkeypatch):
+    def read_and_corrupt_dealings(follower, step):
+        (shares,) = read_dealings(follower, step)
+        shares[...] = PRIME_FIELD.add(shares, int(CURRENT_POSITION.get() == FAULTY_POSITION))
+        return [shares]
+
+    read_dealings = Follower._read_dealings
+    monkeypatch.setattr(Follower, "_read_dealings", read_and_corrupt_dealings)
     check_leak_is_prevented(*measure_fault_leak())
     disable_digests(monkeypatch)
     check_leak_and_report(*measure_fault_leak())

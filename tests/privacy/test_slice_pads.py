@@ -63,8 +63,9 @@ def test_no_coalition_learns_from_an_epoch_in_which_every_worker_leads(coalition
         (PACKED_GROUP, (0, 4), reshare_slot_sum),
         (SURPLUS_GROUP, (3, 6), reshare_product),
         (GroupParameters(8, 3, 1), (0, 4, 7), reshare_product),
+        (GroupParameters(4, 1, 0), (3,), reshare_product),
     ],
-    ids=["three_sets", "slot_sum", "E2", "T3"],
+    ids=["three_sets", "slot_sum", "E2", "T3", "odd_product_degree"],
 )
 def test_reshare_that_uses_the_pads_of_all_sets(group, coalition, function):
     count = (pads.count_anchor_sets(group) - 1) * LINE_SIZE + 1

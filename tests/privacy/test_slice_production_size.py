@@ -10,6 +10,7 @@ import pytest
 
 from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
+from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.coding.rmfe import EMBED
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.field import DIGEST_BYTES, LINE_BYTES
@@ -19,8 +20,10 @@ from coded_kmeans.lloyd.sums import list_slot_parts
 from coded_kmeans.mpc.masks.format import MaskFormat
 from coded_kmeans.mpc.masks.labels import compute_label_masks, convert_with_label_masks
 from coded_kmeans.mpc.masks.values import compute_value_masks, convert_with_value_masks
+from coded_kmeans.mpc.primitives.reshare import keep_slots
+from coded_kmeans.mpc.runtime.dealing import ShareReader
 from coded_kmeans.mpc.slices.messages import SEEDS, SHARES
-from coded_kmeans.mpc.slices.pads import count_anchor_sets
+from coded_kmeans.mpc.slices.pads import PadLayout, PadTable, SlotMap, count_anchor_sets
 from coded_kmeans.mpc.slices.primitives import reshare_in_parts, reshare_slot_sum
 from coded_kmeans.mpc.slices.runner import PAD_STAGE
 from tests.privacy.slice_support import (
@@ -121,6 +124,29 @@ def test_reshare(field, function, leaders, anchors):
         return audit.count_input_dimensions(words.reshape(audit.column_count, -1))
 
     assert measure_leak(leaders[:-1]) == 0 < measure_leak(leaders)
+
+
+@pytest.mark.parametrize("field", FIELDS, ids=lambda field: field.name)
+def test_pads_of_each_set_form_a_reed_solomon_code_of_dimension_t(field):
+    """That code is MDS, which extends `test_reshare` from one coalition to all."""
+    layout, slot_map = PadLayout(GROUP), SlotMap(field, keep_slots, (range(GROUP.slot_count),))
+    line_size, count = LINE_BYTES // field.dtype.itemsize, GROUP.privacy_threshold
+    zeros, code = np.zeros(USED_SET_COUNT * line_size, field.dtype), get_code(field, GROUP)
+    pads, parts = layout.reserve_pads(slot_map, len(zeros)), layout.list_parts(slot_map)
+    dealt = sample_elements(field, np.random.default_rng(0), GROUP.size, parts[0].element_count)
+    readers = [{anchor: ShareReader(part, dealt[anchor].data, False) for anchor in ANCHORS} for part in parts]
+    table = PadTable(layout, slot_map, ANCHORS, readers)
+    lines = [iter(table.add_pads(leader, pads, zeros).reshape(-1, line_size)) for leader in code.worker_points]
+    for start in range(0, len(ANCHORS), count):
+        anchors, skipping_leaders = ANCHORS[start:][:count], () if start else ABSENT_POSITIONS
+        codeword = {
+            position: field.transpose_bits(
+                dealt[position, :line_size] if position in anchors else next(lines[position])
+            )
+            for position in code.worker_points
+            if position not in skipping_leaders
+        }
+        assert code.is_consistent(codeword, count - 1) and not code.is_consistent(codeword, count - 2)
 
 
 @pytest.mark.parametrize("field", FIELDS, ids=["value_masks", "label_masks"])
