@@ -19,21 +19,26 @@ import numpy as np
 from coded_kmeans.api.tasks import AssignTask, RepairTask, TransferPart, TransferTask, UpdateTask, ValidateTask
 from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.coding.rmfe import EMBED
+from coded_kmeans.coordinator.scheduling.attempt_state import VERDICT_COUNT
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME, PRIME_FIELD
 from coded_kmeans.fields.random import RandomStream
 from coded_kmeans.lloyd.layout import encode_centers
 from coded_kmeans.lloyd.reference import Reference
+from coded_kmeans.lloyd.validation import InvalidUploadError
 from coded_kmeans.mpc.runtime.execution import run_program
 from coded_kmeans.planning.programs import build_program
 from coded_kmeans.worker.attempt import WorkerAttempt
+from tests.corruption.factors import FactorMonitor
 from tests.support.lloyd_cases import create_integer_case
 from tests.support.protocol import Faults, Network
 from tests.support.tasks import TaskRunner
 
-TASK_KINDS = ("assign", "triple-product assign", "update", "transfer", "repair", "binary repair", "validate")
 CLUSTER_COUNT, FEATURE_COUNT, BLOCK_COUNT = 5, 6, 5
 """Enough values to fill every instance of a conversion code. An error in its padding would have no effect."""
+SLICE_COUNT = 2
+REPLY_BYTES = 256
+"""The largest reshares and openings of a slice take several steps, as they do in a large batch."""
 STALL_SECONDS = 0.3
 """Virtual time without a message after a failure. It exceeds the delay before pivots are reassigned."""
 
@@ -42,6 +47,17 @@ STALL_SECONDS = 0.3
 def seed_entropy(seed):
     generate_bytes = random.Random(seed).randbytes
     with mock.patch("os.urandom", generate_bytes), mock.patch("secrets.token_bytes", generate_bytes):
+        yield
+
+
+@contextlib.contextmanager
+def fix_planning(group, uses_triple_products=False):
+    """Make programs independent of the tuning. The planner would choose triple products only for many more clusters."""
+    with (
+        mock.patch("coded_kmeans.lloyd.sums.prefers_triple_products", lambda *_: uses_triple_products),
+        mock.patch("coded_kmeans.mpc.masks.slicing._choose_slice_count", lambda *_: SLICE_COUNT),
+        mock.patch("coded_kmeans.mpc.slices.primitives.MAXIMUM_HOP_BYTES", group.size * REPLY_BYTES),
+    ):
         yield
 
 
@@ -89,6 +105,7 @@ class _IndependentNetwork(Network):
         except ExceptionGroup as errors:
             self.errors[session.position] = errors.exceptions[0]
             self.stopped_positions.add(session.position)
+            self._arbiter.load.live &= ~(1 << session.position)  # Other leaders take over its slices.
 
     def _list_pending_positions(self):
         if len(self.messages) > self._message_count:
@@ -114,6 +131,8 @@ class Attempt:
     failures: list
     """In the order in which they happened."""
     messages: list
+    has_wrong_factor: bool
+    """Whether a follower has sent a reply that it computed from a wrong factor."""
 
 
 class Scenario:
@@ -134,7 +153,7 @@ class Scenario:
             )
         )
         self.running_positions = [position for position in positions if position not in self.stopped_positions]
-        with seed_entropy(kind):
+        with seed_entropy(kind), fix_planning(group):
             self._create_task()
         self.reference = self.run_attempt()
         assert not self.reference.failures
@@ -157,7 +176,7 @@ class Scenario:
         stored_totals = runner.store_shares(encode_centers(totals, self.group))
         reference.run_iteration(case.holder_rows)
         match self.kind:
-            case "assign" | "triple-product assign":
+            case kind if kind.endswith("assign"):
                 self.task = AssignTask(parameters, (segment,), BLOCK_COUNT, centers, True, True)
                 self.expected = {"labels": labels, "totals": totals}
             case "update":
@@ -189,12 +208,12 @@ class Scenario:
                 )
 
     def list_stages(self):
-        return [operation.stage for operation in self._build_program(self.group).operations]
+        """Return the stages of the batch, and those of its slices' exchanges."""
+        stages = [operation.stage for operation in self._build_program(self.group).operations]
+        return [*stages, *{message.stage for message in self.reference.messages}]
 
     def _build_program(self, group):
-        """The planner would choose triple products only for many more clusters."""
-        with mock.patch("coded_kmeans.lloyd.sums.prefers_triple_products", lambda *_: "triple" in self.kind):
-            return build_program(group, self.task)
+        return build_program(group, self.task)
 
     def run_attempt(self, memory=None, intercept_message=None, entropy_seed=0):
         """Attempts with the same `entropy_seed` send the same messages in the same order, unless there is a fault."""
@@ -202,14 +221,20 @@ class Scenario:
         network = _IndependentNetwork(self.group, 0, faults, self.group_count)
         network.objects = self.objects
         network.intercept_message = intercept_message or (lambda message: bytearray(message.payload))
+        monitor = FactorMonitor(self.group)
         gc.disable()
         try:
-            with seed_entropy(entropy_seed), memory.isolate_worker() if memory else contextlib.nullcontext():
+            with (
+                seed_entropy(entropy_seed),
+                fix_planning(self.group, "triple" in self.kind),
+                monitor.patch_followers(),
+                memory.isolate_worker() if memory else contextlib.nullcontext(),
+            ):
                 if memory:
                     memory.get_stage = functools.partial(network.get_stage, memory.position)
                 outputs = network.run(self._build_program)
             failures = [describe_failure(position, error) for position, error in network.errors.items()]
-            return Attempt(outputs, failures, network.messages)
+            return Attempt(outputs, failures, network.messages, monitor.has_wrong_factor(network.messages))
         finally:
             if memory:
                 memory.get_stage = None
@@ -218,7 +243,9 @@ class Scenario:
             gc.enable()
 
     def is_exact(self, attempt):
-        """Return whether every stored output is a share of the expected plaintext."""
+        """Return whether every stored output is a share of the expected plaintext, and no valid upload is refused."""
+        if sum(failure.error_type is InvalidUploadError for failure in attempt.failures) >= VERDICT_COUNT:
+            return False
         for name, expected in self.expected.items():
             shares = self._collect_shares(attempt, name)
             if isinstance(expected, dict):
@@ -263,6 +290,3 @@ class Scenario:
 def describe_failure(position, error):
     functions = [frame.f_code.co_name for frame, _ in traceback.walk_tb(error.__traceback__)]
     return Failure(position, type(error), str(error), functions, getattr(error, "suspect_position", None))
-
-
-get_scenario = functools.cache(Scenario)

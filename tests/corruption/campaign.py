@@ -12,8 +12,8 @@ from dataclasses import dataclass
 
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.mpc.runtime.session import ProtocolError
-from tests.corruption.attempts import TASK_KINDS, get_scenario
 from tests.corruption.memory import PATTERNS, FaultyMemory, choose_error
+from tests.corruption.scenarios import TASK_KINDS, get_scenario
 
 GROUP = GroupParameters(8, 1, 1, 2)
 LARGE_GROUP = GroupParameters(13, 2, 2, 2)
@@ -23,7 +23,13 @@ RETRY_PERIOD = 10
 CHECKS = {
     "_store_output": "stored checksum",
     "verify_polynomials": "dealing",
-    "_run_layer": "wire checksum",
+    "run_layer": "wire checksum",
+    "_apply_step": "digest",
+    "_add_pads": "digest",
+    "_exchange_ranges": "repetition or input checksum",
+    "receive_pads": "epoch check",
+    "_decode_replies": "syndromes",
+    "_execute_slice": "repetition or input checksum",
     "decode": "syndromes",
     "compare_shares": "result check",
     "compare_slots": "opened value",
@@ -47,6 +53,7 @@ class Record:
     suspect: str | None
     """Whom the first ProtocolError names: "faulty", "other" or "nobody"."""
     has_sent_wrong_message: bool
+    has_wrong_factor: bool
     is_persistent: bool
     is_retry_exact: bool | None
     """None if there was no second attempt."""
@@ -56,7 +63,10 @@ def count_sites(scenario, position):
     memory = FaultyMemory(position)
     counts = memory.count_sites()
     scenario.run_attempt(memory)
-    return counts
+    return {
+        site._replace(variables=frozenset(memory.variables[site.function_name, site.line])): count
+        for site, count in counts.items()
+    }
 
 
 @functools.cache
@@ -138,6 +148,7 @@ def inject_error(scenario, cell, target, seed, variable=None, retries=True):
             each.sender == position and sent.get((each.tag, each.receiver), each.payload) != each.payload
             for each in attempt.messages
         ),
+        attempt.has_wrong_factor,
         is_persistent,
         is_retry_exact,
     )
@@ -174,10 +185,11 @@ def main():
     parser.add_argument("--injections", type=int, default=500, help="per group, task kind and number of workers down")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--processes", type=int, default=4)
+    parser.add_argument("--kinds", nargs="+", choices=TASK_KINDS, default=TASK_KINDS)
     options = parser.parse_args()
     scenarios = [
         (group, kind, down_count)
-        for kind in TASK_KINDS
+        for kind in options.kinds
         for group in (LARGE_GROUP, GROUP)
         for down_count in (0, group.fault_threshold)
     ]
@@ -189,8 +201,11 @@ def main():
     detected = [record for record in records if record.suspect]
     print(format_table(detected, lambda record: record.role, lambda record: record.suspect))
     print(format_table(records, lambda record: record.is_persistent, lambda record: record.is_retry_exact))
+    print(format_table(records, lambda record: record.role, lambda record: f"wrong factor: {record.has_wrong_factor}"))
     for record in records:
-        if record.outcome in ("wrong", "stalled") or record.is_retry_exact is False:
+        if record.has_wrong_factor:
+            print("wrong factor", record.role, record.description)
+        if record.outcome in ("wrong", "stalled") or (record.is_retry_exact is False and not record.is_persistent):
             print(record.outcome, f"is_retry_exact={record.is_retry_exact}", record.description)
 
 

@@ -10,8 +10,9 @@ import contextlib
 import ctypes
 import functools
 import sys
+import types
 import weakref
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
 from typing import NamedTuple
 from unittest import mock
@@ -23,6 +24,10 @@ from coded_kmeans.coding.lagrange import LagrangeCode, get_code
 from coded_kmeans.fields.field import Field
 from coded_kmeans.mpc.runtime.program import Operation, Program, Sharing
 from coded_kmeans.mpc.runtime.session import Session, Step
+from coded_kmeans.mpc.slices.messages import HEADER
+from coded_kmeans.mpc.slices.pads import SlotMap
+from coded_kmeans.mpc.slices.program import Exchange
+from coded_kmeans.mpc.slices.runner import PAD_STAGE
 from coded_kmeans.planning.programs import clear_caches
 from tests.support.protocol import CURRENT_POSITION
 
@@ -31,6 +36,9 @@ PATTERNS = ("bit", "random burst", "zero burst")
 BURST_BYTES = 64
 """One cache line."""
 SEARCH_DEPTH = 4
+RUNNER_SEARCH_DEPTH = 12
+"""Reaches the state of the suspended runs from their runner."""
+WAITING_ROLE = "waiting run"
 TABLE_BUILDERS = ("LagrangeCode._", "LagrangeCode.vandermonde")
 ROLES = {
     "_store_output": "writer",
@@ -42,7 +50,16 @@ ROLES = {
     "send_to_kings": "source",
     "receive_from_kings": "receiver",
     "_exchange_pivots": "pivot source or receiver",
-    "_run_layer": "gates",
+    "Wires": "gates",
+    "_generate_pads": "epoch anchor",
+    "deal_pads": "epoch anchor",
+    "receive_pads": "epoch receiver",
+    "_lead_run": "leader",
+    "_Inputs": "loader",
+    "_add_pads": "replying follower",
+    "_read_dealings": "receiving follower",
+    "_advance_follower": "computing follower",
+    "_receive_frame": WAITING_ROLE,
     "_broadcast": "opener",
 }
 """By the name of a function on the stack. Any other code has the role "local"."""
@@ -55,6 +72,8 @@ class Site(NamedTuple):
     role: str
     function_name: str
     line: int
+    variables: frozenset = frozenset()
+    """The names of the arrays at its first two executions."""
 
 
 def list_source_frames(frame):
@@ -75,16 +94,32 @@ def find_role(frames):
     return "local"
 
 
+def find_slice_stage(frames):
+    """A session has one stage for all its slices, which are at different steps."""
+    if frames[0].f_code.co_name == "_receive_frame":
+        variables = frames[0].f_locals
+        return variables["self"]._program.exchanges[HEADER.unpack(variables["header"])[1]].stage
+    values = (frame.f_locals.get(name) for frame in frames for name in ("exchange", "operation"))
+    return next((value.stage for value in values if hasattr(value, "stage")), PAD_STAGE)
+
+
 def find_arrays(value, path, depth=SEARCH_DEPTH):
     """Return (attribute path, array) for the nonempty arrays in `value`. A buffer of bytes counts as an array."""
     if isinstance(value, bytes | bytearray | memoryview):
         value = np.frombuffer(value, np.uint8) if memoryview(value).c_contiguous else None
     if isinstance(value, np.ndarray):
         return [(path, value)] if value.nbytes else []
-    if not depth or isinstance(value, Field | Program | Sharing | Operation | Session | Step | type):
+    if not depth or isinstance(
+        value, Field | Program | Sharing | Operation | Exchange | SlotMap | Session | Step | type
+    ):
         return []
     if isinstance(value, dict | list | tuple):
         children = [(child, path) for child in (value.values() if isinstance(value, dict) else value)]
+    elif isinstance(value, functools.partial):
+        children = [(child, path) for child in value.args]
+    elif isinstance(value, types.GeneratorType) and value.gi_suspended:
+        variables = value.gi_frame.f_locals | {"<inner>": value.gi_yieldfrom}
+        children = [(child, f"{path}.{name}") for name, child in variables.items()]
     elif type(value).__module__.startswith("coded_kmeans"):
         children = [(child, f"{path}.{name}") for name, child in getattr(value, "__dict__", {}).items()]
     else:
@@ -94,11 +129,21 @@ def find_arrays(value, path, depth=SEARCH_DEPTH):
 
 def list_variables(frame, result=None):
     """Return the arrays of each local variable of `frame`, of the module's tables that it names, and of `result`."""
+    if frame.f_code.co_name == "_receive_frame":  # Between two steps, every array of every run is a variable.
+        variables = defaultdict(list)
+        for path, array in find_arrays(frame.f_locals["self"], "self", RUNNER_SEARCH_DEPTH):
+            variables[path].append((path, array))
+        return variables
     tables = {name: frame.f_globals.get(name) for name in frame.f_code.co_names}
     values = {name: table for name, table in tables.items() if isinstance(table, np.ndarray)} | frame.f_locals
     # A wrong tag is a lost message, which only stalls an attempt.
     values |= {"<result>": None if frame.f_code.co_name == "get_tag" else result, "tag": None}
     return {name: arrays for name, value in values.items() if (arrays := find_arrays(value, name))}
+
+
+def list_names(path):
+    """Return the variable and the last attribute of an attribute path."""
+    return path.partition(".")[0], path.rpartition(".")[2]
 
 
 def choose_error(data, pattern, generator):
@@ -146,6 +191,8 @@ class FaultyMemory:
         self.position, self.get_stage = position, lambda: ""
         self.flip = self.tracer = self.target = None
         self.is_building_table = False
+        self.variables = defaultdict(set)
+        """By function name and line, the names that `count_sites` has found."""
         self.get_own_code = functools.cache(LagrangeCode)
 
     @property
@@ -191,7 +238,10 @@ class FaultyMemory:
         def trace_call(frame, *_):
             if not is_traced(frame.f_code) or not (stage := self.get_stage()):
                 return None
-            role = find_role(list_source_frames(frame))
+            role = find_role(frames := list_source_frames(frame))
+            if role == WAITING_ROLE and frame.f_code.co_name != "_receive_frame":
+                return None
+            stage = find_slice_stage(frames) if stage == PAD_STAGE else stage
 
             def trace_line(frame, event, result):
                 if event != "exception" and self.tracer:
@@ -205,12 +255,14 @@ class FaultyMemory:
 
     def count_sites(self):
         """Return a counter of the sites that the worker will execute. A negative line is a return from that line."""
-        counts, has_arrays = Counter(), {}
+        counts, line_counts = Counter(), Counter()
 
         def count_site(site, frame, result):
-            if (key := (frame.f_code, site.line)) not in has_arrays:
-                has_arrays[key] = bool(list_variables(frame, result))
-            if has_arrays[key]:
+            line_counts[key := (site.function_name, site.line)] += 1
+            if line_counts[key] <= 2:
+                paths = [path for arrays in list_variables(frame, result).values() for path, _ in arrays]
+                self.variables[key].update(name for path in paths for name in list_names(path))
+            if self.variables[key]:
                 counts[site] += 1
 
         self._trace_sites(lambda code: code.co_filename.startswith(SOURCE_DIRECTORY), count_site)
@@ -222,13 +274,17 @@ class FaultyMemory:
 
         def corrupt_array(current_site, frame, result):
             counts[current_site] += 1
-            if current_site != site or counts[site] <= occurrence:
+            if current_site._replace(variables=site.variables) != site or counts[current_site] <= occurrence:
                 return
             frames = list_source_frames(frame)
             chosen = frame if variable or generator.random() < 0.75 else generator.choice(frames)
             variables = list_variables(chosen, result if chosen is frame else None)
-            if names := [name for name in variables if variable in (None, name)]:
-                path, array = generator.choice(variables[generator.choice(names)])
+            choices = [
+                [(path, array) for path, array in arrays if variable in (None, *list_names(path))]
+                for arrays in variables.values()
+            ]
+            if any(choices):
+                path, array = generator.choice(generator.choice(list(filter(None, choices))))
                 self.flip = Flip(array, pattern, generator)
                 self.flip.toggle()
                 self.is_building_table = any(each.f_code.co_qualname.startswith(TABLE_BUILDERS) for each in frames)

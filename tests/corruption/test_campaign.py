@@ -1,29 +1,49 @@
 """More than 1,000 errors in the messages and memory of one worker, in every stage and role of every kind of task."""
 
+import zlib
+
 import pytest
 
-from tests.corruption.attempts import TASK_KINDS, get_scenario
 from tests.corruption.campaign import GROUP, list_targets, run_campaign
+from tests.corruption.scenarios import SLICED_KINDS, TASK_KINDS, get_scenario
 
 INJECTION_COUNTS = {
-    "assign": 50,
+    "assign": 40,
     "triple-product assign": 10,
+    "stored-mask assign": 10,
+    "compact-mask assign": 5,
+    "prepare": 15,
     "update": 40,
     "validate": 30,
     "transfer": 110,
     "repair": 130,
     "binary repair": 130,
 }
-"""With no worker down, and again with S down. Each stage and role gets at least one."""
+"""With 0 workers down, and again with S. Each stage and role gets at least one; with slices, in either case."""
 RESHARE_ROLES = {"message", "local", "pad dealer", "source", "king", "opener", "writer"}
 CONVERSION_ROLES = {"receiver", "anchor", "gates", "free-coordinate dealer", "pivot owner", "pivot source or receiver"}
+FOLLOWER_ROLES = {"replying follower", "receiving follower", "computing follower", "waiting run"}
+SLICE_ROLES = FOLLOWER_ROLES | {"leader", "epoch anchor", "epoch receiver", "loader", "gates", "free-coordinate dealer"}
 RECEIVING_ROLES = {f"{role} in the receiving group" for role in ("receiver", "local", "opener", "writer")}
 EXPECTED_ROLES = {
-    **dict.fromkeys(["assign", "update", "validate"], RESHARE_ROLES | CONVERSION_ROLES),
+    "assign": RESHARE_ROLES | SLICE_ROLES | {"receiver", "anchor"},
+    "prepare": RESHARE_ROLES - {"source", "king"} | SLICE_ROLES,
+    "update": RESHARE_ROLES | CONVERSION_ROLES,
+    "validate": RESHARE_ROLES | CONVERSION_ROLES | SLICE_ROLES,
     **dict.fromkeys(["repair", "binary repair"], RESHARE_ROLES - {"source"} | {"repair sender", "repair target"}),
-    "triple-product assign": {"message", "local", "source", "king", "receiver", "anchor"},
+    "triple-product assign": FOLLOWER_ROLES | {"message", "leader"},
+    "stored-mask assign": {"message", "local", "opener", "loader"},
+    "compact-mask assign": {"message", "local", "source", "king", "receiver", "anchor"},
     "transfer": RESHARE_ROLES - {"opener", "writer"} | RECEIVING_ROLES,
 }
+DISTINCT_STAGES = {
+    "triple-product assign": {"one-hot", "sums"},
+    "stored-mask assign": {"read", "mask check", "slices"},
+    "compact-mask assign": {"unpack"},
+}
+"""Their other stages are those of any assignment."""
+COPYING_ROLES = {"computing follower", "gates", "receiver", "anchor"}
+"""They decode or copy a share, and checksum or multiply it in the same call. An error in between escapes."""
 
 
 def test_campaign_has_at_least_1000_injections():
@@ -36,17 +56,21 @@ def test_no_worker_stores_a_wrong_output(kind, down_count):
     scenario = get_scenario(GROUP, kind, down_count)
     assert scenario.is_exact(scenario.reference) and scenario.is_complete(scenario.reference)
     targets, stages = list_targets(scenario, position_count=2), {"deal", "store", *scenario.list_stages()}
-    if kind == "triple-product assign":  # Its other stages are those of any assignment.
-        stages = {"one-hot", "sums"}
+    if kind in DISTINCT_STAGES:
+        stages = DISTINCT_STAGES[kind]
         targets = {cell: cell_targets for cell, cell_targets in targets.items() if cell[0] in stages}
+    assert {role for _, role in targets} >= EXPECTED_ROLES[kind]
+    assert {stage for stage, _ in targets} >= stages
+    if kind in SLICED_KINDS:
+        targets = {cell: each for cell, each in targets.items() if zlib.crc32(repr(cell).encode()) % 2 == down_count}
     records = run_campaign(scenario, targets, max(INJECTION_COUNTS[kind], len(targets)))
 
     assert not [record.description for record in records if record.outcome in ("wrong", "stalled")]
     transient_records = [record for record in records if not record.is_persistent]
     assert not [record.description for record in transient_records if record.is_retry_exact is False]
     assert scenario.is_exact(retry := scenario.run_attempt(entropy_seed=1)) and scenario.is_complete(retry)
-    assert {record.role for record in records} >= EXPECTED_ROLES[kind]
-    assert {record.stage for record in records} >= stages
+    assert not [each.description for each in records if each.has_wrong_factor and each.role not in COPYING_ROLES]
+    assert {(record.stage, record.role) for record in records} == targets.keys()
     assert "syndromes" in {record.outcome for record in records}
     assert sum(record.outcome != "harmless" for record in records) > len(records) / 3
 

@@ -13,9 +13,9 @@ from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import RandomStream
 from coded_kmeans.mpc.runtime.dealing import verify_polynomials
 from coded_kmeans.mpc.runtime.session import ProtocolError
-from tests.corruption.attempts import get_scenario
 from tests.corruption.campaign import GROUP
 from tests.corruption.memory import FaultyMemory
+from tests.corruption.scenarios import get_scenario
 
 
 def list_tables(owner):
@@ -23,13 +23,15 @@ def list_tables(owner):
 
 
 @pytest.mark.parametrize("name", list_tables(rmfe))
-def test_error_in_an_embedding_table_gives_no_wrong_output(name):
-    scenario, table = get_scenario(GROUP, "update", 0), getattr(rmfe, name)
+@pytest.mark.parametrize(("kind", "position_count"), [("update", GROUP.size), ("assign", 1)])
+def test_error_in_an_embedding_table_gives_no_wrong_output(kind, position_count, name):
+    """The first worker of an assignment is a leader, an anchor and a dealer of coordinates."""
+    scenario, table = get_scenario(GROUP, kind, 0), getattr(rmfe, name)
 
     def toggle_bit():
         table.reshape(len(table), -1)[0, 0] ^= 1
 
-    for position in scenario.running_positions:
+    for position in scenario.running_positions[:position_count]:
         memory = FaultyMemory(position)
         memory.flip = SimpleNamespace(toggle=toggle_bit)
         assert scenario.is_exact(scenario.run_attempt(memory)), f"worker {position}"

@@ -1,0 +1,93 @@
+"""The scenario of each kind of task, including those that make or use stored masks."""
+
+import functools
+
+import numpy as np
+from msgspec.structs import replace
+
+from coded_kmeans.api.tasks import PrepareTask
+from coded_kmeans.coding.group import LANE_COUNT
+from coded_kmeans.coding.lagrange import get_code
+from coded_kmeans.fields.binary import BINARY_FIELD
+from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.lloyd.assignment import plan_batch
+from coded_kmeans.mpc.masks.labels import convert_with_label_masks
+from coded_kmeans.mpc.masks.storage import load_stored_masks
+from coded_kmeans.mpc.masks.values import convert_with_value_masks
+from coded_kmeans.mpc.primitives.sources import encode_constant
+from coded_kmeans.mpc.runtime.program import Program
+from coded_kmeans.mpc.runtime.session import ProtocolError
+from coded_kmeans.mpc.slices.program import SliceProgram
+from coded_kmeans.mpc.slices.runner import run_slices
+from coded_kmeans.planning.programs import build_program
+from tests.corruption.attempts import CLUSTER_COUNT, Scenario
+from tests.support.protocol import Faults, Network
+
+SLICED_KINDS = ("assign", "triple-product assign", "stored-mask assign", "compact-mask assign", "prepare", "validate")
+TASK_KINDS = (*SLICED_KINDS, "update", "transfer", "repair", "binary repair")
+
+
+def create_preparation(group, task, is_compact=False):
+    """Return the task that prepares the masks of the assignment `task`."""
+    mask_format = replace(plan_batch(group, task.parameters, task.block_count).mask_format, is_compact=is_compact)
+    mask_format = mask_format.add_label_masks(group, CLUSTER_COUNT, task.parameters.label_bits)
+    return PrepareTask(mask_format, plan_batch(group, task.parameters, task.block_count, mask_format).object_count)
+
+
+class StoredMaskScenario(Scenario):
+    def _create_task(self):
+        super()._create_task()
+        preparation = create_preparation(self.group, self.task, "compact" in self.kind)
+        results = Network(self.group).run(lambda group: build_program(group, preparation))
+        for name in results[0]:
+            self.objects[name] = {position: outputs[name].tobytes() for position, outputs in results.items()}
+        self.task = replace(self.task, masks=tuple(results[0]), mask_format=preparation.mask_format)
+
+
+class PreparationScenario(Scenario):
+    """Masks are random, so they are right if they convert zeros to zeros in both directions."""
+
+    def _create_task(self):
+        self.task = create_preparation(self.group, get_scenario(self.group, "assign", self.down_count).task)
+        self.objects, self.expected = {}, dict.fromkeys(self._build_program(self.group).outputs)
+
+    def _build_conversions(self, group):
+        batch, mask_format = Program(group), self.task.mask_format
+        program = SliceProgram(batch, len(self.expected))
+        value_masks, label_masks = load_stored_masks(program, mask_format, list(self.expected), 1, True)
+        values = program.load_whole(encode_constant(batch, PRIME_FIELD, 0, mask_format.count_units(group), LANE_COUNT))
+        labels = program.load_whole(encode_constant(batch, BINARY_FIELD, 0, mask_format.label_unit_count))
+        outputs = [convert_with_value_masks(values, value_masks), convert_with_label_masks(labels, label_masks)]
+        batch.outputs = dict(zip([BINARY_FIELD.name, PRIME_FIELD.name], run_slices(program, outputs), strict=True))
+        return batch
+
+    def is_exact(self, attempt):
+        if len(attempt.outputs) < self.group.quorum:  # No attempt can use the masks.
+            return True
+        if attempt is not self.reference and all(
+            outputs == self.reference.outputs[position] for position, outputs in attempt.outputs.items()
+        ):
+            return True
+        absent_positions = frozenset(range(self.group.size)).difference(attempt.outputs)
+        network = Network(self.group, faults=Faults(stopped_positions=absent_positions))
+        network.objects = {name: self._collect_shares(attempt, name) for name in self.expected}
+        try:
+            results = network.run(self._build_conversions)
+        except ProtocolError:
+            return False
+        for field in (BINARY_FIELD, PRIME_FIELD):
+            code = get_code(field, self.group)
+            shares = {position: outputs[field.name].ravel() for position, outputs in results.items()}
+            if not code.is_consistent(shares, self.group.degree) or np.any(code.decode(shares, self.group.degree)):
+                return False
+        return True
+
+
+@functools.cache
+def _get_scenario(group, kind, *arguments):
+    scenario_type = PreparationScenario if kind == "prepare" else StoredMaskScenario if "mask" in kind else Scenario
+    return scenario_type(group, kind, *arguments)
+
+
+def get_scenario(group, kind, down_count, max_delay_ticks=2):
+    return _get_scenario(group, kind, down_count, max_delay_ticks)

@@ -1,0 +1,175 @@
+"""Each check of a leader, an anchor or a follower is necessary."""
+
+import pytest
+
+from coded_kmeans.mpc.masks.coordinates import MaskCoordinates
+from coded_kmeans.mpc.masks.storage import _verify_encodings, prepare_masks
+from coded_kmeans.mpc.primitives.evaluator import Wires
+from coded_kmeans.mpc.runtime.execution import Execution
+from coded_kmeans.mpc.slices.anchors import Epoch
+from coded_kmeans.mpc.slices.follower import Follower
+from coded_kmeans.mpc.slices.leader import _decode_replies, deal_answers
+from coded_kmeans.mpc.slices.messages import REPLY
+from coded_kmeans.mpc.slices.pads import PadTable
+from coded_kmeans.mpc.slices.primitives import _exchange_ranges
+from coded_kmeans.mpc.slices.runner import PAD_STAGE, _Inputs, run_slices
+from tests.corruption.campaign import MESSAGE_ROLE
+from tests.corruption.memory import WAITING_ROLE
+from tests.corruption.necessity import (
+    Bug,
+    Injections,
+    assert_check_is_necessary,
+    has_sent_wrong_message,
+    has_wrong_factor,
+    misses_faulty_worker,
+)
+
+KIND = "stored-mask assign"
+
+
+def is_from_leader(message):
+    return message.frame_header is not None and message.frame_header.flags != REPLY
+
+
+def skip_self_check(subject, session="self._session"):
+    return {f'raise {session}.create_self_check_error("{subject}")': "pass"}
+
+
+BUGS = {
+    "leader's slots against the replies": Bug(
+        deal_answers, {"verify_polynomials(": "("}, Injections(KIND, "leader", "_decode_replies", stage="sums")
+    ),
+    "leader's second translation": Bug(
+        deal_answers,
+        {"secrets = exchange.translate(slots)\n    for": "for"},
+        Injections(KIND, "leader", "_add_prime_slots", stage="sums"),
+    ),
+    "leader's dealing": Bug(
+        deal_answers,
+        {"verify_dealing(": "("},
+        Injections(KIND, "leader", "LagrangeCode.evaluate", stage="argmin"),
+        has_wrong_factor,
+    ),
+    "leader's digests before its check": Bug(
+        deal_answers,
+        {"return messages": "return _pack_messages(dealings, replies.code.worker_points)", "messages = _": "0 and _"},
+        Injections(KIND, "leader", "_pack_messages", "dealings", "argmin"),
+        has_wrong_factor,
+    ),
+    "leader's second computation of syndromes": Bug(
+        _decode_replies,
+        {"replies.code.is_consistent(replies.answers, replies.degree)": "False"},
+        Injections("prepare", "leader", "Codeword.decode", "result", "adders"),
+        misses_faulty_worker,
+    ),
+    "anchor's slots against its pads": Bug(
+        Epoch._generate_pads,
+        {"deal_round.verify(pads, slots)": "pass"},
+        Injections("prepare", "epoch anchor", "decode_slots"),
+    ),
+    "anchor's second map": Bug(
+        Epoch._generate_pads,
+        {"secrets = slot_map.function(slots)\n    for": "for"},
+        Injections(KIND, "epoch anchor", "_add_prime_slots"),
+    ),
+    "anchor's mapped pads": Bug(
+        Epoch._generate_pads,
+        {"deal_round.verify(dealing, secrets)": "pass"},
+        Injections(KIND, "epoch anchor", "_add_prime_slots"),
+    ),
+    "anchor's checksums": Bug(
+        Epoch._build_table,
+        {"raise ProtocolError": "ProtocolError"},
+        Injections("prepare", MESSAGE_ROLE, stage=PAD_STAGE),
+        misses_faulty_worker,
+    ),
+    "check of an epoch": Bug(
+        Epoch.receive_pads,
+        {"codeword.verify_own_share(": "("},
+        Injections("prepare", "epoch receiver", "PadTable.__init__", "_mapped_pads"),
+        has_wrong_factor,
+    ),
+    "digest of a reshare": Bug(
+        PadTable.subtract_mapped_pads,
+        {"field.compute_digests((result,)) == [expected]": "True"},
+        Injections(KIND, MESSAGE_ROLE, stage="argmin", selects_message=is_from_leader),
+        misses_faulty_worker,
+    ),
+    "digest of an opening": Bug(
+        Follower._verify_dealt_shares,
+        {"raise ProtocolError": "ProtocolError"},
+        Injections(KIND, MESSAGE_ROLE, stage="open to binary", selects_message=is_from_leader),
+        misses_faulty_worker,
+    ),
+    "second comparison of a digest": Bug(
+        Follower._apply_step,
+        skip_self_check("a dealt share"),
+        Injections(KIND, "receiving follower", "_read_dealings"),
+        has_wrong_factor,
+    ),
+    "shares that wait for a later hop": Bug(
+        _exchange_ranges,
+        skip_self_check("a waiting share", "session"),
+        Injections(KIND, WAITING_ROLE, variable="dealt", stage="open to binary"),
+        has_wrong_factor,
+    ),
+    "weights of the pads": Bug(
+        PadTable.add_pads,
+        {"compute_checksum(weights) == self._weight_checksums[leader]": "True"},
+        Injections(KIND, WAITING_ROLE, variable="_weights", stage="subtraction"),
+        has_sent_wrong_message,
+    ),
+    "waiting wires": Bug(
+        Wires.run_layer,
+        skip_self_check("a wire"),
+        Injections("prepare", WAITING_ROLE, variable="_rows", stage="adders"),
+        has_wrong_factor,
+    ),
+    "cached circuit": Bug(
+        Wires.run_layer,
+        skip_self_check("a circuit"),
+        Injections("prepare", WAITING_ROLE, variable="destinations", stage="adders"),
+        has_wrong_factor,
+    ),
+    "inputs of a circuit": Bug(
+        Execution.finish_operation,
+        {"self._verify_operation(operation, ())": "pass"},
+        Injections(KIND, "gates", "Wires.__init__", "inputs"),
+        has_wrong_factor,
+    ),
+    "loaded inputs": Bug(
+        _Inputs.load_slice,
+        {
+            "self._checksums.get((load.sharing, slice_index))": (
+                "compute_checksum(self._select_shares(load, slice_index, shares))"
+            )
+        },
+        Injections("prepare", "loader", "load_slice", "shares"),
+        has_wrong_factor,
+    ),
+    "sources of the loaded inputs": Bug(
+        run_slices,
+        {'kind="gates"': 'kind="effect"'},
+        Injections("prepare", "loader", "record_checksums", "arrays"),
+        has_wrong_factor,
+    ),
+    "dealt coordinates": Bug(
+        MaskCoordinates.collect_shares,
+        {"verify_shares([self._targets])": "pass"},
+        Injections("prepare", "local", "_iterate_coordinates", "dealt"),
+        has_wrong_factor,
+    ),
+    "encodings of a preparation": Bug(
+        _verify_encodings,
+        {"verify_product_shares(total)": "pass"},
+        Injections("prepare", "local", "encode_coordinates"),
+    ),
+    "result check of a preparation": Bug(
+        prepare_masks, {"verify_shares([part])": "pass"}, Injections("prepare", "local", "_Runner.run", "results")
+    ),
+}
+
+
+@pytest.mark.parametrize("name", BUGS)
+def test_injections_detect_a_disabled_check(name):
+    assert_check_is_necessary(BUGS[name], maximum_injection_count=120)
