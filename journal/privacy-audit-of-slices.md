@@ -27,7 +27,7 @@ in its whole iteration and validation the colluder was no leader, so it never sa
 | Question | Options | Choice |
 |---|---|---|
 | Who leads and anchors? | The production arbiter; a scripted one | Scripted: a control needs particular roles, and must not depend on the scheduling constants. The takeover, distribution and traffic tests use the production arbiter. |
-| The exact test needs one execution per dimension, and an anchor's smallest binary dealing has 1,024 bits. | A smaller line in the kernel; resample a part of each line; make the colluders late | Late colluders: their shares are seeds, which stay fixed, and the code is unchanged. One test fell from 143 s to 20 s. In F_p, all 15 coalitions of a group of 6 also run without late workers. |
+| The exact test needs one execution per dimension, and an anchor's smallest binary dealing has 1,024 bits. | A smaller line in the kernel; resample a part of each line; make the colluders late | Late colluders: their shares are seeds, which stay fixed, and the code is unchanged. In F_p, all 15 coalitions of a group of 6 also run without late workers. |
 | An anchor's checksums are not linear. | Replace the hash by a linear function; omit the frames | Omit them, after asserting that each is the hash of a message to the same receiver. |
 | n = 150 | Columns as samples, as for lockstep | A column is one word of every anchor's pads, with the word that it hides for each leader and set. A 16th leader is the control. |
 
