@@ -8,16 +8,18 @@ from unittest import mock
 import psutil
 import pytest
 
-from coded_kmeans.coordinator.scheduling.admission import MINIMUM_BATCH_COUNT, BatchLoad
+from coded_kmeans.coordinator.scheduling.admission import BatchLoad
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure
-from coded_kmeans.coordinator.scheduling.group_driver import INPUT_STALL_SECONDS, SLOT_COUNT, GroupDriver
+from coded_kmeans.coordinator.scheduling.group_driver import INPUT_STALL_SECONDS, GroupDriver
 from tests.coordinator.support import start_cluster
 from tests.coordinator.test_losses import wait_for_reason
+from tests.scheduling.admission import count_admitted_batches
 from tests.scheduling.test_validation_slots import GROUP, create_job
 from tests.simulation.scheduler import run_in_virtual_time
 
 ALL_WORKERS = 2**GROUP.size - 1
-SLOT_COUNTS = {"assign": MINIMUM_BATCH_COUNT, "update": SLOT_COUNT}
+KINDS = ("assign", "update")
+SLOT_COUNT = count_admitted_batches(BatchLoad(1.0, is_blocked=False))
 
 
 class DrivenGroup:
@@ -38,8 +40,7 @@ class DrivenGroup:
             await asyncio.sleep(1 if ready.key.job_id == self._failing_job_id else 3600)
             return Failure("stalled", "no progress")
 
-        state = mock.Mock(has_exceeded_backlog=False)
-        return mock.Mock(run=run_attempt, get_load=lambda: BatchLoad(1.0, False), state=state)
+        return mock.Mock(run=run_attempt, get_load=lambda: BatchLoad(1.0, False))
 
     async def count_attempts_after(self, seconds):
         for _ in range(int(4 * seconds)):
@@ -48,29 +49,29 @@ class DrivenGroup:
         return Counter(key.job_id for key in self._driver._attempts)
 
 
-@pytest.mark.parametrize("kind", SLOT_COUNTS)
+@pytest.mark.parametrize("kind", KINDS)
 def test_tasks_without_inputs_release_their_slots_and_do_not_exceed_the_limit_when_they_resume(kind):
     async def run_jobs():
         group = DrivenGroup(kind)
         group.context.registry.location_masks["paused"] = 1
-        assert await group.count_attempts_after(INPUT_STALL_SECONDS + 1) == {"healthy": SLOT_COUNTS[kind]}
+        assert await group.count_attempts_after(INPUT_STALL_SECONDS + 1) == {"healthy": SLOT_COUNT}
         assert {key.job_id for key in group.context.stalls} == {"paused"}
         group.context.registry.location_masks["paused"] = ALL_WORKERS
-        assert await group.count_attempts_after(1) == {"healthy": SLOT_COUNTS[kind]}
+        assert await group.count_attempts_after(1) == {"healthy": SLOT_COUNT}
         assert not group.context.stalls
         del group.context.view.jobs["healthy"]
-        assert await group.count_attempts_after(1) == {"paused": SLOT_COUNTS[kind]}
+        assert await group.count_attempts_after(1) == {"paused": SLOT_COUNT}
 
     run_in_virtual_time(run_jobs())
 
 
-@pytest.mark.parametrize("kind", SLOT_COUNTS)
+@pytest.mark.parametrize("kind", KINDS)
 def test_tasks_that_keep_failing_release_their_slots(kind):
     async def run_jobs():
         group = DrivenGroup(kind, failing_job_id="paused")
-        assert await group.count_attempts_after(3) == {"healthy": SLOT_COUNTS[kind]}
+        assert await group.count_attempts_after(3) == {"healthy": SLOT_COUNT}
         del group.context.view.jobs["healthy"]
-        assert await group.count_attempts_after(0.75) == {"paused": SLOT_COUNTS[kind]}
+        assert await group.count_attempts_after(0.75) == {"paused": SLOT_COUNT}
 
     run_in_virtual_time(run_jobs())
 

@@ -1,6 +1,7 @@
 """Recorded histories with a fault at every point of a run and of an epoch's deal, and planted bugs for the checker."""
 
 import contextlib
+import inspect
 import itertools
 
 import pytest
@@ -186,8 +187,9 @@ def apply_dealings_of_other_runs(monkeypatch):
 
 
 def share_pads_between_leaders(monkeypatch):
-    for name in ("add_pads", "subtract_mapped_pads"):
-        wrap_method(monkeypatch, PadTable, name, lambda method, table, _, *rest: method(table, 0, *rest))
+    for name, function in inspect.getmembers(PadTable, inspect.isfunction):
+        if "leader" in inspect.signature(function).parameters:
+            wrap_method(monkeypatch, PadTable, name, lambda method, table, _, *rest: method(table, 0, *rest))
 
 
 def share_seeds_between_runs(monkeypatch):
