@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.mpc.runtime.session import ProtocolError
 from tests.corruption.memory import PATTERNS, FaultyMemory, choose_error
-from tests.corruption.scenarios import TASK_KINDS, get_scenario
+from tests.corruption.scenarios import SINGLE_WORKER_KINDS, TASK_KINDS, get_scenario
 
 GROUP = GroupParameters(8, 1, 1, 2)
 LARGE_GROUP = GroupParameters(13, 2, 2, 2)
@@ -33,6 +33,7 @@ CHECKS = {
     "decode": "syndromes",
     "compare_shares": "result check",
     "compare_slots": "opened value",
+    "run_kernels": "repetition or input checksum",
     "run_operation": "repetition or input checksum",
 }
 """By the name of the innermost function of the traceback that has an entry."""
@@ -59,27 +60,18 @@ class Record:
     """None if there was no second attempt."""
 
 
-def count_sites(scenario, position):
-    memory = FaultyMemory(position)
-    counts = memory.count_sites()
-    scenario.run_attempt(memory)
-    return {
-        site._replace(variables=frozenset(memory.variables[site.function_name, site.line])): count
-        for site, count in counts.items()
-    }
-
-
 @functools.cache
-def list_targets(scenario, position_count):
+def list_targets(scenario, position_count=None):
     """Return (position, site, execution count) by (stage, role). The site of a message is its index."""
     targets = defaultdict(list)
+    position_count = position_count or (1 if scenario.kind in SINGLE_WORKER_KINDS else 2)
     scenario.run_attempt()  # Fills the caches that all workers share, so that the sites do not depend on earlier tests.
     positions = random.Random(0).sample(scenario.running_positions, len(scenario.running_positions))
     # The first dealer is an anchor and owns a free coordinate.
     positions.sort(key=lambda position: position not in (scenario.repair_target, scenario.running_positions[0]))
     for group_index in range(scenario.group_count):
         for position in [each for each in positions if each // scenario.group.size == group_index][:position_count]:
-            for site, count in count_sites(scenario, position).items():
+            for site, count in FaultyMemory(position).count_sites(scenario.run_attempt).items():
                 targets[site.stage, name_role(scenario, position, site.role)].append((position, site, count))
     for index, message in enumerate(scenario.reference.messages):
         if message.payload and message.receiver in scenario.running_positions:
@@ -177,7 +169,9 @@ def format_table(records, get_row, get_column=lambda record: record.outcome):
 
 def run_large_campaign(options, group, kind, down_count):
     scenario = get_scenario(group, kind, down_count)
-    return run_campaign(scenario, list_targets(scenario, position_count=4), options.injections, options.seed)
+    targets = list_targets(scenario, position_count=4)
+    targets = {cell: each for cell, each in targets.items() if not options.roles or cell[1] in options.roles}
+    return run_campaign(scenario, targets, options.injections, options.seed)
 
 
 def main():
@@ -186,6 +180,7 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--kinds", nargs="+", choices=TASK_KINDS, default=TASK_KINDS)
+    parser.add_argument("--roles", nargs="+", help="by default all")
     options = parser.parse_args()
     scenarios = [
         (group, kind, down_count)

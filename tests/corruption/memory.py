@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import ctypes
 import functools
+import itertools
 import sys
 import types
 import weakref
@@ -63,6 +64,9 @@ ROLES = {
     "_broadcast": "opener",
 }
 """By the name of a function on the stack. Any other code has the role "local"."""
+STAGE_VARIABLES = {"_execute_slice": "operation"} | dict.fromkeys(
+    ["_lead_run", "_add_pads", "_read_dealings"], "exchange"
+)
 
 
 class Site(NamedTuple):
@@ -76,31 +80,47 @@ class Site(NamedTuple):
     """The names of the arrays at its first two executions."""
 
 
-def list_source_frames(frame):
-    frames = []
+def is_source_code(code):
+    return code.co_filename.startswith(SOURCE_DIRECTORY)
+
+
+def get_line(frame, event):
+    """A negative line is a return from that line."""
+    return frame.f_lineno if event == "line" else -frame.f_lineno
+
+
+def iterate_source_frames(frame):
     while frame:
         if frame.f_code.co_filename.startswith(SOURCE_DIRECTORY):
-            frames.append(frame)
+            yield frame
         frame = frame.f_back
-    return frames
 
 
-def find_role(frames):
-    for frame in frames:
-        if role := ROLES.get(frame.f_code.co_name) or ROLES.get(frame.f_code.co_qualname.partition(".")[0]):
+@functools.cache
+def get_function_role(qualified_name):
+    return ROLES.get(qualified_name.rpartition(".")[2]) or ROLES.get(qualified_name.partition(".")[0])
+
+
+def find_role(frame):
+    while frame:
+        if (role := get_function_role((code := frame.f_code).co_qualname)) and is_source_code(code):
             variables = frame.f_locals
             pads = variables.get("input_pads")
             return "anchor" if variables.get("own_inbox") or (pads and pads.own_inbox) else role
+        frame = frame.f_back
     return "local"
 
 
-def find_slice_stage(frames):
+def find_slice_stage(frame):
     """A session has one stage for all its slices, which are at different steps."""
-    if frames[0].f_code.co_name == "_receive_frame":
-        variables = frames[0].f_locals
+    if frame.f_code.co_name == "_receive_frame":
+        variables = frame.f_locals
         return variables["self"]._program.exchanges[HEADER.unpack(variables["header"])[1]].stage
-    values = (frame.f_locals.get(name) for frame in frames for name in ("exchange", "operation"))
-    return next((value.stage for value in values if hasattr(value, "stage")), PAD_STAGE)
+    while frame:
+        if (name := STAGE_VARIABLES.get(frame.f_code.co_name)) and (value := frame.f_locals.get(name)):
+            return value.stage
+        frame = frame.f_back
+    return PAD_STAGE
 
 
 def find_arrays(value, path, depth=SEARCH_DEPTH):
@@ -234,49 +254,59 @@ class FaultyMemory:
         if self.flip:
             self.flip.toggle()
 
-    def _trace_sites(self, is_traced, on_site):
+    def _trace_frames(self, is_traced, create_line_tracer):
+        """`create_line_tracer(stage, role, function_name)` returns the trace function of such a frame."""
+
         def trace_call(frame, *_):
             if not is_traced(frame.f_code) or not (stage := self.get_stage()):
                 return None
-            role = find_role(frames := list_source_frames(frame))
+            role = find_role(frame)
             if role == WAITING_ROLE and frame.f_code.co_name != "_receive_frame":
                 return None
-            stage = find_slice_stage(frames) if stage == PAD_STAGE else stage
-
-            def trace_line(frame, event, result):
-                if event != "exception" and self.tracer:
-                    line = frame.f_lineno if event == "line" else -frame.f_lineno
-                    on_site(Site(stage, role, frame.f_code.co_qualname, line), frame, result)
-                return trace_line
-
-            return trace_line
+            stage = find_slice_stage(frame) if stage == PAD_STAGE else stage
+            return create_line_tracer(stage, role, frame.f_code.co_qualname)
 
         self.tracer = trace_call
 
-    def count_sites(self):
-        """Return a counter of the sites that the worker will execute. A negative line is a return from that line."""
-        counts, line_counts = Counter(), Counter()
+    def count_sites(self, run_attempt):
+        """Return how often the worker executes each site in `run_attempt(self)`."""
+        counts, names = defaultdict(Counter), defaultdict(list)
 
-        def count_site(site, frame, result):
-            line_counts[key := (site.function_name, site.line)] += 1
-            if line_counts[key] <= 2:
-                paths = [path for arrays in list_variables(frame, result).values() for path, _ in arrays]
-                self.variables[key].update(name for path in paths for name in list_names(path))
-            if self.variables[key]:
-                counts[site] += 1
+        @functools.cache
+        def create_line_tracer(stage, role, function_name):
+            line_counts = counts[stage, role, function_name]
 
-        self._trace_sites(lambda code: code.co_filename.startswith(SOURCE_DIRECTORY), count_site)
-        return counts
+            def count_line(frame, event, result):
+                if event != "exception":
+                    line_counts[line := get_line(frame, event)] += 1
+                    if line_counts[line] <= 2 and len(samples := names[function_name, line]) < 2:
+                        paths = {path for arrays in list_variables(frame, result).values() for path, _ in arrays}
+                        samples.append({name for path in paths for name in list_names(path)})
+                return count_line
+
+            return count_line
+
+        self._trace_frames(is_source_code, create_line_tracer)
+        run_attempt(self)
+        return {
+            Site(stage, role, function_name, line, variables): count
+            for (stage, role, function_name), line_counts in counts.items()
+            for line, count in line_counts.items()
+            if (variables := frozenset().union(*names[function_name, line]))
+        }
 
     def schedule_flip(self, site, occurrence, pattern, generator, variable=None):
         """Corrupt `variable`, or any array, when the worker executes `site` for the time with index `occurrence`."""
-        counts = Counter()
+        occurrences = itertools.count()
 
-        def corrupt_array(current_site, frame, result):
-            counts[current_site] += 1
-            if current_site._replace(variables=site.variables) != site or counts[current_site] <= occurrence:
-                return
-            frames = list_source_frames(frame)
+        def trace_line(frame, event, result):
+            is_site = self.tracer and event != "exception" and get_line(frame, event) == site.line
+            if is_site and next(occurrences) >= occurrence:
+                corrupt_array(frame, result)
+            return trace_line
+
+        def corrupt_array(frame, result):
+            frames = list(iterate_source_frames(frame))
             chosen = frame if variable or generator.random() < 0.75 else generator.choice(frames)
             variables = list_variables(chosen, result if chosen is frame else None)
             choices = [
@@ -291,7 +321,7 @@ class FaultyMemory:
                 self.target = f"{path} of {chosen.f_code.co_qualname}"
                 self.tracer = None
 
-        self._trace_sites(
-            lambda code: code.co_qualname == site.function_name and code.co_filename.startswith(SOURCE_DIRECTORY),
-            corrupt_array,
+        self._trace_frames(
+            lambda code: code.co_qualname == site.function_name and is_source_code(code),
+            lambda stage, role, _: trace_line if (stage, role) == (site.stage, site.role) else None,
         )

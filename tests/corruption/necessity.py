@@ -68,7 +68,7 @@ def generate_records(injections, injection_count):
 
     targets = [
         ((stage, role), target)
-        for (stage, role), targets in list_targets(scenario, position_count=2).items()
+        for (stage, role), targets in list_targets(scenario).items()
         if role == injections.role and injections.stage in ("", stage)
         for target in targets
         if is_selected(target[1])
@@ -81,7 +81,7 @@ def generate_records(injections, injection_count):
 
 def assert_check_is_necessary(bug, maximum_injection_count=40):
     function, replacements, injections, is_violation = bug
-    list_targets(injections.get_scenario(), position_count=2)
+    list_targets(injections.get_scenario())
     with plant_bug(function, replacements):
         records = generate_records(injections, maximum_injection_count)
         index = next((index for index, record in enumerate(records) if is_violation(record)), None)

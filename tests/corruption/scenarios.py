@@ -23,7 +23,9 @@ from coded_kmeans.planning.programs import build_program
 from tests.corruption.attempts import CLUSTER_COUNT, Scenario
 from tests.support.protocol import Faults, Network
 
-SLICED_KINDS = ("assign", "triple-product assign", "stored-mask assign", "compact-mask assign", "prepare", "validate")
+SINGLE_WORKER_KINDS = ("triple-product assign", "stored-mask assign", "prepare")
+"""The first worker has every role in which they differ from "assign"."""
+SLICED_KINDS = ("assign", *SINGLE_WORKER_KINDS, "compact-mask assign", "validate")
 TASK_KINDS = (*SLICED_KINDS, "update", "transfer", "repair", "binary repair")
 
 

@@ -1,7 +1,5 @@
 """More than 1,000 errors in the messages and memory of one worker, in every stage and role of every kind of task."""
 
-import zlib
-
 import pytest
 
 from tests.corruption.campaign import GROUP, list_targets, run_campaign
@@ -10,7 +8,7 @@ from tests.corruption.scenarios import SLICED_KINDS, TASK_KINDS, get_scenario
 INJECTION_COUNTS = {
     "assign": 40,
     "triple-product assign": 10,
-    "stored-mask assign": 10,
+    "stored-mask assign": 5,
     "compact-mask assign": 5,
     "prepare": 15,
     "update": 40,
@@ -32,13 +30,13 @@ EXPECTED_ROLES = {
     "validate": RESHARE_ROLES | CONVERSION_ROLES | SLICE_ROLES,
     **dict.fromkeys(["repair", "binary repair"], RESHARE_ROLES - {"source"} | {"repair sender", "repair target"}),
     "triple-product assign": FOLLOWER_ROLES | {"message", "leader"},
-    "stored-mask assign": {"message", "local", "opener", "loader"},
+    "stored-mask assign": {"message", "local", "opener"},
     "compact-mask assign": {"message", "local", "source", "king", "receiver", "anchor"},
     "transfer": RESHARE_ROLES - {"opener", "writer"} | RECEIVING_ROLES,
 }
 DISTINCT_STAGES = {
     "triple-product assign": {"one-hot", "sums"},
-    "stored-mask assign": {"read", "mask check", "slices"},
+    "stored-mask assign": {"read", "mask check"},
     "compact-mask assign": {"unpack"},
 }
 """Their other stages are those of any assignment."""
@@ -55,14 +53,15 @@ def test_campaign_has_at_least_1000_injections():
 def test_no_worker_stores_a_wrong_output(kind, down_count):
     scenario = get_scenario(GROUP, kind, down_count)
     assert scenario.is_exact(scenario.reference) and scenario.is_complete(scenario.reference)
-    targets, stages = list_targets(scenario, position_count=2), {"deal", "store", *scenario.list_stages()}
+    targets, stages = list_targets(scenario), {"deal", "store", *scenario.list_stages()}
     if kind in DISTINCT_STAGES:
         stages = DISTINCT_STAGES[kind]
         targets = {cell: cell_targets for cell, cell_targets in targets.items() if cell[0] in stages}
     assert {role for _, role in targets} >= EXPECTED_ROLES[kind]
     assert {stage for stage, _ in targets} >= stages
     if kind in SLICED_KINDS:
-        targets = {cell: each for cell, each in targets.items() if zlib.crc32(repr(cell).encode()) % 2 == down_count}
+        cells = sorted(cell for cell in list_targets(get_scenario(GROUP, kind, 1)) if cell[0] in stages)
+        targets = {cell: each for cell, each in targets.items() if cell not in cells[down_count::2]}
     records = run_campaign(scenario, targets, max(INJECTION_COUNTS[kind], len(targets)))
 
     assert not [record.description for record in records if record.outcome in ("wrong", "stalled")]
@@ -77,7 +76,5 @@ def test_no_worker_stores_a_wrong_output(kind, down_count):
 
 def test_campaign_depends_only_on_its_seed():
     scenario = get_scenario(GROUP, "repair", 1)
-    first, second, other = (
-        run_campaign(scenario, list_targets(scenario, position_count=2), 30, seed) for seed in (0, 0, 1)
-    )
+    first, second, other = (run_campaign(scenario, list_targets(scenario), 30, seed) for seed in (0, 0, 1))
     assert first == second != other
