@@ -48,9 +48,7 @@ def test_campaign_has_at_least_1000_injections():
     assert 2 * sum(INJECTION_COUNTS[kind] for kind in TASK_KINDS) >= 1000
 
 
-@pytest.mark.parametrize("down_count", [0, GROUP.fault_threshold])
-@pytest.mark.parametrize("kind", TASK_KINDS)
-def test_no_worker_stores_a_wrong_output(kind, down_count):
+def inject_errors(kind, down_count):
     scenario = get_scenario(GROUP, kind, down_count)
     assert scenario.is_exact(scenario.reference) and scenario.is_complete(scenario.reference)
     targets, stages = list_targets(scenario), {"deal", "store", *scenario.list_stages()}
@@ -63,15 +61,22 @@ def test_no_worker_stores_a_wrong_output(kind, down_count):
         cells = sorted(cell for cell in list_targets(get_scenario(GROUP, kind, 1)) if cell[0] in stages)
         targets = {cell: each for cell, each in targets.items() if cell not in cells[down_count::2]}
     records = run_campaign(scenario, targets, max(INJECTION_COUNTS[kind], len(targets)))
+    assert {(record.stage, record.role) for record in records} == targets.keys()
+    assert scenario.is_exact(retry := scenario.run_attempt(entropy_seed=1)) and scenario.is_complete(retry)
+    return records
 
+
+@pytest.mark.parametrize("kind", TASK_KINDS)
+def test_no_worker_stores_a_wrong_output(kind):
+    records = inject_errors(kind, 0) + inject_errors(kind, GROUP.fault_threshold)
     assert not [record.description for record in records if record.outcome in ("wrong", "stalled")]
     transient_records = [record for record in records if not record.is_persistent]
     assert not [record.description for record in transient_records if record.is_retry_exact is False]
-    assert scenario.is_exact(retry := scenario.run_attempt(entropy_seed=1)) and scenario.is_complete(retry)
     assert not [each.description for each in records if each.has_wrong_factor and each.role not in COPYING_ROLES]
-    assert {(record.stage, record.role) for record in records} == targets.keys()
     assert "syndromes" in {record.outcome for record in records}
-    assert sum(record.outcome != "harmless" for record in records) > len(records) / 3
+    # Most of a waiting run's memory is pads that are already used, or that no leader needs.
+    outcomes = [record.outcome for record in records if record.role != "waiting run"]
+    assert outcomes.count("harmless") < 2 / 3 * len(outcomes)
 
 
 def test_campaign_depends_only_on_its_seed():

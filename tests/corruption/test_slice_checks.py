@@ -5,6 +5,7 @@ import pytest
 from coded_kmeans.mpc.masks.coordinates import MaskCoordinates
 from coded_kmeans.mpc.masks.storage import _verify_encodings, prepare_masks
 from coded_kmeans.mpc.primitives.evaluator import Wires
+from coded_kmeans.mpc.primitives.sources import encode_public
 from coded_kmeans.mpc.runtime.execution import Execution
 from coded_kmeans.mpc.slices.anchors import Epoch
 from coded_kmeans.mpc.slices.follower import Follower
@@ -151,6 +152,18 @@ BUGS = {
         run_slices,
         {'kind="gates"': 'kind="effect"'},
         Injections("prepare", "loader", "record_checksums", "arrays"),
+        has_wrong_factor,
+    ),
+    "interpolation of public slots": Bug(
+        encode_public,
+        {"verify_polynomials(": "("},
+        Injections("triple-product assign", "local", "_build_interpolation", stage="coordinates"),
+        has_wrong_factor,
+    ),
+    "public slots": Bug(
+        encode_public,
+        skip_self_check("a constant", "session"),
+        Injections("triple-product assign", "local", "encode_public.<locals>.run", "slots"),
         has_wrong_factor,
     ),
     "dealt coordinates": Bug(

@@ -7,6 +7,8 @@ import numpy as np
 
 from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.fields.field import Array, Field
+from coded_kmeans.mpc.runtime.dealing import verify_polynomials
+from coded_kmeans.mpc.runtime.execution import compute_checksum
 from coded_kmeans.mpc.runtime.pads import ExtractedPadPool
 from coded_kmeans.mpc.runtime.program import Program, Sharing
 from coded_kmeans.mpc.runtime.session import Session, Step
@@ -57,11 +59,19 @@ def encode_constant(program: Program, field: Field, value: int, *shape: int) -> 
 
 
 def encode_public(program: Program, field: Field, slots: Array) -> Sharing:
-    """Return the polynomials of degree L - 1 that have the public slots[slot, column]."""
-    code = get_code(field, program.group)
+    """Return the polynomials of degree L - 1 that have the public slots[slot, column].
+
+    They become factors (leak), and a second run would repeat an error in `slots` or in the cached interpolation.
+    """
+    code, checksum = get_code(field, program.group), compute_checksum(slots)
 
     async def run(session: Session, _: Step) -> list[Array | None]:
-        return [code.evaluate(code.slot_points, (session.members.index(session.position),), slots)[0]]
+        point = session.members.index(session.position)
+        (shares,) = code.evaluate(code.slot_points, (point,), slots)
+        verify_polynomials(session, code, len(slots) - 1, {point: shares}, slots)
+        if compute_checksum(slots) != checksum:
+            raise session.create_self_check_error("a constant")
+        return [shares]
 
     program.add_operation(
         run, [], [output := Sharing(program, field, len(slots) - 1, slots.shape[1:])], kind="function"
