@@ -40,7 +40,7 @@ def test_dealing_leaks_only_if_one_of_its_free_shares_is_known(monkeypatch, fiel
             return seeds | {max(seeds.keys() - set(COALITION)): known_seed}
 
         known_seed = session.channel.create_seed(COALITION[0], b"")
-        return [message + known_seed for message in deal_answers(session, exchange, replies, create_known_seeds)]
+        return [bytes(message) + known_seed for message in deal_answers(session, exchange, replies, create_known_seeds)]
 
     deal_answers = runner.deal_answers
     assert measure_dealing_leak(field, absent_positions=absent_positions) == 0

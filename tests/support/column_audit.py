@@ -94,12 +94,12 @@ class ColumnAudit:
         """Run the production code, with the production seeds. Only the bytes that a seed expands to are chosen."""
         create_dealing = dealing.create_dealing
 
-        def deal_chosen_shares(group, part, seeds, secrets):
+        def deal_chosen_shares(group, part, seeds, secrets, *options):
             shares = self._choose_shares(CURRENT_POSITION.get(), part, secrets)
             for receiver, seed in seeds.items():
                 assert seed not in self._streams
                 self._streams[seed] = shares[receiver].view(np.uint8).copy()
-            return create_dealing(group, part, seeds, secrets)
+            return create_dealing(group, part, seeds, secrets, *options)
 
         def initialize_stream(stream, seed=None, offset=0):
             stream.seed, stream.offset = seed, offset

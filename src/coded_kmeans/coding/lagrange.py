@@ -91,9 +91,9 @@ class LagrangeCode:
         low = self._build_interpolation(anchors, targets)
         return np.hstack([low, self.field.subtract(high[list(targets)], self.field.matmul(low, high[list(anchors)]))])
 
-    def evaluate(self, sources: Points, targets: Points, rows: Rows) -> Array:
+    def evaluate(self, sources: Points, targets: Points, rows: Rows, spare_bytes: int = 0) -> Array:
         """Return the values at `targets` of the polynomials whose values at `sources` are `rows`."""
-        return self.field.matmul(self.get_interpolation(sources, targets), rows)
+        return self.field.matmul(self.get_interpolation(sources, targets), rows, spare_bytes=spare_bytes)
 
     def encode(self, secrets: Array, stream: RandomStream) -> Array:
         """Return fresh shares[worker, column] of degree D for secrets[slot, column]."""

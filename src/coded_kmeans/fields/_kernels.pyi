@@ -44,12 +44,16 @@ def matmul(
     row_size: int,
     bit_transposed: bool,
     addends: _Rows = (),
+    gap: int = 0,
     /,
 ) -> None:
-    """Multiply `matrix` by the `row_size` bytes of each row that start at `first_byte`, and add `addends`."""
+    """Multiply `matrix` by the `row_size` bytes of each row that start at `first_byte`, and add `addends`.
 
-def add_lines(
-    field: int, output: _Buffer, addend: _Buffer, table: _Buffer, weights: _Buffer, set_size: int, skipped_set: int, /
+    Each row of `output` is followed by `gap` unused bytes.
+    """
+
+def combine_lines(
+    field: int, outputs: _Rows, table: _Buffer, weights: _Buffer, skipped_sets: bytes, set_count: int, set_size: int, /
 ) -> None: ...
 def compute_digests(field: int, rows: _Rows, /) -> list[int]: ...
 def multiply_transposed(output: _Buffer, left: _Rows, right: _Rows, /) -> None: ...

@@ -58,12 +58,13 @@ class Field(ABC):
         bit_transposed: bool = False,
         columns: slice | None = None,
         addends: Sequence[Buffer] = (),
+        spare_bytes: int = 0,
     ) -> Array:
         """Return `matrix @ rows[:, columns]`, plus one of the contiguous `addends`, if there are any, in each row.
 
         `rows` is a 2-D array, or a sequence of equally long buffers whose bytes are read in place as `dtype`.
         `columns` must have step 1. With `bit_transposed`, `transpose_bits` is applied to the selected columns and
-        to the product.
+        to the product. Each row of the result ends with `spare_bytes` that are not initialized.
         """
         matrix = self._convert_operand(matrix)
         if matrix.ndim != 2 or matrix.shape[1] != len(rows):
@@ -78,22 +79,30 @@ class Field(ABC):
         start, stop, step = (0, width, 1) if columns is None else columns.indices(width)
         if step != 1:
             raise ValueError(f"columns has step {step}, expected 1")
-        output = np.empty((len(matrix), max(stop - start, 0)), self.dtype)
-        layout = (len(matrix), start * itemsize, output.shape[1] * itemsize, bit_transposed, tuple(addends))
+        size = max(stop - start, 0) * itemsize
+        output = np.empty((len(matrix), (size + spare_bytes) // itemsize), self.dtype)
+        layout = (len(matrix), start * itemsize, size, bit_transposed, tuple(addends), spare_bytes)
         try:
             _kernels.matmul(self._kernel_field, output, matrix, rows, *layout)
         except BufferError:  # A buffer in the sequence is strided.
             _kernels.matmul(self._kernel_field, output, matrix, tuple(bytes(row) for row in rows), *layout)
         return output
 
-    def add_lines(self, addend: Buffer, table: Array, weights: Array, set_size: int, skipped_set: int) -> Array:
-        """Return `transpose_bits` of the flat sums[row, set, :] of `weights[i] * table[row, i]`, plus `addend`.
+    def add_in_place(self, values: Array, addend: Buffer) -> None:
+        """Add `addend` to the first elements of the flat, contiguous `values`."""
+        first = values[: memoryview(addend).nbytes // values.itemsize]  # type: ignore[arg-type]
+        _kernels.apply_elementwise(self._kernel_field, _kernels.ADD, first, first, addend)
 
-        A line has LINE_BYTES. `set_size` members form a set, and `skipped_set` has no sums. `addend` may be shorter.
+    def combine_lines(self, table: Array, weights: Array, skipped_sets: bytes, set_size: int) -> tuple[Array, ...]:
+        """Return for each weights[output, i] the flat sums[row, set, :] of its products with table[row, i, :].
+
+        A line has LINE_BYTES, and `set_size` consecutive ones form a set. An output has no sums of its skipped set.
+        `transpose_bits` is applied to the sums.
         """
-        output = np.empty(len(table) * (len(weights) // set_size - 1) * table.shape[2], self.dtype)
-        _kernels.add_lines(self._kernel_field, output, addend, table, weights, set_size, skipped_set)
-        return output
+        set_count = table.shape[1] // set_size
+        outputs = tuple(np.empty(len(table) * (set_count - 1) * table.shape[2], self.dtype) for _ in skipped_sets)
+        _kernels.combine_lines(self._kernel_field, outputs, table, weights, skipped_sets, set_count, set_size)
+        return outputs
 
     def compute_digests(self, rows: tuple[Buffer, ...]) -> list[int]:
         """Return the field's sum of the words of DIGEST_BYTES in each row. It is linear, and detects any wrong word."""

@@ -28,6 +28,8 @@ from coded_kmeans.mpc.runtime.leader_load import LeaderLoad, LeaderPool
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
 
 TICK_SECONDS = 0.05
+MAXIMUM_EAGER_LEADER_COUNT = 16
+"""With more leaders, a tick for every report would saturate the coordinator."""
 BLOCKED_SECONDS = 1.25
 """Without progress for this long, an attempt is not using the links."""
 MISSED_HEARTBEAT_SECONDS = 1.2 * HEARTBEAT_SECONDS
@@ -148,7 +150,10 @@ class Attempt:
                         self._links[position].connection.close()
                     case _:
                         return instruction
-            await self._changed.wait(TICK_SECONDS)
+            if len(self._load.run_weights) > MAXIMUM_EAGER_LEADER_COUNT or self._load.awaited_leaders:
+                await asyncio.sleep(2 * TICK_SECONDS)
+            else:
+                await self._changed.wait(TICK_SECONDS)
 
     async def wait_for_stragglers(self) -> None:
         """Give the slower members time to finish, which is cheaper than repairing their outputs."""

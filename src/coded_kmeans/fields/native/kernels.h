@@ -36,22 +36,22 @@ struct rotated_sum {
 };
 enum { UNIT_SIZE = 8 * LANE_COUNT, PERIOD_SIZE = ROTATION_PERIOD * UNIT_SIZE };
 
-/* output = matrix @ rows + addends. `addends` may be NULL. `matrix` and `output` are C-contiguous. */
+/* output = matrix @ rows + addends. `addends` may be NULL. `matrix` is C-contiguous. */
 struct matmul_task {
     uint8_t *output;
     const uint8_t *matrix;
     const uint8_t *const *rows;
-    size_t output_count, input_count, row_size;
+    size_t output_count, input_count, row_size, output_stride;
     bool bit_transposed;
     const uint8_t *const *addends;
 };
 
-/* Line by line, output = addend + the weighted sum of one set's lines, bit-transposed in GF(2**8). `table` is
- * lines[row][set][member]. The addend continues with zeros, and `skipped_set` yields no line. */
+/* Line by line, each output is its weighted sum of one set's lines, bit-transposed in GF(2**8). `table` is
+ * lines[row][set][member], and `weights` is [output][set][member]. An output's skipped set yields no line. */
 struct line_task {
-    uint8_t *output;
-    const uint8_t *addend, *table, *weights;
-    size_t addend_size, row_count, set_count, set_size, skipped_set;
+    uint8_t *const *outputs;
+    const uint8_t *table, *weights, *skipped_sets;
+    size_t output_count, row_count, set_count, set_size;
 };
 enum { LINE_BYTES = 64 };
 
@@ -65,7 +65,7 @@ struct instruction_set {
     bool (*matmul[FIELD_COUNT])(const struct matmul_task *task); /* Returns false if allocation fails. */
     void (*multiply_transposed)(uint8_t *output, const uint8_t *const *left, size_t left_count,
                                 const uint8_t *const *right, size_t right_count, size_t row_size);
-    void (*add_lines[FIELD_COUNT])(struct line_task task);
+    void (*combine_lines[FIELD_COUNT])(struct line_task task);
     uint64_t (*compute_digest[FIELD_COUNT])(const uint8_t *values, size_t size);
     void (*reduce_random_words)(uint8_t *output, const uint8_t *values, size_t size);
     void (*transpose_bits)(uint8_t *output, const uint8_t *values, size_t size);

@@ -32,7 +32,7 @@ struct tiling {
 struct block {
     uint8_t *output;
     const uint8_t *const *rows, *const *addends;
-    size_t output_count, input_count, depth, row_size;
+    size_t output_count, input_count, depth, row_size, output_stride;
     bool bit_transposed, accumulate;
     uint8_t *prepared;
     vector *strip;
@@ -82,14 +82,14 @@ INLINE void multiply_strip(struct block block, struct tiling tiling, size_t offs
     for (size_t first = 0; first < block.output_count; first += tiling.rows)
         for (size_t panel = 0; panel < panel_count; panel++) {
             tile result;
-            uint8_t *output = block.output + first * block.row_size + offset + panel * panel_size;
+            uint8_t *output = block.output + first * block.output_stride + offset + panel * panel_size;
             prefetch_inputs(&next, block);
             tiling.multiply(result, block.prepared + first * block.depth * tiling.prepared_size,
                             block.strip + panel * panel_stride, block.depth, vectors);
             UNROLL for (size_t row = 0; row < tiling.rows; row++) {
                 if (first + row >= block.output_count) break;
                 UNROLL for (size_t column = 0; column < vectors; column++) {
-                    uint8_t *destination = output + row * block.row_size + column * VECTOR_SIZE;
+                    uint8_t *destination = output + row * block.output_stride + column * VECTOR_SIZE;
                     vector value = block.bit_transposed ? transpose_words(result[row][column]) : result[row][column];
                     if (block.accumulate) value = tiling.add(value, load_vector(destination, size));
                     else if (block.addends) {
@@ -123,13 +123,13 @@ INLINE bool multiply_blocks(const struct matmul_task *task, struct tiling tiling
     size_t strip_vectors = strip_panels * panel_vectors;
     void *scratch = malloc(CACHE_LINE_SIZE + strip_vectors * VECTOR_SIZE + max_rows * max_depth * tiling.prepared_size);
     if (!scratch) return false;
-    struct block block = {.row_size = task->row_size,
+    struct block block = {.row_size = task->row_size, .output_stride = task->output_stride,
                           .bit_transposed = tiling.element_size == 1 && task->bit_transposed,
                           .strip = (vector *)round_up((uintptr_t)scratch, CACHE_LINE_SIZE)};
     block.prepared = (uint8_t *)(block.strip + strip_vectors);
     for (size_t first_output = 0; first_output < task->output_count; first_output += BLOCK_OUTPUTS)
         for (size_t first_input = 0; first_input < task->input_count; first_input += BLOCK_INPUTS) {
-            block.output = task->output + first_output * task->row_size;
+            block.output = task->output + first_output * task->output_stride;
             block.rows = task->rows + first_input;
             block.addends = task->addends ? task->addends + first_output : NULL;
             block.output_count = MIN(task->output_count - first_output, BLOCK_OUTPUTS);

@@ -26,6 +26,7 @@
 /* Variables of these types are released when they go out of scope. */
 #define BUFFER(name) __attribute__((cleanup(PyBuffer_Release))) Py_buffer name = {0}
 #define ROWS(name) __attribute__((cleanup(release_rows))) struct rows name = {0}
+#define ALLOCATION(type, name, size) __attribute__((cleanup(free_memory))) type *name = PyMem_Malloc(size)
 #define METHOD(name) static PyObject *name(PyObject *Py_UNUSED(module), PyObject *arguments)
 
 static const struct instruction_set *const instruction_sets[] = {
@@ -35,6 +36,8 @@ static const struct instruction_set *const instruction_sets[] = {
     &portable_kernels, NULL};
 static const struct instruction_set *selected_set;
 static const Py_ssize_t element_sizes[FIELD_COUNT] = {[BINARY_FIELD] = 1, [PRIME_FIELD] = 8};
+
+static void free_memory(void *pointer) { PyMem_Free(*(void **)pointer); }
 
 /* Rows of `size` bytes each, from one 2-D buffer or from a sequence of contiguous buffers. */
 struct rows {
@@ -141,15 +144,15 @@ METHOD(reduce_axis) {
 METHOD(matmul) {
     unsigned char field;
     int bit_transposed;
-    Py_ssize_t output_count, first_byte, row_size;
+    Py_ssize_t output_count, first_byte, row_size, gap = 0;
     BUFFER(output); BUFFER(matrix); ROWS(rows); ROWS(addends);
-    if (!PyArg_ParseTuple(arguments, "bw*y*O&nnnp|O&", &field, &output, &matrix, acquire_rows, &rows, &output_count,
-                          &first_byte, &row_size, &bit_transposed, acquire_rows, &addends))
+    if (!PyArg_ParseTuple(arguments, "bw*y*O&nnnp|O&n", &field, &output, &matrix, acquire_rows, &rows, &output_count,
+                          &first_byte, &row_size, &bit_transposed, acquire_rows, &addends, &gap))
         return NULL;
     REQUIRE(field < FIELD_COUNT, "unknown field %d", field);
     Py_ssize_t element_size = element_sizes[field], size_multiple = bit_transposed ? 8 : element_size;
     REQUIRE(is_product(matrix.len, output_count, rows.count, element_size) &&
-                is_product(output.len, output_count, row_size, 1),
+                gap >= 0 && row_size >= 0 && is_product(output.len, output_count, row_size + gap, 1),
             "matrix of %zd bytes and output of %zd bytes do not match output_count %zd, row_size %zd and %zd rows",
             matrix.len, output.len, output_count, row_size, rows.count);
     REQUIRE(first_byte >= 0 && first_byte <= rows.size - row_size,
@@ -159,13 +162,13 @@ METHOD(matmul) {
             size_multiple);
     REQUIRE(!addends.count || (addends.count == output_count && addends.size == row_size && rows.count),
             "%zd addends of %zd bytes do not match the output, or there are no rows", addends.count, addends.size);
-    if (output.len == 0 || rows.count == 0) {
+    if (output.len == 0 || row_size == 0 || rows.count == 0) {
         memset(output.buf, 0, output.len);
         Py_RETURN_NONE;
     }
     for (Py_ssize_t index = 0; index < rows.count; index++) rows.starts[index] += first_byte;
-    struct matmul_task task = {output.buf, matrix.buf, rows.starts, output_count, rows.count, row_size, bit_transposed,
-                               addends.count ? addends.starts : NULL};
+    struct matmul_task task = {output.buf, matrix.buf, rows.starts, output_count, rows.count, row_size, row_size + gap,
+                               bit_transposed, addends.count ? addends.starts : NULL};
     bool succeeded;
     RUN_KERNEL(output.len / PRODUCTS_PER_WORK_UNIT * rows.count, succeeded = kernels->matmul[field](&task));
     return succeeded ? Py_NewRef(Py_None) : PyErr_NoMemory();
@@ -184,21 +187,30 @@ METHOD(multiply_transposed) {
     Py_RETURN_NONE;
 }
 
-METHOD(add_lines) {
-    unsigned char field, set_size, skipped_set;
-    BUFFER(output); BUFFER(addend); BUFFER(table); BUFFER(weights);
-    if (!PyArg_ParseTuple(arguments, "bw*y*y*y*bb", &field, &output, &addend, &table, &weights, &set_size, &skipped_set))
+static bool are_writable(const struct rows *rows) {
+    for (Py_ssize_t index = 0; index < rows->view_count; index++)
+        if (rows->views[index].readonly) return false;
+    return true;
+}
+
+METHOD(combine_lines) {
+    unsigned char field, set_count, set_size;
+    ROWS(outputs); BUFFER(table); BUFFER(weights); BUFFER(skipped_sets);
+    if (!PyArg_ParseTuple(arguments, "bO&y*y*y*bb", &field, acquire_rows, &outputs, &table, &weights, &skipped_sets,
+                          &set_count, &set_size))
         return NULL;
-    REQUIRE(field < FIELD_COUNT && set_size, "unknown field %d, or set_size is 0", field);
-    Py_ssize_t set_count = weights.len / element_sizes[field] / set_size;
-    REQUIRE(skipped_set < set_count, "skipped_set %d is not one of %zd sets", skipped_set, set_count);
+    REQUIRE(field < FIELD_COUNT && set_count && set_size, "unknown field %d, or set_count or set_size is 0", field);
     Py_ssize_t row_count = table.len / (set_count * set_size * LINE_BYTES);
-    REQUIRE(is_product(output.len, row_count, set_count - 1, LINE_BYTES) && addend.len <= output.len,
-            "output of %zd bytes does not match %zd rows of %zd sets, and an addend of %zd bytes", output.len, row_count,
-            set_count, addend.len);
-    struct line_task task = {output.buf, addend.buf, table.buf, weights.buf, addend.len, row_count, set_count, set_size,
-                             skipped_set};
-    RUN_KERNEL(table.len, kernels->add_lines[field](task));
+    REQUIRE(are_writable(&outputs) && is_product(outputs.size, row_count, set_count - 1, LINE_BYTES),
+            "outputs of %zd bytes must be writable and match %zd rows of %d sets", outputs.size, row_count, set_count);
+    REQUIRE(is_product(weights.len, outputs.count, set_count * set_size, element_sizes[field]) &&
+                skipped_sets.len == outputs.count && PyBytes_Check(skipped_sets.obj),
+            "weights and the bytes skipped_sets must match %zd outputs", outputs.count);
+    for (Py_ssize_t index = 0; index < outputs.count; index++)
+        REQUIRE(((uint8_t *)skipped_sets.buf)[index] < set_count, "a skipped set is not one of %d sets", set_count);
+    struct line_task task = {(uint8_t *const *)outputs.starts, table.buf, weights.buf, skipped_sets.buf, outputs.count,
+                             row_count, set_count, set_size};
+    RUN_KERNEL(table.len / 4.0 * outputs.count, kernels->combine_lines[field](task));
     Py_RETURN_NONE;
 }
 
@@ -207,9 +219,13 @@ METHOD(compute_digests) {
     ROWS(rows);
     if (!PyArg_ParseTuple(arguments, "bO&", &field, acquire_rows, &rows)) return NULL;
     REQUIRE(field < FIELD_COUNT, "unknown field %d", field);
+    ALLOCATION(uint64_t, words, rows.count * sizeof(uint64_t));
+    if (!words) return PyErr_NoMemory();
+    RUN_KERNEL(rows.count * rows.size / 4.0, for (Py_ssize_t index = 0; index < rows.count; index++)
+        words[index] = kernels->compute_digest[field](rows.starts[index], rows.size));
     PyObject *digests = PyList_New(rows.count);
     for (Py_ssize_t index = 0; digests && index < rows.count; index++) {
-        PyObject *digest = PyLong_FromUnsignedLongLong(selected_set->compute_digest[field](rows.starts[index], rows.size));
+        PyObject *digest = PyLong_FromUnsignedLongLong(words[index]);
         if (digest) PyList_SET_ITEM(digests, index, digest);
         else Py_CLEAR(digests);
     }
@@ -272,10 +288,6 @@ METHOD(run_gates) {
             row_count);
     Py_RETURN_NONE;
 }
-
-static void free_memory(void *pointer) { PyMem_Free(*(void **)pointer); }
-
-#define ALLOCATION(type, name, size) __attribute__((cleanup(free_memory))) type *name = PyMem_Malloc(size)
 
 METHOD(add_rotations) {
     unsigned short row_count;
@@ -362,7 +374,7 @@ METHOD(select_instruction_set) {
 static PyMethodDef methods[] = {
     EXPORT(apply_elementwise), EXPORT(reduce_axis), EXPORT(matmul), EXPORT(multiply_transposed), EXPORT(invert_words),
     EXPORT(transpose_bits), EXPORT(apply_linear_map), EXPORT(run_gates), EXPORT(add_rotations), EXPORT(pack_lanes),
-    EXPORT(add_lines), EXPORT(compute_digests), EXPORT(reduce_random_words),
+    EXPORT(combine_lines), EXPORT(compute_digests), EXPORT(reduce_random_words),
     EXPORT(list_instruction_sets), EXPORT(select_instruction_set), {0},
 };
 

@@ -31,36 +31,48 @@ DEFINE_ELEMENTWISE(add_prime)
 DEFINE_ELEMENTWISE(subtract_prime)
 DEFINE_ELEMENTWISE(multiply_prime)
 
-enum { PREFETCH_DISTANCE = 4096 };
+INLINE vector combine_binary_vectors(const uint8_t *values, const uint8_t *weights, size_t count) {
+    vector sum = {0};
+    UNROLL for (size_t index = 0; index < count; index++)
+        sum ^= scale_binary(load_vector(values + index * LINE_BYTES, VECTOR_SIZE), weights[index]);
+    return transpose_words(sum);
+}
 
-INLINE void add_weighted_lines(struct line_task task, enum field field) {
-    size_t offset = 0;
-    for (size_t row = 0; row < task.row_count; row++)
-        for (size_t set = 0; set < task.set_count; set++, task.table += task.set_size * LINE_BYTES) {
-            if (set == task.skipped_set) continue;
-            vector sums[LINE_BYTES / VECTOR_SIZE] = {0};
-            for (size_t member = 0, index = set * task.set_size; member < task.set_size; member++, index++) {
-                const uint8_t *line = task.table + member * LINE_BYTES;
-                __builtin_prefetch(line + PREFETCH_DISTANCE);
-                UNROLL for (size_t part = 0; part < LINE_BYTES / VECTOR_SIZE; part++) {
-                    vector value = load_vector(line + part * VECTOR_SIZE, VECTOR_SIZE);
-                    if (field == BINARY_FIELD) sums[part] ^= scale_binary(value, task.weights[index]);
-                    else sums[part] = add_prime(
-                        sums[part], multiply_prime(value, broadcast_word(load_word(task.weights + 8 * index))));
-                }
-            }
-            UNROLL for (size_t part = 0; part < LINE_BYTES / VECTOR_SIZE; part++, offset += VECTOR_SIZE) {
-                vector addend = {0};
-                if (offset < task.addend_size) addend = load_vector(task.addend + offset, task.addend_size - offset);
-                if (field == BINARY_FIELD) addend ^= transpose_words(sums[part]);
-                else addend = add_prime(addend, sums[part]);
-                store_vector(task.output + offset, addend, VECTOR_SIZE);
+/* A product of a 21-bit and a 32-bit limb leaves room for 2**11 terms. */
+INLINE vector combine_prime_vectors(const uint8_t *values, const uint8_t *weights, size_t count) {
+    vector sums[3][2] = {0};
+    for (size_t index = 0; index < count; index++) {
+        vector value = load_vector(values + index * LINE_BYTES, VECTOR_SIZE);
+        vector weight = broadcast_word(load_word(weights + 8 * index));
+        UNROLL for (int limb = 0; limb < 3; limb++)
+            UNROLL for (int half = 0; half < 2; half++)
+                sums[limb][half] += multiply_low_halves(value >> 21 * limb & 0x1FFFFF, weight >> 32 * half);
+    }
+    return reduce_prime(SHIFT_PRIME(sums[0][0], 0) + SHIFT_PRIME(sums[1][0], 21) + SHIFT_PRIME(sums[2][0], 42) +
+                        SHIFT_PRIME(sums[0][1], 32) + SHIFT_PRIME(sums[1][1], 53) + SHIFT_PRIME(sums[2][1], 13));
+}
+
+/* One set's lines serve all outputs while they are in the L1 cache. */
+INLINE void combine_field_lines(struct line_task task, size_t element_size,
+                                vector (*combine)(const uint8_t *, const uint8_t *, size_t)) {
+    size_t set_bytes = task.set_size * LINE_BYTES;
+    for (size_t row = 0; row < task.row_count; row++, task.table += task.set_count * set_bytes)
+        for (size_t index = 0; index < task.output_count; index++) {
+            uint8_t *output = task.outputs[index] + row * (task.set_count - 1) * LINE_BYTES;
+            for (size_t set = 0; set < task.set_count; set++) {
+                const uint8_t *weights = task.weights + (index * task.set_count + set) * task.set_size * element_size;
+                for (size_t line = index; line < task.set_size; line += task.output_count)
+                    __builtin_prefetch(task.table + (task.set_count + set) * set_bytes + line * LINE_BYTES);
+                if (set == task.skipped_sets[index]) continue;
+                __builtin_prefetch(output + task.set_count * LINE_BYTES, 1);
+                for (size_t offset = 0; offset < LINE_BYTES; offset += VECTOR_SIZE, output += VECTOR_SIZE)
+                    store_vector(output, combine(task.table + set * set_bytes + offset, weights, task.set_size), VECTOR_SIZE);
             }
         }
 }
 
-KERNEL void add_binary_lines(struct line_task task) { add_weighted_lines(task, BINARY_FIELD); }
-KERNEL void add_prime_lines(struct line_task task) { add_weighted_lines(task, PRIME_FIELD); }
+KERNEL void combine_binary_lines(struct line_task task) { combine_field_lines(task, 1, combine_binary_vectors); }
+KERNEL void combine_prime_lines(struct line_task task) { combine_field_lines(task, 8, combine_prime_vectors); }
 
 KERNEL uint64_t compute_binary_digest(const uint8_t *values, size_t size) {
     vector sums = {0};
@@ -118,10 +130,22 @@ KERNEL uint64_t add_row_words(const uint8_t *values, size_t size) {
     return total;
 }
 
+/* The wires of a suspended slice have left the cache, and the hardware prefetcher cannot follow short rows. */
+enum { PREFETCH_GATE_COUNT = 8, PREFETCH_LINE_COUNT = 2 };
+
+INLINE void prefetch_operands(const uint8_t *wires, size_t width, const struct gate *gate) {
+    UNROLL for (size_t line = 0; line < PREFETCH_LINE_COUNT; line++) {
+        __builtin_prefetch(wires + gate->left * width + line * CACHE_LINE_SIZE);
+        if (gate->opcode < ROTATE_GATE) __builtin_prefetch(wires + gate->right * width + line * CACHE_LINE_SIZE);
+    }
+}
+
 KERNEL void run_gates(uint8_t *wires, size_t width, const struct gate *gates, size_t gate_count, uint64_t *checksums) {
     for (size_t offset = 0; offset < width; offset += GATE_BLOCK_SIZE) {
         size_t size = MIN(width - offset, GATE_BLOCK_SIZE);
         for (const struct gate *gate = gates; gate < gates + gate_count; gate++) {
+            if (gate + PREFETCH_GATE_COUNT < gates + gate_count)
+                prefetch_operands(wires + offset, width, gate + PREFETCH_GATE_COUNT);
             uint8_t *destination = wires + gate->destination * width + offset;
             const uint8_t *left = wires + gate->left * width + offset;
             if (gate->opcode == CHECKSUM_GATE) {
@@ -200,7 +224,7 @@ KERNEL void pack_lanes(uint8_t *output, const uint8_t *values, size_t width, siz
         .elementwise = {[BINARY_FIELD] = {add_binary_arrays, add_binary_arrays, multiply_binary_arrays},       \
                         [PRIME_FIELD] = {add_prime_arrays, subtract_prime_arrays, multiply_prime_arrays}}, \
         .matmul = {[BINARY_FIELD] = matmul_binary, [PRIME_FIELD] = matmul_prime},                              \
-        .add_lines = {[BINARY_FIELD] = add_binary_lines, [PRIME_FIELD] = add_prime_lines},               \
+        .combine_lines = {[BINARY_FIELD] = combine_binary_lines, [PRIME_FIELD] = combine_prime_lines},   \
         .compute_digest = {[BINARY_FIELD] = compute_binary_digest, [PRIME_FIELD] = compute_prime_digest}, \
         .multiply_transposed = multiply_transposed, .transpose_bits = transpose_bits,                    \
         .reduce_random_words = reduce_random_words,                                                      \

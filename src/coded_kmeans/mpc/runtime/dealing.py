@@ -118,8 +118,13 @@ def verify_polynomials(
         raise session.create_self_check_error("a dealing")
 
 
-def create_dealing(group: GroupParameters, part: Part, seeds: dict[int, bytes], secrets: Array | None) -> Dealing:
-    """Return the dealing in which the keys of `seeds` expand theirs. The caller must pass it to `verify_dealing`."""
+def create_dealing(
+    group: GroupParameters, part: Part, seeds: dict[int, bytes], secrets: Array | None, spare_bytes: int = 0
+) -> Dealing:
+    """Return the dealing in which the keys of `seeds` expand theirs. The caller must check it before it sends.
+
+    The shares of secrets are followed by `spare_bytes` for the caller to fill.
+    """
     code, slots = get_code(part.field, group), part.get_slots(group)
     if len(seeds) != part.count_seeds(group):
         raise ValueError(f"seeds has {len(seeds)} entries, expected {part.count_seeds(group)}")
@@ -133,7 +138,7 @@ def create_dealing(group: GroupParameters, part: Part, seeds: dict[int, bytes], 
         shares = np.concatenate(blocks, axis=1)
     else:
         values = [*(reader.read() for reader in readers), *secrets[slots]]
-        shares = code.evaluate((*seeds, *code.slot_points[slots]), targets, values)
+        shares = code.evaluate((*seeds, *code.slot_points[slots]), targets, values, spare_bytes)
     messages = dict(zip(targets, shares, strict=True))
     messages |= {receiver: np.frombuffer(seed, np.uint8) for receiver, seed in seeds.items()}
     return Dealing(part, [messages[receiver] for receiver in code.worker_points], tuple(seeds))

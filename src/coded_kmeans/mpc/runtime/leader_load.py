@@ -9,6 +9,8 @@ from coded_kmeans.mpc.runtime.messages import build_mask
 
 SLOW_LEADER_SECONDS = 30.0
 """For this long after a later run has overtaken its own, a worker leads only if no other can."""
+LATENESS_STEP_COUNT = 2000
+"""About the number of steps over which a follower's lateness is averaged."""
 
 
 class LeaderPool:
@@ -17,6 +19,7 @@ class LeaderPool:
     def __init__(self) -> None:
         self.loads: list[LeaderLoad] = []
         """Of the running attempts, oldest first."""
+        self._lateness = defaultdict[int, float](float)
         self._slow_times: dict[int, float] = {}
 
     def add_run_weights(self) -> defaultdict[int, float]:
@@ -31,6 +34,14 @@ class LeaderPool:
         """Return whether the runs of `leaders` weigh less than `weight_limit`, and no slice waits for a leader."""
         weight = sum(weight for position, weight in self.add_run_weights().items() if leaders >> position & 1)
         return weight < weight_limit and not any(load.awaited_leaders for load in self.loads)
+
+    def record_steps(self, position: int, late_count: int, timely_count: int) -> None:
+        if count := late_count + timely_count:
+            weight = count / (count + LATENESS_STEP_COUNT)
+            self._lateness[position] += weight * (late_count / count - self._lateness[position])
+
+    def find_late_followers(self, late_fraction: float) -> int:
+        return build_mask(position for position, lateness in self._lateness.items() if lateness > late_fraction)
 
     def record_slow_leader(self, position: int, now: float) -> None:
         self._slow_times[position] = now
@@ -80,6 +91,7 @@ class LeaderLoad:
         """Record that the attempt needs no further leader."""
         self.run_weights.clear()
         self.silent_senders.clear()
+        self.is_advancing = False
         self.awaited_leaders, self.unstarted_fraction, self.takeover_time = 0, 0.0, -math.inf
 
     def close(self) -> None:

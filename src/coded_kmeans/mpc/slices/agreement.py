@@ -15,6 +15,7 @@ has capacity; `LeaderLoad` counts its runs in all attempts. Fast workers finish 
     would need, of a median     more than BUSY_RUN_FACTOR     more than IDLE_RUN_FACTOR
     run's time
 
+The last two rules apply to a timely leader only once FINISHED_FRACTION of the slices have finished, or no run advances.
 A further run costs a busy group as much as it gains, so there it only keeps a batch from holding its memory for long.
 The agreement ends with a selection of one run per slice whose results one responsive quorum holds.
 """
@@ -39,11 +40,15 @@ PLANNED_LEADER_FRACTION = 0.8
 RUNS_PER_LEADER = 2.0
 BLOCKED_RUN_WEIGHT = 0.7
 """The load of a run without progress for IDLE_WINDOW_SECONDS. It needs memory, but no link."""
+LATE_FACTOR = 2.0
+"""A worker that gets seeds this much more often than the average one cannot keep up, and leads only if no other can."""
 SPARE_EPOCH_COUNT = 2
 IDLE_WINDOW_SECONDS, BUSY_WINDOW_SECONDS = 1.5, 6.0
 """The time over which a run's rate is measured."""
 IDLE_RUN_FACTOR, BUSY_RUN_FACTOR = 1.0, 2.0
 STALL_SECONDS = 4.0
+FINISHED_FRACTION = 0.75
+"""Of the slices, before a timely leader's run can be overdue in an advancing group. Overload must not cause more."""
 RESULT_TIMEOUT_SECONDS = 2.0
 """Once no worker has obtained a result for this long, finished runs that too few hold are repeated."""
 
@@ -70,6 +75,9 @@ class SliceReport(Report, frozen=True):
     """The bitmask of the run ids whose result the worker holds."""
     silent_followers: bytes = b""
     """The bitmask of the followers whose replies a blocked run of this leader lacks."""
+    seeded_step_count: int = 0
+    explicit_step_count: int = 0
+    """The dealings that the worker has received as seeds, because it was among the T latest, and as shares."""
 
     def create_agreement(self, group: GroupParameters, dealers: Sequence[int], load: LeaderLoad) -> "SliceAgreement":
         return SliceAgreement(group, self, load)
@@ -103,7 +111,9 @@ class SliceAgreement:
         """Of the open epoch. There is at most one."""
         self._results = ReceiptTable[int](group.quorum)
         self._reported_deals, self._reported_results = Counter[int](), Counter[int]()
+        self._step_counts: dict[int, tuple[int, int]] = {}
         self._silent_followers: dict[int, int] = {}
+        self._judges_timely_leaders = True
         self._run_durations: list[float] = []
         self._has_new_results, self._last_result_time = False, 0.0
 
@@ -116,6 +126,11 @@ class SliceAgreement:
         self._results.record_items(position, iterate_mask(new_results))
         self._reported_results[position] |= new_results
         self._has_new_results |= bool(new_results)
+        seeded_count, explicit_count = self._step_counts.get(position, (0, 0))
+        self._step_counts[position] = report.seeded_step_count, report.explicit_step_count
+        self._load.pool.record_steps(
+            position, report.seeded_step_count - seeded_count, report.explicit_step_count - explicit_count
+        )
         self._silent_followers[position] = decode_mask(report.silent_followers)
         for run_id, step in report.led_steps.items():
             self._runs[run_id].reported_step = step
@@ -207,6 +222,8 @@ class SliceAgreement:
     def _is_overdue(self, run: _Run, now: float, is_idle: bool, median_seconds: float) -> bool:
         if not run.is_active or not (self._load.live & (self._load.timely if is_idle else -1)) >> run.leader & 1:
             return True
+        if self._load.timely >> run.leader & 1 and not self._judges_timely_leaders:
+            return False
         window_seconds = IDLE_WINDOW_SECONDS if is_idle else BUSY_WINDOW_SECONDS
         if now < run.history[0][0] + window_seconds:
             return False
@@ -226,6 +243,10 @@ class SliceAgreement:
 
     def _list_waiting_slices(self, now: float) -> list[int]:
         is_idle = self._load.pool.is_idle(self._load.timely, self._group.size / 2)
+        is_advancing = any(load.is_advancing for load in self._load.pool.loads)
+        self._judges_timely_leaders = not is_advancing or len(self._run_durations) >= FINISHED_FRACTION * len(
+            self._slices
+        )
         median_seconds = statistics.median(self._run_durations or [math.inf])
         return [
             index
@@ -246,7 +267,8 @@ class SliceAgreement:
     def _start_runs(self, now: float, waiting: list[int], leaders: int) -> dict[int, int]:
         load, size, started = self._load, self._group.size, {}
         weights, reserved = load.pool.add_run_weights(), load.find_reserved_leaders()
-        slow_leaders = load.pool.find_slow_leaders(now)
+        late_limit = LATE_FACTOR * self._group.privacy_threshold / size
+        slow_leaders = load.pool.find_slow_leaders(now) | load.pool.find_late_followers(late_limit) if waiting else 0
         load.awaited_leaders = 0
         for index in waiting:
             candidates = leaders & functools.reduce(operator.or_, self._free_leaders, 0)

@@ -60,6 +60,8 @@ class Follower:
 
     def end(self) -> None:
         """Free all but the result, and ignore further frames."""
+        for table in self._tables:
+            table.release_leader(self._leader)
         self._has_ended, self._transcript, self._shares, self._tables, self._dealings = True, None, None, (), {}
         self._digest_checks.clear()
 
@@ -77,7 +79,7 @@ class Follower:
         return 0 < len(steps) <= len(self._dealings) and all(step in self._dealings for step in steps)
 
     def estimate_work(self) -> int | None:
-        """Return the operand bytes of the local operations in the next `advance`, or None if it has nothing to do."""
+        """Return the operand bytes of the next `advance`, or None if it has nothing to do."""
         if not self._transcript:
             return None
         if self._can_skip_to_result():

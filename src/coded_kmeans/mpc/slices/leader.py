@@ -4,13 +4,15 @@ What a leader decodes is uniform only for a coalition that includes no further v
 a digest of it may reach another worker, the coordinator or a log (leak). A follower gets the digest of its own share.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Sequence
+
+import numpy as np
 
 from coded_kmeans.coding.group import SURPLUS_COUNT, GroupParameters
-from coded_kmeans.coding.lagrange import Points, get_code
-from coded_kmeans.fields.field import Array
+from coded_kmeans.coding.lagrange import Points, Shares, get_code
+from coded_kmeans.fields.field import DIGEST_BYTES, Array, Buffer, Field
 from coded_kmeans.mpc.runtime.codeword import PENDING_CHECK_COUNT, Codeword
-from coded_kmeans.mpc.runtime.dealing import Dealing, create_dealing, verify_dealing, verify_polynomials
+from coded_kmeans.mpc.runtime.dealing import Dealing, Part, create_dealing, verify_polynomials
 from coded_kmeans.mpc.runtime.session import Payload, ProtocolError, Session
 from coded_kmeans.mpc.slices.messages import REQUEST, SEEDS, SHARES, Frames, encode_digest
 from coded_kmeans.mpc.slices.program import Exchange
@@ -28,38 +30,60 @@ def _decode_replies(session: Session, replies: Codeword) -> Array:
         raise
 
 
-def _pack_messages(dealings: list[Dealing], positions: Points) -> list[bytes]:
-    digests = [each.part.field.compute_digests(tuple(each.read_shares(positions).values())) for each in dealings]
-    return [
-        b"".join(
-            item
-            for dealing, digest in zip(dealings, digests, strict=True)
-            for item in (dealing.messages[position].data, encode_digest(dealing.part.field, digest[position]))
-        )
-        for position in positions
-    ]
+def _compute_digests(field: Field, rows: Iterable[Buffer]) -> Array:
+    """Return digests[row, :] as elements."""
+    return np.array(field.compute_digests(tuple(rows)), np.uint64)[:, None].view(field.dtype)
+
+
+def _append_digests(dealing: Dealing) -> tuple[list[Payload], Array]:
+    """Return each receiver's shares or seed, followed by the shares' digest, and digests[receiver, :].
+
+    The seeds are expanded anew.
+    """
+    part, shares, messages = dealing.part, dealing.read_shares(dealing.seeded_positions), list[Payload]()
+    views = [message.data.cast("B") for message in dealing.messages]
+    digests = _compute_digests(
+        part.field, (shares.get(index, view[: part.byte_count]) for index, view in enumerate(views))
+    )
+    for position, (view, (digest,)) in enumerate(zip(views, digests.view(np.uint64).tolist(), strict=True)):
+        if position in shares:
+            messages.append(bytes(view) + encode_digest(part.field, digest))
+        else:
+            view[part.byte_count :] = encode_digest(part.field, digest)
+            messages.append(view)
+    return messages, digests
+
+
+def _verify_digests(session: Session, part: Part, share_digests: Shares, slot_digests: Array) -> None:
+    code, slots = get_code(part.field, session.group), part.get_slots(session.group)
+    verify_polynomials(session, code, part.degree, share_digests, slot_digests, slots)
 
 
 def deal_answers(
     session: Session, exchange: Exchange, replies: Codeword, create_seeds: Callable[[int], dict[int, bytes]]
-) -> list[bytes]:
+) -> Sequence[Payload]:
     """Return each worker's message. `create_seeds` gives T secret seeds for the dealing with that index (leak).
 
-    A dealing has no redundancy, so the leader afterwards checks the slots against the replies, translates them again,
-    and checks that against the shares and the seeds. The digests protect the shares from then on.
+    A dealing has no redundancy, so the leader checks itself on digests, which commute with every linear step: those of
+    the slots against those of the replies, and those of the outgoing shares against a second translation.
     """
-    slots = _decode_replies(session, replies)
+    slots, field = _decode_replies(session, replies), exchange.reply.field
     secrets = exchange.translate(slots)
-    dealings = [
-        create_dealing(session.group, part, create_seeds(index), secrets)
+    dealt = [
+        _append_digests(create_dealing(session.group, part, create_seeds(index), secrets, DIGEST_BYTES))
         for index, part in enumerate(exchange.dealings)
     ]
-    messages = _pack_messages(dealings, replies.code.worker_points)
-    verify_polynomials(session, replies.code, replies.degree, replies.answers, slots)
-    secrets = exchange.translate(slots)
-    for dealing in dealings:
-        verify_dealing(session, dealing, secrets)
-    return messages
+    slot_digests, reply_digests = _compute_digests(field, slots), _compute_digests(field, replies.answers.values())
+    _verify_digests(session, exchange.reply, dict(zip(replies.answers, reply_digests, strict=True)), slot_digests)
+    if exchange.is_opening:
+        secret_digests = _compute_digests(exchange.dealings[0].field, exchange.translate(slots))
+    else:
+        secret_digests = exchange.translate(slot_digests)
+    for part, (_, digests) in zip(exchange.dealings, dealt, strict=True):
+        _verify_digests(session, part, dict(enumerate(digests)), secret_digests)
+    if len(dealt) == 1:
+        return dealt[0][0]
+    return [b"".join(parts) for parts in zip(*(messages for messages, _ in dealt), strict=True)]
 
 
 class Leader:
@@ -115,7 +139,7 @@ class Leader:
         latest_first = [each for each in (*absent, *reversed(replies)) if each != self._position]
         return tuple(sorted(latest_first[: self._group.privacy_threshold]))
 
-    def advance(self, messages: list[bytes], seeded_positions: Points) -> list[Frames]:
+    def advance(self, messages: Sequence[Payload], seeded_positions: Points) -> list[Frames]:
         """Return the frames that carry the `messages` of the current step, and request the next."""
         step, self.step = self.step, self.step + 1
         self._replies[self.step] = {}

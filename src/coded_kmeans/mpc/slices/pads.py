@@ -7,6 +7,7 @@ leader decodes. Any T values are independent, so a leader must skip the set that
 each pad once (leak). In GF(2**8) the code runs on bit-transposed bytes, so that it commutes with F_2-linear maps.
 
 A table is pads[row, dealer, byte]. A leader's pad is one line per row and set, so the kernel reads memory in order.
+That is T times the pad's size, so one pass also combines the pads of the leaders that will need them next.
 """
 
 from collections.abc import Callable, Iterable
@@ -20,6 +21,10 @@ from coded_kmeans.coding.lagrange import Points, get_code
 from coded_kmeans.fields.field import DIGEST_BYTES, LINE_BYTES, Array, Buffer, Field
 from coded_kmeans.mpc.runtime.dealing import Part, ShareReader
 from coded_kmeans.mpc.runtime.execution import compute_checksum
+
+LOOKAHEAD_EXCHANGE_COUNT = 6
+MAXIMUM_COMBINED_COUNT = 16
+"""A pass over a table serves up to this many leaders, whose runs are at most LOOKAHEAD_EXCHANGE_COUNT behind."""
 
 
 @dataclass(frozen=True)
@@ -80,6 +85,45 @@ def _build_table(field: Field, readers: Iterable[ShareReader], shape: tuple[int,
     return table
 
 
+class _PadCode:
+    """The leaders' combinations of one table. Threads may share it: a race only combines a pad twice."""
+
+    def __init__(self, field: Field, table: Array, weights: Array, skipped_sets: list[int], anchor_count: int) -> None:
+        self.table, self._field, self._weights = table, field, weights
+        self._skipped_sets, self._anchor_count = skipped_sets, anchor_count
+        self._weight_checksums = list(map(compute_checksum, weights))
+        self._next_indexes: dict[int, int] = {}
+        """For each leader with a run, the exchange index that follows the last one that it used."""
+        self._combined: dict[int, dict[int, Array]] = {}
+        """By leader and exchange index."""
+
+    def take_pad(self, leader: int, pads: PadRange) -> Array | None:
+        """Return the pad in whole rows, as an array that the caller owns, or None if a weight has changed (leak)."""
+        index, combined = pads.exchange_index, self._combined.setdefault(leader, {})
+        for skipped_index in range(self._next_indexes.get(leader, index), index):
+            combined.pop(skipped_index, None)
+        self._next_indexes[leader] = index + 1
+        if (pad := combined.pop(index, None)) is not None:
+            return pad
+        followers = sorted(
+            (index - next_index, each)
+            for each, next_index in self._next_indexes.copy().items()
+            if 0 <= index - next_index < LOOKAHEAD_EXCHANGE_COUNT and index not in self._combined.get(each, ())
+        )
+        leaders = [leader, *(each for _, each in followers[: MAXIMUM_COMBINED_COUNT - 1])]
+        weights, skipped_sets = self._weights[leaders], bytes(self._skipped_sets[each] for each in leaders)
+        pad, *others = self._field.combine_lines(self.table[pads.rows], weights, skipped_sets, self._anchor_count)
+        if list(map(compute_checksum, weights)) != [self._weight_checksums[each] for each in leaders]:
+            return None
+        for each, other in zip(leaders[1:], others, strict=True):
+            self._combined.get(each, {})[index] = other
+        return pad
+
+    def release_leader(self, leader: int) -> None:
+        self._next_indexes.pop(leader, None)
+        self._combined.pop(leader, None)
+
+
 class PadTable:
     """One worker's shares of an epoch's pads for one slot map. `readers` has the dealers' shares of each part."""
 
@@ -88,31 +132,28 @@ class PadTable:
     ) -> None:
         self.field = field = slot_map.field
         code, boundaries = get_code(field, layout.group), layout.row_boundaries[slot_map]
-        self._anchor_count = count = layout.group.privacy_threshold
+        count = layout.group.privacy_threshold
         anchor_sets = [dealers[start : start + count] for start in range(0, len(dealers), count)]
-        self._skipped_sets = [
-            dealers.index(leader) // count if leader in dealers else 0 for leader in code.worker_points
-        ]
+        skipped_sets = [dealers.index(leader) // count if leader in dealers else 0 for leader in code.worker_points]
         weights = np.stack([code.get_interpolation(anchors, code.worker_points) for anchors in anchor_sets], axis=1)
-        weights[code.worker_points, self._skipped_sets] = 0
-        self._weights = weights.reshape(len(weights), -1)
-        self._weight_checksums = list(map(compute_checksum, self._weights))
-        self._negated_weights = field.subtract(0, self._weights)
-        self._pads, *self._mapped_pads = (
-            _build_table(field, each.values(), (boundaries[-1] + 1, len(dealers))) for each in readers
-        )
+        weights[code.worker_points, skipped_sets] = 0
+        weights = weights.reshape(len(weights), -1)
+        negated_weights = field.subtract(0, weights)
+        pads, *tables = (_build_table(field, each.values(), (boundaries[-1] + 1, len(dealers))) for each in readers)
+        self._pads = _PadCode(field, pads, weights, skipped_sets, count)
+        self._mapped_pads = [_PadCode(field, table, negated_weights, skipped_sets, count) for table in tables]
         self._digests: list[Array] = []
         """For each part, digests[leader, exchange] of the negated mapped pads."""
         self.check_shares = np.zeros(2 * DIGEST_BYTES // field.dtype.itemsize, field.dtype)
         """The masked sums of all anchors' and of all leaders' digests. They have at most degree D."""
-        for table in self._mapped_pads:
-            self._add_digests(table, boundaries)
+        for table in tables:
+            self._add_digests(table, negated_weights, boundaries)
 
-    def _add_digests(self, table: Array, boundaries: list[int]) -> None:
+    def _add_digests(self, table: Array, negated_weights: Array, boundaries: list[int]) -> None:
         field, dealer_count, size = self.field, table.shape[1], DIGEST_BYTES // self.field.dtype.itemsize
         lines = np.stack([field.sum(rows, axis=0) for rows in np.split(table, boundaries[1:])[:-1]], axis=1)
         anchor_digests = field.sum(lines.reshape(-1, LINE_BYTES // DIGEST_BYTES, size), axis=1)
-        leader_digests = field.matmul(self._negated_weights, anchor_digests.reshape(dealer_count, -1))
+        leader_digests = field.matmul(negated_weights, anchor_digests.reshape(dealer_count, -1))
         self._digests.append(field.transpose_bits(leader_digests).view(np.uint64))
         sums = np.concatenate([field.sum(each.reshape(-1, size), axis=0) for each in (anchor_digests, leader_digests)])
         masked = field.add(sums, field.sum(table[-1], axis=0)[: len(sums)])
@@ -120,11 +161,15 @@ class PadTable:
 
     def add_pads(self, leader: int, pads: PadRange, shares: Array) -> Array | None:
         """Return the flat `shares` plus the pads of the product degree, or None if a weight has changed (leak)."""
-        weights = self._weights[leader]
-        sums = self.field.add_lines(
-            shares, self._pads[pads.rows], weights, self._anchor_count, self._skipped_sets[leader]
-        )
-        return sums[: len(shares)] if compute_checksum(weights) == self._weight_checksums[leader] else None
+        if (sums := self._pads.take_pad(leader, pads)) is None:
+            return None
+        self.field.add_in_place(sums, shares)
+        return sums[: len(shares)]
+
+    def release_leader(self, leader: int) -> None:
+        """Free the pads that were combined in advance for a run that has ended."""
+        for code in (self._pads, *self._mapped_pads):
+            code.release_leader(leader)
 
     def subtract_mapped_digest(self, leader: int, pads: PadRange, part_index: int, digest: int) -> int:
         """Return the digest of the result of `subtract_mapped_pads`."""
@@ -134,9 +179,9 @@ class PadTable:
         self, leader: int, pads: PadRange, part_index: int, shares: Buffer, digest: int
     ) -> Array | None:
         """Return `shares` less the mapped pads, in whole rows, or None if that does not match their `digest`."""
-        field, table = self.field, self._mapped_pads[part_index][pads.rows]
-        result = field.add_lines(
-            shares, table, self._negated_weights[leader], self._anchor_count, self._skipped_sets[leader]
-        )
+        field, result = self.field, self._mapped_pads[part_index].take_pad(leader, pads)
+        if result is None:
+            return None
+        field.add_in_place(result, shares)
         expected = self.subtract_mapped_digest(leader, pads, part_index, digest)
         return result if field.compute_digests((result,)) == [expected] else None

@@ -115,8 +115,8 @@ class SliceProgram(Program):
 
     @functools.cached_property
     def local_byte_counts(self) -> list[int]:
-        """The size of the operands of the operations that begin just before each step, and after the last."""
-        byte_counts, step = [0] * (len(self.exchanges) + 1), 0
+        """The operand bytes of the work just before each step, and after the last."""
+        byte_counts, step = [*(exchange.reply.byte_count for exchange in self.exchanges), 0], 0
         for operation in self.operations:
             byte_counts[step] += count_operand_bytes([operation])
             step = operation.steps.stop if isinstance(operation, Interaction) else step

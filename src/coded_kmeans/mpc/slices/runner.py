@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import heapq
+from collections import Counter
 from collections.abc import Sequence
 
 import numpy as np
@@ -21,15 +22,15 @@ from coded_kmeans.mpc.slices.agreement import SliceReport, count_planned_epochs
 from coded_kmeans.mpc.slices.anchors import Epoch
 from coded_kmeans.mpc.slices.follower import Follower
 from coded_kmeans.mpc.slices.leader import Leader, deal_answers
-from coded_kmeans.mpc.slices.messages import HEADER, REPLY, Frames, RunSchedule, RunSelection
+from coded_kmeans.mpc.slices.messages import HEADER, REPLY, REQUEST, SEEDS, SHARES, Frames, RunSchedule, RunSelection
 from coded_kmeans.mpc.slices.pads import PadTable
 from coded_kmeans.mpc.slices.program import Load, SliceProgram
 
 PAD_STAGE = "slices"
 LARGE_WORK_BYTES = 2**20
-"""A follower's step with more local work than this leaves the event loop."""
+"""Steps with more local work than this have their own queue, so that they delay no others."""
 STEPS_PER_TURN = 16
-"""The event loop receives frames after this many steps of followers."""
+"""This many small steps of followers share one switch to a thread, which costs as much as one of them."""
 BLOCKED_RUN_SECONDS = 2.0
 
 
@@ -68,7 +69,7 @@ class _WorkQueue:
     """Followers with work, by epoch and step. Those of one step read the same pads, which then stay in the cache."""
 
     def __init__(self) -> None:
-        self.heap: list[tuple[int, int, int]] = []
+        self.heap: list[tuple[int, int, int, int]] = []
         self.has_work = asyncio.Event()
 
 
@@ -90,6 +91,8 @@ class _Runner:
         self._tasks: list[asyncio.Task[None]] = []
         self._received_deals: dict[int, bytes] = {}
         self._led_steps: dict[int, int] = {}
+        self._frame_counts = Counter[int]()
+        """By flags."""
         self._results = self._silent_followers = 0
         self._missing_slices = set(range(program.slice_count))
         self._has_new_result = asyncio.Event()
@@ -97,8 +100,8 @@ class _Runner:
     async def run(self) -> list[Array | None]:
         """Return each output of the selected runs, with a first axis for the slices."""
         session, program = self._session, self._program
-        for queue, byte_count in zip(self._queues, (0, LARGE_WORK_BYTES), strict=True):
-            self._tasks.append(session.start_background_task(self._serve_queue(queue, byte_count)))
+        for queue, step_count in zip(self._queues, (STEPS_PER_TURN, 1), strict=True):
+            self._tasks.append(session.start_background_task(self._serve_queue(queue, step_count)))
         self._tasks.append(session.start_background_task(self._report_blocked_runs()))
         session.watch_frames(self._step, self._receive_frame)
         self._report(is_urgent=True)
@@ -115,10 +118,14 @@ class _Runner:
                 self._has_new_result.clear()
                 await self._has_new_result.wait()
             results.append(result)
-        return [
-            np.stack(arrays).reshape(len(arrays), *output.shape)
-            for output, arrays in zip(program.outputs.values(), zip(*results, strict=True), strict=True)
-        ]
+
+        def stack_results() -> list[Array | None]:
+            return [
+                np.stack(arrays).reshape(len(arrays), *output.shape)
+                for output, arrays in zip(program.outputs.values(), zip(*results, strict=True), strict=True)
+            ]
+
+        return await session.channel.compute(stack_results, len(results) * sum(each.nbytes for each in results[0]))
 
     def close(self) -> None:
         """Free the pads and the runs at once. The garbage collector would find their cycles late."""
@@ -138,6 +145,8 @@ class _Runner:
             dict(self._led_steps),
             encode_mask(self._results),
             encode_mask(self._silent_followers),
+            self._frame_counts[SEEDS] + self._frame_counts[SEEDS | REQUEST],
+            self._frame_counts[SHARES] + self._frame_counts[SHARES | REQUEST],
         )
         self._session.channel.report(report, is_urgent)
 
@@ -163,6 +172,7 @@ class _Runner:
         run_id, step, flags = HEADER.unpack(header)
         if flags != REPLY:
             if run_id % self._size == sender:
+                self._frame_counts[flags] += 1
                 (follower := self._get_follower(run_id)).record_frame(step, flags, payload)
                 self._schedule_follower(run_id, follower)
         elif run_id in self._leaders:
@@ -256,24 +266,26 @@ class _Runner:
         if run_id not in self._busy_runs and (byte_count := follower.estimate_work()) is not None:
             self._busy_runs.add(run_id)
             queue = self._queues[byte_count >= LARGE_WORK_BYTES]
-            heapq.heappush(queue.heap, (run_id // self._size, follower.step, run_id))
+            heapq.heappush(queue.heap, (run_id // self._size, follower.step, run_id, byte_count))
             queue.has_work.set()
 
-    async def _serve_queue(self, queue: _WorkQueue, byte_count: int) -> None:
+    async def _serve_queue(self, queue: _WorkQueue, step_count: int) -> None:
         while await queue.has_work.wait():
-            for _ in range(STEPS_PER_TURN):
-                if not queue.heap:
-                    queue.has_work.clear()
-                    break
-                await self._advance_follower(heapq.heappop(queue.heap)[2], byte_count)
-            else:
+            byte_counts = dict(heapq.heappop(queue.heap)[2:] for _ in range(min(len(queue.heap), step_count)))
+            advance = functools.partial(self._advance_followers, list(byte_counts))
+            for run_id, reply in await self._session.channel.compute(advance, sum(byte_counts.values())):
+                self._finish_step(run_id, reply)
+            if queue.heap:
                 await asyncio.sleep(0)
+            else:
+                queue.has_work.clear()
 
-    async def _advance_follower(self, run_id: int, byte_count: int) -> None:
+    def _advance_followers(self, run_ids: list[int]) -> list[tuple[int, Frames | None]]:
+        return [(each, None if each in self._cancelled_runs else self._followers[each].advance()) for each in run_ids]
+
+    def _finish_step(self, run_id: int, reply: Frames | None) -> None:
         follower = self._followers[run_id]
-        if run_id not in self._cancelled_runs and (
-            reply := await self._session.channel.compute(follower.advance, byte_count)
-        ):
+        if reply:
             self._send_frames(run_id, reply)
         self._busy_runs.remove(run_id)
         if follower.result is None and run_id not in self._cancelled_runs:
