@@ -43,6 +43,16 @@ def clear_proxy_variables(monkeypatch):
         ("2001:db8::/32,192.0.2.0/25", "192.0.2.127", True),
         ("2001:db8::/32,192.0.2.0/25", "192.0.2.128", False),
         ("2001:db8::/32,192.0.2.0/25", "2001:db8::7", True),
+        ("[2001:db8::7]", "2001:db8::7", True),
+        ("[2001:DB8:0::7]:7403", "2001:db8::7", True),
+        ("[2001:db8::7]:443", "2001:db8::7", False),
+        ("[2001:db8::8]", "2001:db8::7", False),
+        ("[2001:db8::]/32", "2001:db8::7", True),
+        ("2001:db8::7:7403", "2001:db8::7", False),
+        ("2001:db8::7:7403", "2001:db8::7:7403", True),
+        ("[2001:db8::7]:443", "2001:db8::7:443", False),
+        ("192.0.2.1:7403", "192.0.2.1", True),
+        ("192.0.2.1:443", "192.0.2.1", False),
     ],
 )
 def test_no_proxy_and_loopback_hosts_are_direct(monkeypatch, no_proxy, host, is_direct):
@@ -110,7 +120,16 @@ async def start_scripted_proxy(harness, response, target_address=None):
     return TlsNetwork(*harness.issue_certificate("holder", "a"), lambda *_: proxy), requests
 
 
-@pytest.mark.parametrize("response", [ESTABLISHED, b"HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 204 OK\r\n\r\n"])
+@pytest.mark.parametrize(
+    "response",
+    [
+        ESTABLISHED,
+        b"HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 204 OK\r\n\r\n",
+        b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\nContent-Length: 5\r\n\r\n",
+        b"HTTP/1.1 200 OK\r\ntransfer-encoding: identity\r\nTransfer-Encoding: gzip,\r\n chunked\r\n\r\n",
+        b"HTTP/1.1 200 OK\r\nContent-Length: -1\r\n\r\n",
+    ],
+)
 def test_both_ends_of_a_tunnel_authenticate_each_other(harness, response):
     async def run_test():
         address, accepted = await harness.start_server()
@@ -151,6 +170,7 @@ def test_proxy_that_terminates_tls_is_refused(harness):
     ("response", "error_type", "message"),
     [
         (b"HTTP/1.1 407 hunter2\r\n\r\n", PermissionDeniedError, "407 Proxy Authentication Required; set HTTPS_PROXY"),
+        (b"HTTP/1.1 407 hunter2\r\nTransfer-Encoding: identity\r\n\r\n", PermissionDeniedError, "set HTTPS_PROXY"),
         (b"HTTP/1.1 403 hunter2\r\n\r\n", PermissionDeniedError, "CONNECT worker.test:7403 with status 403 Forbidden"),
         (b"HTTP/1.1 503 hunter2\r\n\r\n", UnavailableError, "through proxy .* status 503 Service Unavailable"),
         (b"HTTP/1.1 302 hunter2\r\nLocation: /\r\n\r\n", UnavailableError, "status 302 Found"),
@@ -159,7 +179,17 @@ def test_proxy_that_terminates_tls_is_refused(harness):
         (b"", UnavailableError, "no valid HTTP response"),
         (None, UnavailableError, "no response within 1 seconds"),
     ],
-    ids=["407", "403", "503", "302", "not HTTP", "endless header", "closed", "unanswered"],
+    ids=[
+        "407",
+        "407 with Transfer-Encoding",
+        "403",
+        "503",
+        "302",
+        "not HTTP",
+        "endless header",
+        "closed",
+        "unanswered",
+    ],
 )
 def test_failed_tunnel_names_the_cause_and_closes_its_socket(harness, monkeypatch, response, error_type, message):
     if response is None:

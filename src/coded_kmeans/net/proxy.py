@@ -5,6 +5,7 @@ import base64
 import contextlib
 import http.client
 import ipaddress
+import re
 import socket
 import urllib.request
 from dataclasses import dataclass, field
@@ -15,6 +16,9 @@ import h11
 from coded_kmeans.errors import InvalidInputError, PermissionDeniedError
 
 _RECEIVE_BYTES = 4096
+_MAXIMUM_LINE_BYTES = 2**16
+_FRAMING_FIELD_NAME = re.compile(rb"^(content-length|transfer-encoding):", re.IGNORECASE | re.MULTILINE)
+"""RFC 9110 (9.3.6) requires ignoring these in a 2xx response to CONNECT, but h11 validates them. No body is read."""
 _CREDENTIALS_ADVICE = (
     "set HTTPS_PROXY to http://USER:PASSWORD@HOST:PORT with valid credentials for Basic authentication"
 )
@@ -56,10 +60,12 @@ class Proxy:
         try:
             request = h11.Request(method="CONNECT", target=address.encode(), headers=headers)
             await loop.sock_sendall(tcp_socket, connection.send(request) + connection.send(h11.EndOfMessage()))
+            partial_line = b""
             # A TLS server sends nothing before the client does, so no read can consume bytes of the tunnel.
             while not isinstance(response := connection.next_event(), h11.Response):
                 if response is h11.NEED_DATA:
-                    connection.receive_data(await loop.sock_recv(tcp_socket, _RECEIVE_BYTES))
+                    lines, partial_line = await _receive_lines(tcp_socket, partial_line)
+                    connection.receive_data(_FRAMING_FIELD_NAME.sub(b"Ignored:", lines))
         except h11.ProtocolError:  # Its message may quote the proxy's bytes, and those may repeat the credentials.
             raise ConnectionError("the proxy sent no valid HTTP response to CONNECT") from None
         status = f"{response.status_code} {http.client.responses.get(response.status_code, '')}".strip()
@@ -71,6 +77,27 @@ class Proxy:
             raise ConnectionError(f"the proxy answered CONNECT with status {status}")
 
 
+async def _receive_lines(tcp_socket: socket.socket, buffer: bytes) -> tuple[bytes, bytes]:
+    """Return complete lines and the partial line after them. No lines means end of file or too long a line."""
+    while b"\n" not in buffer and len(buffer) < _MAXIMUM_LINE_BYTES:
+        if not (data := await asyncio.get_running_loop().sock_recv(tcp_socket, _RECEIVE_BYTES)):
+            break
+        buffer += data
+    lines, newline, partial_line = buffer.rpartition(b"\n")
+    return lines + newline, partial_line
+
+
+def _matches_exclusion(host: str, port: int, exclusion: str) -> bool:
+    """`exclusion` is one entry of NO_PROXY. An IPv6 address has a port only if it is enclosed in brackets."""
+    if exclusion.startswith("[") or exclusion.count(":") == 1:
+        exclusion = re.sub(r"^\[(.*)\](?=/|$)", r"\1", exclusion.removesuffix(f":{port}"))
+    try:
+        return ipaddress.ip_address(host) in ipaddress.ip_network(exclusion, strict=False)
+    except ValueError:  # `host` or `exclusion` is a name.
+        domain = exclusion.lstrip("*.").lower()
+        return exclusion == "*" or (bool(domain) and f".{host.lower()}".endswith(f".{domain}"))
+
+
 def select_proxy(host: str, port: int) -> Proxy | None:
     """Return the proxy of HTTPS_PROXY, or None for a loopback `host` or one that NO_PROXY lists.
 
@@ -80,12 +107,6 @@ def select_proxy(host: str, port: int) -> Proxy | None:
     if "https" not in variables:
         return None
     exclusions = ",".join(["localhost,127.0.0.0/8,::1", variables.get("no", "")]).replace(",", " ").split()
-    if "*" in exclusions or urllib.request.proxy_bypass_environment(  # type: ignore[attr-defined]
-        f"{host}:{port}", {"no": ",".join(exclusion.removeprefix("*") for exclusion in exclusions)}
-    ):
+    if any(_matches_exclusion(host, port, exclusion) for exclusion in exclusions):
         return None
-    for exclusion in exclusions:
-        with contextlib.suppress(ValueError):  # The host or the exclusion is a name.
-            if ipaddress.ip_address(host) in ipaddress.ip_network(exclusion, strict=False):
-                return None
     return Proxy.parse_url(variables["https"])
