@@ -15,7 +15,10 @@ class AlertError(TlsError):
     """The peer has sent a TLS alert."""
 
 class Context:
-    """For clients and servers. It trusts only `ca_certificate`, and requires a certificate of every peer."""
+    """For clients and servers. It trusts only `ca_certificate`, and requires a certificate of every peer.
+
+    Raises LookupError if the host's OpenSSL configuration enables no TLS 1.3 cipher suite with a 256-bit key.
+    """
 
     def __init__(self, ca_certificate: bytes, certificate: bytes, private_key: bytes, /) -> None: ...
 

@@ -76,10 +76,12 @@ def _translate_error(error: OSError, address: str) -> Exception:
     if isinstance(error, CertificateError):
         return PermissionDeniedError(f"the certificate of {address} is not valid under this cluster's CA: {error}")
     if isinstance(error, AlertError):
-        return PermissionDeniedError(
-            f"{address} rejected the TLS handshake ({error}); "
-            "both certificates must be valid and issued by the same cluster's CA"
+        requirement = (
+            "both hosts' OpenSSL configurations must enable a common 256-bit cipher suite and key exchange group"
+            if "handshake failure" in str(error)
+            else "both certificates must be valid and issued by the same cluster's CA"
         )
+        return PermissionDeniedError(f"{address} rejected the TLS handshake ({error}); {requirement}")
     return UnavailableError(f"TLS handshake with {address} failed: {error}")
 
 

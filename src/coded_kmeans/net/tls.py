@@ -93,8 +93,11 @@ class TlsNetwork:
         select_proxy: Callable[[str, int], "Proxy | None"] = lambda _host, _port: None,
     ) -> None:
         self._select_proxy = select_proxy
-        with _translate_load_error(ca_certificate, certificate, private_key):
-            self._context = Context(os.fsencode(ca_certificate), os.fsencode(certificate), os.fsencode(private_key))
+        try:
+            with _translate_load_error(ca_certificate, certificate, private_key):
+                self._context = Context(os.fsencode(ca_certificate), os.fsencode(certificate), os.fsencode(private_key))
+        except LookupError as error:
+            raise CodedKMeansError(f"{error} in this host's OpenSSL configuration; add one to Ciphersuites") from error
         self.peer_certificates = PeerCertificates()
 
     async def listen(self, address: str, on_connection: Callable[[Connection], None]) -> Listener:

@@ -9,6 +9,8 @@
 #define MIN_BYTES_WITHOUT_GIL (1024 * 1024)
 /* A smaller payload is copied into a bytearray, which costs less than a memoryview of the event. */
 #define MIN_SHARED_PAYLOAD_BYTES 4096
+#define AES_SUITE "TLS_AES_256_GCM_SHA384"
+#define CHACHA_SUITE "TLS_CHACHA20_POLY1305_SHA256"
 
 #define BUFFER(name) __attribute__((cleanup(PyBuffer_Release))) Py_buffer name = {0}
 #define REQUIRE(condition, ...) \
@@ -50,13 +52,21 @@ static PyObject *raise_tls_error(const SSL *ssl) {
     return PyErr_Format(is_alert ? alert_error : tls_error, "%s", reason ? reason : "connection closed by the peer");
 }
 
-/* In OpenSSL 3.0, ChaCha20 uses AVX-512 and AES-GCM does not (journal/native-transport.md). */
-static const char *choose_cipher_suites(void) {
-#ifdef __x86_64__
-    if (OpenSSL_version_num() < 0x30100000 && __builtin_cpu_supports("avx512f"))
-        return "TLS_CHACHA20_POLY1305_SHA256:TLS_AES_256_GCM_SHA384";
+static bool has_cipher_suite(const SSL_CTX *context, const char *name) {
+    STACK_OF(SSL_CIPHER) *suites = SSL_CTX_get_ciphers(context);
+    for (int index = 0; index < sk_SSL_CIPHER_num(suites); index++)
+        if (!strcmp(SSL_CIPHER_get_name(sk_SSL_CIPHER_value(suites, index)), name)) return true;
+    return false;
+}
+
+/* Return the 256-bit suites that the host's OpenSSL configuration has enabled in the new `context`, or NULL. */
+static const char *choose_cipher_suites(const SSL_CTX *context) {
+    bool has_aes = has_cipher_suite(context, AES_SUITE), has_chacha = has_cipher_suite(context, CHACHA_SUITE);
+    if (!has_aes || !has_chacha) return has_aes ? AES_SUITE : has_chacha ? CHACHA_SUITE : NULL;
+#ifdef __x86_64__ /* In OpenSSL 3.0, ChaCha20 uses AVX-512 and AES-GCM does not (journal/native-transport.md). */
+    if (OpenSSL_version_num() < 0x30100000 && __builtin_cpu_supports("avx512f")) return CHACHA_SUITE ":" AES_SUITE;
 #endif
-    return "TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256";
+    return AES_SUITE ":" CHACHA_SUITE;
 }
 
 static PyObject *create_context_object(PyTypeObject *type, PyObject *arguments, PyObject *Py_UNUSED(keywords)) {
@@ -66,9 +76,13 @@ static PyObject *create_context_object(PyTypeObject *type, PyObject *arguments, 
     if (!self) return NULL;
     ERR_clear_error();
     SSL_CTX *context = self->context = SSL_CTX_new(TLS_method());
+    if (context && !choose_cipher_suites(context)) {
+        Py_DECREF(self);
+        return PyErr_Format(PyExc_LookupError, "neither " AES_SUITE " nor " CHACHA_SUITE " is enabled");
+    }
     if (context && SSL_CTX_get_security_level(context) < 2) SSL_CTX_set_security_level(context, 2);
     if (!context || !SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) || !SSL_CTX_set_num_tickets(context, 0) ||
-        !SSL_CTX_set_ciphersuites(context, choose_cipher_suites()) ||
+        !SSL_CTX_set_ciphersuites(context, choose_cipher_suites(context)) ||
         !SSL_CTX_load_verify_locations(context, ca_certificate, NULL) ||
         !SSL_CTX_use_certificate_chain_file(context, certificate) ||
         !SSL_CTX_use_PrivateKey_file(context, private_key, SSL_FILETYPE_PEM) || !SSL_CTX_check_private_key(context)) {

@@ -11,6 +11,10 @@
 #include <stdint.h>
 #include <sys/queue.h>
 
+#if OPENSSL_VERSION_NUMBER < 0x30000000
+#error "coded-kmeans needs the headers of OpenSSL 3 or later. If they are not the default, set CPPFLAGS and LDFLAGS."
+#endif
+
 #define PREFIX_BYTES 8
 #define RECORD_BYTES SSL3_RT_MAX_PLAIN_LENGTH
 /* Bytes per system call. It also bounds the time for which one stream occupies a thread. */
