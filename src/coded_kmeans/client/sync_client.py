@@ -42,6 +42,7 @@ class Client:
 
     `timeout_seconds` limits each coordinator request, and the time for which a transfer may make no progress.
     Callbacks run on the calling thread. An exception from one, or KeyboardInterrupt, cancels the operation.
+    A child process must create its own client.
     """
 
     def __init__(self, profile: str | os.PathLike[str], timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> None:
@@ -55,6 +56,7 @@ class Client:
         self._stop_event_loop = weakref.finalize(self, self._loop.call_soon_threadsafe, self._loop.stop)
         self._stop_event_loop.atexit = False
         self._close_lock = threading.Lock()
+        self._process_id = os.getpid()
 
     def __enter__(self) -> Self:
         return self
@@ -63,7 +65,9 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        """Cancel running operations and close all connections."""
+        """Cancel running operations and close all connections. In a forked child, do nothing."""
+        if os.getpid() != self._process_id:
+            return
         with self._close_lock:
             self._stop_event_loop()
         self._thread.join()
@@ -94,6 +98,12 @@ class Client:
     get_worker_metrics = _create_blocking_method(AsyncClient.get_worker_metrics)
 
     def _run_operation(self, operation: Coroutine[Any, Any, T], callbacks: _CallbackQueue) -> T:
+        if os.getpid() != self._process_id:  # A forked child has no event loop thread, and may inherit a held lock.
+            operation.close()
+            raise CodedKMeansError(
+                f"this Client was inherited from process {self._process_id} through fork; "
+                "create a new Client in the child process"
+            )
         with self._close_lock:
             if not self._stop_event_loop.alive:
                 operation.close()

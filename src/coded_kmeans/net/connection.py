@@ -8,6 +8,7 @@ import asyncio
 import atexit
 import itertools
 import logging
+import os
 import socket
 import weakref
 from collections.abc import Callable, Sequence
@@ -149,9 +150,13 @@ def send_hop(header: bytes, messages: Sequence[tuple[TlsConnection, Buffer]], ke
         dispatcher.engine.send_hop(header, [(each._stream, payload) for each, payload in messages], key, priority)
 
 
-@atexit.register
 def _close_streams() -> None:
-    """OpenSSL's exit handler frees state that the I/O threads use."""
     for dispatcher in list(_dispatchers.values()):
         for connection in list(dispatcher.connections.values()):
             connection._stream.close()
+
+
+# OpenSSL's exit handler frees state that the I/O threads use.
+atexit.register(_close_streams)
+# A forked child would encrypt with the same keys and nonces as its parent.
+os.register_at_fork(after_in_child=_close_streams)
