@@ -4,6 +4,8 @@ import csv
 import json
 import os
 import signal
+import subprocess
+import sys
 from contextlib import ExitStack
 from xml.etree import ElementTree
 
@@ -225,3 +227,20 @@ def test_withheld_centers(clients, tmp_path, rows, withheld_clusters, inertia, d
     table = pq.read_table(tmp_path / "labels.parquet")
     np.testing.assert_array_equal(table["center_distance"], distances)
     assert table["is_center_withheld"].to_pylist() == (rows == 250).tolist()
+
+
+def test_report_command_works_with_the_backend_variable_of_jupyter(cluster, clients, tmp_path):
+    job_id = run_job(clients, create_integer_job([[0], [200]], 1), ("a", np.arange(256).reshape(-1, 1)))
+    arguments = ["report", job_id, "--output-directory", tmp_path, "--profile", get_profile(cluster, "a")]
+    environment = {**os.environ, "MPLBACKEND": "module://matplotlib_inline.backend_inline"}
+    subprocess.run([sys.executable, "-m", "coded_kmeans", *arguments], env=environment, check=True)
+    assert ElementTree.parse(tmp_path / "convergence.svg").getroot().tag.endswith("svg")
+
+
+def test_plot_module_keeps_a_valid_backend_for_the_caller():
+    script = (
+        "import coded_kmeans.client.report.plot, matplotlib, os\n"
+        "print(matplotlib.get_backend(), os.environ['MPLBACKEND'])"
+    )
+    environment = {**os.environ, "MPLBACKEND": "pdf"}
+    assert subprocess.check_output([sys.executable, "-c", script], env=environment) == b"pdf pdf\n"

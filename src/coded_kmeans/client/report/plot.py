@@ -1,11 +1,12 @@
 """The convergence plot of a report."""
 
+import contextlib
 import io
+import os
+import sys
 from typing import TYPE_CHECKING
 
 import numpy as np
-from matplotlib.figure import Figure
-from matplotlib.ticker import MaxNLocator
 
 if TYPE_CHECKING:
     from coded_kmeans.client.report.summary import Report
@@ -17,8 +18,30 @@ PANELS: dict[str, dict[str, str | None]] = {
 """By axis label, the fields of IterationSummary with their legend entries."""
 
 
+def _import_matplotlib() -> None:
+    """Import matplotlib even if MPLBACKEND is invalid, as Jupyter's is in a subprocess of another environment.
+
+    SVG output does not use that backend. A valid one stays selected for the caller's own plots.
+    """
+    if "matplotlib" in sys.modules or not os.environ.get("MPLBACKEND"):
+        return
+    backend = os.environ.pop("MPLBACKEND")
+    try:
+        import matplotlib
+    finally:
+        os.environ["MPLBACKEND"] = backend
+    with contextlib.suppress(ValueError):
+        matplotlib.rcParams["backend"] = backend
+
+
+_import_matplotlib()
+
+
 def draw_convergence(report: "Report") -> bytes:
     """Return an SVG image. Its vertical axes are logarithmic above their smallest positive value, and include 0."""
+    from matplotlib.figure import Figure
+    from matplotlib.ticker import MaxNLocator
+
     figure = Figure(figsize=(7, 6))
     figure.subplots_adjust(left=0.13, right=0.96, bottom=0.09, top=0.92, hspace=0.12)
     figure.suptitle(f"Convergence of job {report.job_id}")
