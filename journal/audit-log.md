@@ -41,3 +41,27 @@ Forty holders that upload and download twice a night make about 45,000 entries a
   written once. It now has its own prefix, and the invariant is unchanged.
 - A restore used to delete every key that its snapshot lacks, which would have erased the newest entries. With that
   behavior planted again, the restore test fails.
+
+## Range scans
+
+etcd visits every key of a range to count it, whatever the `limit`. Each page asked for the rest of the log, so a listing took
+quadratic time, and the expiry task visited the whole log every 10 s.
+
+| Option | Result |
+|---|---|
+| A second key per entry, ordered by job | Not built: a new stored format with a migration, and more writes per transaction. It would also serve deleted jobs. |
+| One fixed time window per page | Not built: no width suits both a quiet year and a night of throttled requests. |
+| **Windows that grow eightfold until the page is full; a search for an existing job starts shortly before its creation** | Linear time, and no stored change. |
+
+Seconds for one job's entries, on three local etcd members at a load average of about 30. Old and new alternated; the large log had fewer runs.
+
+| Entries | Before | Deleted job | Existing job |
+|---|---|---|---|
+| 45,000 (one year) | 3.0, 2.6, 1.9 | 4.0, 2.7, 2.1 | 0.57, 0.20, 0.20 |
+| 450,000 (ten years) | 33 | 15, 20 | 0.13, 0.17 |
+
+A page now takes about four requests, so a whole listing of a small log is slightly slower. A backup still reads one unbounded
+range: 16 s for 450,000 entries.
+
+An entry that is dated before its job's creation would be missed. So a coordinator that falls back to its own clock never dates
+an entry earlier than that, and the search starts 30 days earlier, in case most clocks of the cluster are set back.

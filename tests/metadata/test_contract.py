@@ -77,6 +77,8 @@ def test_range_has_a_start_and_a_limit(run_scenario, key):
             (key + "0", 1, []),
         ]:
             assert [entry.key for entry in await store.get_range(key + "/", start, limit)] == expected
+        for end, expected in [(keys[3], keys[1:3]), (key + "1", keys[1:]), (keys[1], []), (key, [])]:
+            assert [entry.key for entry in await store.get_range(key + "/", keys[1], end=end)] == expected
 
     run_scenario(check_store)
 

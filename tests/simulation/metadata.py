@@ -28,8 +28,8 @@ class MemoryDatabase:
         for lease in [lease for lease, (_, expiry_time) in self._leases.items() if expiry_time <= self._get_time()]:
             self.revoke_lease(lease)
 
-    def get_range(self, prefix, start="", limit=None):
-        keys = sorted(key for key in self.entries if key.startswith(prefix) and key >= start)
+    def get_range(self, prefix, start="", limit=None, end=""):
+        keys = sorted(key for key in self.entries if key.startswith(prefix) and key >= start and (not end or key < end))
         return [self.entries[key] for key in keys[:limit]]
 
     def transact(self, conditions, writes, lease):
@@ -75,8 +75,8 @@ class MemoryStore:
     async def get(self, key):
         return await self._execute(self._database.entries.get, key)
 
-    async def get_range(self, prefix, start="", limit=None):
-        return await self._execute(self._database.get_range, prefix, start, limit)
+    async def get_range(self, prefix, start="", limit=None, end=""):
+        return await self._execute(self._database.get_range, prefix, start, limit, end)
 
     async def transact(self, conditions, writes, lease=None):
         check_transaction(conditions, writes)

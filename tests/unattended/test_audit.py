@@ -197,7 +197,9 @@ def test_pages_are_bounded_and_only_expired_entries_are_deleted(metadata):
 
 def run_with_context(tmp_path, scenario):
     async def run_scenario():
-        context = mock.Mock(index=0, catalog=Catalog(SqliteStore(tmp_path / "metadata.sqlite")))
+        context = mock.Mock(
+            index=0, view=mock.Mock(jobs={}), catalog=Catalog(SqliteStore(tmp_path / "metadata.sqlite"))
+        )
         try:
             await scenario(context)
         finally:
@@ -234,3 +236,46 @@ def test_entry_has_the_local_time_while_the_clusters_time_is_unknown():
     context.clock.get_local_time.return_value = 7.0
     [(key, entry)] = audit.create_entry(context, ADMIN, "revoke").items()
     assert key.startswith(f"{AUDIT_PREFIX}0000000000007000000-") and entry.time == 7.0
+    context.view.jobs = {"0": mock.Mock(job=mock.Mock(created_at=9.0))}
+    assert [each.time for each in audit.create_entry(context, ADMIN, "cancel", "0").values()] == [9.0]
+
+
+@pytest.mark.parametrize("interval_seconds", [700, 20_000, 300_000])
+def test_key_ranges_grow_with_the_result_and_not_with_the_log(tmp_path, monkeypatch, interval_seconds):
+    """etcd visits every key of a requested range, whatever the limit."""
+    monkeypatch.setattr(audit, "PAGE_ENTRY_COUNT", 10)
+    times = [1.8e9 + index * interval_seconds for index in range(1000)]
+
+    async def scenario(context):
+        get_range, range_sizes = context.catalog.store.get_range, []
+
+        async def record_range(prefix, start="", limit=None, end=""):
+            range_sizes.append(len(await get_range(prefix, start, None, end)))
+            return await get_range(prefix, start, limit, end)
+
+        async def list_times(**options):
+            range_sizes.clear()
+            entries, cursor = [], ""
+            while cursor is not None:
+                page = await audit.read_page(context, ADMIN, ListAuditEntries(cursor=cursor, **options))
+                entries, cursor = [*entries, *page.entries], page.next_cursor
+            return [entry.time for entry in entries]
+
+        created_at, records = times[-1] + 31 * 86400, {}
+        job_times = [created_at - 86400, created_at, created_at + 1000 * 86400]
+        for job_id, timestamps in (("old", times), ("new", job_times)):
+            for timestamp in timestamps:
+                records |= audit.create_entry_at(timestamp, ADMIN, "extend", job_id)
+        await context.catalog.write_in_chunks({}, encode_records(records))
+        monkeypatch.setattr(context.catalog.store, "get_range", record_range)
+        context.view.jobs["new"] = mock.Mock(job=mock.Mock(created_at=created_at))
+        context.get_time.return_value = created_at
+
+        await audit.delete_expired_entries(context)
+        assert range_sizes == [0]
+        assert await list_times() == times + job_times
+        assert sum(range_sizes) < 10 * len(times)  # Unbounded ranges give 50 times.
+        assert await list_times(job_id="new") == job_times
+        assert sum(range_sizes) == len(job_times)
+
+    run_with_context(tmp_path, scenario)

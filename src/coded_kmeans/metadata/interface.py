@@ -19,10 +19,11 @@ class MetadataStore(Protocol):
 
     async def get(self, key: str) -> Entry | None: ...
 
-    async def get_range(self, prefix: str, start: str = "", limit: int | None = None) -> list[Entry]:
+    async def get_range(self, prefix: str, start: str = "", limit: int | None = None, end: str = "") -> list[Entry]:
         """Return the entries whose key starts with `prefix`, from one snapshot, ordered by key.
 
         Keys below `start` are skipped. A `limit`, which must be positive, is the maximum number of entries.
+        A nonempty `end` is an exclusive upper bound. etcd visits every key of the range, whatever the `limit`.
         """
 
     async def transact(

@@ -8,9 +8,9 @@ from coded_kmeans.metadata.interface import MAXIMUM_VALUE_BYTES
 MAXIMUM_OPERATION_COUNT = 128
 
 
-def get_key_range(prefix: str, start: str) -> tuple[bytes, bytes]:
-    """Return the half-open range of the keys with `prefix` that are at least `start`. UTF-8 has no byte 0xff."""
-    return max(prefix.encode(), start.encode()) or b"\0", prefix.encode() + b"\xff"
+def get_key_range(prefix: str, start: str, end: str) -> tuple[bytes, bytes]:
+    """Return the half-open range of keys for `MetadataStore.get_range`. UTF-8 has no byte 0xff."""
+    return max(prefix.encode(), start.encode()) or b"\0", min(prefix.encode() + b"\xff", end.encode() or b"\xff")
 
 
 def check_transaction(conditions: Mapping[str, int], writes: Mapping[str, bytes | None]) -> None:

@@ -51,8 +51,8 @@ class SqliteStore:
         entries = await self._read_range(key.encode(), key.encode() + b"\0")
         return entries[0] if entries else None
 
-    async def get_range(self, prefix: str, start: str = "", limit: int | None = None) -> list[Entry]:
-        return await self._read_range(*get_key_range(prefix, start), limit)
+    async def get_range(self, prefix: str, start: str = "", limit: int | None = None, end: str = "") -> list[Entry]:
+        return await self._read_range(*get_key_range(prefix, start, end), limit)
 
     async def transact(
         self, conditions: Mapping[str, int], writes: Mapping[str, bytes | None], lease: int | None = None
