@@ -47,3 +47,23 @@ owner of two pivots holds their shares, their secrets and their dealing.
 Six overlapping direct batches (`--batches 6`) reached 2,656 resident MiB before and 2,237 after, and with masks 2,846 and 2,505, in one run each.
 Two batches at their peaks explain only about 1,500. The rest is presumably the other batches and gaps between large arrays, which the
 heap never returned. So a worker now releases free memory above 80% of its budget. That cannot lower live data, and has not run on separate machines.
+
+## Releasing memory without a stall
+
+`malloc_trim` ran on another thread, but it holds the only arena's lock while the kernel frees the pages, so the event loop's next
+allocation waited for it. It has no incremental form. More arenas were not tried: the event loop frees what the compute threads allocate,
+and needs their arena's lock for that. Instead the worker allocates the free chunks, discards their pages with `madvise` on
+another thread, and frees them again. `malloc_trim` then finds few resident pages.
+
+The longest pause of an event loop while 3 GiB of freed arrays are released, in ms, three runs each. Both ended within 2% of the same resident size.
+
+| Freed arrays | `malloc_trim` | Blocks first |
+|---|---|---|
+| 200 kB | 397, 588, 605 | 98, 84, 78 |
+| 3 MB | 435, 433, 437 | 20, 12, 13 |
+| 16 KiB to 64 MiB, mostly huge pages | 64, 81, 78 | 14, 10, 7 |
+
+- Block sizes in steps of four left the first case at 379 to 439 ms, because it needed more blocks of one size than the limit allows.
+- A release takes up to about twice as long in all.
+- The allocator writes a header beside each block. In memory that was already released, that can fault in a huge page: up to 0.5 GiB
+  for 3 GiB, until the same release discards it. A process below 256 MiB therefore calls only `malloc_trim`.

@@ -29,6 +29,26 @@ async def measure_retained_mebibytes(budget_mebibytes, is_idle):
 
 asyncio.run(measure_retained_mebibytes(int(sys.argv[1]), sys.argv[2] == "True"))
 """
+RELEASE_SCRIPT = """
+import asyncio, sys
+import numpy as np
+from coded_kmeans.worker import heap
+
+heap.retain_heap()
+array_bytes, malloc_trim = int(sys.argv[1]), heap._library_without_gil.malloc_trim
+
+def record_trim(padding_bytes):
+    print(heap.read_resident_bytes() >> 20)
+    malloc_trim(padding_bytes)
+    print(heap.read_resident_bytes() >> 20)
+
+heap._library_without_gil.malloc_trim = record_trim
+arrays = [np.ones(size, np.uint8) for _ in range((400 << 20) // array_bytes) for size in (array_bytes, 3000)]
+del arrays[::2]
+print(heap.read_resident_bytes() >> 20)
+asyncio.run(heap.release_free_memory())
+assert all(array.all() for array in arrays)
+"""
 
 
 @pytest.mark.parametrize(
@@ -38,3 +58,13 @@ def test_freed_memory_is_retained_only_while_busy_and_within_the_budget(budget_m
     command = [sys.executable, "-c", SCRIPT, str(budget_mebibytes), str(is_idle)]
     retained_mebibytes = int(subprocess.run(command, capture_output=True, check=True, timeout=120).stdout)
     assert retained_mebibytes > 240 if is_retained else retained_mebibytes < 32
+
+
+@pytest.mark.parametrize("array_bytes", [200_000, 3_000_000, 100_000_000])
+def test_most_memory_is_released_without_the_arena_lock_and_live_arrays_are_intact(array_bytes):
+    """`malloc_trim` blocks every other thread's allocations for a time proportional to the memory that it releases."""
+    command = [sys.executable, "-c", RELEASE_SCRIPT, str(array_bytes)]
+    output = subprocess.run(command, capture_output=True, check=True, timeout=120).stdout
+    initial_mebibytes, mebibytes_before_trim, final_mebibytes = map(int, output.split())
+    assert initial_mebibytes - final_mebibytes > 350
+    assert mebibytes_before_trim - final_mebibytes < 40

@@ -7,6 +7,7 @@ unless the worker is idle or near its budget: the gaps between large arrays woul
 
 import asyncio
 import ctypes
+import mmap
 import resource
 import time
 from collections.abc import Callable
@@ -18,8 +19,16 @@ RELEASE_BUDGET_FRACTION = 0.8
 GROWTH_BUDGET_FRACTION, RELEASE_PERIOD_SECONDS = 0.1, 10.0
 """The next release needs this growth or this time. Otherwise live data near the budget would cause constant faults."""
 _M_TRIM_THRESHOLD, _M_MMAP_MAX, _M_ARENA_MAX = -1, -4, -8
+_BLOCK_SIZES = tuple(2**exponent for exponent in range(26, 14, -1))
+_MAXIMUM_BLOCK_COUNT = 2**14
+"""Per block size. It bounds the time for which `_allocate_free_blocks` blocks the event loop."""
+_MINIMUM_BYTES_WITHOUT_GIL = 2**22
+_MAXIMUM_DIRECT_TRIM_BYTES = 2**28
+"""Up to this resident size `malloc_trim` is quick, and allocating the free blocks would only cause page faults."""
 
-_library = ctypes.CDLL(None)
+# Calls of a PyDLL keep the GIL. Reacquiring a contended one takes longer than a short call.
+_library, _library_without_gil = ctypes.PyDLL(None), ctypes.CDLL(None)
+_library.malloc.restype = _library.sbrk.restype = ctypes.c_void_p
 
 
 def retain_heap() -> bool:
@@ -34,6 +43,38 @@ def retain_heap() -> bool:
 
 def read_resident_bytes() -> int:
     return int(Path("/proc/self/statm").read_text().split()[1]) * resource.getpagesize()
+
+
+def _allocate_free_blocks() -> list[tuple[int, int]]:
+    """Allocate the heap's large free chunks without writing to them. Return (address, byte count) pairs."""
+    heap_end, blocks = _library.sbrk(ctypes.c_ssize_t(0)), []
+    for byte_count in _BLOCK_SIZES:
+        for _ in range(_MAXIMUM_BLOCK_COUNT):
+            address = _library.malloc(ctypes.c_size_t(byte_count))
+            if not address or address + byte_count > heap_end:
+                _library.free(ctypes.c_void_p(address))
+                break
+            blocks.append((address, byte_count))
+    return blocks
+
+
+def _release_blocks(blocks: list[tuple[int, int]]) -> None:
+    for address, byte_count in blocks:
+        start, end = address + -address % mmap.PAGESIZE, (address + byte_count) // mmap.PAGESIZE * mmap.PAGESIZE
+        library = _library_without_gil if byte_count >= _MINIMUM_BYTES_WITHOUT_GIL else _library
+        library.madvise(ctypes.c_void_p(start), ctypes.c_size_t(end - start), mmap.MADV_DONTNEED)
+        _library.free(ctypes.c_void_p(address))
+    _library_without_gil.malloc_trim(0)
+
+
+async def release_free_memory() -> None:
+    """Return the heap's free pages to the kernel, while other threads can allocate.
+
+    `malloc_trim` holds the lock of the only arena while the kernel frees the pages. So most pages are first
+    discarded as allocated blocks, without that lock, and `malloc_trim` releases only the remainder.
+    """
+    blocks = _allocate_free_blocks() if read_resident_bytes() > _MAXIMUM_DIRECT_TRIM_BYTES else []
+    await asyncio.to_thread(_release_blocks, blocks)
 
 
 async def manage_heap(get_sent_bytes: Callable[[], int], budget_bytes: int) -> None:
@@ -51,5 +92,5 @@ async def manage_heap(get_sent_bytes: Callable[[], int], budget_bytes: int) -> N
         is_near_budget = resident_bytes > RELEASE_BUDGET_FRACTION * budget_bytes
         is_idle = now > max(busy_at, released_at) + IDLE_SECONDS
         if is_idle or (is_near_budget and (has_grown or now > released_at + RELEASE_PERIOD_SECONDS)):
-            await asyncio.to_thread(_library.malloc_trim, 0)
+            await release_free_memory()
             released_at, released_bytes = time.monotonic(), read_resident_bytes()
