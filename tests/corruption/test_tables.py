@@ -1,5 +1,7 @@
 """An error in a long-lived table affects a computation and its check alike. The check must still detect it."""
 
+import ast
+import inspect
 import itertools
 from types import SimpleNamespace
 
@@ -22,17 +24,34 @@ def list_tables(owner):
     return [name for name, value in vars(owner).items() if isinstance(value, np.ndarray)]
 
 
-@pytest.mark.parametrize("name", list_tables(rmfe))
-def test_error_in_an_embedding_table_gives_no_wrong_output(name):
-    scenario, table = get_scenario(GROUP, "update", 0), getattr(rmfe, name)
+def compute_import_errors(name):
+    """Execute `rmfe` with one bit of table `name` flipped as soon as it exists. Return the error of every table."""
+    namespace = {}
+    for statement in ast.parse(inspect.getsource(rmfe)).body:
+        was_defined = name in namespace
+        exec(ast.unparse(statement), namespace)
+        if name in namespace and not was_defined:
+            namespace[name].flat[0] ^= 1
+    return {each: namespace[each] ^ getattr(rmfe, each) for each in list_tables(rmfe)}
 
-    def toggle_bit():
-        table.reshape(len(table), -1)[0, 0] ^= 1
+
+@pytest.mark.parametrize(
+    ("name", "is_propagated"),
+    # EXTRACT is read only during the import, so its error has an effect only through the tables derived from it.
+    [("EMBED", True), *((name, name == "EXTRACT") for name in list_tables(rmfe))],
+)
+def test_error_in_an_embedding_table_is_detected_and_gives_no_wrong_output(name, is_propagated):
+    scenario, errors = get_scenario(GROUP, "update", 0), compute_import_errors(name)
+
+    def toggle_errors():
+        for table_name in errors if is_propagated else [name]:
+            getattr(rmfe, table_name)[...] ^= errors[table_name]
 
     for position in scenario.running_positions:
         memory = FaultyMemory(position)
-        memory.flip = SimpleNamespace(toggle=toggle_bit)
-        assert scenario.is_exact(scenario.run_attempt(memory)), f"worker {position}"
+        memory.flip = SimpleNamespace(toggle=toggle_errors)
+        attempt = scenario.run_attempt(memory)
+        assert attempt.failures and scenario.is_exact(attempt), f"worker {position}"
 
 
 @pytest.mark.parametrize("field", [BINARY_FIELD, PRIME_FIELD], ids=lambda field: field.name)
