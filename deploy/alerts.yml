@@ -1,10 +1,19 @@
-# Prometheus alerting rules for the scrape job "coded-kmeans". Every coordinator reports the jobs and the workers, so
-# the rules aggregate over the coordinators.
+# Prometheus alerting rules; prometheus.yml loads them. Every coordinator reports the jobs, the workers and the clients,
+# so the rules aggregate over the coordinators.
 groups:
   - name: coded-kmeans
     rules:
+      - alert: NoMetrics
+        expr: absent(coded_kmeans_healthy)
+        for: 5m
+        annotations:
+          summary: "No process reports metrics. Start the cluster, or correct the scrape job's targets and certificate."
+      # A scrape job with another name is recognized by the metrics that any of its targets exported in the last day.
       - alert: ProcessUnhealthy
-        expr: up{job="coded-kmeans"} == 0 or coded_kmeans_healthy == 0
+        expr: >-
+          up{job="coded-kmeans"} == 0
+          or (up == 0 and on (job) last_over_time(coded_kmeans_healthy[1d]))
+          or coded_kmeans_healthy == 0
         for: 5m
         annotations:
           summary: "{{ $labels.instance }} is down or unhealthy. Its /health names the cause."
@@ -41,6 +50,18 @@ groups:
         expr: coded_kmeans_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days. Renew it."
+      # A coordinator knows the certificate that a client last presented to it since its start. The range covers a
+      # restart between two nights, and the maximum covers a renewal that only one coordinator has seen.
+      - alert: ClientCertificateExpiresSoon
+        expr: >-
+          max by (client) (max_over_time(coded_kmeans_client_certificate_expiry_timestamp_seconds[2d])) - time()
+          < 30 * 86400
+        annotations:
+          summary: "The certificate of {{ $labels.client }} expires within 30 days. Renew it."
+      - alert: CaCertificateExpiresSoon
+        expr: min(coded_kmeans_ca_certificate_expiry_timestamp_seconds) - time() < 90 * 86400
+        annotations:
+          summary: "The cluster's CA expires within 90 days, and every certificate with it. Create a new cluster."
       - alert: WorkerExcluded
         expr: max by (worker) (coded_kmeans_excluded_worker) == 1
         annotations:

@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import ssl
 import urllib.error
 import urllib.request
@@ -13,6 +14,7 @@ from coded_kmeans.cluster.launcher import LocalCluster
 from coded_kmeans.net.tls import create_ssl_context
 from tests.cli.support import wait_until
 from tests.support.guides import ROOT, Shell, choose_network, parse_sections, read_timer_command
+from tests.support.promtool import run_promtool
 
 ADMIN = ("--profile", "cluster/profiles/admin.toml")
 
@@ -77,6 +79,8 @@ def test_guide_runs_as_written(runner, network, tmp_path):
     families = text_string_to_metric_families(fetch_page("/metrics")[1])
     values = {sample.name: sample.value for family in families for sample in family.samples}
     assert [values[f"coded_kmeans_{name}"] for name in ("healthy", "quorum_margin", "revocations")] == [1, 1, 3]
+    clients = re.findall(r'client_certificate_expiry_timestamp_seconds\{client="(.*)"', fetch_page("/metrics")[1])
+    assert sorted(clients) == ["admin admin", "holder north", "monitor monitor"]  # south is revoked.
     assert fetch_page("/metrics", "north/north")[0] == 403
     with pytest.raises((ssl.SSLError, urllib.error.URLError, ConnectionError)):
         context = ssl.create_default_context(cafile=tmp_path / "cluster/ca.crt")
@@ -88,3 +92,7 @@ def test_guide_runs_as_written(runner, network, tmp_path):
     wait_until(lambda: fetch_page("/health") == (503, "groups [0] have fewer than 3 responsive workers\n"))
     shell.run_script(last_script)
     runner.assert_no_leftovers()
+    for name in ("prometheus.yml", "alerts.yml"):
+        shutil.copy(ROOT / "deploy" / name, tmp_path / "prometheus")
+    promtool_output = run_promtool("check", "config", tmp_path / "prometheus/prometheus.yml")
+    assert "1 rule files found" in promtool_output and "WARNING" not in promtool_output

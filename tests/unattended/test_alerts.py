@@ -2,11 +2,7 @@
 
 import asyncio
 import json
-import os
 import re
-import shutil
-import subprocess
-import sys
 import time
 import urllib.request
 from datetime import UTC, datetime, timedelta
@@ -23,13 +19,16 @@ from coded_kmeans.net.tls import create_ssl_context
 from coded_kmeans.service.monitoring_server import serve_monitoring
 from tests.cli.support import wait_until
 from tests.coordinator.support import COORDINATOR, start_cluster
+from tests.support.promtool import run_promtool
 from tests.unattended.support import expire_cutoff
 
 RULE_FILE = Path(__file__).parents[2] / "deploy/alerts.yml"
 HOUR_MINUTES, DAY_MINUTES = 60, 24 * 60
 FIRST, SECOND = 'instance="c0"', 'instance="c1"'
+HEALTHY_SERIES = 'coded_kmeans_healthy{instance="w0"}'
 CASES = {
     # Series with one value per minute from time 0, and by minute the labels of the alerts that fire then.
+    "NoMetrics": ({HEALTHY_SERIES: "_x7 1 stale _x6 1"}, {4: [], 5: [{}], 7: [], 12: [], 13: [{}], 15: []}),
     "ProcessUnhealthy": (
         {
             f'up{{job="coded-kmeans",{FIRST}}}': "1 0x9 1x9",
@@ -92,6 +91,26 @@ CASES = {
         {f"coded_kmeans_certificate_expiry_timestamp_seconds{{{FIRST}}}": f"{30 * 86400 + 60}x2 {365 * 86400}"},
         {1: [], 2: [{"instance": "c0"}], 3: []},
     ),
+    "ClientCertificateExpiresSoon": (
+        {
+            f'coded_kmeans_client_certificate_expiry_timestamp_seconds{{client="{client}",{instance}}}': values
+            for client, instance, values in [
+                ("holder a", FIRST, f"{30 * 86400 + 60}x20"),
+                ("holder a", SECOND, f"_x3 {365 * 86400} stale"),
+                ("admin admin", SECOND, f"{30 * 86400 + 60}x3 stale"),
+            ]
+        },
+        {
+            1: [],
+            2: [{"client": "holder a"}, {"client": "admin admin"}],
+            3: [{"client": "admin admin"}],
+            DAY_MINUTES: [{"client": "admin admin"}],
+        },
+    ),
+    "CaCertificateExpiresSoon": (
+        {f"coded_kmeans_ca_certificate_expiry_timestamp_seconds{{{FIRST}}}": f"{90 * 86400 + 60}x2 {365 * 86400}"},
+        {1: [], 2: [{}], 3: []},
+    ),
     "WorkerExcluded": (
         {f'coded_kmeans_excluded_worker{{worker="3",{instance}}}': "_ 1 stale" for instance in (FIRST, SECOND)},
         {0: [], 1: [{"worker": "3"}], 2: []},
@@ -115,25 +134,12 @@ CASES = {
 }
 
 
-@pytest.fixture
-def run_promtool(tmp_path):
-    executable = shutil.which("promtool", path=os.pathsep.join([str(Path(sys.executable).parent), *os.get_exec_path()]))
-    if executable is None:
-        pytest.skip("promtool is not installed")
-
-    def run_command(*arguments):
-        process = subprocess.run([executable, *arguments], cwd=tmp_path, capture_output=True, text=True)
-        assert process.returncode == 0, process.stdout + process.stderr
-
-    return run_command
-
-
 def format_series(name, labels):
     return name + "{" + ",".join(f"{key}={json.dumps(value)}" for key, value in labels.items()) + "}"
 
 
 @pytest.fixture
-def assert_alerts(run_promtool, tmp_path):
+def assert_alerts(tmp_path):
     def compare_alerts(series, alerts_by_minute):
         """No other alert may fire at those minutes."""
         checks = [
@@ -147,12 +153,12 @@ def assert_alerts(run_promtool, tmp_path):
         inputs = [{"series": name, "values": values} for name, values in series.items()]
         test = {"interval": "1m", "input_series": inputs, "promql_expr_test": checks}
         (tmp_path / "test.json").write_text(json.dumps({"rule_files": [str(RULE_FILE)], "tests": [test]}))
-        run_promtool("test", "rules", "test.json")
+        run_promtool("test", "rules", tmp_path / "test.json")
 
     return compare_alerts
 
 
-def test_rule_file_is_valid_and_every_rule_has_a_case(run_promtool):
+def test_rule_file_is_valid_and_every_rule_has_a_case():
     run_promtool("check", "rules", RULE_FILE)
     assert sorted(re.findall(r"- alert: (\w+)", RULE_FILE.read_text())) == sorted(CASES)
 
@@ -161,9 +167,21 @@ def test_rule_file_is_valid_and_every_rule_has_a_case(run_promtool):
 def test_rule_fires_and_resolves(assert_alerts, name):
     series, labels_by_minute = CASES[name]
     assert_alerts(
-        series,
+        {HEALTHY_SERIES: f"1x{max(labels_by_minute)}", **series},
         {minute: [{"alertname": name, **each} for each in labels] for minute, labels in labels_by_minute.items()},
     )
+
+
+@pytest.mark.parametrize("job_name", ["coded-kmeans", "consortium"])
+def test_stopped_cluster_raises_alerts_under_any_scrape_job_name(assert_alerts, job_name):
+    labels = {"job": job_name, "instance": "c0"}
+    series = {
+        format_series("up", labels): "1 0x1500",
+        format_series("coded_kmeans_healthy", labels): "1 stale",
+        'up{job="other"}': "0x1500",
+    }
+    expected = [{"alertname": "ProcessUnhealthy", **labels}, {"alertname": "NoMetrics"}]
+    assert_alerts(series, {5: [], 6: expected, 23 * HOUR_MINUTES: expected})
 
 
 def scrape_skewed_coordinator(cluster, is_complete):
@@ -189,6 +207,8 @@ def scrape_skewed_coordinator(cluster, is_complete):
             task = asyncio.create_task(coordinator.serve(config.listen_address))
             try:
                 async with serve_monitoring(address, config, network.peer_certificates, coordinator):
+                    await asyncio.to_thread(wait_until, read_samples)
+                    await asyncio.to_thread(cluster.clients["a"].list_jobs)
                     await asyncio.to_thread(wait_until, read_samples)
             finally:
                 task.cancel()
@@ -221,6 +241,12 @@ def incident():
 def test_creation_time_covers_a_deleted_job(incident):
     samples, _, created_at = incident
     assert [each.value for each in samples if "last_job_creation" in each.name] == [created_at]
+
+
+def test_coordinator_exports_the_expiry_of_each_clients_certificate(incident):
+    expiry_times = {each.labels["client"]: each.value for each in incident[0] if "client_certificate" in each.name}
+    assert {"admin admin", "holder a"} <= expiry_times.keys() <= {"admin admin", "holder a", "holder b"}
+    assert all(each > time.time() + 9 * 365 * 86400 for each in expiry_times.values())
 
 
 def test_exported_metrics_raise_the_expected_alerts(incident, assert_alerts):

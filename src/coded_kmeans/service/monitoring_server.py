@@ -2,6 +2,7 @@
 
 from collections.abc import AsyncIterator, Iterable, Iterator
 from contextlib import asynccontextmanager
+from pathlib import Path
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -9,7 +10,7 @@ from cryptography import x509
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Metric, ProcessCollector, generate_latest
 from prometheus_client.registry import Collector
 
-from coded_kmeans.api.config import ServiceConfig
+from coded_kmeans.api.config import CoordinatorConfig, ServiceConfig
 from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.net.handshake import PROTOCOL_VERSION
 from coded_kmeans.net.peer_certificates import PeerCertificate, PeerCertificates
@@ -31,11 +32,23 @@ class _SampleCollector(Collector):
         return iter(metrics.values())
 
 
+def _read_expiry_time(certificate: Path) -> float:
+    return x509.load_pem_x509_certificate(certificate.read_bytes()).not_valid_after_utc.timestamp()
+
+
+def _collect_client_expiry_samples(certificates: PeerCertificates, requester: PeerCertificate) -> Iterator[Sample]:
+    """Clients have no endpoint of their own, so coordinators report the certificate that each presented last."""
+    expiry_times = {" ".join(requester.identity): requester.expires_at} | certificates.get_expiry_times()
+    for client, expires_at in expiry_times.items():
+        if not client.startswith(("worker ", "coordinator ")):
+            yield Sample("client_certificate_expiry_timestamp_seconds", expires_at, {"client": client})
+
+
 @asynccontextmanager
 async def serve_monitoring(
     address: str, config: ServiceConfig, certificates: PeerCertificates, service: MonitoredService
 ) -> AsyncIterator[None]:
-    expires_at = x509.load_pem_x509_certificate(config.certificate.read_bytes()).not_valid_after_utc.timestamp()
+    expires_at, ca_expires_at = _read_expiry_time(config.certificate), _read_expiry_time(config.ca_certificate)
 
     @web.middleware
     async def authorize_request(request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -56,13 +69,17 @@ async def serve_monitoring(
         problem = await find_problem()
         return web.Response(status=503 if problem else 200, text=f"{problem or 'ok'}\n")
 
-    async def get_metrics(_: web.Request) -> web.Response:
+    async def get_metrics(request: web.Request) -> web.Response:
+        requester = PeerCertificate.parse(request.get_extra_info("peercert"), str(request.remote))
         samples = [
             Sample("healthy", await find_problem() is None),
             Sample("protocol_version", PROTOCOL_VERSION),
             Sample("certificate_expiry_timestamp_seconds", expires_at),
             *service.collect_samples(),
         ]
+        if isinstance(config, CoordinatorConfig):
+            samples.append(Sample("ca_certificate_expiry_timestamp_seconds", ca_expires_at))
+            samples += _collect_client_expiry_samples(certificates, requester)
         registry = CollectorRegistry()
         registry.register(_SampleCollector(samples))
         ProcessCollector(registry=registry)
