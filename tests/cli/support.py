@@ -60,12 +60,12 @@ class CommandRunner:
         return json.loads(self.run_command(*arguments, "--json"))
 
     def read_error(self, *arguments, exit_status=2):
-        """Return the error line of a command that must fail. Only progress lines may precede it."""
+        """Return the error line of a command that must fail. Only its job and progress lines may precede it."""
         with self.start_command(*arguments) as process:
             stdout, stderr = process.communicate()
         assert (process.returncode, stdout) == (exit_status, ""), stderr
         *progress_lines, error_line = stderr.splitlines()
-        assert all(line.endswith(" s") for line in progress_lines), stderr
+        assert all(line.endswith(" s") or line.startswith("Using job ") for line in progress_lines), stderr
         assert error_line.startswith("error: ") and "error: unexpected" not in error_line
         return error_line
 

@@ -339,8 +339,12 @@ def test_job_lifecycle_on_real_processes(clients, tmp_path):
     result.save(output_directory)
     dtypes = {path.name: np.load(path).dtype for path in output_directory.iterdir() if path.suffix != ".json"}
     assert dtypes == {"centers.npy": np.float64, "quantized_centers.npy": np.int64, "labels.npy": np.int32}
+    status = admin.get_status(job_id)
     assert json.loads((output_directory / "result.json").read_text()) == {
-        "format_version": 2,
+        "format_version": 3,
+        "job_name": None,
+        "job_date": time.strftime("%Y-%m-%d", time.gmtime(status.created_at)),
+        **{key: getattr(status, key) for key in ("cutoff", "created_at", "sealed_at", "ended_at")},
         "withheld_clusters": [],
         "duplicate_clusters": [],
         "transforms": [],

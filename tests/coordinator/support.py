@@ -184,7 +184,9 @@ def start_cluster(worker_count=4, group_size=4, **options):
     """T = S = 1. A group of 4 workers has Q = 3."""
     thresholds = {"privacy_threshold": 1, "fault_threshold": 1, "group_size": group_size}
     with (
-        start_temporary_cluster(worker_count=worker_count, holders=["a", "b"], **thresholds, **options) as launcher,
+        start_temporary_cluster(
+            worker_count=worker_count, holders=["a", "b", "c"], **thresholds, **options
+        ) as launcher,
         ExitStack() as stack,
     ):
         profiles = {name: launcher.directory / f"profiles/{name}.toml" for name in ("admin", "a", "b")}

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from coded_kmeans.errors import CodedKMeansError
+from coded_kmeans.errors import CodedKMeansError, RefusedError
 from tests.cli.support import wait_until
 from tests.coordinator.support import ROWS, TIMEOUT_SECONDS, start_cluster
 from tests.coordinator.test_recovery import MetadataLoss
@@ -33,6 +33,8 @@ def test_lost_upload_is_named_and_its_holder_uploads_it_again():
         reason = wait_for_reason(holder, job_id, "lost")
         assert reason.endswith(": upload 'rows' of holder a; their holders must upload the same rows again")
         assert "'rows'" not in wait_for_reason(cluster.clients["b"], job_id, "an upload of holder a")
+        with pytest.raises(RefusedError, match="stays open: some of its inputs are lost"):
+            cluster.admin.seal_job(job_id)
         receipt = holder.upload(job_id, ROWS["a"], name="rows")
         assert holder.get_status(job_id).reason is None
         MetadataLoss(cluster, "wipe").apply()

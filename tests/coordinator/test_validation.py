@@ -22,6 +22,7 @@ from tests.cli.support import wait_until
 from tests.coordinator.support import ADMIN, COORDINATOR, HOLDER_A, ROWS, TIMEOUT_SECONDS, WORKER, start_cluster
 from tests.coordinator.test_recovery import MetadataLoss
 from tests.simulation.defects import add_defect
+from tests.unattended.support import CUTOFF, expire_cutoff
 
 
 @pytest.fixture(scope="module")
@@ -178,6 +179,26 @@ def test_seal_that_depends_on_a_validation_waits_for_its_verdict(cluster, is_val
     if not is_valid:
         cluster.clients["a"].upload(job_id, ROWS["a"], name="rows")
     cluster.finish_job(job_id, {holder: ROWS[holder] for holder in "a" + options["holders"]})
+
+
+@pytest.mark.parametrize("is_valid", [True, False])
+def test_seal_after_the_cutoff_succeeds_only_if_the_job_starts(cluster, is_valid):
+    job_id = cluster.create_job(1, holders="b", required_holders=["a", "b", "c"], cutoff=CUTOFF)
+    commit = stage_upload(cluster, job_id, bytes if is_valid else lambda share: add_defect(share, "range", 0))
+    with pause_workers(cluster, 2, 3):
+        submit_upload(cluster, commit)
+        expire_cutoff(cluster, job_id)
+        for excused_holders in ((), ("b",)):
+            with pytest.raises(RefusedError, match=r"cannot start unless .* no upload: (a, )?c"):
+                cluster.admin.seal_job(job_id, without=excused_holders)
+        assert read_job(cluster, job_id).is_closed and not read_job(cluster, job_id).excused_holders
+        with contextlib.suppress(UnavailableError):  # Once the paused workers count as unresponsive.
+            cluster.send_request(ADMIN, COORDINATOR, ChangeJob(job_id, "seal", ("c",)), ValidationPending)
+    with contextlib.nullcontext() if is_valid else pytest.raises(RefusedError, match=r"no upload: a$"):
+        cluster.admin.seal_job(job_id, without=["c"])
+    if is_valid:
+        cluster.finish_job(job_id)
+        assert "fail" not in [entry.action for entry in cluster.admin.list_audit_entries(job_id=job_id)]
 
 
 def test_upload_that_was_complete_at_the_cutoff_is_part_of_the_job(cluster):

@@ -1,6 +1,9 @@
 import time
+from datetime import UTC, datetime, timedelta
 
 from msgspec.structs import replace
+
+CUTOFF = datetime.now(UTC).replace(hour=0, minute=0, second=0, microsecond=0) + timedelta(days=30)
 
 
 def expire_cutoff(cluster, job_id):

@@ -20,9 +20,7 @@ from tests.cli.support import CommandRunner, wait_until
 from tests.coordinator.support import ADMIN, COORDINATOR, HOLDER_A, ROWS, TIMEOUT_SECONDS, start_cluster
 from tests.coordinator.test_recovery import MetadataLoss
 from tests.coordinator.test_validation import add_defect, stage_upload
-from tests.unattended.support import expire_cutoff
-
-CUTOFF = datetime(2999, 1, 1, tzinfo=UTC)
+from tests.unattended.support import CUTOFF, expire_cutoff
 
 
 @pytest.fixture(scope="module")
@@ -84,7 +82,7 @@ def test_every_action_on_a_job_has_one_entry_that_outlasts_the_job(cluster, tmp_
     assert runner.read_json(*arguments) == json.loads(msgspec.json.encode(entries))
     header, line, _ = runner.run_command(*arguments, "--since", "1960-01-01T00:00Z").split("\n", 2)
     assert header.split() == ["TIME", "IDENTITY", "ACTION", "JOB", "DETAILS"]
-    assert line.endswith(f'{job_id}  name="nightly" cutoff=2999-01-01T00:00:00Z required_holders=["a", "b"]')
+    assert line.endswith(f'{job_id}  name="nightly" cutoff={CUTOFF:%F}T00:00:00Z required_holders=["a", "b"]')
     assert "with a UTC offset" in runner.read_error(*arguments, "--until", "2027-01-01")
 
 

@@ -24,9 +24,7 @@ from tests.coordinator.support import ADMIN, COORDINATOR, ROWS, TIMEOUT_SECONDS,
 from tests.coordinator.test_recovery import MetadataLoss
 from tests.masks.test_processes import ROW_COUNT, WORKER_COUNT, list_mask_uses, list_masks
 from tests.simulation.metadata import MemoryDatabase, MemoryStore
-from tests.unattended.support import expire_cutoff
-
-CUTOFF = datetime(2999, 1, 1, tzinfo=UTC)
+from tests.unattended.support import CUTOFF, expire_cutoff
 
 
 @pytest.fixture(scope="module")
@@ -128,9 +126,10 @@ def test_extension_refuses_invalid_cutoffs(cluster, tmp_path):
     for text, message in [
         ("tonight", "expected a time such as"),
         ("2999-01-02T00:00:00", "with a UTC offset"),
-        ("2998-01-01T00:00:00Z", "must be later than"),
+        ((CUTOFF - timedelta(days=1)).isoformat(), "must be later than"),
         ("2001-01-01T00:00:00Z", "has already passed"),
-        ("9999-06-01T00:00:00Z", "before the year 9999"),
+        ("9999-06-01T00:00:00Z", "at most 365 days from now"),
+        ((CUTOFF + timedelta(days=337)).isoformat(), "at most 365 days from now"),
     ]:
         assert message in runner.read_error("job", "extend", job_id, "--cutoff", text, *admin)
     with pytest.raises(InvalidInputError, match="got nan"):
@@ -140,7 +139,7 @@ def test_extension_refuses_invalid_cutoffs(cluster, tmp_path):
     with pytest.raises(RefusedError, match="has no cutoff"):
         cluster.admin.extend_job(cluster.create_job(holders=""), CUTOFF)
     for _ in range(2):
-        runner.run_command("job", "extend", job_id, "--cutoff", "2999-01-01T03:00:00+02:00", *admin)
+        runner.run_command("job", "extend", job_id, "--cutoff", f"{CUTOFF:%F}T03:00:00+02:00", *admin)
     assert cluster.admin.get_status(job_id).cutoff == CUTOFF.timestamp() + 3600
     assert list_actions(cluster, job_id) == ["create", "extend"]
 

@@ -9,6 +9,7 @@ import msgspec
 
 from coded_kmeans.api.audit import ListAuditEntries
 from coded_kmeans.api.cluster_requests import AddRevocations, GetClusterStatus, ReadmitWorker, ReplaceWorker
+from coded_kmeans.api.job_references import IDENTIFIER_PATTERN, JobAction, JobName
 from coded_kmeans.api.messages import Encoding, Groups, Message
 from coded_kmeans.api.objects import JobId
 from coded_kmeans.api.upload_requests import UnfinishedUpload, UploadReceipt, UploadRequest
@@ -17,17 +18,14 @@ from coded_kmeans.lloyd.parameters import JobParameters
 JobState: TypeAlias = Literal["open", "running", "paused", "succeeded", "failed", "cancelled"]
 TaskKind: TypeAlias = Literal["assign", "gather", "update", "scatter", "validate", "sample", "seed", "start", "copy"]
 StartKind: TypeAlias = Literal["file", "k-means++", "job"]
-IDENTIFIER_PATTERN = r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}"
-IDENTIFIER_RULE = "1 to 64 ASCII letters, digits, '_', '.' or '-', starting with a letter or digit"
 HolderName: TypeAlias = Annotated[str, msgspec.Meta(pattern=rf"\A{IDENTIFIER_PATTERN}\Z")]
 HolderNames: TypeAlias = Annotated[tuple[HolderName, ...], msgspec.Meta(max_length=1024)]
-JobName: TypeAlias = Annotated[str, msgspec.Meta(pattern=rf"\A(?![0-9A-Fa-f]{{16}}\Z){IDENTIFIER_PATTERN}\Z")]
-"""Never a job id, so one argument can be either."""
-LATEST_JOB_NAME = "latest"
 JobCursor: TypeAlias = tuple[float, str]
 """The `created_at` and `job_id` of a job. It remains valid if that job is deleted."""
 DEFAULT_WINDOW_SECONDS = 4 * 3600.0
 MAXIMUM_WINDOW_SECONDS = 365 * 86400.0
+MAXIMUM_CUTOFF_DAYS = 365
+"""The limit for the time until a new cutoff. It refuses a mistyped year."""
 
 
 # Requests to a coordinator, from any client.
@@ -91,13 +89,24 @@ class JobStatus(Message, frozen=True, kw_only=True):
 
 
 class FindJob(Message, frozen=True):
-    """Answered by FoundJob: the newest job that has `name`. LATEST_JOB_NAME means the newest job if none has it."""
+    """Answered by JobSummary."""
 
-    name: JobName
+    reference: Annotated[str, msgspec.Meta(max_length=128)]
+    """A job id, a bare name or NAME@YYYY-MM-DD."""
+    action: JobAction | None = None
+    """The change that the caller intends. InvalidInputError if it could be meant for two jobs."""
 
 
-class FoundJob(Message, frozen=True):
+class JobSummary(Message, frozen=True, kw_only=True):
+    """The fields of JobStatus that identify a job."""
+
     job_id: JobId
+    name: JobName | None
+    state: JobState
+    cutoff: float | None
+    created_at: float
+    sealed_at: float | None
+    ended_at: float | None
 
 
 class ListJobs(Message, frozen=True):
@@ -140,6 +149,7 @@ class ResultLocation(Message, frozen=True):
     surplus_count: int = 0
     has_release: bool = False
     """Whether the workers answer ReadCenters with a release. Otherwise they answer with the centers."""
+    job: JobSummary | None = None
 
 
 # Requests to a coordinator, from an administrator.
@@ -157,7 +167,7 @@ class CreateJob(Message, frozen=True):
     required_holders: HolderNames = ()
     window_seconds: Annotated[float, msgspec.Meta(gt=0, le=MAXIMUM_WINDOW_SECONDS)] = DEFAULT_WINDOW_SECONDS
     initial_centers_from_job: str | None = None
-    """A job id or name."""
+    """A job id, a bare name or NAME@YYYY-MM-DD."""
     requires_source_job: bool = True
     """Otherwise the job uses k-means++ if no such job has succeeded."""
 

@@ -11,7 +11,11 @@ if TYPE_CHECKING:
 ClusterDirectory = Annotated[Path, typer.Argument(metavar="DIR", help="The cluster directory.")]
 JobFile = Annotated[Path, typer.Argument(metavar="JOB_FILE", help="The job's TOML file.")]
 JobId = Annotated[
-    str, typer.Argument(metavar="JOB", help="A job id, a name for the newest job that has it, or `latest`.")
+    str,
+    typer.Argument(
+        metavar="JOB",
+        help="A job id, NAME@YYYY-MM-DD with the cutoff's UTC date, NAME for its newest job, or `latest`.",
+    ),
 ]
 DataPaths = Annotated[
     list[Path], typer.Argument(metavar="PATH...", help=".npy, .parquet, .csv or .tsv files, or directories of them.")

@@ -18,9 +18,9 @@ from coded_kmeans.api import requests
 from coded_kmeans.api.audit import AuditEntry, AuditPage, ListAuditEntries
 from coded_kmeans.api.cluster_requests import AddRevocations, ClusterStatus, ReadmitWorker, ReplaceWorker
 from coded_kmeans.api.config import ClusterConfig, Profile, load_config
+from coded_kmeans.api.job_references import IDENTIFIER_RULE, JobAction, describe_job, parse_job_reference
 from coded_kmeans.api.messages import Done, Encoding
-from coded_kmeans.api.objects import JobId
-from coded_kmeans.api.requests import JobStatus, TaskTiming
+from coded_kmeans.api.requests import JobStatus, JobSummary, TaskTiming
 from coded_kmeans.api.upload_requests import (
     ListUploads,
     StoredUpload,
@@ -38,6 +38,7 @@ from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.client.fingerprint_key import load_fingerprint_key
 from coded_kmeans.client.job_file import JobSpec, load_job
 from coded_kmeans.client.report.summary import Report, create_report
+from coded_kmeans.client.required_holders import check_required_holders
 from coded_kmeans.client.result import Result
 from coded_kmeans.client.sources.row_check import RowCheck, check_sources
 from coded_kmeans.client.sources.source_files import UploadData, open_job_sources
@@ -45,7 +46,14 @@ from coded_kmeans.client.transfer.download import download_result
 from coded_kmeans.client.transfer.history import download_history
 from coded_kmeans.client.transfer.share_writer import ShareWriter
 from coded_kmeans.client.transfer.upload import upload_rows
-from coded_kmeans.errors import CodedKMeansError, InvalidInputError, NotFoundError, UnavailableError
+from coded_kmeans.errors import (
+    CodedKMeansError,
+    InvalidInputError,
+    NotFoundError,
+    PermissionDeniedError,
+    RefusedError,
+    UnavailableError,
+)
 from coded_kmeans.lloyd.layout import encode_centers
 from coded_kmeans.lloyd.limits import check_job_limits
 from coded_kmeans.lloyd.quantization import quantize_rows
@@ -62,6 +70,7 @@ POLL_BACKOFF_FACTOR = 1.03
 """The poll interval is then the initial delay plus 3% of the time already waited."""
 METRICS_TIMEOUT_SECONDS = 10.0
 
+JobCallback: TypeAlias = Callable[[JobSummary], None]
 StatusCallback: TypeAlias = Callable[[JobStatus], None]
 
 logger = logging.getLogger(__name__)
@@ -72,7 +81,7 @@ class AsyncClient:
 
     `fingerprint_key` is a secret of the holder. It must be the same for an upload and its retry.
     `revocation_file` keeps the revocations that the client learns for later processes.
-    A `job_id` argument may be a job name, which means the newest job with that name, or `latest`.
+    A `job_id` argument may also be NAME@YYYY-MM-DD, a bare name or `latest`; see `find_job`.
     """
 
     def __init__(
@@ -87,6 +96,7 @@ class AsyncClient:
         self._session = Session(cluster, network, timeout_seconds, revocation_file)
         self._coordinators, self._peer_certificates = self._session.coordinator_pool, network.peer_certificates
         self._fingerprint_key = fingerprint_key
+        self._profile: Path | None = None
 
     @classmethod
     def load_profile(cls, profile: str | os.PathLike[str], timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> Self:
@@ -96,13 +106,15 @@ class AsyncClient:
         network = TlsNetwork(credentials.ca_certificate, credentials.certificate, credentials.private_key, select_proxy)
         _raise_open_file_limit(len(cluster.worker_addresses) + len(cluster.coordinator_addresses))
         key_path = credentials.private_key
-        return cls(
+        client = cls(
             cluster,
             network,
             load_fingerprint_key(key_path),
             timeout_seconds,
             revocation_file=get_revocation_path(key_path),
         )
+        client._profile = Path(profile).absolute()
+        return client
 
     async def __aenter__(self) -> Self:
         return self
@@ -121,6 +133,8 @@ class AsyncClient:
         if not isinstance(job, JobSpec):
             job = await asyncio.to_thread(load_job, job)
         check_job_limits(job.parameters, self._session.group, row_count=1)
+        if job.required_holders and self._profile:
+            await check_required_holders(job.required_holders, self._profile, self.list_jobs)
         job_id = os.urandom(8).hex()
         encodings = await self._store_initial_centers(job_id, job)
         cutoff = job.cutoff.timestamp() if job.cutoff else None
@@ -167,6 +181,17 @@ class AsyncClient:
         elif status.state == "failed":
             raise CodedKMeansError(f"job {status.job_id} ended in state {_describe_state(status)}")
 
+    async def find_job(self, job_id: str, *, action: JobAction | None = None) -> JobSummary:
+        """Return the id, name, state and times of the job that `job_id` refers to.
+
+        A bare name means the newest job that has it, and NAME@YYYY-MM-DD the newest whose cutoff, or else creation, is
+        on that UTC date. With `action`, a name is refused if that change could also be meant for an earlier job.
+        """
+        parse_job_reference(job_id)
+        job = await self._coordinators.call(requests.FindJob(job_id, action), JobSummary)
+        logger.info("using %s", describe_job(job))
+        return job
+
     async def upload(
         self,
         job_id: str,
@@ -175,22 +200,37 @@ class AsyncClient:
         name: str | None = None,
         allow_duplicate: bool = False,
         on_progress: ProgressCallback | None = None,
+        on_job: JobCallback | None = None,
     ) -> UploadReceipt:
         """Add the rows of files, directories, an array or a data frame to a job. They are saved once this returns.
 
         Repeating an upload with the same `name` and rows resumes it or returns its receipt. `name` defaults to the
         file names, or for data in memory to a keyed hash. `on_progress` receives completed and total rows.
         Rows that equal an earlier upload's or another file's are refused without `allow_duplicate`.
+        `on_job` receives the job before the rows are read.
         """
         on_progress = on_progress or _ignore_progress
         async with self._session.watch_revocations():
-            job_id = await self._resolve_job(job_id)
-            return await upload_rows(
-                self._session, self._fingerprint_key, job_id, data, name, on_progress, allow_duplicate
-            )
+            job_id, refusal = await self._resolve_upload_job(job_id, on_job)
+            try:
+                receipt = await upload_rows(
+                    self._session, self._fingerprint_key, job_id, data, name, on_progress, allow_duplicate
+                )
+            except (InvalidInputError, RefusedError) as error:
+                if refusal is None or isinstance(error, PermissionDeniedError):
+                    raise
+                raise RefusedError(refusal) from error
+        if refusal:
+            logger.warning("%s, which already has this upload; nothing was added", refusal)
+        return receipt
 
-    async def check_upload(self, job_id: str, data: UploadData, *, allow_duplicate: bool = False) -> RowCheck:
+    async def check_upload(
+        self, job_id: str, data: UploadData, *, allow_duplicate: bool = False, on_job: JobCallback | None = None
+    ) -> RowCheck:
         """Validate `data` as `upload` does and count the used quantization levels. Nothing about `data` is sent."""
+        job_id, refusal = await self._resolve_upload_job(job_id, on_job)
+        if refusal:
+            raise RefusedError(refusal)
         status = await self.get_status(job_id)
         sources = await asyncio.to_thread(open_job_sources, data, status.parameters, status.column_digest)
         return await asyncio.to_thread(check_sources, sources, status.parameters, allow_duplicate=allow_duplicate)
@@ -207,7 +247,7 @@ class AsyncClient:
 
     async def withdraw_upload(self, job_id: str, name: str) -> None:
         """Remove this holder's upload, even an unfinished one, from an open job. `name` can then be used again."""
-        job_id = await self._resolve_job(job_id)
+        job_id = await self._resolve_job(job_id, "withdraw")
         listing = await self._coordinators.call(ListUploads(job_id), UploadList)
         upload_ids = {upload.name: upload.upload_id for upload in listing.unfinished}
         upload_ids |= {upload.name: upload.upload_id for upload in listing.uploads}
@@ -293,7 +333,7 @@ class AsyncClient:
     async def extend_job(self, job_id: str, cutoff: datetime) -> None:
         """Postpone a cutoff that has not passed. For administrators."""
         timestamp = _convert_time("cutoff", cutoff)
-        await self._coordinators.call(requests.ExtendJob(await self._resolve_job(job_id), timestamp), Done)
+        await self._coordinators.call(requests.ExtendJob(await self._resolve_job(job_id, "extend"), timestamp), Done)
 
     async def seal_job(self, job_id: str, *, without: Sequence[str] = ()) -> None:
         """Close the job to uploads and start it. For administrators.
@@ -301,7 +341,7 @@ class AsyncClient:
         `without` names required holders that need no upload, even if the job has failed at its cutoff for their lack.
         """
         if not _has_type(without, requests.HolderNames):
-            raise InvalidInputError(f"without must be a list of holder names of {requests.IDENTIFIER_RULE}")
+            raise InvalidInputError(f"without must be a list of holder names of {IDENTIFIER_RULE}")
         await self._change_job(job_id, "seal", tuple(without))
 
     async def cancel_job(self, job_id: str) -> None:
@@ -396,20 +436,26 @@ class AsyncClient:
         sources = await asyncio.to_thread(open_job_sources, data, result.parameters)
         return Verification(result, sources, uploads, self._fingerprint_key, id_column)
 
-    async def _resolve_job(self, id_or_name: str) -> str:
-        """Return the job id. A name means the newest job that has it, and `latest` otherwise the newest job."""
-        if _has_type(id_or_name, JobId):
-            return id_or_name
-        if not _has_type(id_or_name, requests.JobName):
-            raise InvalidInputError(
-                f"invalid job id {id_or_name!r}: expected 16 lowercase hexadecimal digits or a job name"
-            )
-        return (await self._coordinators.call(requests.FindJob(id_or_name), requests.FoundJob)).job_id
+    async def _resolve_job(self, reference: str, action: JobAction | None = None) -> str:
+        """Return the job id. An id needs no request, and its job need not exist."""
+        return (await self.find_job(reference, action=action)).job_id if parse_job_reference(reference) else reference
+
+    async def _resolve_upload_job(self, reference: str, on_job: JobCallback | None) -> tuple[str, str | None]:
+        """Return the job id and, if `reference` is a bare name without an open job, the refusal of new rows."""
+        name_reference = parse_job_reference(reference)
+        if name_reference is None and on_job is None:
+            return reference, None
+        job = await self.find_job(reference)
+        if on_job is not None:
+            on_job(job)
+        if name_reference is None or name_reference.job_date or job.state == "open":
+            return job.job_id, None
+        return job.job_id, f"{reference!r} names no open job: the newest is {describe_job(job)}"
 
     async def _change_job(
         self, job_id: str, action: Literal["seal", "cancel", "retry", "delete"], excused_holders: tuple[str, ...] = ()
     ) -> None:
-        job_id = await self._resolve_job(job_id)
+        job_id = await self._resolve_job(job_id, action)
         response_type: Any = Done | ValidationPending
         while (
             await self._coordinators.call(requests.ChangeJob(job_id, action, excused_holders), response_type) != Done()

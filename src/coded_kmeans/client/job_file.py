@@ -1,7 +1,6 @@
 """The validated description of a job, and its file format job.toml."""
 
 import os
-import re
 import tomllib
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -14,13 +13,11 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from coded_kmeans.api.job_references import IDENTIFIER_RULE, JobName, parse_job_reference
 from coded_kmeans.api.requests import (
     DEFAULT_WINDOW_SECONDS,
-    IDENTIFIER_PATTERN,
-    IDENTIFIER_RULE,
     MAXIMUM_WINDOW_SECONDS,
     HolderNames,
-    JobName,
 )
 from coded_kmeans.client.sources.row_source import open_source
 from coded_kmeans.client.withheld_centers import replace_withheld_centers
@@ -85,8 +82,12 @@ class JobSpec:
             "initial_centers_from_job", initial_centers_from_job, str | None, "a job id or a job name"
         )
         if source_job is not None:
-            if not re.fullmatch(IDENTIFIER_PATTERN, source_job):
-                raise InvalidInputError(f"initial_centers_from_job must be a job id or a job name, got {source_job!r}")
+            try:
+                parse_job_reference(source_job)
+            except InvalidInputError:
+                raise InvalidInputError(
+                    f"initial_centers_from_job must be a job id or a job name, or NAME@YYYY-MM-DD, got {source_job!r}"
+                ) from None
             if centers is not None:
                 raise InvalidInputError(
                     f'initial_centers_from_job excludes any initial_centers other than "{K_MEANS_PLUS_PLUS}"'

@@ -13,6 +13,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from coded_kmeans.api.job_references import compute_job_date
+from coded_kmeans.api.requests import JobSummary
 from coded_kmeans.client.scoring import ScoredBlock, Scorer
 from coded_kmeans.client.sources.source_files import UploadData, open_job_sources
 from coded_kmeans.errors import CodedKMeansError
@@ -21,8 +23,8 @@ from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.transforms import invert_transforms
 from coded_kmeans.storage.files import open_atomic_file
 
-RESULT_FORMAT_VERSION = 2
-"""Version 1 has no withheld centers and no transforms."""
+RESULT_FORMAT_VERSION = 3
+"""Version 1 has no withheld centers and no transforms. Version 2 lacks the job's name and times."""
 LABEL_TABLE_NAME = "labels.parquet"
 INPUT_UNIT_CENTERS_NAME = "centers_in_input_units.npy"
 
@@ -30,6 +32,8 @@ INPUT_UNIT_CENTERS_NAME = "centers_in_input_units.npy"
 @dataclass(frozen=True, eq=False, kw_only=True)
 class Result:
     job_id: str
+    job: JobSummary | None = None
+    """The job's name and times at the download. None if the result is not a download."""
     parameters: JobParameters = field(repr=False)
     iteration: int
     is_final: bool
@@ -86,15 +90,21 @@ class Result:
         """
         directory = Path(output_directory)
         uploads = [{"name": name, "row_count": len(labels)} for name, labels in self.labels_by_upload.items()]
-        centers = self.cluster_centers_, self.quantized_centers
+        times = _list_job_times(self.job) if self.job else {}
+        details = {"job_id": self.job_id, **times, "uploads": uploads}
         with replace_result_files(
-            directory, self.parameters, self.iteration, *centers, job_id=self.job_id, uploads=uploads
+            directory, self.parameters, self.iteration, self.cluster_centers_, self.quantized_centers, **details
         ):
             if label_table:
                 label_table.replace(directory / LABEL_TABLE_NAME)
             else:
                 (directory / LABEL_TABLE_NAME).unlink(missing_ok=True)
             _save_array(directory / "labels.npy", self.labels_)
+
+
+def _list_job_times(job: JobSummary) -> dict[str, object]:
+    times = {key: getattr(job, key) for key in ("cutoff", "created_at", "sealed_at", "ended_at")}
+    return {"job_name": job.name, "job_date": compute_job_date(job).isoformat(), **times}
 
 
 def list_withheld_clusters(quantized_centers: NDArray[np.int64]) -> list[int]:

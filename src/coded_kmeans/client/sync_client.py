@@ -73,6 +73,7 @@ class Client:
         self._thread.join()
 
     create_job = _create_blocking_method(AsyncClient.create_job)
+    find_job = _create_blocking_method(AsyncClient.find_job)
     upload = _create_blocking_method(AsyncClient.upload)
     check_upload = _create_blocking_method(AsyncClient.check_upload)
     list_uploads = _create_blocking_method(AsyncClient.list_uploads)

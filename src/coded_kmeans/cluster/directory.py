@@ -14,7 +14,7 @@ from coded_kmeans.api.config import (
     Profile,
     load_config,
 )
-from coded_kmeans.api.requests import IDENTIFIER_PATTERN, IDENTIFIER_RULE
+from coded_kmeans.api.job_references import IDENTIFIER_PATTERN, IDENTIFIER_RULE
 from coded_kmeans.cluster.addresses import allocate_addresses
 from coded_kmeans.cluster.directory_writer import (
     Endpoint,

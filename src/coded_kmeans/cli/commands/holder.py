@@ -7,6 +7,7 @@ from typing import Annotated
 
 import typer
 
+from coded_kmeans.cli.job_argument import announce_job, resolve_job
 from coded_kmeans.cli.options import AsJson, DataPaths, JobId, OutputDirectory, Profile, open_client
 from coded_kmeans.cli.output.formatting import announce_withheld_clusters, format_value, print_json, print_table
 from coded_kmeans.cli.output.holder_report import print_holder_report
@@ -35,7 +36,7 @@ def upload_rows(
 
     if is_dry_run:
         with open_client(profile) as client, show_progress("Validating the rows"):
-            check = client.check_upload(job_id, data_paths, allow_duplicate=allow_duplicate)
+            check = client.check_upload(job_id, data_paths, allow_duplicate=allow_duplicate, on_job=announce_job)
         print_table([("FILE", "ROWS"), *check.row_counts.items()])
         print()
         headings = "FEATURE", "AVAILABLE LEVELS", "USED LEVELS", "CLIPPED VALUES", "NULL VALUES"
@@ -44,7 +45,12 @@ def upload_rows(
         return
     with open_client(profile) as client, show_progress("Uploading") as progress:
         receipt = client.upload(
-            job_id, data_paths, name=name, allow_duplicate=allow_duplicate, on_progress=progress.update
+            job_id,
+            data_paths,
+            name=name,
+            allow_duplicate=allow_duplicate,
+            on_progress=progress.update,
+            on_job=announce_job,
         )
     clipping = f"; clipped {receipt.clipped_value_count} values" if receipt.clipped_value_count else ""
     nulls = f"; replaced {receipt.null_value_count} nulls" if receipt.null_value_count else ""
@@ -62,6 +68,7 @@ def list_uploads(
 ) -> None:
     """Print this holder's uploads, in the order of their labels."""
     with open_client(profile) as client:
+        job_id = resolve_job(client, job_id)
         uploads = client.list_unfinished_uploads(job_id) if is_unfinished else client.list_uploads(job_id)
     headings = {"name": "NAME", "row_count": "ROWS"} | ({"state": "STATE"} if is_unfinished else {})
     rows = [{key: getattr(upload, key) for key in headings} for upload in uploads]
@@ -79,7 +86,7 @@ def withdraw_upload(
 ) -> None:
     """Remove one of this holder's uploads from an open job."""
     with open_client(profile) as client:
-        client.withdraw_upload(job_id, name)
+        client.withdraw_upload(resolve_job(client, job_id, "withdraw"), name)
     print(f"Withdrew {format_value(name)}")
 
 
@@ -109,6 +116,7 @@ def download_result(
     if id_column is not None and not data_paths:
         raise InvalidInputError("--id-column needs --verify with the uploaded files, which contain the ids")
     with open_client(profile) as client:
+        job_id = resolve_job(client, job_id)
         with show_progress("Downloading") as progress:
             result = client.download(job_id, iteration=iteration, on_progress=progress.update)
         if data_paths:
@@ -145,6 +153,7 @@ def report_quality(
     from coded_kmeans.cli.output.progress import show_progress
 
     with open_client(profile) as client, show_progress("Comparing the iterations") as progress:
+        job_id = resolve_job(client, job_id)
         report = client.create_report(job_id, data_paths or None, iteration=iteration, on_progress=progress.update)
     if output_directory is not None:
         report.save(output_directory)

@@ -1,18 +1,22 @@
 """`coded-kmeans job ...`"""
 
+import contextlib
 import dataclasses
+import sys
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from coded_kmeans.cli.job_argument import announce_job, resolve_job
 from coded_kmeans.cli.options import AsJson, JobFile, JobId, MetricsTimeout, Profile, open_client
 from coded_kmeans.cli.output.formatting import format_time, print_json, print_table, read_json
 from coded_kmeans.cli.time_option import create_time_option
-from coded_kmeans.errors import InvalidInputError
+from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 
-MAXIMUM_CUTOFF_HOURS = 365 * 24
+if TYPE_CHECKING:
+    from coded_kmeans.api.requests import JobStatus
 
 app = typer.Typer(help="Create, inspect and control jobs.")
 
@@ -27,18 +31,21 @@ def create_job(
     ] = None,
 ) -> None:
     """Create a job and print its id."""
+    from coded_kmeans.api.requests import MAXIMUM_CUTOFF_DAYS
     from coded_kmeans.cli.output.progress import show_progress
     from coded_kmeans.client.job_file import load_job
 
     job = load_job(job_file)
     if cutoff_hours is not None:
-        if not 0 < cutoff_hours <= MAXIMUM_CUTOFF_HOURS:
+        if not 0 < cutoff_hours <= 24 * MAXIMUM_CUTOFF_DAYS:
             raise InvalidInputError(
-                f"--cutoff-after must be positive and at most {MAXIMUM_CUTOFF_HOURS}, got {cutoff_hours}"
+                f"--cutoff-after must be positive and at most {24 * MAXIMUM_CUTOFF_DAYS}, got {cutoff_hours}"
             )
         job = dataclasses.replace(job, cutoff=datetime.now(UTC) + timedelta(hours=cutoff_hours))
     with open_client(profile) as client, show_progress("Creating the job"):
         job_id = client.create_job(job)
+        with contextlib.suppress(CodedKMeansError):  # The job exists, so the command must print its id.
+            resolve_job(client, job_id)
     print(job_id)
 
 
@@ -48,7 +55,9 @@ def extend_job(
 ) -> None:
     """Postpone a cutoff that has not passed."""
     with open_client(profile) as client:
+        job_id = resolve_job(client, job_id, "extend")
         client.extend_job(job_id, cutoff)
+    print(f"The cutoff is now {format_time(cutoff.timestamp())}", file=sys.stderr)
 
 
 @app.command("seal")
@@ -64,7 +73,7 @@ def seal_job(
 ) -> None:
     """Close a job to uploads and start its iterations."""
     with open_client(profile) as client:
-        client.seal_job(job_id, without=excused_holders or ())
+        client.seal_job(resolve_job(client, job_id, "seal"), without=excused_holders or ())
 
 
 @app.command("status")
@@ -99,8 +108,17 @@ def wait_for_job(
     from coded_kmeans.cli.output.job_status import print_status
     from coded_kmeans.cli.output.progress import show_progress
 
+    is_announced = False
+
+    def report_status(status: "JobStatus") -> None:
+        nonlocal is_announced
+        if not is_announced:
+            announce_job(status)
+            is_announced = True
+        progress.update_job(status)
+
     with open_client(profile) as client, show_progress("Waiting for the job") as progress:
-        status = client.wait_for_job(job_id, timeout_seconds=timeout_seconds, on_status=progress.update_job)
+        status = client.wait_for_job(job_id, timeout_seconds=timeout_seconds, on_status=report_status)
     print_status(client, status, as_json)
 
 
@@ -147,18 +165,18 @@ def list_jobs(profile: Profile, as_json: AsJson = False) -> None:
 def cancel_job(job_id: JobId, profile: Profile) -> None:
     """Stop a job. Its committed iterations remain available."""
     with open_client(profile) as client:
-        client.cancel_job(job_id)
+        client.cancel_job(resolve_job(client, job_id, "cancel"))
 
 
 @app.command("retry")
 def retry_job(job_id: JobId, profile: Profile) -> None:
     """Resume a failed or cancelled job from its last committed iteration."""
     with open_client(profile) as client:
-        client.retry_job(job_id)
+        client.retry_job(resolve_job(client, job_id, "retry"))
 
 
 @app.command("delete")
 def delete_job(job_id: JobId, profile: Profile) -> None:
     """Delete a job with its shares and results."""
     with open_client(profile) as client:
-        client.delete_job(job_id)
+        client.delete_job(resolve_job(client, job_id, "delete"))

@@ -8,6 +8,7 @@ import msgspec
 import typer
 
 from coded_kmeans.cli import options
+from coded_kmeans.cli.job_argument import resolve_job
 from coded_kmeans.cli.option_groups import (
     DataOptions,
     JobOptions,
@@ -81,6 +82,7 @@ def download_result(
     """Download and save a holder's final iteration. Print the timing as JSON."""
     data = data_options.create_data()
     with options.open_client(_create_holder(profile_directory, data, holder_index).profile) as client:
+        job_id = resolve_job(client, job_id)
         status = client.wait_for_job(job_id) if wait else client.get_status(job_id)
         started_at = time.time()
         result = client.download(status.job_id, iteration=status.parameters.iteration_count)
@@ -153,7 +155,7 @@ def _create_holder(profile_directory: Path, data: "SyntheticData", holder_index:
 
 def _get_job_status(holder: "Holder", job_id: str) -> "JobStatus":
     with options.open_client(holder.profile) as client:
-        return client.get_status(job_id)
+        return client.get_status(resolve_job(client, job_id))
 
 
 def _print_timing(started_at: float, **fields: object) -> None:

@@ -3,12 +3,12 @@
 import json
 import sys
 from collections.abc import Iterable, Sequence
-from datetime import UTC, datetime
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 
+from coded_kmeans.api.job_references import format_timestamp
 from coded_kmeans.errors import InvalidInputError
 
 Value = TypeVar("Value")
@@ -44,7 +44,7 @@ def announce_withheld_clusters(withheld_clusters: list[int]) -> None:
 
 
 def format_time(timestamp: float | None) -> str | None:
-    return None if timestamp is None else f"{datetime.fromtimestamp(timestamp, UTC):%Y-%m-%dT%H:%M:%SZ}"
+    return None if timestamp is None else format_timestamp(timestamp)
 
 
 def format_value(value: object) -> str:

@@ -44,6 +44,7 @@ async def download_result(
     return Result(
         column_digest=location.column_digest,
         job_id=job_id,
+        job=location.job,
         parameters=parameters,
         iteration=location.iteration,
         is_final=location.iteration == parameters.iteration_count,

@@ -24,13 +24,34 @@ from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.limits import check_job_limits
 from coded_kmeans.net.interface import Identity
+from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
 from coded_kmeans.planning.sizing import choose_batch_block_limit, choose_segment_block_count
 
 
 async def create_job(context: Context, creator: Identity, request: CreateJob) -> None:
-    cluster, job_id, parameters = context.cluster, request.job_id, request.parameters
-    if (await context.catalog.read(JOB_PREFIX + job_id, JobRecord))[0]:
+    """A refusal writes a tombstone. It releases the initial centers, and keeps a delayed request from succeeding."""
+    catalog, key, tombstone_key = context.catalog, JOB_PREFIX + request.job_id, TOMBSTONE_PREFIX + request.job_id
+    if await catalog.store.get(key):
         return
+    try:
+        await insert_job(context, creator, await _build_record(context, creator, request))
+    except (InvalidInputError, RefusedError):
+        await catalog.write({key: 0, tombstone_key: 0}, {tombstone_key: context.get_time()})
+        if not await catalog.store.get(key):  # Otherwise a duplicate of this request has succeeded.
+            raise
+
+
+def _check_required_holders(context: Context, required_holders: tuple[str, ...]) -> None:
+    revocation_ids = set(context.view.revocation_ids)
+    if removed := [
+        name for name in required_holders if compute_identity_revocation_id(Identity("holder", name)) in revocation_ids
+    ]:
+        raise InvalidInputError(f"required_holders: these holders were removed and cannot upload: {', '.join(removed)}")
+
+
+async def _build_record(context: Context, creator: Identity, request: CreateJob) -> JobRecord:
+    cluster, job_id, parameters = context.cluster, request.job_id, request.parameters
+    _check_required_holders(context, request.required_holders)
     check_job_limits(parameters, cluster.group, row_count=1)
     layout = ShareLayout(cluster.group, parameters)
     if request.cutoff is not None:
@@ -59,7 +80,7 @@ async def create_job(context: Context, creator: Identity, request: CreateJob) ->
         raise RefusedError(f"groups {missing} do not hold initial center shares of {byte_count} bytes on a quorum")
     batch_block_limit = await asyncio.to_thread(choose_batch_block_limit, cluster, parameters)
     segment_block_count = await asyncio.to_thread(choose_segment_block_count, layout, batch_block_limit)
-    job = JobRecord(
+    return JobRecord(
         job_id=job_id,
         parameters=parameters,
         initial_centers=names,
@@ -73,7 +94,6 @@ async def create_job(context: Context, creator: Identity, request: CreateJob) ->
         window_seconds=request.window_seconds,
         surplus_count=layout.group.surplus_count,
     )
-    await insert_job(context, creator, job)
 
 
 async def _find_open_job_id(context: Context, name: str) -> str | None:
@@ -88,17 +108,9 @@ async def _find_open_job_id(context: Context, name: str) -> str | None:
 
 
 async def _check_name(context: Context, job_id: str, name: str | None) -> None:
-    """Refuse to create `job_id` if another open job has `name`.
-
-    The refusal writes a tombstone. It releases the initial centers, and keeps a delayed request from succeeding later.
-    """
-    catalog, key, tombstone_key = context.catalog, JOB_PREFIX + job_id, TOMBSTONE_PREFIX + job_id
-    if name and (other_id := await _find_open_job_id(context, name)):
-        await catalog.write({key: 0, tombstone_key: 0}, {tombstone_key: context.get_time()})
-        if not await catalog.store.get(key):
-            raise RefusedError(
-                f"job {other_id} is open and has the name {name!r}; seal or cancel it, or use another name"
-            )
+    """Refuse to create `job_id` if another open job has `name`."""
+    if name and (other_id := await _find_open_job_id(context, name)) not in (None, job_id):
+        raise RefusedError(f"job {other_id} is open and has the name {name!r}; seal or cancel it, or use another name")
 
 
 async def insert_job(context: Context, creator: Identity, job: JobRecord) -> None:

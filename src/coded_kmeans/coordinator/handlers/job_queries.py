@@ -2,17 +2,18 @@
 
 import msgspec
 
+from coded_kmeans.api.job_references import parse_job_reference
 from coded_kmeans.api.messages import Message
 from coded_kmeans.api.records import JobRecord, find_column_digest, list_missing_holders
 from coded_kmeans.api.requests import (
-    LATEST_JOB_NAME,
     CoordinatorRequest,
     FindJob,
-    FoundJob,
     GetJobStatus,
     JobCursor,
     JobList,
+    JobState,
     JobStatus,
+    JobSummary,
     ListJobs,
     ListTasks,
     LocateResult,
@@ -26,6 +27,7 @@ from coded_kmeans.coordinator.handlers.upload_status import describe_job_conditi
 from coded_kmeans.coordinator.masks.inventory import describe_masks
 from coded_kmeans.coordinator.state import audit, lifecycle
 from coded_kmeans.coordinator.state.catalog import TaskResult, format_data_prefix
+from coded_kmeans.coordinator.state.job_names import select_job
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.errors import NotFoundError, PermissionDeniedError, RefusedError
 from coded_kmeans.net.interface import Identity
@@ -46,8 +48,8 @@ class JobQueries:
         match peer.role, request:
             case "holder" | "admin", GetJobStatus(job_id):
                 return self.describe_job(peer, await self.get_progress(job_id))
-            case "holder" | "admin", FindJob(name):
-                return self._find_job(name)
+            case "holder" | "admin", FindJob() as query:
+                return await self._find_job(query)
             case "holder" | "admin", ListJobs(after):
                 return self._list_jobs(peer, after)
             case "holder", LocateResult(job_id, iteration):
@@ -61,12 +63,24 @@ class JobQueries:
     async def get_progress(self, job_id: str) -> JobProgress:
         return await lifecycle.read_progress(self._context, job_id)
 
-    def _find_job(self, name: str) -> FoundJob:
-        jobs = self._context.view.jobs.values()
-        matches = [each for each in jobs if each.job.name == name] or (jobs if name == LATEST_JOB_NAME else [])
-        if not matches:
-            raise NotFoundError(f"no job has the id or name {name!r}")
-        return FoundJob(max(matches, key=_get_cursor).job.job_id)
+    async def _find_job(self, query: FindJob) -> JobSummary:
+        job_id = query.reference
+        if reference := parse_job_reference(query.reference):
+            job_id = select_job([each.job for each in self._context.view.jobs.values()], reference, query.action).job_id
+        job, _ = await lifecycle.read_current_job(self._context, job_id)
+        return self._summarize_job(job)
+
+    def _summarize_job(self, job: JobRecord) -> JobSummary:
+        state = _get_public_state(job)
+        return JobSummary(
+            job_id=job.job_id,
+            name=job.name,
+            state="paused" if state == "running" and self._find_pause_reason(job.job_id) else state,
+            cutoff=job.cutoff,
+            created_at=job.created_at,
+            sealed_at=job.sealed_at,
+            ended_at=job.ended_at,
+        )
 
     def _list_jobs(self, peer: Identity, after: JobCursor | None) -> JobList:
         jobs = [each for each in self._context.view.jobs.values() if after is None or _get_cursor(each) > after]
@@ -92,7 +106,7 @@ class JobQueries:
 
     def describe_job(self, peer: Identity, progress: JobProgress) -> JobStatus:
         job = progress.job
-        state = "running" if job.state == "open" and job.is_closed else job.state
+        state = _get_public_state(job)
         pause_reason = self._find_pause_reason(job.job_id) if state == "running" else None
         receipts = {
             each.sequence: UploadReceipt(
@@ -157,6 +171,7 @@ class JobQueries:
             column_digest,
             job.surplus_count,
             bool(progress.commits[iteration - 1].releases),
+            job=self._summarize_job(job),
         )
 
     async def _list_tasks(self, job_id: str) -> TaskList:
@@ -175,6 +190,10 @@ class JobQueries:
             for each in results
         ]
         return TaskList(tuple(timings))
+
+
+def _get_public_state(job: JobRecord) -> JobState:
+    return "running" if job.state == "open" and job.is_closed else job.state
 
 
 def _get_cursor(progress: JobProgress) -> JobCursor:

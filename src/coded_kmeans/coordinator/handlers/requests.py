@@ -111,8 +111,10 @@ class RequestHandler:
                 await lifecycle.delete_job(context, job_id, actor=peer)
                 return Done()
             case "admin", ChangeJob(job_id, "seal" | "cancel" | "retry" as action, excused_holders):
-                if action == "seal" and await self._uploads.is_seal_pending(job_id, excused_holders):
-                    return ValidationPending(())
+                if action == "seal":
+                    await lifecycle.record_pending_seal(context, peer, job_id, excused_holders)
+                    if await self._uploads.is_seal_pending(job_id, excused_holders):
+                        return ValidationPending(())
                 await lifecycle.change_job(context, peer, job_id, action, excused_holders)
                 return Done()
             case "admin", ExtendJob(job_id, cutoff):

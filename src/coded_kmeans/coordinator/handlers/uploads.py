@@ -225,7 +225,7 @@ def _list_stagings_required_for_seal(progress: JobProgress, excused_holders: Seq
     """Return the validating uploads that would allow a seal which is not allowed yet."""
     job, stagings = progress.job, progress.validating_stagings
     missing_holders = set(list_missing_holders(job, progress.manifests)).difference(excused_holders)
-    if not job.accepts_uploads or missing_holders - {each.holder for each in stagings}:
+    if job.state != "open" or missing_holders - {each.holder for each in stagings}:
         return []
     return [each for each in stagings if each.holder in missing_holders or not job.row_count]
 

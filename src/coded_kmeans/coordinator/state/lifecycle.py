@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.records import JobRecord, list_group_segments, list_missing_holders
+from coded_kmeans.api.requests import MAXIMUM_CUTOFF_DAYS
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.audit import Records, create_entry, create_throttled_entry
 from coded_kmeans.coordinator.state.catalog import (
@@ -29,17 +30,17 @@ from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError, 
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.planning.sizing import choose_batch_sizes
 
-LATEST_CUTOFF = datetime(9999, 1, 1, tzinfo=UTC).timestamp()
-"""Every client must be able to convert a listed job's cutoff to a date."""
-
 logger = logging.getLogger(__name__)
 
 
 def check_new_cutoff(context: Context, cutoff: float) -> None:
-    if not cutoff < LATEST_CUTOFF:
-        raise InvalidInputError(f"cutoff must be a time before the year 9999, got {cutoff}")
-    if not cutoff > context.get_time():
+    remaining_days = (cutoff - context.get_time()) / 86400
+    if remaining_days <= 0:
         raise InvalidInputError("the cutoff has already passed")
+    if not round(remaining_days, 2) <= MAXIMUM_CUTOFF_DAYS:  # The rounding tolerates the client's clock skew.
+        raise InvalidInputError(
+            f"cutoff must be at most {MAXIMUM_CUTOFF_DAYS} days from now, got {remaining_days:.2f} days; check its year"
+        )
 
 
 def _create_failure_entry(context: Context, job: JobRecord) -> Records:
@@ -151,22 +152,58 @@ async def reject_upload(context: Context, ready: ReadyTask, reason: str, fence: 
             return  # Another coordinator has the group's lease.
 
 
-async def _apply_seal(context: Context, job: JobRecord, excused_holders: Sequence[str]) -> JobRecord:
-    """Seal a job that is open, or that failed at its cutoff. The latter keeps its uploads and never accepts another."""
+def _add_excused_holders(job: JobRecord, excused_holders: Sequence[str]) -> JobRecord:
     if unknown := sorted(set(excused_holders) - set(job.required_holders)):
         raise InvalidInputError(f"job {job.job_id} does not require these holders: {', '.join(unknown)}")
-    changed = job
     if added := tuple(sorted(set(excused_holders) - set(job.excused_holders))):
-        changed = replace(job, excused_holders=job.excused_holders + added, state_version=job.state_version + 1)
-    if job.state == "open" and job.is_closed:
-        return changed
+        return replace(job, excused_holders=job.excused_holders + added, state_version=job.state_version + 1)
+    return job
+
+
+async def record_pending_seal(context: Context, actor: Identity, job_id: str, excused_holders: Sequence[str]) -> None:
+    """Store `excused_holders` in a closed job whose other missing holders all have an upload in validation.
+
+    The seal request waits for those verdicts. Without this record, the job would fail when they arrive.
+    """
+    while excused_holders:
+        progress = await read_progress(context, job_id)
+        job, validating_holders = progress.job, {staging.holder for staging in progress.validating_stagings}
+        if job.state != "open" or not job.is_closed or not validating_holders:
+            return
+        changed = _add_excused_holders(job, excused_holders)
+        if changed is job or not validating_holders.issuperset(list_missing_holders(changed, progress.manifests)):
+            return
+        entry = _create_change_entry(context, actor, "seal", job, changed)
+        if await context.catalog.write_job(changed, progress.revision, entry):
+            return
+
+
+def _create_change_entry(
+    context: Context, actor: Identity, action: Literal["seal", "cancel", "retry"], job: JobRecord, changed: JobRecord
+) -> Records:
+    return create_entry(context, actor, action, job.job_id, without=changed.excused_holders[len(job.excused_holders) :])
+
+
+async def _apply_seal(context: Context, job: JobRecord, excused_holders: Sequence[str]) -> JobRecord:
+    """Seal a job that is open, or that failed at its cutoff. The latter keeps its uploads and never accepts another.
+
+    Only acknowledged uploads count, so no later verdict can fail a job whose seal has succeeded.
+    """
+    changed = _add_excused_holders(job, excused_holders)
+    is_closed = job.state == "open" and job.is_closed
+    outcome = "cannot start" if is_closed else f"stays {job.state}"
     if not job.row_count:
-        raise RefusedError(f"job {job.job_id} has no uploads, so it stays {job.state}")
+        raise RefusedError(f"job {job.job_id} has no uploads, so it {outcome}")
     if missing := list_missing_holders(changed, await context.catalog.read_manifests(job.job_id)):
         raise RefusedError(
-            f"job {job.job_id} stays {job.state} unless it is sealed with --without (without=) for each of these "
+            f"job {job.job_id} {outcome} unless it is sealed with --without (without=) for each of these "
             f"required holders, which have no upload: {', '.join(missing)}"
         )
+    progress = context.view.jobs.get(job.job_id)
+    if progress and context.lost_objects and not context.lost_objects.isdisjoint(progress.list_irreplaceable_inputs()):
+        raise RefusedError(f"job {job.job_id} {outcome}: some of its inputs are lost, and its status names them")
+    if is_closed:
+        return changed
     if job.state == "failed":
         changed = replace(_change_state(changed, "open", ended_at=None), is_closed=True)
     return await _seal_record(context, changed)
@@ -211,9 +248,7 @@ async def change_job(
         changed = await _apply_action(context, job, action, excused_holders)
         if job.suspect_sequences and changed.state == "running":
             await _delete_uncommitted_results(context, job, revision)
-        entry = create_entry(
-            context, actor, action, job_id, without=changed.excused_holders[len(job.excused_holders) :]
-        )
+        entry = _create_change_entry(context, actor, action, job, changed)
         if changed is job or await context.catalog.write_job(changed, revision, entry):
             return
 

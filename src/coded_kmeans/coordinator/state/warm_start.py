@@ -4,10 +4,12 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
+from coded_kmeans.api.job_references import parse_job_reference
 from coded_kmeans.api.records import WarmStart
-from coded_kmeans.api.requests import LATEST_JOB_NAME, CreateJob
+from coded_kmeans.api.requests import CreateJob
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.catalog import JOB_PREFIX, TaskResult
+from coded_kmeans.coordinator.state.job_names import list_matching_jobs
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.start import HOME_GROUP_INDEX
 from coded_kmeans.errors import NotFoundError, RefusedError
@@ -22,10 +24,9 @@ def _find_source(jobs: Mapping[str, JobProgress], id_or_name: str) -> JobProgres
                 f"initial_centers_from_job: job {id_or_name} has no final centers; its state is {source.job.state}"
             )
         return source
-    named = [each for each in jobs.values() if each.job.name == id_or_name]
-    candidates = named or (jobs.values() if id_or_name == LATEST_JOB_NAME else [])
-    succeeded = (each for each in candidates if each.job.state == "succeeded")
-    return max(succeeded, key=lambda each: (each.job.created_at, each.job.job_id), default=None)
+    reference = parse_job_reference(id_or_name)
+    matches = list_matching_jobs((each.job for each in jobs.values()), reference) if reference else []
+    return next((jobs[job.job_id] for job in matches if job.state == "succeeded"), None)
 
 
 async def plan_warm_start(context: Context, request: CreateJob) -> WarmStart | None:

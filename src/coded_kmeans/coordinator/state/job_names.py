@@ -1,0 +1,57 @@
+"""The job that a name refers to (journal/job-names.md). Pure functions of the job records."""
+
+from collections.abc import Iterable
+
+from coded_kmeans.api.job_references import LATEST_JOB_NAME, JobAction, NameReference, compute_job_date, describe_job
+from coded_kmeans.api.records import JobRecord
+from coded_kmeans.errors import InvalidInputError, NotFoundError
+
+LISTED_JOB_COUNT = 4
+"""The limit for the jobs that an error message names."""
+
+
+def list_matching_jobs(jobs: Iterable[JobRecord], reference: NameReference) -> list[JobRecord]:
+    """Return the matches, newest first. LATEST_JOB_NAME matches every job, unless a job has that name."""
+    ordered = sorted(jobs, key=lambda job: (job.created_at, job.job_id), reverse=True)
+    named = [job for job in ordered if job.name == reference.name]
+    matches = named or (ordered if reference.name == LATEST_JOB_NAME else [])
+    return [job for job in matches if reference.job_date in (None, compute_job_date(job))]
+
+
+def select_job(jobs: list[JobRecord], reference: NameReference, action: JobAction | None) -> JobRecord:
+    """Return the newest match. Raise InvalidInputError if `action` could also be meant for an earlier one."""
+    if not (matches := list_matching_jobs(jobs, reference)):
+        others = list_matching_jobs(jobs, NameReference(reference.name, None))
+        hint = f"; a job's date is that of its cutoff in UTC, and other dates have {_describe_jobs(others)}"
+        raise NotFoundError(f"no job has the id or name '{reference}'{hint if others else ''}")
+    newest, *earlier = matches
+    # LATEST_JOB_NAME states which job is meant, unless it is a job's own name.
+    if action and newest.name == reference.name and (others := _list_other_targets(earlier, action)):
+        is_date_unique = len({compute_job_date(job) for job in (newest, *others)}) > len(others)
+        raise InvalidInputError(
+            f"'{reference}' is ambiguous, so nothing was changed: it matches {_describe_jobs([newest, *others])}; "
+            f"pass {'NAME@YYYY-MM-DD or ' if is_date_unique else ''}the job id"
+        )
+    return newest
+
+
+def _list_other_targets(earlier_jobs: list[JobRecord], action: JobAction) -> list[JobRecord]:
+    """Return those of `earlier_jobs`, which are ordered newest first, that `action` could be meant for."""
+    if action == "delete":
+        return earlier_jobs
+    if action == "withdraw":
+        return [job for job in earlier_jobs if job.accepts_uploads]
+    targets, is_superseded = [], False
+    for job in earlier_jobs:
+        is_superseded |= job.state == "succeeded"
+        is_resumable = (job.state == "failed" and job.row_count > 0) or (
+            action == "retry" and job.state == "cancelled" and job.sealed_at is not None
+        )
+        if job.state in ("open", "running") or (is_resumable and not is_superseded):
+            targets.append(job)
+    return targets
+
+
+def _describe_jobs(jobs: list[JobRecord]) -> str:
+    remainder = f" and {len(jobs) - LISTED_JOB_COUNT} more" if len(jobs) > LISTED_JOB_COUNT else ""
+    return ", ".join(map(describe_job, jobs[:LISTED_JOB_COUNT])) + remainder
