@@ -390,8 +390,10 @@ def test_names_and_the_job_list_work_beyond_one_frame(clients):
     assert len(msgspec.msgpack.encode(statuses)) > MAXIMUM_HEADER_BYTES
     assert [status.job_id for status in statuses if status.name == "wide"] == job_ids
     assert holder.get_status("wide").job_id == holder.get_status("latest").job_id == job_ids[-1]
-    for _ in job_ids:
+    with pytest.raises(InvalidInputError, match=r"is ambiguous.* and 81 more"):
         admin.delete_job("wide")
+    for job_id in [*job_ids[1:], "wide"]:
+        admin.delete_job(job_id)
     with pytest.raises(NotFoundError, match="'wide'"):
         holder.get_status("wide")
 

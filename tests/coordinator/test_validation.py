@@ -189,7 +189,7 @@ def test_seal_after_the_cutoff_succeeds_only_if_the_job_starts(cluster, is_valid
         submit_upload(cluster, commit)
         expire_cutoff(cluster, job_id)
         for excused_holders in ((), ("b",)):
-            with pytest.raises(RefusedError, match=r"cannot start unless .* no upload: (a, )?c"):
+            with pytest.raises(RefusedError, match=r"cannot start unless .* no upload: c$"):
                 cluster.admin.seal_job(job_id, without=excused_holders)
         assert read_job(cluster, job_id).is_closed and not read_job(cluster, job_id).excused_holders
         with contextlib.suppress(UnavailableError):  # Once the paused workers count as unresponsive.

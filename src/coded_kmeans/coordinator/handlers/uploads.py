@@ -203,7 +203,7 @@ class UploadService:
                 for staging in stagings:
                     if self._describe_validation(progress, staging).blocked_indexes:
                         raise UnavailableError(
-                            f"job {job_id} stays open: too few workers hold an unvalidated upload of {staging.holder}"
+                            f"job {job_id} cannot start: too few workers hold an unvalidated upload of {staging.holder}"
                         )
                 return True
             await context.view.changed.wait(deadline - loop.time())

@@ -192,14 +192,17 @@ async def _apply_seal(context: Context, job: JobRecord, excused_holders: Sequenc
     changed = _add_excused_holders(job, excused_holders)
     is_closed = job.state == "open" and job.is_closed
     outcome = "cannot start" if is_closed else f"stays {job.state}"
-    if not job.row_count:
+    missing = list_missing_holders(changed, await context.catalog.read_manifests(job.job_id))
+    progress = context.view.jobs.get(job.job_id)
+    validating_holders = {staging.holder for staging in progress.validating_stagings} if progress else set()
+    if not job.row_count and not (missing and validating_holders):
         raise RefusedError(f"job {job.job_id} has no uploads, so it {outcome}")
-    if missing := list_missing_holders(changed, await context.catalog.read_manifests(job.job_id)):
+    if missing:
+        missing = tuple(holder for holder in missing if holder not in validating_holders) or missing
         raise RefusedError(
             f"job {job.job_id} {outcome} unless it is sealed with --without (without=) for each of these "
             f"required holders, which have no upload: {', '.join(missing)}"
         )
-    progress = context.view.jobs.get(job.job_id)
     if progress and context.lost_objects and not context.lost_objects.isdisjoint(progress.list_irreplaceable_inputs()):
         raise RefusedError(f"job {job.job_id} {outcome}: some of its inputs are lost, and its status names them")
     if is_closed:
