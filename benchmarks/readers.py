@@ -1,6 +1,6 @@
 """Time and peak memory of the CSV and Parquet readers, compared with pyarrow alone.
 
-Usage: python benchmarks/readers.py [--rows 1500000] [--repeats 3] [--memory-factor 10]
+Usage: python benchmarks/readers.py [--rows 1500000] [--repeats 3] [--memory-factor 10] [--content floats]
 Each measurement runs in a new process, on a file of 32 float32 features and a text id in the page cache.
 """
 
@@ -24,17 +24,22 @@ BLOCK_ROW_COUNT = 500_000
 CSV_OPTIONS = pa.csv.ConvertOptions(include_columns=FEATURE_NAMES)
 
 
-def write_file(path: Path, row_count: int) -> None:
+def write_file(path: Path, row_count: int, content: str) -> None:
     values = np.random.default_rng(0).standard_normal((len(FEATURE_NAMES), BLOCK_ROW_COUNT), np.float32)
     ids = pa.array(np.arange(BLOCK_ROW_COUNT)).cast(pa.string())
-    table = pa.table([ids, *values], names=["id", *FEATURE_NAMES])
+    columns = list((values * 1000).astype(np.int32) if content == "integers" else values)
+    if content == "nulls":
+        columns = [pa.array(column, mask=np.arange(BLOCK_ROW_COUNT) % 5000 == 0) for column in columns]
+    elif content == "booleans":
+        columns[:4] = values[:4] > 0
+    table = pa.table([ids, *columns], names=["id", *FEATURE_NAMES])
     with (pa.csv.CSVWriter if path.suffix == ".csv" else pq.ParquetWriter)(path, table.schema) as writer:
         for start in range(0, row_count, BLOCK_ROW_COUNT):
             writer.write_table(table.slice(0, row_count - start))
 
 
 def read_source(path: Path) -> None:
-    deque(open_source(path, FEATURE_NAMES).read_chunks(8192), maxlen=0)
+    deque(open_source(path, FEATURE_NAMES, set(range(len(FEATURE_NAMES)))).read_chunks(8192), maxlen=0)
 
 
 def read_pyarrow_stream(path: Path) -> None:
@@ -72,12 +77,18 @@ def main() -> None:
     parser.add_argument("--memory-factor", type=int, default=10)
     parser.add_argument("--threads", type=int, default=4, help="The size of pyarrow's thread pool.")
     parser.add_argument("--formats", nargs="+", default=["csv", "parquet"])
+    parser.add_argument(
+        "--content",
+        choices=["floats", "integers", "nulls", "booleans"],
+        default="floats",
+        help="`nulls` has one row of null features per 5,000, and `booleans` has 4 boolean features.",
+    )
     options = parser.parse_args()
     readers = read_source, read_pyarrow_stream, read_pyarrow_table
     for suffix in options.formats:
         with tempfile.TemporaryDirectory() as directory:
             path = Path(directory, f"rows.{suffix}")
-            write_file(path, options.rows)
+            write_file(path, options.rows, options.content)
             print(f"{suffix}: {options.rows} rows, {path.stat().st_size / 2**20:.0f} MiB")
             runs = [[run_in_process(each, path, options.threads) for each in readers] for _ in range(options.repeats)]
             for reader, measurements in zip(readers, zip(*runs, strict=True), strict=True):
@@ -86,7 +97,7 @@ def main() -> None:
                 summary += f", CPU {statistics.median(cpu_seconds):.2f} s"
                 print(f"  {reader.__name__:20} {summary}, peak {max(peaks):.0f} MiB", flush=True)
             if options.memory_factor > 1:
-                write_file(path, options.rows * options.memory_factor)
+                write_file(path, options.rows * options.memory_factor, options.content)
                 seconds, _, peak = run_in_process(read_source, path, options.threads)
                 print(f"  read_source, {options.memory_factor} times the rows: {seconds:.2f} s, peak {peak:.0f} MiB")
 

@@ -18,12 +18,14 @@ if TYPE_CHECKING:
     from coded_kmeans.client.job_file import JobSpec, load_job
     from coded_kmeans.client.report.summary import Report
     from coded_kmeans.client.result import Result
+    from coded_kmeans.client.sources.source_files import CsvFiles
     from coded_kmeans.client.sync_client import Client
     from coded_kmeans.lloyd.parameters import FeatureTransform
 else:
     _LAZY_MODULES = {
         "AsyncClient": "client.async_client",
         "Client": "client.sync_client",
+        "CsvFiles": "client.sources.source_files",
         "FeatureTransform": "lloyd.parameters",
         "JobSpec": "client.job_file",
         "Report": "client.report.summary",
@@ -43,6 +45,7 @@ __all__ = [
     "AsyncClient",
     "Client",
     "CodedKMeansError",
+    "CsvFiles",
     "FeatureTransform",
     "InvalidInputError",
     "JobSpec",

@@ -1,10 +1,12 @@
 """`initial_centers_from_job` on real processes, and in `reference`."""
 
+import json
 import shutil
 from contextlib import ExitStack
 from types import SimpleNamespace
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 from coded_kmeans import Client, JobSpec
@@ -181,3 +183,35 @@ def test_command_line_and_reference_follow_one_job_file_over_two_nights(cluster,
         assert len(result.withheld_clusters) == 1
     assert "needs --source-state" in runner.read_error("reference", "strict.toml", *reference)
     assert "is not a file of" in runner.read_error("reference", "job.toml", *reference, "--source-state", "job.toml")
+
+
+def test_columns_must_match_the_source_even_after_a_job_of_arrays(cluster):
+    holder, table = cluster.clients["a"], pa.table(list(SOURCE_ROWS["a"].T), ["income", "debt"])
+    swapped, source_id = table.select(["debt", "income"]), None
+    for data in (table, SOURCE_ROWS["a"], table):
+        job_id = cluster.admin.create_job(create_job(2, initial_centers_from_job=source_id))
+        if source_id:
+            cluster.admin.delete_job(source_id)
+            for operation in (holder.check_upload, holder.upload):
+                with pytest.raises(InvalidInputError, match=r"columns differ .* initial_centers_from_job"):
+                    operation(job_id, swapped)
+        holder.upload(job_id, data)
+        cluster.admin.seal_job(job_id)
+        source_id = cluster.admin.wait_for_job(job_id, timeout_seconds=JOB_TIMEOUT_SECONDS).job_id
+
+
+def test_reference_compares_columns_with_the_saved_state(tmp_path):
+    runner, command = CommandRunner(tmp_path), ("reference", "job.toml", "--output-directory", "plain")
+    keys = "cluster_count = 2\nfeature_count = 2\niteration_count = 1\nlower_bounds = 0\nupper_bounds = 10\n"
+    (tmp_path / "job.toml").write_text(keys + 'initial_centers_from_job = "daily"\ninitial_centers = "k-means++"\n')
+    (tmp_path / "a.csv").write_text("income,debt\n9,1\n1,8\n")
+    (tmp_path / "swapped.csv").write_text("debt,income\n1,9\n8,1\n")
+    np.save(tmp_path / "a.npy", [[9, 1], [1, 8]])
+    runner.run_command(*command, "a.csv", "--save-state", "state")
+    runner.run_command(*command, "a.npy", "--source-state", "state", "--save-state", "state")
+    assert "order of the columns differ" in runner.read_error(*command, "swapped.csv", "--source-state", "state")
+    runner.run_command(*command, "a.csv", "--source-state", "state")
+    version_1_state = json.loads((tmp_path / "state").read_text()) | {"format_version": 1}
+    del version_1_state["column_digest"]
+    (tmp_path / "state").write_text(json.dumps(version_1_state))
+    runner.run_command(*command, "a.csv", "--source-state", "state")

@@ -56,6 +56,8 @@ class WarmStart(msgspec.Struct, frozen=True, kw_only=True):
     """Those who could download the source's released centers."""
     copy_id: str | None = None
     """The attempt that has copied the objects into this job. From then on the source is not needed."""
+    column_digest: str | None = None
+    """That of the source's uploads, or of its own source. This job's uploads must match it."""
 
 
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -203,8 +205,8 @@ def find_column_digest(uploads: Iterable[Manifest | BeginUpload]) -> str | None:
 def check_column_digest(source_name: str, column_digest: str | None, expected_digest: str | None) -> None:
     if column_digest and expected_digest and column_digest != expected_digest:
         raise InvalidInputError(
-            f"{source_name}: the names or order of the columns differ from an earlier upload to this job, and the job "
-            "has no feature_names to match them by; use the same header as the other holders"
+            f"{source_name}: the names or order of the columns differ from an earlier upload to this job or to the job "
+            "in initial_centers_from_job, and the job has no feature_names to match them by; use that upload's header"
         )
 
 

@@ -3,15 +3,17 @@
 import functools
 import inspect
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, fields, is_dataclass
-from typing import TYPE_CHECKING, Annotated, Any
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 import typer
 
 from coded_kmeans.errors import InvalidInputError
 
 if TYPE_CHECKING:
+    from coded_kmeans.client.sources.source_files import CsvFiles
     from coded_kmeans.client.synthetic import SyntheticData
     from coded_kmeans.evaluation.local_cluster import LocalClusterOptions
 
@@ -42,6 +44,22 @@ def expand_option_groups(command: Callable[..., None]) -> Callable[..., None]:
     run_command.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
     run_command.__annotations__ = {parameter.name: parameter.annotation for parameter in parameters}
     return run_command
+
+
+@dataclass(kw_only=True)
+class CsvOptions:
+    decimal_separator: Annotated[
+        Literal["point", "comma"] | None,
+        typer.Option(help="Of CSV files, which may then have thousands separators. Default: the one that they show."),
+    ] = None
+    allow_total_labels: Annotated[
+        bool, typer.Option("--allow-total-labels", help="Read CSV lines with a label such as `Total` as records.")
+    ] = False
+
+    def describe_files(self, paths: Sequence[Path]) -> "CsvFiles":
+        from coded_kmeans.client.sources.source_files import CsvFiles
+
+        return CsvFiles(paths, decimal_separator=self.decimal_separator, allow_total_labels=self.allow_total_labels)
 
 
 @dataclass(kw_only=True)

@@ -18,7 +18,8 @@ JobId = Annotated[
     ),
 ]
 DataPaths = Annotated[
-    list[Path], typer.Argument(metavar="PATH...", help=".npy, .parquet, .csv or .tsv files, or directories of them.")
+    list[Path],
+    typer.Argument(metavar="PATH...", help=".npy, .parquet, .csv, .tsv or .txt files, or directories of them."),
 ]
 Profile = Annotated[Path, typer.Option("--profile", help="A client profile, such as DIR/profiles/admin.toml.")]
 OutputDirectory = Annotated[Path, typer.Option("--output-directory", help="The directory for the result files.")]

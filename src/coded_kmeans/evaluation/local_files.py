@@ -1,7 +1,7 @@
 """The input and output files of `simulate` and `reference`."""
 
 import os
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -14,7 +14,7 @@ from coded_kmeans.client.result import replace_result_files
 from coded_kmeans.client.sources.chunking import rechunk_rows
 from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sources.scanned_rows import count_upload_rows
-from coded_kmeans.client.sources.source_files import check_column_names, open_job_sources
+from coded_kmeans.client.sources.source_files import CsvFiles, check_column_names, open_job_sources
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.evaluation.comparison import read_chunks
 from coded_kmeans.evaluation.progress import ProgressDisplay
@@ -38,7 +38,11 @@ class HolderInput:
 
 
 def load_inputs(
-    job_file: Path, data_paths: Sequence[Path], output_directory: Path, show_progress: ProgressDisplay
+    job_file: Path,
+    data_paths: Sequence[Path],
+    output_directory: Path,
+    show_progress: ProgressDisplay,
+    describe_files: Callable[[Sequence[Path]], CsvFiles],
 ) -> tuple[JobSpec, list[HolderInput]]:
     """Validate the job, and each path as its holder's upload would."""
     job = load_job(job_file)
@@ -60,11 +64,16 @@ def load_inputs(
     inputs: list[HolderInput] = []
     with show_progress("Validating the input files") as progress:
         for labels_path, path in data_paths_by_labels_path.items():
-            sources = open_job_sources(path, job.parameters)
+            sources = open_job_sources(describe_files([path]), job.parameters)
             inputs.append(HolderInput(str(path), sources, _count_valid_rows(job, sources), labels_path))
             progress.update(len(inputs), len(data_paths))
-    check_column_names([source for each in inputs for source in each.sources], job.parameters.feature_names)
+    compute_column_digest(job, inputs)
     return job, inputs
+
+
+def compute_column_digest(job: JobSpec, inputs: Sequence[HolderInput]) -> str | None:
+    """Refuse holders whose tables are matched by position and have different columns."""
+    return check_column_names([source for each in inputs for source in each.sources], job.parameters.feature_names)
 
 
 def create_output_directory(output_directory: Path) -> None:

@@ -7,6 +7,7 @@ from typing import Literal
 import msgspec
 import numpy as np
 
+from coded_kmeans.api.records import check_column_digest
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import check_same_coordinates
 from coded_kmeans.lloyd.parameters import JobParameters
@@ -16,24 +17,37 @@ from coded_kmeans.storage.files import write_private_file
 
 
 class _State(msgspec.Struct, frozen=True):
-    format_version: Literal[1]
+    format_version: Literal[1, 3]
     parameters: JobParameters
     holders: list[str]
     quantized_centers: list[list[int]]
     """Withheld ones included, so the file may contain records."""
     is_withheld: list[bool]
+    column_digest: str | None = None
+    """As `BeginUpload.column_digest`. Version 1 lacks it."""
 
 
-def save_state(path: Path, parameters: JobParameters, holders: Sequence[str], reference: Reference) -> None:
-    state = _State(1, parameters, list(holders), reference.quantized_centers.tolist(), reference.is_withheld.tolist())
+def save_state(
+    path: Path, parameters: JobParameters, holders: Sequence[str], reference: Reference, column_digest: str | None
+) -> None:
+    state = _State(
+        3,
+        parameters,
+        list(holders),
+        reference.quantized_centers.tolist(),
+        reference.is_withheld.tolist(),
+        column_digest,
+    )
     try:
         write_private_file(path, msgspec.json.encode(state))
     except OSError as error:
         raise InvalidInputError(f"cannot write {path}: {error.strerror}") from error
 
 
-def load_state(path: Path, parameters: JobParameters, holders: Sequence[str]) -> Reference:
-    """Return the reference of a job with `parameters` and `holders` that starts from the state in `path`."""
+def load_state(
+    path: Path, parameters: JobParameters, holders: Sequence[str], column_digest: str | None
+) -> tuple[Reference, str | None]:
+    """Return the reference of a job that starts from the state in `path`, and the digest of its centers' columns."""
     try:
         state = msgspec.json.decode(path.read_bytes(), type=_State)
     except OSError as error:
@@ -41,6 +55,8 @@ def load_state(path: Path, parameters: JobParameters, holders: Sequence[str]) ->
     except msgspec.DecodeError as error:
         raise InvalidInputError(f"{path} is not a file of `reference --save-state`: {error}") from error
     check_same_coordinates(parameters, state.parameters, str(path))
+    check_column_digest(f"the inputs and {path}", column_digest, state.column_digest)
     sizes = parameters.get_release_size(len(holders)), state.parameters.get_release_size(len(state.holders))
     is_withheld = np.array(state.is_withheld) | (not keeps_source_flags(*sizes, holders, state.holders))
-    return Reference.create_from_state(parameters, np.array(state.quantized_centers), is_withheld, len(holders))
+    reference = Reference.create_from_state(parameters, np.array(state.quantized_centers), is_withheld, len(holders))
+    return reference, column_digest or state.column_digest

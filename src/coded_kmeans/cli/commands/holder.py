@@ -8,6 +8,7 @@ from typing import Annotated
 import typer
 
 from coded_kmeans.cli.job_argument import announce_job, resolve_job
+from coded_kmeans.cli.option_groups import CsvOptions, expand_option_groups
 from coded_kmeans.cli.options import AsJson, DataPaths, JobId, OutputDirectory, Profile, open_client
 from coded_kmeans.cli.output.formatting import announce_withheld_clusters, format_value, print_json, print_table
 from coded_kmeans.cli.output.holder_report import print_holder_report
@@ -17,10 +18,12 @@ app = typer.Typer()
 
 
 @app.command("upload")
+@expand_option_groups
 def upload_rows(
     job_id: JobId,
     data_paths: DataPaths,
     profile: Profile,
+    csv_options: CsvOptions,
     name: Annotated[
         str | None, typer.Option(help="Identifies the upload among this holder's. Default: the file name.")
     ] = None,
@@ -34,9 +37,10 @@ def upload_rows(
     """Upload a holder's rows as shares. All paths form one upload, and repeating it never counts rows twice."""
     from coded_kmeans.cli.output.progress import show_progress
 
+    files = csv_options.describe_files(data_paths)
     if is_dry_run:
         with open_client(profile) as client, show_progress("Validating the rows"):
-            check = client.check_upload(job_id, data_paths, allow_duplicate=allow_duplicate, on_job=announce_job)
+            check = client.check_upload(job_id, files, allow_duplicate=allow_duplicate, on_job=announce_job)
         print_table([("FILE", "ROWS"), *check.row_counts.items()])
         print()
         headings = "FEATURE", "AVAILABLE LEVELS", "USED LEVELS", "CLIPPED VALUES", "NULL VALUES"
@@ -46,7 +50,7 @@ def upload_rows(
     with open_client(profile) as client, show_progress("Uploading") as progress:
         receipt = client.upload(
             job_id,
-            data_paths,
+            files,
             name=name,
             allow_duplicate=allow_duplicate,
             on_progress=progress.update,
@@ -91,10 +95,12 @@ def withdraw_upload(
 
 
 @app.command("download")
+@expand_option_groups
 def download_result(
     job_id: JobId,
     output_directory: OutputDirectory,
     profile: Profile,
+    csv_options: CsvOptions,
     iteration: Annotated[int | None, typer.Option(min=1, help="Default: the latest committed iteration.")] = None,
     data_paths: Annotated[
         list[Path] | None,
@@ -120,8 +126,9 @@ def download_result(
         with show_progress("Downloading") as progress:
             result = client.download(job_id, iteration=iteration, on_progress=progress.update)
         if data_paths:
+            files = csv_options.describe_files(data_paths)
             with show_progress("Verifying"):
-                name = client.verify_result(result, data_paths, output_directory=output_directory, id_column=id_column)
+                name = client.verify_result(result, files, output_directory=output_directory, id_column=id_column)
             labels = result.labels_by_upload[name]
             unchecked_count = sum(int((labels == index).sum()) for index in result.withheld_clusters)
             remark = f"; {unchecked_count} more name a withheld center and cannot be checked" if unchecked_count else ""
@@ -136,9 +143,11 @@ def download_result(
 
 
 @app.command("report")
+@expand_option_groups
 def report_quality(
     job_id: JobId,
     profile: Profile,
+    csv_options: CsvOptions,
     data_paths: Annotated[
         list[Path] | None,
         typer.Argument(metavar="[PATH...]", help="The paths of one upload. They add its inertia and distances."),
@@ -152,9 +161,10 @@ def report_quality(
     """Print this holder's cluster sizes and inertia, and how far the centers and its labels have converged."""
     from coded_kmeans.cli.output.progress import show_progress
 
+    files = csv_options.describe_files(data_paths) if data_paths else None
     with open_client(profile) as client, show_progress("Comparing the iterations") as progress:
         job_id = resolve_job(client, job_id)
-        report = client.create_report(job_id, data_paths or None, iteration=iteration, on_progress=progress.update)
+        report = client.create_report(job_id, files, iteration=iteration, on_progress=progress.update)
     if output_directory is not None:
         report.save(output_directory)
     if as_json:

@@ -9,6 +9,7 @@ import typer
 from coded_kmeans.cli import options
 from coded_kmeans.cli.option_groups import (
     ClusterOptions,
+    CsvOptions,
     DataOptions,
     DefaultClusterOptions,
     JobOptions,
@@ -39,6 +40,7 @@ def simulate_job(
     data_paths: HolderPaths,
     cluster_options: ClusterOptions,
     output_directory: options.OutputDirectory,
+    csv_options: CsvOptions,
 ) -> None:
     """Run a job on a temporary local cluster. Each path is one holder."""
     from coded_kmeans.cli.output.progress import show_progress
@@ -47,7 +49,7 @@ def simulate_job(
     from coded_kmeans.evaluation.local_files import create_output_directory, load_inputs, save_results
 
     cluster = cluster_options.create_local_options()
-    job, inputs = load_inputs(job_file, data_paths, output_directory, show_progress)
+    job, inputs = load_inputs(job_file, data_paths, output_directory, show_progress, csv_options.describe_files)
     cluster.check_job(job, sum(holder_input.row_count for holder_input in inputs))
     create_output_directory(output_directory)
     results, comparisons = simulate_holders(cluster, job, inputs, show_progress)
@@ -59,10 +61,12 @@ def simulate_job(
 
 
 @app.command("reference")
+@expand_option_groups
 def compute_reference(
     job_file: options.JobFile,
     data_paths: HolderPaths,
     output_directory: options.OutputDirectory,
+    csv_options: CsvOptions,
     source_file: Annotated[
         Path | None, typer.Option("--source-state", help="The saved state of the job in initial_centers_from_job.")
     ] = None,
@@ -73,14 +77,23 @@ def compute_reference(
     """Run a job with centralized Lloyd on the plaintext rows."""
     from coded_kmeans.cli.output.progress import show_progress
     from coded_kmeans.evaluation.comparison import create_reference, read_chunks
-    from coded_kmeans.evaluation.local_files import create_output_directory, load_inputs, save_results
+    from coded_kmeans.evaluation.local_files import (
+        compute_column_digest,
+        create_output_directory,
+        load_inputs,
+        save_results,
+    )
     from coded_kmeans.evaluation.reference_state import load_state, save_state
 
-    job, inputs = load_inputs(job_file, data_paths, output_directory, show_progress)
+    job, inputs = load_inputs(job_file, data_paths, output_directory, show_progress, csv_options.describe_files)
     if source_file and job.initial_centers_from_job is None:
         raise InvalidInputError(f"--source-state needs initial_centers_from_job in {job_file}")
     holders = [holder_input.labels_path.stem for holder_input in inputs]
-    reference = load_state(source_file, job.parameters, holders) if source_file else create_reference(job, inputs)
+    column_digest = compute_column_digest(job, inputs)
+    if source_file:
+        reference, column_digest = load_state(source_file, job.parameters, holders, column_digest)
+    else:
+        reference = create_reference(job, inputs)
     create_output_directory(output_directory)
     iteration_count = job.parameters.iteration_count
     with show_progress("Running centralized Lloyd") as progress:
@@ -92,15 +105,17 @@ def compute_reference(
             output_directory, job, reference.released_centers, reference.released_quantized_centers, inputs, labels
         )
     if state_file:
-        save_state(state_file, job.parameters, holders, reference)
+        save_state(state_file, job.parameters, holders, reference, column_digest)
     announce_withheld_clusters(reference.is_withheld.nonzero()[0].tolist())
     print(f"Saved iteration {iteration_count} to {format_value(output_directory)}")
 
 
 @app.command("fit-centers")
+@expand_option_groups
 def fit_centers(
     job_file: options.JobFile,
     data_paths: options.DataPaths,
+    csv_options: CsvOptions,
     output_file: Annotated[Path, typer.Option("--output", help="The .npy file for the centers.")],
     minimum_row_count: Annotated[int, typer.Option("--minimum-rows", min=2, help="Rows per mean.")] = 20,
 ) -> None:
@@ -117,7 +132,7 @@ def fit_centers(
         if job.cluster_count is None:
             raise InvalidInputError("fit-centers needs cluster_count")
     centers = fit_initial_centers(
-        data_paths,
+        csv_options.describe_files(data_paths),
         cluster_count=job.cluster_count,
         feature_names=job.feature_names,
         lower_bounds=job.lower_bounds,

@@ -1,25 +1,22 @@
-"""The header, delimiter and number format of a CSV file, from its first bytes."""
+"""The header and delimiter of a CSV file, from its first bytes."""
 
 import csv
 import itertools
 import re
 from codecs import BOM_UTF8
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Sequence, Set
 from contextlib import suppress
 from typing import NamedTuple
 
-from coded_kmeans.errors import InvalidInputError
+from coded_kmeans.client.sources.csv_values import WORD_VALUES
+from coded_kmeans.errors import EmptySourceError, InvalidInputError
 
 DELIMITERS = ",;\t|"
 HEAD_BYTES = 1 << 20
 MAXIMUM_TITLE_LINE_COUNT = 10
-SAMPLE_LINE_COUNT = 20
-TRUE_VALUES = ["True", "true", "TRUE"]
-FALSE_VALUES = ["False", "false", "FALSE"]
-NUMBER_PATTERN = r"[-+]?(?:\d+[.,]?\d*|\.\d+)(?:[eE][-+]?\d+)?"
-_BOOLEAN_VALUES = frozenset(TRUE_VALUES + FALSE_VALUES)
-_DECIMAL_COMMA_PATTERN = re.compile(r"[-+]?(?![1-9]\d{0,2},\d{3}$)\d+,\d+([eE][-+]?\d+)?")
-"""Excludes `1,234`, whose comma may be a thousands separator."""
+NUMBER_PATTERN = "[-+]?[.,]?[0-9][0-9.,' \u00a0\u202f\u2019]*(?:[eE][-+]?[0-9]+)?"
+"""A number with any decimal and thousands separators."""
+VALUE_PATTERN = "|".join([NUMBER_PATTERN, "[-+]?(?i:nan|inf|infinity)", *map(re.escape, WORD_VALUES)])
 
 
 class Header(NamedTuple):
@@ -27,8 +24,8 @@ class Header(NamedTuple):
     names: list[str]
     data_offset: int
     """The byte count up to the end of the header."""
-    sample_lines: list[bytes]
-    """The first lines after the header."""
+    title_lines: list[list[str]]
+    """The fields of the lines before the header, including blank lines."""
 
 
 def parse_header(source_name: str, head: bytes, feature_names: Sequence[str]) -> Header:
@@ -41,7 +38,9 @@ def parse_header(source_name: str, head: bytes, feature_names: Sequence[str]) ->
     if match := re.compile(rb'"?sep=([,;\t| ])"?(\r\n|\r|\n)', re.IGNORECASE).match(head, offset):
         offset, delimiters = match.end(), match[1].decode()
     lines = head[offset:].splitlines(keepends=True)
-    if lines and b"\0" in lines[0]:
+    if len(head) < HEAD_BYTES and not head[offset:].strip():
+        raise EmptySourceError(f"{source_name}: the file is empty; the first line must be a header")
+    if b"\0" in lines[0]:
         raise InvalidInputError(f"{source_name}: the file is binary, compressed or UTF-16; save it as UTF-8 CSV")
     if len(head) == HEAD_BYTES:
         lines.pop()  # It may be truncated.
@@ -57,7 +56,7 @@ def parse_header(source_name: str, head: bytes, feature_names: Sequence[str]) ->
     if len(candidates) > 1:
         found = [header.delimiter for header in candidates]
         raise InvalidInputError(f"{source_name}: the delimiter is ambiguous: the header contains {found}")
-    if not candidates or (not feature_names and _has_number(candidates[0].names)):
+    if not candidates or (not feature_names and _has_values(candidates[0].names)):
         raise InvalidInputError(f"{source_name}: the first line must be a header of non-numeric column names")
     header = candidates[0]
     if any(header.delimiter in name and len(name.splitlines()) > 1 for name in header.names):
@@ -65,42 +64,41 @@ def parse_header(source_name: str, head: bytes, feature_names: Sequence[str]) ->
     return header
 
 
-def detect_value_formats(header: Header, feature_names: Sequence[str]) -> tuple[set[str], str]:
-    """Return the features with boolean values, and the decimal point. A later value in another format is refused."""
-    sample = b"".join(header.sample_lines)
-    may_have_decimal_comma = b"," in sample and (header.delimiter != "," or b'"' in sample)
-    if not may_have_decimal_comma and not any(map(sample.lower().__contains__, (b"true", b"false"))):
-        return set(), "."
-    rows = [row for row, _ in _parse_lines(header.sample_lines, header.delimiter) if len(row) == len(header.names)]
-    columns = dict(zip(header.names, zip(*rows, strict=True), strict=False))
-    samples = {name: columns.get(name, ()) for name in feature_names}
-    boolean_names = {name for name, values in samples.items() if not _BOOLEAN_VALUES.isdisjoint(values)}
-    has_decimal_comma = any(
-        any(map(_DECIMAL_COMMA_PATTERN.fullmatch, values)) for values in samples.values() if "," in "".join(values)
-    )
-    return boolean_names, "," if has_decimal_comma else "."
+def check_title_lines(source_name: str, header: Header, feature_indexes: list[int], nullable_indexes: Set[int]) -> None:
+    """Refuse a title line that is a valid record. One with an empty feature is a title if a blank line follows."""
+    is_separated = False
+    for fields in reversed(header.title_lines):
+        is_separated |= not any(fields)
+        values = [fields[index] for index in feature_indexes] if len(fields) > max(feature_indexes) else []
+        empty_indexes = {index for index, value in enumerate(values) if not value}
+        is_complete = any(values) and empty_indexes <= (set() if is_separated else nullable_indexes)
+        if is_complete and all(re.fullmatch(VALUE_PATTERN, value) for value in values):
+            raise InvalidInputError(
+                f"{source_name}: the header is missing from the first line, and a line before it is a valid record; "
+                "move that line below the header, or delete it if it is a title"
+            )
 
 
 def _parse_lines(lines: list[bytes], delimiter: str) -> Iterator[tuple[list[str], int]]:
     """Yield each record with the line count so far. Only the selected columns have to be valid UTF-8."""
     reader = csv.reader((line.decode(errors="replace") for line in lines), delimiter=delimiter, skipinitialspace=True)
-    with suppress(csv.Error):  # A field above the module's size limit ends the sample.
+    with suppress(csv.Error):  # A field above the module's size limit ends the search.
         for fields in reader:
             yield fields, reader.line_num
 
 
 def _find_header(lines: list[bytes], offset: int, delimiter: str, required_names: set[str]) -> Header | None:
-    """Skip title lines until a line has `required_names`. A line with a number may be a record, and ends the search."""
+    """Skip title lines until a line has `required_names`. A line of dashes, as SQL clients print, is part of it."""
     records = (record for record in _parse_lines(lines, delimiter) if any(map(str.strip, record[0])))
     for fields, line_count in itertools.islice(records, MAXIMUM_TITLE_LINE_COUNT + 1):
-        names = list(map(str.strip, fields))
-        if required_names <= set(map(str.casefold, names)):
-            sample_lines = lines[line_count : line_count + SAMPLE_LINE_COUNT]
-            return Header(delimiter, names, offset + sum(map(len, lines[:line_count])), sample_lines)
-        if _has_number(names):
-            break
+        if required_names <= {field.strip().casefold() for field in fields}:
+            *titles, names = (list(map(str.strip, row)) for row, _ in _parse_lines(lines[:line_count], delimiter))
+            is_underlined = line_count < len(lines) and bool(re.fullmatch(rb"(?=.*--)[-+,;|\s]+", lines[line_count]))
+            return Header(delimiter, names, offset + sum(map(len, lines[: line_count + is_underlined])), titles)
     return None
 
 
-def _has_number(fields: list[str]) -> bool:
-    return any(re.fullmatch(NUMBER_PATTERN, field) for field in fields)
+def _has_values(names: list[str]) -> bool:
+    """Words such as `t` or `NA` are column names only beside other names."""
+    has_number = any(re.fullmatch(f"{NUMBER_PATTERN}|(?i:true|false)", name) for name in names)
+    return has_number or all(re.fullmatch(VALUE_PATTERN, name) for name in names)

@@ -62,7 +62,7 @@ class RecordSplitter:
                 return
             is_at_end = len(data) == len(pending)
             if is_at_end and not data.endswith(b"\n"):
-                data += b"\n"
+                data = data.removesuffix(b"\x1a") + b"\n"  # Ctrl-Z is the end-of-file marker of DOS.
             line_end = data.rfind(b"\n") + 1
             line_end = data.rfind(b"\r", line_end, -1) + 1 or line_end  # The last byte may be half of a CRLF.
             block, byte_count = self._match_records(data[:line_end])
@@ -82,6 +82,12 @@ class RecordSplitter:
     def remove_blank_records(self, data: bytes) -> bytes:
         """Replace each record that has only empty fields or whitespace by an empty line."""
         return self._blank_record.sub(rb"\1", data)
+
+    def may_have_backslash_escapes(self, data: bytes) -> bool:
+        """Return whether a block is also valid with Spark's quoting, in which its last field may be incomplete."""
+        if b"\\" not in data or b'\\"' not in data:  # The search for one byte is much faster.
+            return False
+        return any(self._backslash_records.fullmatch(data + ending) for ending in (b"", b'"\n'))
 
     def _match_records(self, lines: bytes) -> tuple[Block, int]:
         """Return the longest valid prefix of `lines`, and its length in `lines`."""

@@ -3,16 +3,21 @@
 import os
 from collections.abc import Iterator, Sequence, Set
 from contextlib import contextmanager
+from dataclasses import dataclass
+from functools import cached_property
 from io import BufferedReader
 from pathlib import Path
 from tokenize import TokenError
-from typing import Any, Protocol, TypeAlias, runtime_checkable
+from typing import TYPE_CHECKING, Any, Protocol, TypeAlias, runtime_checkable
 
 import numpy as np
 from numpy.typing import NDArray
 
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
 from coded_kmeans.lloyd.quantization import NUMERIC_KINDS
+
+if TYPE_CHECKING:
+    from coded_kmeans.client.sources.csv_values import UploadFormat
 
 DATA_SUFFIXES = frozenset({".npy", ".parquet", ".csv", ".tsv"})
 COMPRESSION_BY_SUFFIX = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
@@ -36,8 +41,25 @@ class DataFrame(Protocol):
 SourceData: TypeAlias = str | os.PathLike[str] | NDArray[Any] | DataFrame | RowSource
 
 
+@dataclass
+class CsvContext:
+    """The options and the state that the CSV files of one upload share."""
+
+    decimal_separator: str | None = None
+    allow_total_labels: bool = False
+
+    @cached_property
+    def upload_format(self) -> "UploadFormat":
+        from coded_kmeans.client.sources.csv_values import UploadFormat  # Importing pyarrow is slow.
+
+        return UploadFormat()
+
+
 def open_source(
-    data: SourceData, feature_names: Sequence[str] = (), nullable_indexes: Set[int] = frozenset()
+    data: SourceData,
+    feature_names: Sequence[str] = (),
+    nullable_indexes: Set[int] = frozenset(),
+    csv_context: CsvContext | None = None,
 ) -> RowSource:
     """Validate the format, type and shape of `data`. The values are validated by `check_rows`.
 
@@ -69,13 +91,13 @@ def open_source(
             from coded_kmeans.client.sources.tables import ParquetSource
 
             return ParquetSource(path, feature_names, nullable_indexes)
-        case ".csv" | ".tsv":
+        case ".csv" | ".tsv" | ".txt":
             from coded_kmeans.client.sources.csv_source import CsvSource
 
-            return CsvSource(path, feature_names, compression, nullable_indexes)
+            return CsvSource(path, feature_names, compression, nullable_indexes, csv_context or CsvContext())
     cause = "unsupported file type" if os.path.exists(path) else "no such file"
     raise InvalidInputError(
-        f"{path}: {cause}: expected a .npy, .parquet, .csv or .tsv file, or CSV compressed as .gz, .bz2 or .zst"
+        f"{path}: {cause}: expected a .npy, .parquet, .csv, .tsv or .txt file, or CSV compressed as .gz, .bz2 or .zst"
     )
 
 

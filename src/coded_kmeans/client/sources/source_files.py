@@ -3,18 +3,38 @@
 import os
 from collections.abc import Iterator, Sequence, Set
 from contextlib import suppress
+from dataclasses import KW_ONLY, dataclass
 from pathlib import Path
-from typing import TypeAlias
+from typing import Literal, TypeAlias
 
 from coded_kmeans.api.objects import compute_token
 from coded_kmeans.api.records import check_column_digest
-from coded_kmeans.client.sources.row_source import RowSource, SourceData, open_source
+from coded_kmeans.client.sources.row_source import CsvContext, RowSource, SourceData, open_source
 from coded_kmeans.client.sources.table_directories import check_directory, check_enclosing_directories
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.transforms import find_nullable_indexes
 
-UploadData: TypeAlias = SourceData | Sequence[str | os.PathLike[str]]
+
+@dataclass(frozen=True)
+class CsvFiles:
+    """The files or directories of one upload, with the options that decide how ambiguous CSV is read."""
+
+    paths: str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
+    _: KW_ONLY
+    decimal_separator: Literal["point", "comma"] | None = None
+    """If set, numbers may have thousands separators."""
+    allow_total_labels: bool = False
+    """Read a line with a label such as `Total` as a record."""
+
+    def __post_init__(self) -> None:
+        if self.decimal_separator not in ("point", "comma", None):
+            raise InvalidInputError(f"decimal_separator must be 'point' or 'comma', got {self.decimal_separator!r}")
+        if not _list_paths(self.paths):
+            raise InvalidInputError("paths must be a path or a non-empty list of paths")
+
+
+UploadData: TypeAlias = SourceData | Sequence[str | os.PathLike[str]] | CsvFiles
 
 
 def open_job_sources(
@@ -33,14 +53,18 @@ def open_sources(
 ) -> list[RowSource]:
     """Return the sources in row order. Among several files, those with a valid header and no rows are omitted."""
     if paths := _list_paths(data):
-        sources = _open_files(paths, feature_names, nullable_indexes)
+        files = data if isinstance(data, CsvFiles) else CsvFiles(paths)
+        csv_context = CsvContext(files.decimal_separator, files.allow_total_labels)
+        sources = _open_files(paths, feature_names, nullable_indexes, csv_context)
     else:
         sources = [open_source(data, feature_names, nullable_indexes)]  # type: ignore[arg-type]
     check_column_digest(sources[0].name, check_column_names(sources, feature_names), expected_column_digest)
     return sources
 
 
-def _open_files(paths: list[Path], feature_names: Sequence[str], nullable_indexes: Set[int]) -> list[RowSource]:
+def _open_files(
+    paths: list[Path], feature_names: Sequence[str], nullable_indexes: Set[int], csv_context: CsvContext
+) -> list[RowSource]:
     try:
         listed_files = [file for path in paths for file in _iterate_files(path)]
         check_enclosing_directories(listed_files)
@@ -54,7 +78,7 @@ def _open_files(paths: list[Path], feature_names: Sequence[str], nullable_indexe
     sources = []
     for file in files.values():
         with suppress(*([EmptySourceError] if len(files) > 1 else [])):
-            sources.append(open_source(file, feature_names, nullable_indexes))
+            sources.append(open_source(file, feature_names, nullable_indexes, csv_context))
     if not sources:
         raise InvalidInputError(f"{', '.join(map(str, paths))}: there are no rows")
     return sources
@@ -85,6 +109,8 @@ def get_default_name(data: UploadData) -> str | None:
 
 
 def _list_paths(data: UploadData) -> list[Path]:
+    if isinstance(data, CsvFiles):
+        return _list_paths(data.paths)
     items = data if isinstance(data, list | tuple) else [data]
     paths = [Path(item) for item in items if isinstance(item, str | os.PathLike)]
     return paths if len(paths) == len(items) else []

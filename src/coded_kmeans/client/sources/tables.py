@@ -148,13 +148,24 @@ def _convert_values(values: pa.Array) -> NDArray[Any]:
     return np.asarray(values.to_numpy(zero_copy_only=False))
 
 
+def _convert_mixed_columns(frame: Any) -> Any:
+    """Turn the pandas columns that have no Arrow type into text, which is refused only in a feature."""
+    types = {}
+    for name, column in frame.items():
+        try:
+            pa.array(column)
+        except (TypeError, ValueError, OverflowError, pa.ArrowException):
+            types[name] = "string"
+    return frame.astype(types) if types else frame
+
+
 class FrameSource(TableSource):
     """A pyarrow table, or any data frame that implements the Arrow PyCapsule interface."""
 
     def __init__(self, frame: object, feature_names: Sequence[str], nullable_indexes: Set[int]) -> None:
         self.name, self._nullable_indexes = "data frame", nullable_indexes
         try:
-            self._table = pa.table(frame)
+            self._table = pa.table(_convert_mixed_columns(frame) if hasattr(frame, "iterrows") else frame)
         except (TypeError, ValueError, pa.ArrowException) as error:
             # pyarrow's message may quote a value, which is secret.
             raise InvalidInputError(f"{self.name}: pyarrow cannot convert it ({type(error).__name__})") from None

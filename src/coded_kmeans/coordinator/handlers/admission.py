@@ -36,7 +36,7 @@ def check_admission(progress: JobProgress, holder: str, upload: BeginUpload) -> 
     if own_count >= max(UPLOAD_CAPACITY - len(progress.manifests) - len(stagings), 1):
         raise InvalidInputError(f"holder {holder!r} has reached its limit of {own_count} uploads to job {job.job_id}")
     if upload.column_digest:
-        expected_digest = progress.index.column_digest or find_column_digest(each.upload for each in validating)
+        expected_digest = progress.column_digest or find_column_digest(each.upload for each in validating)
         check_column_digest(f"upload {name!r}", upload.column_digest, expected_digest)
     if upload.content_digest and not upload.allow_duplicate:
         manifest = progress.index.by_content.get((holder, upload.content_digest))

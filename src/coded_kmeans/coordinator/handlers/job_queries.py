@@ -4,7 +4,7 @@ import msgspec
 
 from coded_kmeans.api.job_references import parse_job_reference
 from coded_kmeans.api.messages import Message
-from coded_kmeans.api.records import JobRecord, find_column_digest, list_missing_holders
+from coded_kmeans.api.records import JobRecord, list_missing_holders
 from coded_kmeans.api.requests import (
     CoordinatorRequest,
     FindJob,
@@ -136,7 +136,7 @@ class JobQueries:
             excused_holders=tuple(sorted(set(job.excused_holders) - {each.holder for each in progress.manifests})),
             withdrawal_count=len(job.withdrawals),
             window_seconds=job.window_seconds,
-            column_digest=find_column_digest(progress.manifests),
+            column_digest=progress.column_digest,
             surplus_count=job.surplus_count,
             unfinished_uploads=list_unfinished_uploads(progress, peer)[:MAXIMUM_UNFINISHED_UPLOAD_COUNT],
             masks=describe_masks(self._context, progress),
@@ -161,14 +161,13 @@ class JobQueries:
             raise PermissionDeniedError(f"holder {holder!r} has no upload in job {job.job_id}")
         view = self._context.view
         unverified_workers = view.generation.unverified_workers
-        column_digest = find_column_digest(progress.manifests)
         return ResultLocation(
             iteration,
             job.parameters,
             view.placement.groups,
             uploads,
             unverified_workers,
-            column_digest,
+            progress.column_digest,
             job.surplus_count,
             bool(progress.commits[iteration - 1].releases),
             job=self._summarize_job(job),

@@ -49,6 +49,7 @@ async def plan_warm_start(context: Context, request: CreateJob) -> WarmStart | N
         release=commit.releases[HOME_GROUP_INDEX] if commit.releases else None,
         release_size=source.job.parameters.get_release_size(len(holders)) if commit.releases else 1,
         holders=tuple(holders),
+        column_digest=source.column_digest,
     )
 
 
