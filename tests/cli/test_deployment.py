@@ -31,7 +31,7 @@ def create_bundles(runner, hosts):
     first_octet, base_port = 2 + secrets.randbelow(240), 10_000 + secrets.randbelow(20_000)
     addresses = [f"127.0.0.{first_octet + index}" for index in range(len(hosts))]
     hosts = [
-        {"address": address, "listen_address": address, "base_port": base_port, **host}
+        {"address": address, "operator": address, "listen_address": address, "base_port": base_port, **host}
         for address, host in zip(addresses, hosts, strict=True)
     ]
     (runner.directory / "inventory.toml").write_bytes(msgspec.toml.encode({"hosts": hosts}))

@@ -22,7 +22,9 @@ def bundles(tmp_path):
     """Five hosts, of which the first has the coordinator and the spare worker."""
     network = get_host(allocate_addresses(1)[0]).rpartition(".")[0]
     addresses = [f"{network}.{index}" for index in range(2, 7)]
-    hosts = [Host(address=each, listen_address=each, coordinator=each == addresses[0]) for each in addresses]
+    hosts = [
+        Host(address=each, operator=each, listen_address=each, coordinator=each == addresses[0]) for each in addresses
+    ]
     initialize_bundles(tmp_path / "cluster", Inventory(hosts=tuple(hosts)), **GROUP_OPTIONS)
     return [tmp_path / "cluster/hosts" / address for address in addresses]
 

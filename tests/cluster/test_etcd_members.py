@@ -70,7 +70,14 @@ class FiveHosts:
         base_port = 10_000 + secrets.randbelow(20_000)
         addresses = [f"127.0.0.{index + 2}" for index in range(5)]
         hosts = tuple(
-            Host(address=address, listen_address=address, base_port=base_port, etcd=True, coordinator=index == 0)
+            Host(
+                address=address,
+                operator=address,
+                listen_address=address,
+                base_port=base_port,
+                etcd=True,
+                coordinator=index == 0,
+            )
             for index, address in enumerate(addresses)
         )
         initialize_bundles(directory, Inventory(hosts=hosts), privacy_threshold=1, fault_threshold=1, holders=["a"])

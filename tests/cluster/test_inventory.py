@@ -17,7 +17,11 @@ from coded_kmeans.errors import InvalidInputError, RefusedError
 
 def create_cluster(tmp_path, hosts, **options):
     """The first host runs the coordinator, and host I has the address 127.0.0.(I + 2)."""
-    hosts = [{"address": f"127.0.0.{index + 2}", "coordinator": index == 0} | host for index, host in enumerate(hosts)]
+    hosts = [
+        {"address": f"127.0.0.{index + 2}", "operator": f"operator-{index}", "coordinator": index == 0} | host
+        for index, host in enumerate(hosts)
+    ]
+    hosts = [{key: value for key, value in host.items() if value is not None} for host in hosts]
     (tmp_path / "inventory.toml").write_bytes(msgspec.toml.encode({"hosts": hosts}))
     options = {"privacy_threshold": 1, "fault_threshold": 1, "holders": ["cluster", "ca"]} | options
     return initialize_bundles(tmp_path / "cluster", load_config(tmp_path / "inventory.toml", Inventory), **options)
@@ -45,6 +49,11 @@ def test_bundles_and_profiles_are_self_contained(tmp_path):
     } <= set(build_member_command(member, "new"))
 
 
+def test_host_without_workers_needs_no_operator(tmp_path):
+    cluster = create_cluster(tmp_path, [{"workers": 0, "operator": None}, {}, {}, {}, {}])
+    assert cluster.worker_operators == tuple(f"operator-{index}" for index in range(1, 5))
+
+
 def test_operators_are_spread_evenly_and_the_largest_supplies_the_spares(tmp_path):
     operators = "abcdabcdabcabcabaadeeea"
     hosts = [{"operator": operator} for operator in operators]
@@ -62,7 +71,9 @@ def test_operators_are_spread_evenly_and_the_largest_supplies_the_spares(tmp_pat
     ("first_hosts", "message"),
     [
         ([{"operator": "a"}, {"operator": "a"}], "operator 'a' would have 2"),
-        ([{"workers": 2}], "operator '127.0.0.2' would have 2"),
+        ([{"workers": 2}], "operator 'operator-0' would have 2"),
+        ([{"operator": "North Bank"}, {"operator": "north\u00a0bank "}], "operator 'north bank' would have 2"),
+        ([{}, {"operator": None}, {"operator": " "}], r"operator is missing for 2 .* first for 127\.0\.0\.3"),
         ([{"address": "../a"}], "address must be"),
         ([{"address": "127.0.0.2:80"}], "without a port"),
         ([{}, {"address": "127.0.0.2"}], "listed 2 times"),

@@ -2,6 +2,7 @@
 
 import ipaddress
 import re
+import unicodedata
 from collections import Counter
 from collections.abc import Sequence
 from pathlib import PurePosixPath
@@ -22,7 +23,8 @@ _HOST_PATTERN = re.compile(r"[A-Za-z0-9]([A-Za-z0-9.-]{0,251}[A-Za-z0-9])?")
 class Host(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     address: str
     """The DNS name or IPv4 address at which other hosts and clients reach this host."""
-    operator: Annotated[str, msgspec.Meta(min_length=1)] | None = None
+    operator: str = ""
+    """The organization that controls this host. A host with workers needs one, unless it is the only host."""
     workers: Annotated[int, msgspec.Meta(ge=0)] = 1
     coordinator: bool = False
     etcd: bool = False
@@ -59,7 +61,8 @@ class Host(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
 
     @property
     def operator_name(self) -> str:
-        return self.operator or self.address
+        """Equal for all spellings of `operator` that differ only in case, spacing or Unicode form."""
+        return " ".join(unicodedata.normalize("NFKC", self.operator).casefold().split()) or self.address
 
 
 class Inventory(Config, frozen=True, kw_only=True):
@@ -69,6 +72,13 @@ class Inventory(Config, frozen=True, kw_only=True):
         for address, count in Counter(host.address.lower() for host in self.hosts).items():
             if count > 1:
                 raise ValueError(f"address {address} is listed {count} times")
+        unnamed_addresses = [host.address for host in self.hosts if host.workers and not host.operator.strip()]
+        if unnamed_addresses and len(self.hosts) > 1:
+            raise ValueError(
+                f"operator is missing for {len(unnamed_addresses)} of the hosts with workers, first for "
+                f"{unnamed_addresses[0]}: name the organization that controls each, so that none gets more workers "
+                "of a group than the privacy threshold"
+            )
         coordinator_count = sum(host.coordinator for host in self.hosts)
         if coordinator_count == 0:
             raise ValueError("at least one host must have coordinator = true")
