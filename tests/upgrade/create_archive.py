@@ -1,4 +1,4 @@
-"""Writes the archive that test_upgrade.py reads. It needs an installation of release 0.1.0 (commit 32210c0):
+"""Writes an archive that test_upgrade.py reads. Run it with release 0.1.0 (commit 32210c0) or 0.2.0 (27bf4e7):
 
     git worktree add ../release 32210c0 && make -C ../release install
     ../release/.venv/bin/python tests/upgrade/create_archive.py tests/upgrade/release-0.1.0.tar.xz
@@ -37,6 +37,10 @@ lower_bounds = -1
 upper_bounds = 1
 initial_centers = "centers.npy"
 """
+UPLOAD_MODULE, INTERRUPTED_ITERATION = {
+    "0.1.0": ("coded_kmeans.client.upload", 2),
+    "0.2.0": ("coded_kmeans.client.transfer.upload", ITERATION_COUNT - 1),  # The final update's totals are stored.
+}[version("coded-kmeans")]
 EXCLUDED_SUFFIXES = {".key", ".crt", ".log", ".pid", ".lock", ".sqlite-shm"}
 
 
@@ -76,7 +80,7 @@ def run_jobs(directory, cluster, data):
     # In the open job, holder b has a withdrawn upload, and one that stored its shares but was never committed.
     holders["b"].upload(jobs["open"], data["b"][:10], name="withdrawn")
     holders["b"].withdraw_upload(jobs["open"], "withdrawn")
-    with patch("coded_kmeans.client.upload.CommitUpload", side_effect=InterruptedError), suppress(InterruptedError):
+    with patch(f"{UPLOAD_MODULE}.CommitUpload", side_effect=InterruptedError), suppress(InterruptedError):
         holders["b"].upload(jobs["open"], data["b"])
     admin.seal_job(jobs["finished"])
     admin.wait_for_job(jobs["finished"])
@@ -91,16 +95,18 @@ def run_jobs(directory, cluster, data):
     subprocess.run([sys.executable, "-m", "coded_kmeans", *backup], check=True)
     for process in processes["workers"]:
         process.resume()
-    while (status := admin.get_status(jobs["interrupted"])).committed_iteration < 2:
+    commit_pattern = f"workers/*/data/{jobs['interrupted']}/commit-{INTERRUPTED_ITERATION}"
+    while len(list(cluster.directory.glob(commit_pattern))) < len(processes["workers"]):
         time.sleep(0.001)
-    for process in processes["coordinators"] + processes["workers"]:
+    for process in processes["workers"]:
         process.kill()
-    assert status.committed_iteration == 2
+    assert admin.get_status(jobs["interrupted"]).committed_iteration == INTERRUPTED_ITERATION
+    for process in processes["coordinators"]:
+        process.kill()
     return {"jobs": jobs, "upload_names": names}
 
 
 def create_archive(archive_path, directory):
-    assert version("coded-kmeans") == "0.1.0"
     data = write_inputs(directory)
     cluster_options = {"privacy_threshold": 1, "fault_threshold": 1, "worker_memory_budget_bytes": 2**26}
     initialize_cluster(directory / "cluster", worker_count=12, group_size=6, holders=["a", "b"], **cluster_options)
