@@ -6,6 +6,7 @@ Run `OPENBLAS_NUM_THREADS=1 python -m experiments.compare_alternatives`.
 
 from coded_kmeans.api.tasks import UpdateTask
 from coded_kmeans.client.synthetic import SyntheticData
+from coded_kmeans.lloyd.release import ReleaseRule
 from coded_kmeans.planning.programs import build_program
 from experiments.consortium import CLUSTER_COUNT, FEATURE_COUNT, GROUP, PARAMETERS, predict_pass_cost
 from experiments.measurement import Meter, generate_holder_rows, verify_iterations
@@ -18,7 +19,7 @@ ROW_COUNT, HOLDER_COUNT, ITERATION_COUNT = 300_000, 40, 4
 def main() -> None:
     row_bytes, hop_count = predict_pass_cost()
     print(f"product, predicted: {row_bytes:.0f} bytes per row-pass in {hop_count} hops")
-    update = build_program(GROUP, UpdateTask(PARAMETERS, 600_000_000, ("",), "", None, minimum_release_size=2))
+    update = build_program(GROUP, UpdateTask(PARAMETERS, 600_000_000, ("",), "", None, ReleaseRule(2, 2)))
     print(f"product, predicted: {update.predict_cost().sent_bytes * GROUP.size} bytes per center update")
     row_pass_count = ROW_COUNT * (ITERATION_COUNT + 1)
     for seed in range(3):

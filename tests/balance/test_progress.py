@@ -113,9 +113,9 @@ def test_batch_moves_only_if_the_receiver_would_finish_it_earlier(
     assert not list(list_useful_moves(progress, 0))
 
 
-@pytest.mark.parametrize(("label_groups", "expected_groups"), [((), [0, 1]), ((0, 0), [0, 0])])
+@pytest.mark.parametrize(("label_groups", "expected_groups"), [((0, 1), [0, 1]), ((0, 0), [0, 0])])
 def test_labels_are_in_the_group_that_the_commit_names(label_groups, expected_groups):
-    commit = Commit(1, ("c0", "c1"), ("l0", "l1"), label_groups=label_groups)
+    commit = Commit(1, ("c0", "c1"), ("l0", "l1"), ("r0", "r1"), label_groups)
     progress = replace(create_progress([1, 1]), commits=(commit,))
     assert [each.group_index for each in progress.locate_labels("a", 1)["rows"]] == expected_groups
     assert [progress.live_objects[name].group_index for name in commit.labels] == expected_groups

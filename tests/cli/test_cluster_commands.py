@@ -36,6 +36,8 @@ def get_worker_states(runner):
 
 
 def test_job_from_creation_to_deletion(runner, rows, cluster):
+    job_file = runner.directory / "job.toml"
+    job_file.write_text(job_file.read_text() + "minimum_release_size = 1\n")
     runner.run_command("cluster", "up", "cluster", "--detach")
     (job_id,) = runner.run_command("job", "create", "job.toml", *ADMIN).splitlines()
     assert runner.read_json("job", "status", job_id, *ADMIN)["state"] == "open"
@@ -80,8 +82,8 @@ def test_cancelled_job_fails_wait_and_retry(runner, rows, cluster):
 
 
 def test_download_announces_a_withheld_center_and_verifies_the_other_labels(runner, rows, cluster):
-    np.save(runner.directory / "a.npy", [[0, 0], [100, 100], [255, 1]])
-    np.save(runner.directory / "b.npy", [[2, 2], [102, 102]])
+    np.save(runner.directory / "a.npy", [[0, 0], [100, 100]] * 5 + [[255, 1]])
+    np.save(runner.directory / "b.npy", [[2, 2], [102, 102]] * 5)
     runner.run_command("cluster", "up", "cluster", "--detach")
     runner.run_command("job", "create", "job.toml", *ADMIN)
     runner.run_command("upload", "latest", "a.npy", *HOLDER_A)
@@ -92,7 +94,7 @@ def test_download_announces_a_withheld_center_and_verifies_the_other_labels(runn
     with runner.start_command(*arguments) as process:
         stdout, stderr = process.communicate()
     assert process.returncode == 0 and "clusters [2] are withheld" in stderr, stderr
-    assert "Verified 2 labels of upload a.npy; 1 more" in stdout
+    assert "Verified 10 labels of upload a.npy; 1 more" in stdout
     np.testing.assert_array_equal(np.load(runner.directory / "out/centers.npy"), [[1, 1], [101, 101], [np.nan] * 2])
 
 

@@ -110,8 +110,8 @@ def test_directory_is_one_holder(runner, rows, command):
 @pytest.mark.parametrize("command", LOCAL_COMMANDS)
 @pytest.mark.parametrize(("paths", "expected_clusters"), [(["c.npy", "d.npy"], [2]), (["c.npy"], [])])
 def test_center_of_one_row_is_withheld_if_there_are_two_holders(runner, rows, command, paths, expected_clusters):
-    np.save(runner.directory / "c.npy", [[0, 0], [2, 2], [100, 100], [102, 102], [255, 1]])
-    np.save(runner.directory / "d.npy", [[1, 1]])
+    np.save(runner.directory / "c.npy", [[0, 0], [2, 2], [100, 100], [102, 102]] * 2 + [[255, 1]])
+    np.save(runner.directory / "d.npy", [[1, 1], [101, 101]] * 6)
     with runner.start_command(*command, "job.toml", *paths, "--output-directory", "out") as process:
         _, stderr = process.communicate()
     assert (process.returncode, "clusters [2] are withheld" in stderr) == (0, bool(expected_clusters)), stderr
@@ -121,4 +121,4 @@ def test_center_of_one_row_is_withheld_if_there_are_two_holders(runner, rows, co
         expected = np.array([[1, 1], [101, 101], [255, 1]], float)
         expected[expected_clusters] = marker
         np.testing.assert_array_equal(np.load(output_directory / name), expected)
-    assert np.load(output_directory / "labels/c.npy").tolist() == [0, 0, 1, 1, 2]
+    assert np.load(output_directory / "labels/c.npy").tolist() == [0, 0, 1, 1] * 2 + [2]

@@ -38,6 +38,11 @@ JOB_ID = "0123456789abcdef"
 SEGMENT_ROW_COUNT = 3000
 
 
+def encode_release(quantized_centers, group):
+    """No center is flagged."""
+    return encode_centers(np.pad(quantized_centers, [(0, 0), (0, 1)]), group)
+
+
 def create_rows(row_count, seed=0):
     return np.random.default_rng(seed).uniform(-1, 1, (row_count, 3))
 
@@ -83,7 +88,7 @@ class MockService:
             surplus_count=self.cluster.group.surplus_count,
         )
         self.quantized_centers = quantize_rows(self.job.initial_centers, self.job.parameters, "centers")
-        self.center_shares = encode_centers(self.quantized_centers, self.cluster.group)
+        self.center_shares = encode_release(self.quantized_centers, self.cluster.group)
         self.label_shares, self.uploads = None, {}
         self.responsive_workers = self.groups[0]
         self.status_overrides = {}

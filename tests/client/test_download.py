@@ -16,8 +16,8 @@ from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import RandomStream
-from coded_kmeans.lloyd.layout import ShareLayout, encode_centers
-from tests.client.support import JOB_ID, MockService, pause_servers
+from coded_kmeans.lloyd.layout import ShareLayout
+from tests.client.support import JOB_ID, MockService, encode_release, pause_servers
 
 
 def create_service(directory, surplus_count):
@@ -25,7 +25,7 @@ def create_service(directory, surplus_count):
     service = MockService(directory, worker_count=12, fault_threshold=3)
     service.status = msgspec.structs.replace(service.status, surplus_count=surplus_count)
     service.group = service.cluster.get_group(surplus_count)
-    service.center_shares = encode_centers(service.quantized_centers, service.group)
+    service.center_shares = encode_release(service.quantized_centers, service.group)
     return service
 
 

@@ -36,7 +36,7 @@ def test_release_and_clipping_keys(tmp_path):
     stored = msgspec.to_builtins(parameters)
     del stored["minimum_release_size"], stored["maximum_clipped_fraction"]  # As stored by release 0.1.0.
     parameters = msgspec.convert(stored, JobParameters)
-    assert [parameters.get_release_size(holder_count) for holder_count in (1, 2, 40)] == [1, 2, 2]
+    assert [parameters.get_release_size(holder_count) for holder_count in (1, 2, 40)] == [1, 10, 10]
     assert parameters.maximum_clipped_fraction == 0.01
 
 

@@ -70,9 +70,14 @@ def run_job(clients, job, *uploads):
     return job_id
 
 
-def create_integer_job(centers, iteration_count):
+def create_integer_job(centers, iteration_count, minimum_release_size=1):
     return JobSpec.create(
-        initial_centers=centers, lower_bounds=0, upper_bounds=255, precision_bits=8, iteration_count=iteration_count
+        initial_centers=centers,
+        lower_bounds=0,
+        upper_bounds=255,
+        precision_bits=8,
+        iteration_count=iteration_count,
+        minimum_release_size=minimum_release_size,
     )
 
 
@@ -208,11 +213,11 @@ def test_report_is_independent_of_the_other_holders_row_counts(clients):
 
 @pytest.mark.parametrize(
     ("rows", "withheld_clusters", "inertia", "distances"),
-    [([8, 12, 250], [1], 8, [2, 2, 240]), ([250], [0, 1], None, [np.nan])],
+    [([8, 10, 12, 250], [1], 8, [2, 0, 2, 240]), ([250], [0, 1], None, [np.nan])],
 )
 def test_withheld_centers(clients, tmp_path, rows, withheld_clusters, inertia, distances):
     rows = np.array(rows)
-    job_id = run_job(clients, create_integer_job([0, 200], 2), ("a", rows), ("b", np.array([10])))
+    job_id = run_job(clients, create_integer_job([0, 200], 2, None), ("a", rows), ("b", np.full(7, 10)))
     report = clients["a"].create_report(job_id, rows)
     assert (report.withheld_clusters, report.inertia) == (withheld_clusters, inertia)
     assert (report.converged_iteration, report.duplicate_clusters, report.inertia_row_count) == (
@@ -244,3 +249,33 @@ def test_plot_module_keeps_a_valid_backend_for_the_caller():
     )
     environment = {**os.environ, "MPLBACKEND": "pdf"}
     assert subprocess.check_output([sys.executable, "-c", script], env=environment) == b"pdf pdf\n"
+
+
+def test_commands_explain_withheld_intermediate_centers(cluster, clients, tmp_path):
+    """The rows at 70 change clusters in iteration 2. The centers are 28 and 200 from iteration 3."""
+    rows = np.repeat([0, 40, 70, 200], [4, 2, 2, 5])
+    np.save(tmp_path / "rows.npy", rows)
+    job_id = run_job(clients, create_integer_job([0, 70], 4, None), ("a", rows), ("b", rows))
+    runner, holder = CommandRunner(tmp_path), ("--profile", get_profile(cluster, "a"))
+    assert clients["a"].download(job_id).quantized_centers.ravel().tolist() == [28, 200]
+    report = clients["a"].create_report(job_id, rows)
+    assert [each.withheld_center_count for each in report.convergence] == [2, 2, 2, 0]
+    assert (report.converged_iteration, report.inertia_row_count, report.unmoved_clusters) == (None, 13, [])
+    convergence, shifts = report.notes
+    assert "no shift is known. None of this holder's 13 labels changed after iteration 2." in convergence
+    assert "iterations before the final one release only" in shifts
+    text = runner.run_command("report", job_id, "rows.npy", "--iteration=2", "--output-directory=report", *holder)
+    assert "Not converged: in iteration 2, 2 of this holder's 13 labels changed" in text
+    arguments = "download", job_id, "--iteration=2", "--verify=rows.npy", "--output-directory=out", *holder
+    process = subprocess.run(
+        [sys.executable, "-m", "coded_kmeans", *arguments], cwd=tmp_path, capture_output=True, text=True, check=True
+    )
+    assert "Verified 0 labels" in process.stdout and "13 more name a withheld center" in process.stdout
+    assert "[0, 1] are withheld" in process.stderr and "before the final iteration" in process.stderr
+
+
+def test_uploads_of_one_holder_count_together(clients):
+    """Holder a owns 10 of the 11 rows of cluster 0, in two uploads with another holder's between them."""
+    rows, other_rows = np.repeat([10, 210], 5), np.array([21, 210, 210, 210])
+    job_id = run_job(clients, create_integer_job([0, 200], 1, None), ("a", rows), ("b", other_rows), ("a", rows[:-1]))
+    assert clients["a"].download(job_id).quantized_centers.ravel().tolist() == [-1, 210]

@@ -13,7 +13,13 @@ import pytest
 from coded_kmeans import Client
 from coded_kmeans.cluster.temporary import start_temporary_cluster
 from coded_kmeans.lloyd.reference import Reference
-from tests.support.lloyd_cases import EDGE_CASES, create_digits_case, create_random_case, create_slow_convergence_case
+from tests.support.lloyd_cases import (
+    EDGE_CASES,
+    create_digits_case,
+    create_random_case,
+    create_slow_convergence_case,
+    iterate_reference,
+)
 
 HOLDERS = ("a", "b", "c")
 JOB_TIMEOUT_SECONDS = 600
@@ -79,8 +85,7 @@ def check_job(cluster, case):
         admin.wait_for_job(job_id, timeout_seconds=JOB_TIMEOUT_SECONDS)
         reference = Reference(case.job.parameters, case.job.initial_centers, holder_count=len(holders))
         has_withheld_centers = False
-        for iteration in range(1, case.job.parameters.iteration_count + 1):
-            reference.run_iteration(case.holder_rows)
+        for iteration in iterate_reference(reference, case.holder_rows, case.job.parameters.iteration_count):
             has_withheld_centers |= reference.is_withheld.any()
             for holder, rows in zip(holders, case.holder_rows, strict=True):
                 result, message = holder.download(job_id, iteration=iteration), f"iteration {iteration}"

@@ -44,13 +44,13 @@ class RunningCluster:
         self.coordinator_config_path = self.directory / "coordinators/0/config.toml"
 
     def create_job(self, iteration_count=2, holders="ab", **options):
-        """Create a job and upload ROWS for `holders`."""
+        """Create a job and upload ROWS for `holders`. By default it releases every center, so all can be compared."""
         job = JobSpec.create(
             initial_centers=INITIAL_CENTERS,
             lower_bounds=0,
             upper_bounds=255,
             iteration_count=iteration_count,
-            **{"precision_bits": 8, **options},
+            **{"precision_bits": 8, "minimum_release_size": 1, **options},
         )
         job_id = self.admin.create_job(job)
         for holder in holders:

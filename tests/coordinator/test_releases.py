@@ -1,4 +1,4 @@
-"""Holders download releases and never working centers, also of a job that release 0.1.0 began."""
+"""Holders download releases and never working centers, also of a job that an earlier release began."""
 
 import dataclasses
 
@@ -6,6 +6,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from coded_kmeans.api.migrations import decode_commit
 from coded_kmeans.api.records import RECORD_FORMAT_VERSION, Commit, decode_record, encode_record
 from coded_kmeans.api.worker_requests import ReadCenters
 from coded_kmeans.coordinator.state.catalog import format_commit_key
@@ -13,20 +14,39 @@ from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.lloyd.layout import ShareLayout
 from tests.cli.support import wait_until
 from tests.coordinator.support import HOLDER_A, WORKER, start_cluster
+from tests.coordinator.test_view import JOB
 from tests.simulation.runner import run_scenario
 from tests.simulation.scenario import draw_scenario
 
-
-def test_records_of_both_versions_are_read_and_later_ones_are_refused():
-    commit = Commit(1, ("centers",), ("labels",))
-    old_record = b"\x01" + msgspec.msgpack.encode({"iteration": 1, "centers": ["centers"], "labels": ["labels"]})
-    assert encode_record(commit)[0] == RECORD_FORMAT_VERSION == 2
-    assert decode_record(old_record, Commit) == decode_record(encode_record(commit), Commit) == commit
-    with pytest.raises(CodedKMeansError, match="format version 3"):
-        decode_record(b"\x03" + old_record[1:], Commit)
+OLD_FIELDS = {"iteration": 1, "centers": ["first", "second"], "labels": ["a", "b", "c"]}
+SEALED_JOB = replace(JOB, batch_sizes=((4, 2), (3,)))
 
 
-def test_worker_never_answers_with_the_working_centers_of_a_commit_that_has_releases():
+def decode_fields(version, **fields):
+    return decode_commit(bytes([version]) + msgspec.msgpack.encode(OLD_FIELDS | fields), SEALED_JOB)
+
+
+def test_commit_of_the_first_release_serves_its_centers_also_after_each_rewrite():
+    centers = ("first", "second")
+    expected = Commit(1, centers, ("a", "b", "c"), centers, (0, 0, 1), release_size=1, release_kind="centers")
+    assert decode_fields(1) == decode_fields(2, releases=[], label_groups=[]) == expected
+    assert decode_commit(encode_record(expected), SEALED_JOB) == expected and expected.find_flags(0) is None
+
+
+@pytest.mark.parametrize("version", [2, RECORD_FORMAT_VERSION])
+def test_later_commit_without_releases_never_serves_its_centers(version):
+    with pytest.raises(msgspec.ValidationError, match="releases"):
+        decode_fields(version, label_groups=[])
+    commit = decode_fields(version, releases=[], label_groups=[0, 0, 1])
+    assert (commit.releases, commit.release_kind) == ((), "release")
+
+
+def test_record_of_a_later_release_is_refused():
+    with pytest.raises(CodedKMeansError, match=f"format version {RECORD_FORMAT_VERSION + 1}"):
+        decode_fields(RECORD_FORMAT_VERSION + 1)
+
+
+def test_worker_never_answers_with_the_working_centers():
     with start_cluster() as cluster:
         job_id = cluster.finish_job(cluster.create_job(1))
         layout = ShareLayout(cluster.config.group, cluster.admin.get_status(job_id).parameters)
@@ -45,10 +65,13 @@ def test_worker_never_answers_with_the_working_centers_of_a_commit_that_has_rele
         cluster.replace_object(0, f"{job_id}/commit-1", encode_record(replace(commit, releases=commit.centers)))
         with pytest.raises(CodedKMeansError, match="is not a release object"):
             cluster.send_request(HOLDER_A, WORKER, ReadCenters(job_id, 1))
+        cluster.replace_object(0, f"{job_id}/commit-1", encode_record(replace(commit, releases=(), label_groups=())))
+        with pytest.raises(UnavailableError, match="does not hold"):
+            cluster.send_request(HOLDER_A, WORKER, ReadCenters(job_id, 1))
 
 
-@pytest.mark.parametrize("kind", ["update", "scatter"])
-def test_uncommitted_result_of_format_version_1_is_computed_again(kind):
+@pytest.mark.parametrize(("kind", "version"), [("update", 1), ("scatter", 1), ("update", 2), ("scatter", 2)])
+def test_uncommitted_result_of_an_earlier_format_version_is_computed_again(kind, version):
     """The simulation checks that every commit has releases on a quorum, and that the downloads are exact."""
     scenarios = (draw_scenario(seed) for seed in range(5, 1000, 10))
     scenario = next(each for each in scenarios if each.cluster.group_count == 2 and not each.has_cutoff)
@@ -61,7 +84,7 @@ def test_uncommitted_result_of_format_version_1_is_computed_again(kind):
             for key, value in writes.items():
                 if value and f"/{kind}/" in key and not old_ids:
                     old_ids.append(decode_record(value, dict)["attempt_id"])
-                    writes = {**writes, key: b"\x01" + value[1:]}
+                    writes = {**writes, key: bytes([version]) + value[1:]}
                 elif value and "/commit/" in key:
                     committed_names.extend(decode_record(value, Commit).releases)
             return transact(conditions, writes, *arguments)

@@ -19,6 +19,7 @@ from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.view import MetadataView
 from coded_kmeans.coordinator.waiting import wait_until
 from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.lloyd.release import ReleaseRule
 from coded_kmeans.net.peer_certificates import PeerCertificates
 from tests.simulation.metadata import MemoryDatabase, MemoryStore
 from tests.simulation.scenario import draw_scenario
@@ -46,7 +47,7 @@ def test_view_that_missed_a_recovery_keeps_no_commit_of_the_previous_generation(
         view = MetadataView(CLUSTER, catalog, PeerCertificates())
         job = replace(JOB, state="succeeded", sealed_at=1.0, committed_iteration=1)
         for generation_id in ("old", "new"):
-            commit = Commit(1, (f"0/centers-{generation_id}",), ())
+            commit = Commit(1, (f"0/centers-{generation_id}",), (), (), ())
             records = {JOB_PREFIX + "0": job, format_commit_key("0", 1): commit}
             await catalog.write({}, records | {GENERATION_KEY: Generation(generation_id, "active")})
             await view.refresh()
@@ -89,4 +90,4 @@ def test_assignment_depends_only_on_the_uploads_of_its_batch():
     )
     progress = JobProgress(CLUSTER, JOB, 1, manifests, (), {})
     assert progress.list_input_sequences(AssignTask(JOB.parameters, ("0/rows-2",), 1, "", True, True)) == (2,)
-    assert progress.list_input_sequences(UpdateTask(JOB.parameters, 2, (), "", None, 1)) == (0, 2)
+    assert progress.list_input_sequences(UpdateTask(JOB.parameters, 2, (), "", None, ReleaseRule(1, 1))) == (0, 2)

@@ -24,6 +24,7 @@ from coded_kmeans.fields.prime import PRIME, PRIME_FIELD
 from coded_kmeans.fields.random import RandomStream
 from coded_kmeans.lloyd.layout import encode_centers
 from coded_kmeans.lloyd.reference import Reference
+from coded_kmeans.lloyd.release import ReleaseRule
 from coded_kmeans.mpc.runtime.execution import run_program
 from coded_kmeans.planning.programs import build_program
 from coded_kmeans.worker.attempt import WorkerAttempt
@@ -147,7 +148,8 @@ class Scenario:
         case = create_integer_case(rows, rows[:CLUSTER_COUNT], 8, minimum_release_size=2)
         parameters, row_counts = case.job.parameters, [len(rows)]
         case.holder_rows[:] = [rows.astype(np.float64)]
-        runner, reference = TaskRunner(self.group, parameters), Reference(parameters, case.job.initial_centers)
+        runner = TaskRunner(self.group, parameters)
+        reference = Reference(parameters, case.job.initial_centers, holder_count=1)
         self.objects, self.layout = runner.objects, runner.layout
         (segment,), centers = runner.store_case(case)
         labels = reference.assign(case.holder_rows[0])
@@ -164,7 +166,7 @@ class Scenario:
                 release = runner.store_shares(
                     encode_centers(np.pad(rows[:CLUSTER_COUNT], [(0, 0), (0, 1)]), self.group)
                 )
-                self.task = UpdateTask(parameters, len(rows), (stored_totals,), centers, release, 2)
+                self.task = UpdateTask(parameters, len(rows), (stored_totals,), centers, release, ReleaseRule(2, 2))
                 self.expected = {
                     "centers": reference.quantized_centers,
                     "release": reference.released_quantized_centers,

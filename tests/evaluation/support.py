@@ -2,6 +2,7 @@ from dataclasses import dataclass
 
 from coded_kmeans.client.result import Result
 from coded_kmeans.lloyd.reference import Reference
+from tests.support.lloyd_cases import iterate_reference
 
 
 @dataclass
@@ -13,13 +14,12 @@ class StubHolder:
         return (self.results[iteration] for iteration in iterations)
 
 
-def create_holders(data, job, perturbed_iteration=None, holder_count=2):
+def create_holders(data, job, perturbed_iteration=None):
     """Return holders with the reference's results. A perturbed center is consistent with all that follows it."""
     holders = [StubHolder(data.get_source(index), {}) for index in range(data.holder_count)]
     rows = [next(holder.source.read_chunks(data.row_count)) for holder in holders]
-    reference = Reference(job.parameters, job.initial_centers, holder_count=holder_count)
-    for iteration in range(1, job.parameters.iteration_count + 1):
-        reference.run_iteration(rows)
+    reference = Reference(job.parameters, job.initial_centers, holder_count=data.holder_count)
+    for iteration in iterate_reference(reference, rows, job.parameters.iteration_count):
         reference.quantized_centers[1, 0] += iteration == perturbed_iteration
         for holder, holder_rows in zip(holders, rows, strict=True):
             holder.results[iteration] = Result(

@@ -1,7 +1,8 @@
-"""Both verifiers of synthetic jobs compare the withheld set, and check the labels of withheld centers."""
+"""The comparison with the reference checks the withheld set and its labels. Synthetic jobs withhold nothing."""
 
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -10,24 +11,33 @@ from coded_kmeans.evaluation.comparison import compare_with_reference
 from coded_kmeans.evaluation.holder_reports import combine_reports, verify_holder
 from tests.evaluation.support import create_holders
 
-DATA = SyntheticData(seed=0, row_count=30, holder_count=2, feature_count=2, cluster_count=12)
-JOB = DATA.create_job(3)
+DATA = SyntheticData(seed=0, row_count=600, holder_count=2, feature_count=2, cluster_count=12)
+SYNTHETIC_JOB = DATA.create_job(3, precision_bits=6)
+JOB = replace(SYNTHETIC_JOB, parameters=msgspec.structs.replace(SYNTHETIC_JOB.parameters, minimum_release_size=40))
 
 
-def get_verdicts(holders):
-    comparisons = compare_with_reference("job", JOB, holders, [holder.results[3] for holder in holders])
-    reports = [verify_holder("job", JOB, DATA, holder, index) for index, holder in enumerate(holders)]
-    return all(each.is_identical for each in comparisons), combine_reports(DATA, reports)["verified"]
+def is_identical(job, holders):
+    comparisons = compare_with_reference("job", job, holders, [holder.results[3] for holder in holders])
+    return all(each.is_identical for each in comparisons)
 
 
-def test_correct_result_with_withheld_centers_is_verified():
+def is_verified_by_holders(holders):
+    reports = [verify_holder("job", SYNTHETIC_JOB, DATA, holder, index) for index, holder in enumerate(holders)]
+    return combine_reports(DATA, reports)["verified"]
+
+
+def test_withheld_centers_are_correct_only_if_the_job_withholds_them():
     holders = create_holders(DATA, JOB)
-    assert all(result.withheld_clusters for result in holders[0].results.values())
-    assert get_verdicts(holders) == (True, True)
+    assert all(0 < len(result.withheld_clusters) < 12 for result in holders[0].results.values())
+    assert is_identical(JOB, holders)
+    assert not is_identical(SYNTHETIC_JOB, holders) and not is_verified_by_holders(holders)
 
 
-def test_released_center_of_one_row_is_found():
-    assert get_verdicts(create_holders(DATA, JOB, holder_count=1)) == (False, False)
+def test_released_centers_are_correct_only_if_the_job_releases_them():
+    holders = create_holders(DATA, SYNTHETIC_JOB)
+    assert not any(result.withheld_clusters for result in holders[0].results.values())
+    assert is_identical(SYNTHETIC_JOB, holders) and is_verified_by_holders(holders)
+    assert not is_identical(JOB, holders)
 
 
 @pytest.mark.parametrize("iteration", [1, 3])
@@ -47,4 +57,4 @@ def test_wrong_result_with_withheld_centers_is_found(iteration, fault):
     holders[0].results[iteration] = replace(
         result, cluster_centers_=centers, quantized_centers=quantized_centers, labels_=labels
     )
-    assert get_verdicts(holders) == (False, False)
+    assert not is_identical(JOB, holders)

@@ -69,13 +69,25 @@ def assign_labels(rows, centers):
     return ((rows[:, None] - centers) ** 2).sum(axis=2).argmin(axis=1)
 
 
-def update_centers(rows, centers, is_withheld, release_size):
+def is_center_released(job, iteration, holders, member_holders):
+    """`member_holders` has the holder of each row of the cluster."""
+    release_size = job["minimum_release_size"] or (10 if len(holders) > 1 else 1)
+    if len(member_holders) < release_size:
+        return False
+    if 1 in (release_size, len(holders)) or len(member_holders) >= 2 ** job["precision_bits"]:
+        return True
+    return iteration == job["iteration_count"] and all((member_holders != each).sum() not in (1, 2) for each in holders)
+
+
+def update_centers(job, iteration, rows_by_upload, centers, is_withheld):
     """Means are rounded half up. An empty cluster keeps its center, and whether that is withheld."""
+    rows = np.concatenate(list(rows_by_upload.values()))
+    holders = np.repeat([key[0] for key in rows_by_upload], list(map(len, rows_by_upload.values())))
     labels, updated, is_withheld = assign_labels(rows, centers), centers.copy(), is_withheld.copy()
     for index in np.unique(labels):
         members = rows[labels == index]
         updated[index] = (2 * members.sum(axis=0) + len(members)) // (2 * len(members))
-        is_withheld[index] = len(members) < release_size
+        is_withheld[index] = not is_center_released(job, iteration, np.unique(holders), holders[labels == index])
     return updated, is_withheld
 
 
@@ -317,7 +329,6 @@ class JobChecker:
         }
         centers, first_values = [quantize_values(self._job["initial_centers"], self._job)], {}
         flags = [np.zeros(len(centers[0]), bool)]
-        release_size = self._job["minimum_release_size"] or min(len(self._list_included_holders()), 2)
         for download in self._downloads:
             response, iteration = download.response, download.response["iteration"]
             for owner, name in ((None, "quantized_centers"), (download.client, "labels")):
@@ -332,7 +343,7 @@ class JobChecker:
                 self._check(3, False, "a job without rows has a result", download)
                 continue
             while len(centers) <= iteration:
-                updated = update_centers(np.concatenate(list(rows.values())), centers[-1], flags[-1], release_size)
+                updated = update_centers(self._job, len(centers), rows, centers[-1], flags[-1])
                 centers, flags = [*centers, updated[0]], [*flags, updated[1]]
             self._check_centers(download, centers[iteration], flags[iteration])
             for key in filter(rows.__contains__, keys):

@@ -1,5 +1,6 @@
 """Whole iterations on the in-memory network, where each receiver hears another quorum, against the reference."""
 
+import itertools
 from dataclasses import replace
 
 import numpy as np
@@ -8,10 +9,11 @@ from hypothesis import given, settings, strategies
 
 from coded_kmeans.api.tasks import TransferPart, TransferTask
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.lloyd.layout import WITHHELD, encode_centers
+from coded_kmeans.lloyd.layout import encode_centers
 from coded_kmeans.lloyd.reference import Reference
+from coded_kmeans.lloyd.release import choose_release_rule
 from coded_kmeans.mpc.runtime.session import ProtocolError
-from tests.support.lloyd_cases import EDGE_CASES, create_integer_case, create_random_case
+from tests.support.lloyd_cases import EDGE_CASES, create_integer_case, create_random_case, iterate_reference
 from tests.support.protocol import ALL_FAULTS
 from tests.support.sharing import SEEDS, draw_groups
 from tests.support.tasks import TaskRunner
@@ -22,20 +24,27 @@ GROUP = GroupParameters(8, 1, 1, 2)
 def check_case(group, case, seed=0, faults=ALL_FAULTS):
     """Return the released centers of each iteration."""
     parameters, row_counts = case.job.parameters, list(map(len, case.holder_rows))
-    runner, reference = TaskRunner(group, parameters, seed, faults), Reference(parameters, case.job.initial_centers)
+    runner = TaskRunner(group, parameters, seed, faults)
+    reference = Reference(parameters, case.job.initial_centers, holder_count=len(row_counts))
     segments, centers = runner.store_case(case)
-    names, releases = {"centers": centers, "release": None} | runner.run_pass(segments, centers), []
-    for iteration in range(1, parameters.iteration_count + 1):
-        reference.run_iteration(case.holder_rows)
-        release_size = parameters.get_release_size(len(row_counts))
-        names |= runner.run_update(names["totals"], names["centers"], names["release"], sum(row_counts), release_size)
+    block_ends = itertools.accumulate(map(runner.layout.count_blocks, row_counts), initial=0)
+    count_ranges = tuple((blocks,) for blocks in itertools.pairwise(block_ends))
+
+    def run_pass(centers, pass_index):
+        holder_count = choose_release_rule(parameters, len(row_counts), pass_index + 1).holder_count
+        return runner.run_pass(segments, centers, pass_index < parameters.iteration_count, count_ranges[:holder_count])
+
+    names, releases = {"centers": centers, "release": None} | run_pass(centers, 0), []
+    for iteration in iterate_reference(reference, case.holder_rows, parameters.iteration_count):
+        rule = choose_release_rule(parameters, len(row_counts), iteration)
+        names |= runner.run_update(names["totals"], names["centers"], names["release"], sum(row_counts), rule)
         np.testing.assert_array_equal(
             runner.layout.decode_centers(runner.objects[names["centers"]]), reference.quantized_centers
         )
         releases.append(runner.layout.decode_release(runner.objects[names["release"]]))
         np.testing.assert_array_equal(releases[-1], reference.released_quantized_centers)
         assert not runner.layout.decode_centers(runner.objects[names["release"]])[reference.is_withheld, :-1].any()
-        names |= runner.run_pass(segments, names["centers"], needs_totals=iteration < parameters.iteration_count)
+        names |= run_pass(names["centers"], iteration)
         if parameters.label_bits:
             expected_labels = [reference.assign(rows) for rows in case.holder_rows]
             np.testing.assert_equal(runner.decode_labels(names["labels"], row_counts), expected_labels)
@@ -88,15 +97,18 @@ def test_stopped_workers():
     precision_bits=strategies.integers(1, 5),
     row_count=strategies.integers(3, 40),
     minimum_cluster_size=strategies.integers(1, 6),
+    release_size=strategies.sampled_from([None, 1, 2, 3, 5]),
     seed=SEEDS,
 )
-def test_random_job(group, cluster_count, feature_count, precision_bits, row_count, minimum_cluster_size, seed):
+def test_random_job(
+    group, cluster_count, feature_count, precision_bits, row_count, minimum_cluster_size, release_size, seed
+):
     """With so few bits, ties, duplicates, empty clusters and values at the bounds are all frequent."""
     generator = np.random.default_rng(seed)
     rows, centers = (
         generator.integers(2**precision_bits, size=(count, feature_count)) for count in (row_count, cluster_count)
     )
-    check_case(group, create_integer_case(rows, centers, precision_bits, 2, minimum_cluster_size), seed)
+    check_case(group, create_integer_case(rows, centers, precision_bits, 2, minimum_cluster_size, release_size), seed)
 
 
 @pytest.mark.parametrize("counts", [(4, 5), (6, 5), (0, 0)])
@@ -106,17 +118,6 @@ def test_count_check_rejects_missing_or_repeated_rows(counts):
     totals = runner.store_shares(encode_centers(np.column_stack([(7, 9), counts]), GROUP))
     with pytest.raises(ProtocolError, match="10 rows"):
         runner.run_update(totals, runner.store_shares(encode_centers(np.array([1, 2]), GROUP)), None, row_count=10)
-
-
-@pytest.mark.parametrize("release_size", [1, 2, 3, 5, 10**6])
-def test_centers_of_small_clusters_are_withheld(release_size):
-    """The clusters have 0 to 4 rows. The empty one keeps its public initial center."""
-    centers = np.arange(5) * 50
-    rows = np.repeat(centers + 7, range(5))
-    (release,) = check_case(GROUP, create_integer_case(rows[:, None], centers[:, None], 8, 1, 1, release_size))
-    assert release.ravel().tolist() == [0] + [
-        WITHHELD if size < release_size else 50 * size + 7 for size in range(1, 5)
-    ]
 
 
 @pytest.mark.parametrize("cluster_count", [1, 5])
@@ -142,17 +143,3 @@ def test_transfer_adds_and_moves_each_part():
         runner.layout.decode_centers(runner.objects[name]).tolist() for name in runner.run_task(task, 2).values()
     ]
     assert results == [[[7, 7], [7, 7]], [[5], [6]]]
-
-
-def test_flag_is_inherited_by_a_cluster_that_keeps_its_center():
-    """Cluster 1 has two rows in the first pass and none later."""
-    case = create_integer_case([[9], [9], [9], [11], [29], [31], [31], [31]], [[0], [20], [40]], 8, 3, 1, 3)
-    assert [release.ravel().tolist() for release in check_case(GROUP, case)] == [
-        [9, WITHHELD, 31],
-        *[[10, WITHHELD, 31]] * 2,
-    ]
-
-
-def test_flag_is_cleared_when_the_cluster_grows():
-    case = create_integer_case([[0], [0], [0], [0], [90], [110]], [[0], [200]], 8)
-    assert [release.ravel().tolist() for release in check_case(GROUP, case)] == [[18, WITHHELD], [0, 100]]

@@ -163,7 +163,7 @@ def test_imports_nothing_from_the_coded_path():
 def test_withheld_flag_follows_the_last_recomputation():
     centers = np.array([[0], [100], [200]])
     parameters = msgspec.structs.replace(create_parameters(centers, 8), minimum_cluster_size=2, minimum_release_size=3)
-    reference = Reference(parameters, centers)
+    reference = Reference(parameters, centers, holder_count=1)
     for values, expected_centers, expected_released in [
         ([1, 3, 101, 102, 103, 201], [2, 102, 200], [-1, 102, 200]),
         ([9, 104], [2, 102, 200], [-1, 102, 200]),
@@ -179,5 +179,7 @@ def test_withheld_flag_follows_the_last_recomputation():
 def test_one_row_cluster_is_withheld_by_default_among_several_holders(holder_count, expected):
     centers = np.array([[0], [100]])
     reference = Reference(create_parameters(centers, 8), centers, holder_count=holder_count)
-    reference.run_iteration([np.array([[7], [99], [103]])])
+    holder_chunks = [[np.array([[99], [103]] * 3)] for _ in range(holder_count)]
+    holder_chunks[0].append(np.array([[7]]))
+    reference.run_iteration(*holder_chunks, is_final=True)
     assert reference.is_withheld.tolist() == expected

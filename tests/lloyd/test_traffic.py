@@ -16,6 +16,7 @@ from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.lloyd.release import ReleaseRule
 from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
 from coded_kmeans.mpc.primitives.stripes import FROM_KINGS, TO_KINGS
 from coded_kmeans.mpc.runtime.session import HOP_BYTES
@@ -62,8 +63,13 @@ def prepare_pass(network, block_count):
 
 def prepare_update(network):
     size = network.group.size
-    store_inputs(network, totals=np.ones((size, 8, 5), np.uint64), centers=np.ones((size, 8, 4), np.uint64))
-    return partial(build_program, task=UpdateTask(create_parameters(8, 4, 8), 8, ("totals",), "centers", None, 2))
+    store_inputs(network, totals=np.ones((size, 8, 8), np.uint64), centers=np.ones((size, 8, 4), np.uint64))
+    return partial(
+        build_program,
+        task=UpdateTask(
+            create_parameters(8, 4, 8), 8, ("totals",), "centers", None, ReleaseRule(2, 256, holder_count=3)
+        ),
+    )
 
 
 @pytest.mark.parametrize("group", [GROUP, GroupParameters(24, 3, 3, 2)], ids=["n9-E0", "n24-E2"])

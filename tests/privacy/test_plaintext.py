@@ -173,6 +173,9 @@ def test_share_files_hold_no_single_secret_as_a_field_element(capture):
     names = ("quantized rows", "quantized centers", "sums", "counts")
     values = np.concatenate([array.ravel().astype(np.uint64) for name in names for array in capture.secrets[name]])
     for path, content in capture.files:
+        if "/totals-" in path:  # The counts of a holder without rows in the batch are public zeros.
+            words = np.frombuffer(content, "<u8", len(content) // 8)
+            content = words[words > 0].tobytes()
         if re.search("/(rows|centers|totals)-", path):
             assert not np.isin(np.ndarray(len(content) - 7, "<u8", content, strides=(1,)), values).any(), path
 

@@ -5,7 +5,7 @@ import pytest
 
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.fields.prime import PRIME_FIELD
-from coded_kmeans.lloyd.update import build_release
+from coded_kmeans.lloyd.release import build_release
 from coded_kmeans.mpc.primitives.opening import verify_shares
 from coded_kmeans.mpc.runtime.program import concatenate
 from tests.support import scenarios

@@ -75,7 +75,7 @@ class StorageMonitor:
             if not key.startswith("data/") or "/staging/" in key:
                 continue
             job_id = key.split("/")[1]
-            if value is None and ("/validation/" in key or "/copy/" in key or self._lacks_release(key)):
+            if value is None and ("/validation/" in key or "/copy/" in key or self._is_earlier_result(key)):
                 continue
             if value is None:
                 is_released = TOMBSTONE_PREFIX + job_id in entries or self._is_withdrawal(job_id, key, writes)
@@ -97,9 +97,9 @@ class StorageMonitor:
                 self._check(len(commit.releases) == len(commit.centers), f"{key} lacks releases")
                 self._check_quorum(key, commit.centers + commit.releases + commit.labels)
 
-    def _lacks_release(self, key):
+    def _is_earlier_result(self, key):
         entry = self._cluster.database.entries.get(key)
-        return entry is not None and entry.value[0] == 1 and ("/update/" in key or "/scatter/" in key)
+        return entry is not None and entry.value[0] < 3 and "/result/" in key
 
     def _list_validating(self, job_id):
         stagings = self._cluster.read_records(format_data_prefix(job_id, "staging/"), Staging)
@@ -146,7 +146,7 @@ def list_last_commit_objects(cluster, job_id, group_index):
     job = cluster.read_record(JOB_PREFIX + job_id, JobRecord)
     commit = cluster.read_records(format_data_prefix(job_id, "commit/"), Commit)[-1]
     batches = list_batches(job, read_manifests(cluster, job_id), cluster.config)
-    labels = [commit.labels[batch.index] for batch in batches if commit.get_label_group(batch) == group_index]
+    labels = [commit.labels[batch.index] for batch in batches if commit.label_groups[batch.index] == group_index]
     return [commit.centers[group_index], commit.releases[group_index], *labels]
 
 
@@ -160,7 +160,7 @@ def list_storage_differences(cluster, job_id):
                 record_names = format_commit_name(job_id, 0), format_commit_name(job_id, commit.iteration)
                 expected_names[group_index] |= {name, commit.releases[group_index], *record_names}
             for batch in batches:
-                expected_names[commit.get_label_group(batch)].add(commit.labels[batch.index])
+                expected_names[commit.label_groups[batch.index]].add(commit.labels[batch.index])
     differences = [] if job else [f"{each.key} remains" for each in cluster.database.get_range(f"data/{job_id}/")]
     for group_index, members in enumerate(cluster.read_groups()):
         for index in members:

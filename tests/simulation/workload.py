@@ -207,11 +207,14 @@ class Workload:
             return
         assert any(self._is_acknowledged[each.name] for each in uploads), "a holder without an upload read a result"
         names = self._list_manifest_names()
-        rows = np.concatenate([upload.rows for upload in self._scenario.uploads if upload.name in names])
-        holder_count = len({upload.holder for upload in self._scenario.uploads if upload.name in names})
-        reference = Reference(self._read_job().parameters, self._scenario.initial_centers, holder_count=holder_count)
-        for _ in range(iteration):
-            reference.update(reference.compute_totals(rows))
+        parameters, holder_chunks = self._read_job().parameters, {}
+        for upload in self._scenario.uploads:
+            if upload.name in names:
+                holder_chunks.setdefault(upload.holder, []).append(upload.rows)
+        reference = Reference(parameters, self._scenario.initial_centers, holder_count=len(holder_chunks))
+        for number in range(1, iteration + 1):
+            totals = np.array([reference.compute_totals(np.concatenate(each)) for each in holder_chunks.values()])
+            reference.update(totals.sum(axis=0), totals[:, :, -1] if number == parameters.iteration_count else None)
         assert result.iteration == iteration
         np.testing.assert_array_equal(result.quantized_centers, reference.released_quantized_centers, "wrong centers")
         expected_labels = {

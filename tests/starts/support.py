@@ -9,6 +9,7 @@ from coded_kmeans.api.tasks import PackTask, SampleTask, SeedTask
 from coded_kmeans.lloyd.layout import encode_rows
 from coded_kmeans.lloyd.reference import Reference
 from coded_kmeans.lloyd.seeding.plan import choose_sampled_rows
+from tests.support.lloyd_cases import iterate_reference
 
 JOB_TIMEOUT_SECONDS = 600
 
@@ -70,8 +71,7 @@ def start_job(cluster, job_id, uploads):
 def compare_job(cluster, job_id, uploads, reference):
     """Wait for the job, and compare every download with `reference`, which is then at the final iteration."""
     status = cluster.admin.wait_for_job(job_id, timeout_seconds=JOB_TIMEOUT_SECONDS)
-    for iteration in range(1, status.parameters.iteration_count + 1):
-        reference.run_iteration(uploads.values())
+    for iteration in iterate_reference(reference, uploads.values(), status.parameters.iteration_count):
         for holder, rows in uploads.items():
             result = cluster.clients[holder].download(job_id, iteration=iteration)
             np.testing.assert_array_equal(result.quantized_centers, reference.released_quantized_centers)

@@ -42,7 +42,7 @@ def test_sample_of_several_batches_in_both_groups_with_paused_workers(cluster):
 
 
 def test_holder_names_upload_names_and_arrival_order_do_not_matter(cluster):
-    job = create_job()
+    job = create_job(minimum_release_size=1)
     uploads = create_uploads(job.parameters, [40, 40, 40, 7])
     reference = create_reference(job.parameters, uploads)
     reference.run_iteration(uploads)
@@ -59,7 +59,7 @@ def test_holder_names_upload_names_and_arrival_order_do_not_matter(cluster):
 def test_chosen_row_that_is_never_recomputed_stays_withheld(cluster):
     """The outlier's cluster is below `minimum_cluster_size`, so only the initial flag hides it."""
     job = create_job(2, minimum_cluster_size=3)
-    uploads = {"a": np.array([[1, 2], [3, 1], [2, 2], [0, 3]]), "b": np.array([[250, 240]])}
+    uploads = {"a": np.array([[1, 2], [3, 1], [2, 2], [0, 3]] * 3), "b": np.array([[250, 240]])}
     reference = finish_job(
         cluster, cluster.admin.create_job(job), uploads, create_reference(job.parameters, uploads.values())
     )

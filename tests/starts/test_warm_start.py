@@ -19,9 +19,12 @@ from tests.starts.support import JOB_TIMEOUT_SECONDS, create_job, create_referen
 from tests.upgrade.test_upgrade import ITERATION_COUNT, UpgradedCluster
 
 GROUP_SIZE = 6
-SOURCE_ROWS = {"a": np.array([[0, 0], [2, 4], [100, 100], [104, 100]]), "b": np.array([[250, 240], [1, 2]])}
-"""Their clusters have 3, 2 and 1 rows."""
-NEXT_ROWS = {"a": np.array([[5, 5], [9, 1], [3, 3]]), "b": np.array([[7, 7], [8, 0]])}
+SOURCE_ROWS = {
+    "a": np.array([[0, 0], [2, 4], [100, 100], [104, 100]] * 3),
+    "b": np.array([[250, 240], *[[1, 2], [102, 101]] * 4]),
+}
+"""Their clusters have 10, 10 and 1 rows."""
+NEXT_ROWS = {"a": np.array([[5, 5], [9, 1], [3, 3]] * 3), "b": np.array([[7, 7], [8, 0]] * 3)}
 """All are in one of those clusters, so the others inherit their centers and flags."""
 
 
@@ -52,10 +55,10 @@ def source(cluster):
     return run_source(cluster)
 
 
-@pytest.mark.parametrize(("release_size", "withheld_count"), [(1, 1), (2, 1), (3, 2)])
+@pytest.mark.parametrize(("release_size", "withheld_count"), [(1, 1), (10, 1), (11, 2)])
 def test_flags_are_inherited_and_a_higher_threshold_flags_all(cluster, source, release_size, withheld_count):
     job = create_job(3, initial_centers_from_job=source[0], minimum_release_size=release_size)
-    expected = continue_reference(job, source[1], NEXT_ROWS, flags_all_centers=release_size > 2)
+    expected = continue_reference(job, source[1], NEXT_ROWS, flags_all_centers=release_size > 10)
     assert finish_job(cluster, cluster.admin.create_job(job), NEXT_ROWS, expected).is_withheld.sum() == withheld_count
 
 
@@ -150,7 +153,7 @@ def test_source_in_the_layout_of_the_previous_release(tmp_path):
     bounds = {"lower_bounds": -1, "upper_bounds": 1, "precision_bits": 12, "iteration_count": 1}
     job = JobSpec.create(cluster_count=3, feature_count=2, initial_centers_from_job=upgraded.jobs["finished"], **bounds)
     centers = upgraded.expected[f"centers-{ITERATION_COUNT}"]
-    uploads = {"a": centers[[0, 1]] * 0.9, "b": centers[[0, 1]] * 0.8}
+    uploads = {"a": centers[[0, 1] * 5] * 0.9, "b": centers[[0, 1] * 5] * 0.8}
     expected = continue_reference(job, Reference(job.parameters, centers), uploads, flags_all_centers=True)
     with ExitStack() as stack:
         stack.callback(upgraded.launcher.stop)

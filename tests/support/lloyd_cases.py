@@ -8,6 +8,13 @@ from coded_kmeans import JobSpec
 from coded_kmeans.lloyd.reference import Reference
 
 
+def iterate_reference(reference, holder_rows, iteration_count):
+    """Yield each iteration of a job, with `reference` updated to it. `holder_rows` has one array per holder."""
+    for iteration in range(1, iteration_count + 1):
+        reference.run_iteration(*([rows] for rows in holder_rows), is_final=iteration == iteration_count)
+        yield iteration
+
+
 @dataclass(frozen=True)
 class Case:
     job: JobSpec

@@ -8,8 +8,11 @@ import numpy as np
 from coded_kmeans.api.tasks import AssignTask, UpdateTask, ValidateTask
 from coded_kmeans.lloyd.layout import ShareLayout, encode_centers, encode_rows
 from coded_kmeans.lloyd.quantization import quantize_rows
+from coded_kmeans.lloyd.release import ReleaseRule
 from coded_kmeans.planning.programs import build_program
 from tests.support.protocol import NO_FAULTS, Network
+
+TWO_ROW_RULE = ReleaseRule(2, 2)
 
 
 class TaskRunner:
@@ -55,8 +58,8 @@ class TaskRunner:
             AssignTask(self.parameters, segments, block_count, centers, True, needs_totals, count_ranges=count_ranges)
         )
 
-    def run_update(self, totals, centers, release, row_count, release_size=2):
-        return self.run_task(UpdateTask(self.parameters, row_count, (totals,), centers, release, release_size))
+    def run_update(self, totals, centers, release, row_count, rule=TWO_ROW_RULE):
+        return self.run_task(UpdateTask(self.parameters, row_count, (totals,), centers, release, rule))
 
     def run_validation(self, segments, row_counts):
         outputs = tuple(f"validated-{index}" for index in range(len(segments)))

@@ -1,6 +1,6 @@
-"""A cluster that release 0.1.0 stored, started by this release. create_archive.py describes the data.
+"""Clusters that the earlier releases stored, started by this release. create_archive.py describes the data.
 
-It has two groups of 6 workers with T = S = 1. Its jobs have no surplus answers, and new jobs have two.
+Each has two groups of 6 workers with T = S = 1. The jobs of 0.1.0 have no surplus answers, and later ones have two.
 """
 
 import json
@@ -25,7 +25,7 @@ from coded_kmeans.cluster.readiness import wait_until_ready
 from coded_kmeans.net.interface import Identity
 from tests.cli.support import CommandRunner, wait_until
 
-ARCHIVE = Path(__file__).with_name("release-0.1.0.tar.xz")
+ARCHIVES = {release: Path(__file__).with_name(f"release-{release}.tar.xz") for release in ("0.1.0", "0.2.0")}
 ITERATION_COUNT = 6
 OBJECT_HEADER_BYTES = 40
 TIMEOUT_SECONDS = 300
@@ -34,8 +34,9 @@ TIMEOUT_SECONDS = 300
 class UpgradedCluster:
     """The archive's cluster, with new certificates and unused addresses. Every other byte is the release's."""
 
-    def __init__(self, directory):
-        with tarfile.open(ARCHIVE) as archive:
+    def __init__(self, directory, release="0.1.0"):
+        self.surplus_count, self.interrupted_iteration = {"0.1.0": (0, 2), "0.2.0": (2, ITERATION_COUNT - 1)}[release]
+        with tarfile.open(ARCHIVES[release]) as archive:
             archive.extractall(directory)
         self.directory, self.launcher = directory, LocalCluster(directory / "cluster")
         index = json.loads((directory / "index.json").read_text())
@@ -81,19 +82,23 @@ class UpgradedCluster:
         [record] = self.read_objects(0, job_id, "commit-0").values()
         return decode_record(record, Seal).job.surplus_count
 
-    def assert_results(self, holders, job_id):
+    def assert_results(self, holders, job_id, released_count):
+        """Today's rule withholds all centers after the first `released_count` iterations, except the final ones."""
         for name, holder in holders.items():
             for iteration in range(1, ITERATION_COUNT + 1):
                 result = holder.download(job_id, iteration=iteration)
-                assert result.cluster_centers_.tobytes() == self.expected[f"centers-{iteration}"].tobytes()
+                if iteration <= released_count or iteration == ITERATION_COUNT:
+                    assert result.cluster_centers_.tobytes() == self.expected[f"centers-{iteration}"].tobytes()
+                else:
+                    assert result.withheld_clusters == [0, 1, 2]
                 np.testing.assert_array_equal(result.labels_, self.expected[f"{name}-{iteration}"], strict=True)
             assert result.is_final
             assert holder.verify_result(result, self.data[name]) in result.labels_by_upload
 
 
-@pytest.fixture
-def cluster(tmp_path):
-    cluster = UpgradedCluster(tmp_path)
+@pytest.fixture(params=ARCHIVES)
+def cluster(tmp_path, request):
+    cluster = UpgradedCluster(tmp_path, request.param)
     yield cluster
     cluster.launcher.stop()
 
@@ -126,8 +131,8 @@ def test_jobs_of_the_release_download_and_run_beside_a_new_job(cluster, metadata
         holders = dict(zip("ab", clients, strict=True))
         assert [status.job_id for status in admin.list_jobs()] == list(jobs.values())
         assert admin.get_status(jobs["finished"]).state == "succeeded"
-        assert admin.get_status(jobs["interrupted"]).committed_iteration >= 2
-        cluster.assert_results(holders, jobs["finished"])
+        assert admin.get_status(jobs["interrupted"]).committed_iteration >= cluster.interrupted_iteration
+        cluster.assert_results(holders, jobs["finished"], ITERATION_COUNT)
         wait_for_repair(shares)
 
         # A repeated upload returns its receipt, also from a sealed job, and adds no rows.
@@ -138,7 +143,9 @@ def test_jobs_of_the_release_download_and_run_beside_a_new_job(cluster, metadata
         status = admin.get_status(jobs["open"])
         assert (status.state, status.row_count) == ("open", 150)
         holders["b"].upload(jobs["open"], cluster.data["b"])  # The release did not commit this upload.
-        jobs["new"] = admin.create_job(cluster.directory / "job.toml")
+        job_file = cluster.directory / "job.toml"
+        job_file.write_text(job_file.read_text() + "minimum_release_size = 1\n")
+        jobs["new"] = admin.create_job(job_file)
         for name, holder in holders.items():
             holder.upload(jobs["new"], cluster.data[name])
 
@@ -159,14 +166,15 @@ def test_jobs_of_the_release_download_and_run_beside_a_new_job(cluster, metadata
         cluster.kill_worker(7)
         for state in ("open", "new"):
             admin.seal_job(jobs[state])
-        for job_id in jobs.values():
+        released_counts = {"open": 0, "interrupted": cluster.interrupted_iteration}
+        for state, job_id in jobs.items():
             admin.wait_for_job(job_id, timeout_seconds=TIMEOUT_SECONDS)
-            cluster.assert_results(holders, job_id)
-        assert [cluster.read_surplus_count(job_id) for job_id in jobs.values()] == [0, 0, 0, 2]
+            cluster.assert_results(holders, job_id, released_counts.get(state, ITERATION_COUNT))
+        assert [cluster.read_surplus_count(job_id) for job_id in jobs.values()] == [cluster.surplus_count] * 3 + [2]
 
 
 def test_new_job_starts_from_the_shared_centers_of_a_job_of_the_release(cluster):
-    """The copy changes the share layout, because only the new job has surplus answers."""
+    """From 0.1.0, the copy changes the share layout, because only the new job has surplus answers."""
     job_file, centers = cluster.directory / "job.toml", cluster.expected[f"centers-{ITERATION_COUNT}"]
     start = f'initial_centers_from_job = "{cluster.jobs["finished"]}"\nfeature_count = 2'
     (warm_file := job_file.with_stem("warm")).write_text(re.sub("initial_centers = .*", start, job_file.read_text()))
@@ -195,6 +203,7 @@ def test_fingerprint_key_is_derived_as_in_the_release(tmp_path):
     )
 
 
-def test_archive_has_no_certificate_or_private_key():
-    with tarfile.open(ARCHIVE) as archive:
+@pytest.mark.parametrize("release", ARCHIVES)
+def test_archive_has_no_certificate_or_private_key(release):
+    with tarfile.open(ARCHIVES[release]) as archive:
         assert not any(b"-----BEGIN" in archive.extractfile(member).read() for member in archive)

@@ -14,11 +14,11 @@ from coded_kmeans.api.objects import compute_token, format_object_name, list_suf
 from coded_kmeans.api.requests import DEFAULT_WINDOW_SECONDS, Segment, StartKind
 from coded_kmeans.api.upload_requests import BeginUpload
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
-from coded_kmeans.lloyd.layout import ShareLayout
+from coded_kmeans.lloyd.layout import ReleaseKind, ShareLayout
 from coded_kmeans.lloyd.parameters import JobParameters
 
-RECORD_FORMAT_VERSION = 2
-"""Version 1 lacks fields that have defaults here. A reader of version 1 would ignore them and misread the shares."""
+RECORD_FORMAT_VERSION = 3
+"""Earlier versions lack fields that have defaults here. `migrations.py` converts what a default cannot express."""
 CLUSTER_SCOPE = "cluster"
 """Takes the job id's position in the names of placements, tombstones and revocations."""
 _RECORD_NAME_PATTERN = re.compile(
@@ -49,7 +49,7 @@ class WarmStart(msgspec.Struct, frozen=True, kw_only=True):
     centers: str
     """The source's object in the home group."""
     release: str | None
-    """The same, for its flags. Release 0.1.0 made none."""
+    """The same, for its flags. None if no center is flagged."""
     release_size: int
     """The `minimum_release_size` that the source's flags stand for."""
     holders: tuple[str, ...]
@@ -155,18 +155,24 @@ class Seal(msgspec.Struct, frozen=True):
 
 
 class Commit(msgspec.Struct, frozen=True):
+    """Decode a stored one with `migrations.decode_commit`."""
+
     iteration: int
     centers: tuple[str, ...]
     """The object name in each group."""
     labels: tuple[str, ...]
     """The object name for each batch."""
-    releases: tuple[str, ...] = ()
-    """In each group, the object that holders download in place of the centers. Release 0.1.0 made none."""
-    label_groups: tuple[int, ...] = ()
-    """The index of the group that holds each of `labels`. Empty in release 0.1.0, where it is the batch's group."""
+    releases: tuple[str, ...]
+    """In each group, the object that holders download in place of the centers."""
+    label_groups: tuple[int, ...]
+    """The index of the group that holds each of `labels`."""
+    release_size: int = 1
+    """The `minimum_release_size` whose rule the flags in `releases` satisfy."""
+    release_kind: ReleaseKind = "release"
 
-    def get_label_group(self, batch: "Batch") -> int:
-        return self.label_groups[batch.index] if self.label_groups else batch.group_index
+    def find_flags(self, group_index: int) -> str | None:
+        """Return the group's object that has the flags of `centers`, or None if no center is flagged."""
+        return self.releases[group_index] if self.release_kind == "release" else None
 
 
 @dataclass(frozen=True)

@@ -13,6 +13,7 @@ from coded_kmeans.api.job_references import IDENTIFIER_PATTERN, JobAction, JobNa
 from coded_kmeans.api.messages import Encoding, Groups, Message
 from coded_kmeans.api.objects import JobId
 from coded_kmeans.api.upload_requests import UnfinishedUpload, UploadReceipt, UploadRequest
+from coded_kmeans.lloyd.layout import ReleaseKind
 from coded_kmeans.lloyd.parameters import JobParameters
 
 JobState: TypeAlias = Literal["open", "running", "paused", "succeeded", "failed", "cancelled"]
@@ -147,8 +148,8 @@ class ResultLocation(Message, frozen=True):
     """Not to be read from: they missed a reconciliation, so their commit records may name other objects."""
     column_digest: str | None = None
     surplus_count: int = 0
-    has_release: bool = False
-    """Whether the workers answer ReadCenters with a release. Otherwise they answer with the centers."""
+    release_kind: ReleaseKind = "release"
+    """The kind of the object with which the workers answer ReadCenters."""
     job: JobSummary | None = None
 
 

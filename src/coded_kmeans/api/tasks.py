@@ -7,6 +7,7 @@ import msgspec
 from coded_kmeans.api.messages import Message
 from coded_kmeans.lloyd.layout import CountRanges
 from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.lloyd.release import ReleaseRule
 from coded_kmeans.mpc.masks.format import MaskFormat
 
 
@@ -35,7 +36,7 @@ class UpdateTask(Message, frozen=True, tag="update"):
     centers: str
     release: str | None
     """The release of `centers`, for its flags. None if no center is flagged."""
-    minimum_release_size: int
+    release_rule: ReleaseRule
     flags_all_centers: bool = False
     """Whether all `centers` are flagged, whatever `release` says."""
 

@@ -72,6 +72,13 @@ def compare_words(builder: CircuitBuilder, left: Word, right: Word) -> Wire:
     return compare_candidates(builder, [(ONE, left)], [(ONE, right)], max(math.isqrt(len(left)) - 1, 1))
 
 
+def is_word_zero(builder: CircuitBuilder, word: Word) -> Wire:
+    if len(word) < 2:
+        return builder.add_not(word[0]) if word else ONE
+    middle = len(word) // 2
+    return builder.add_and(is_word_zero(builder, word[:middle]), is_word_zero(builder, word[middle:]))
+
+
 def select_word(builder: CircuitBuilder, condition: Wire, if_true: Word, if_false: Word) -> Word:
     return [
         builder.add_xor(false_bit, builder.add_and(condition, builder.add_xor(true_bit, false_bit)))

@@ -2,7 +2,7 @@
 
 import functools
 
-from coded_kmeans.circuits.arithmetic import add_words, compare_words, select_word, subtract_words
+from coded_kmeans.circuits.arithmetic import add_words, compare_words, is_word_zero, select_word, subtract_words
 from coded_kmeans.circuits.builder import ONE, ZERO, CircuitBuilder, Wire, Word
 from coded_kmeans.circuits.schedule import Circuit, compile_circuit
 from coded_kmeans.coding.conversion_code import ConversionCode
@@ -32,10 +32,21 @@ def build_unmasking_circuit(bit_count: int, guard_bits: int) -> Circuit:
 
 
 @functools.lru_cache(8)
-def build_division_circuit(bit_count: int, quotient_bits: int, minimum_divisor: int, flag_divisor: int) -> Circuit:
+def build_one_or_two_circuit(bit_count: int) -> Circuit:
+    """Return whether a word of `bit_count >= 2` bits is 1 or 2."""
+    builder = CircuitBuilder(bit_count)
+    first, second, *higher = builder.inputs
+    return compile_circuit(builder, [builder.add_and(builder.add_xor(first, second), is_word_zero(builder, higher))])
+
+
+@functools.lru_cache(8)
+def build_division_circuit(
+    bit_count: int, quotient_bits: int, minimum_divisor: int, flag_divisor: int, marked_flag_divisor: int
+) -> Circuit:
     """Return `numerator // divisor`, or `fallback` if the divisor is below `minimum_divisor`, by restoring division.
 
-    One more output is a flag: whether the divisor is below `flag_divisor`, or that bit of `fallback`.
+    One more output is a flag: whether the divisor is below `flag_divisor`, or that bit of `fallback`. If a higher
+    bit of `fallback` is set, `marked_flag_divisor` replaces `flag_divisor`.
     The three inputs have `bit_count` bits. Requires `numerator < divisor << quotient_bits < 2**bit_count`.
     """
     builder = CircuitBuilder(3 * bit_count)
@@ -53,7 +64,11 @@ def build_division_circuit(bit_count: int, quotient_bits: int, minimum_divisor: 
         limit = min(limit, 1 << len(remainder))
         return compare_words(builder, [ONE if limit >> index & 1 else ZERO for index in range(len(divisor))], divisor)
 
-    result = [*quotient, is_divisor_below(flag_divisor)]
+    flag: Word = [is_divisor_below(flag_divisor)]
+    if marked_flag_divisor != flag_divisor:
+        is_unmarked = is_word_zero(builder, fallback[quotient_bits + 1 :])
+        flag = select_word(builder, is_unmarked, flag, [is_divisor_below(marked_flag_divisor)])
+    result = [*quotient, *flag]
     return compile_circuit(
         builder, select_word(builder, is_divisor_below(minimum_divisor), fallback[: len(result)], result)
     )

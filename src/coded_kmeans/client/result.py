@@ -51,7 +51,7 @@ class Result:
 
     @property
     def withheld_clusters(self) -> list[int]:
-        """The indexes of the centers that were computed from fewer than `minimum_release_size` rows."""
+        """The indexes of the centers that the job does not release, because they could reveal a row."""
         return list_withheld_clusters(self.quantized_centers)
 
     @property
@@ -109,6 +109,16 @@ def _list_job_times(job: JobSummary) -> dict[str, object]:
 
 def list_withheld_clusters(quantized_centers: NDArray[np.int64]) -> list[int]:
     return [int(index) for index in np.flatnonzero(quantized_centers[:, 0] == WITHHELD)]
+
+
+def describe_withheld_clusters(withheld_clusters: list[int], is_final: bool) -> str:
+    cause = (
+        "each has fewer than minimum_release_size rows, or one holder owns all but one or two of them"
+        if is_final
+        else "before the final iteration, a center needs minimum_release_size rows, and with several holders "
+        "2**precision_bits rows"
+    )
+    return f"The centers of clusters {withheld_clusters} are withheld, because they could reveal a row: {cause}."
 
 
 def list_duplicate_clusters(quantized_centers: NDArray[np.int64]) -> list[list[int]]:

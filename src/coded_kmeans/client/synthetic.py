@@ -59,7 +59,7 @@ class SyntheticData:
     def create_job(
         self, iteration_count: int, precision_bits: int = DEFAULT_PRECISION_BITS, *, uses_masks: bool = False
     ) -> JobSpec:
-        """Return a job whose initial centers are samples of randomly chosen components."""
+        """Return a job whose initial centers are samples of randomly chosen components. It releases every center."""
         generator = self._create_generator(_CENTER_STREAM)
         components = generator.integers(self.cluster_count, size=self.cluster_count)
         return JobSpec.create(
@@ -68,6 +68,7 @@ class SyntheticData:
             upper_bounds=BOUND,
             iteration_count=iteration_count,
             precision_bits=precision_bits,
+            minimum_release_size=1,
             expected_row_count=self.row_count if uses_masks else None,
         )
 

@@ -77,7 +77,8 @@ def compare_with_reference(
 
     with show_progress("Running centralized Lloyd") as progress:
         for iteration in range(1, iteration_count + 1):
-            reference.run_iteration(read_chunks(job, *(holder.source for holder in holders)))
+            holder_chunks = (read_chunks(job, holder.source) for holder in holders)
+            reference.run_iteration(*holder_chunks, is_final=iteration == iteration_count)
             references[iteration] = copy.deepcopy(reference)
             progress.update(iteration, iteration_count)
     with show_progress("Comparing with the reference") as progress:

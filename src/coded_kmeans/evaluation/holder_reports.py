@@ -2,7 +2,7 @@
 
 Each holder checks its labels under the downloaded centers C_i, and reports the totals of its rows under C_(i-1).
 If C_(i-1) is the reference's, so are the summed totals, and they determine C_i. C_0 follows from the seed.
-Only a withheld center makes a holder generate the other holders' rows: it recomputes that center from C_(i-1).
+A synthetic job releases every center, so a withheld one is a mismatch.
 """
 
 import os
@@ -22,7 +22,6 @@ from coded_kmeans.client.synthetic import SyntheticData
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.evaluation.comparison import count_center_mismatches, read_chunks
 from coded_kmeans.evaluation.holders import Holder
-from coded_kmeans.lloyd.layout import WITHHELD
 from coded_kmeans.lloyd.reference import Reference, Totals
 
 LABEL_DTYPE = np.dtype(np.int32)
@@ -30,7 +29,7 @@ LABEL_DTYPE = np.dtype(np.int32)
 
 class IterationReport(msgspec.Struct, frozen=True):
     quantized_centers: list[list[int]]
-    """As downloaded: -1 in the withheld rows."""
+    """As downloaded."""
     previous_totals: list[list[int]]
     """The reference's totals of the holder's rows under the centers of the previous iteration."""
     dequantization_mismatch_count: int
@@ -40,7 +39,6 @@ class IterationReport(msgspec.Struct, frozen=True):
 
 class HolderReport(msgspec.Struct, frozen=True, kw_only=True):
     format_version: Literal[1, 2] = 2
-    """Version 1 has no withheld centers."""
     job_id: str
     data: SyntheticData
     precision_bits: int
@@ -57,12 +55,7 @@ def verify_holder(job_id: str, job: JobSpec, data: SyntheticData, holder: Holder
 
         def store_result(iteration: int, result: Result) -> tuple[list[list[int]], int, int]:
             reference, centers = references[iteration], result.quantized_centers
-            is_withheld = centers[:, 0] == WITHHELD
-            if is_withheld.any():
-                reference.quantized_centers = references[iteration - 1].quantized_centers
-                reference.run_iteration(read_chunks(job, *map(data.get_source, range(data.holder_count))))
-            reference.quantized_centers = np.where(is_withheld[:, np.newaxis], reference.quantized_centers, centers)
-            reference.is_withheld = is_withheld
+            reference.quantized_centers = centers
             result.labels_.astype(LABEL_DTYPE, copy=False).tofile(label_files[iteration - 1])
             return centers.tolist(), count_center_mismatches(reference, result), len(result.labels_)
 

@@ -12,7 +12,7 @@ from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import check_same_coordinates
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.reference import Reference
-from coded_kmeans.lloyd.update import keeps_source_flags
+from coded_kmeans.lloyd.release import keeps_source_flags
 from coded_kmeans.storage.files import write_private_file
 
 
@@ -56,7 +56,9 @@ def load_state(
         raise InvalidInputError(f"{path} is not a file of `reference --save-state`: {error}") from error
     check_same_coordinates(parameters, state.parameters, str(path))
     check_column_digest(f"the inputs and {path}", column_digest, state.column_digest)
-    sizes = parameters.get_release_size(len(holders)), state.parameters.get_release_size(len(state.holders))
+    # The flags of version 1 follow a weaker rule, like those of a commit without `release_size`.
+    source_size = state.parameters.get_release_size(len(state.holders)) if state.format_version > 1 else 1
+    sizes = parameters.get_release_size(len(holders)), source_size
     is_withheld = np.array(state.is_withheld) | (not keeps_source_flags(*sizes, holders, state.holders))
     reference = Reference.create_from_state(parameters, np.array(state.quantized_centers), is_withheld, len(holders))
     return reference, column_digest or state.column_digest

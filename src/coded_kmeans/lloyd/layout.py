@@ -21,6 +21,8 @@ from coded_kmeans.fields.random import RandomStream
 from coded_kmeans.lloyd.parameters import JobParameters
 
 ShareKind: TypeAlias = Literal["rows", "centers", "totals", "release", "labels"]
+ReleaseKind: TypeAlias = Literal["release", "centers"]
+"""The kinds of object that holders may download as centers. One of kind "centers" has no flags."""
 CountRanges: TypeAlias = tuple[tuple[tuple[int, int], ...], ...]
 """For each holder of a job, the start and the end of each range of its blocks in one batch. A holder may have none."""
 WITHHELD = -1
@@ -79,8 +81,8 @@ class ShareLayout:
 
     def decode_release(self, shares: Shares) -> Array:
         """Return the quantized centers[center, feature], with WITHHELD for those whose flag is set."""
-        release = self.decode_centers(shares)
-        return np.where(release[:, -1:], WITHHELD, release[:, :-1])
+        centers, flags = np.hsplit(self.decode_centers(shares), [self.parameters.feature_count])
+        return np.where(flags.any(axis=1, keepdims=True), WITHHELD, centers)
 
     def decode_labels(self, shares: Shares) -> Array:
         """Return the labels, padding rows included, from flat (bit, block) shares. Requires `label_bits >= 1`."""

@@ -5,6 +5,7 @@ from typing import Literal
 import msgspec
 
 DEFAULT_MAXIMUM_CLIPPED_FRACTION = 0.01
+DEFAULT_MINIMUM_RELEASE_SIZE = 10
 
 
 class FeatureTransform(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -32,7 +33,7 @@ class JobParameters(msgspec.Struct, frozen=True, kw_only=True):
     clip: bool = False
     """Whether a finite value outside its bounds is replaced by the nearest bound instead of being refused."""
     minimum_release_size: int | None = None
-    """A center that was computed from fewer rows is withheld from the holders. None selects `get_release_size`."""
+    """A center of fewer rows is withheld; `release.py` has the whole rule. None selects `get_release_size`."""
     maximum_clipped_fraction: float = DEFAULT_MAXIMUM_CLIPPED_FRACTION
     """With `clip`, an upload is refused if a larger fraction of the values of any one feature is clipped."""
     expected_row_count: int | None = None
@@ -57,7 +58,7 @@ class JobParameters(msgspec.Struct, frozen=True, kw_only=True):
 
     def get_release_size(self, holder_count: int) -> int:
         """Return the `minimum_release_size` that applies if `holder_count` holders have rows."""
-        return self.minimum_release_size or min(holder_count, 2)
+        return self.minimum_release_size or (DEFAULT_MINIMUM_RELEASE_SIZE if holder_count > 1 else 1)
 
     def get_division_bits(self, row_count: int) -> int:
         """Return a width w such that `2 * sum + count` is below 2**w - 1 for any `row_count` rows."""

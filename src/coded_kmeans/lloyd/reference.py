@@ -36,12 +36,12 @@ class Reference:
     `assign` and `compute_totals` do not modify the instance, so threads may call them concurrently. They refuse rows
     that would break exactness; use `check_rows` for an error that names the row and the column.
 
-    `is_withheld`, of shape (k,), marks the centers that were last recomputed from fewer rows than
-    `parameters.get_release_size(holder_count)`. It does not affect Lloyd; holders see only the `released_` centers.
+    `is_withheld`, of shape (k,), marks the centers that a job with rows of `holder_count` holders withholds. It does
+    not affect Lloyd; holders see only the `released_` centers.
     """
 
     def __init__(self, parameters: JobParameters, initial_centers: NDArray[Any], *, holder_count: int = 2) -> None:
-        self._release_size = parameters.get_release_size(holder_count)
+        self._holder_count, self._release_size = holder_count, parameters.get_release_size(holder_count)
         self.is_withheld: NDArray[np.bool_] = np.zeros(parameters.cluster_count, bool)
         self._max_coordinate = (1 << parameters.precision_bits) - 1
         self._lower_bounds = np.array(parameters.lower_bounds, np.float64)
@@ -105,30 +105,57 @@ class Reference:
             totals[:, -1] += np.bincount(labels, minlength=cluster_count)
         return totals
 
-    def update(self, totals: Totals) -> None:
-        """Move the center of each cluster of at least `minimum_cluster_size` rows to its mean, rounded half up."""
+    def update(self, totals: Totals, final_holder_counts: NDArray[np.int64] | None = None) -> None:
+        """Move the center of each cluster of at least `minimum_cluster_size` rows to its mean, rounded half up.
+
+        Only the job's final update takes `final_holder_counts`: the row counts by holder and cluster.
+        """
         sums, counts = totals[:, :-1], totals[:, -1:]
         if int(counts.max()) * self._max_coordinate >= 2**63:
             raise InvalidInputError(f"the sums of {counts.max()} rows overflow int64: lower precision_bits")
         quotients, remainders = np.divmod(sums, np.maximum(counts, 1))
         means = quotients + (2 * remainders >= counts)
         is_recomputed = counts >= self._minimum_cluster_size
+        is_released = self._find_released(counts[:, 0], final_holder_counts)
         self.quantized_centers = np.where(is_recomputed, means, self.quantized_centers)
-        self.is_withheld = np.where(is_recomputed[:, 0], counts[:, 0] < self._release_size, self.is_withheld)
+        self.is_withheld = np.where(is_recomputed[:, 0], ~is_released, self.is_withheld)
 
-    def run_iteration(self, chunks: Iterable[NDArray[Any]]) -> None:
-        """Make one pass over `chunks` and update the centers. At most one chunk per thread, plus one, is in memory."""
+    def run_iteration(self, *holder_chunks: Iterable[NDArray[Any]], is_final: bool = False) -> None:
+        """Make one pass over the chunks and update the centers. If `is_final`, each argument must be one holder's."""
+        totals, holder_counts = self._create_totals(), np.zeros((len(holder_chunks), self._shape[0]), np.int64)
+        for holder_index, chunk_totals in self._iterate_chunk_totals(holder_chunks):
+            totals += chunk_totals
+            holder_counts[holder_index] += chunk_totals[:, -1]
+        self.update(totals, holder_counts if is_final else None)
+
+    def _find_released(
+        self, counts: NDArray[np.int64], final_holder_counts: NDArray[np.int64] | None
+    ) -> NDArray[np.bool_]:
+        """Return which clusters of `counts` rows have their recomputed center released."""
+        if self._holder_count == 1 or self._release_size == 1:
+            return counts >= self._release_size
+        hides_rows = counts > self._max_coordinate
+        if final_holder_counts is not None:
+            if len(final_holder_counts) != self._holder_count:
+                raise ValueError(f"expected the counts of {self._holder_count} holders, got {len(final_holder_counts)}")
+            hides_rows |= ~np.isin(counts - final_holder_counts, (1, 2)).any(axis=0)
+        return hides_rows & (counts >= self._release_size)
+
+    def _iterate_chunk_totals(self, holder_chunks: Sequence[Iterable[NDArray[Any]]]) -> Iterator[tuple[int, Totals]]:
+        """Yield the holder's index and the totals of each chunk. At most one per thread, plus one, is in memory."""
+
+        def compute_chunk_totals(holder_index: int, chunk: NDArray[Any]) -> tuple[int, Totals]:
+            return holder_index, self.compute_totals(chunk)
+
         thread_count = min(os.cpu_count() or 1, MAX_THREAD_COUNT)
-        totals = self._create_totals()
-        pending: deque[Future[Totals]] = deque()
+        pending: deque[Future[tuple[int, Totals]]] = deque()
         with ThreadPoolExecutor(thread_count) as executor:
-            for chunk in chunks:
-                if len(pending) == thread_count:
-                    totals += pending.popleft().result()
-                pending.append(executor.submit(self.compute_totals, chunk))
-            for future in pending:
-                totals += future.result()
-        self.update(totals)
+            for holder_index, chunks in enumerate(holder_chunks):
+                for chunk in chunks:
+                    if len(pending) == thread_count:
+                        yield pending.popleft().result()
+                    pending.append(executor.submit(compute_chunk_totals, holder_index, chunk))
+            yield from (future.result() for future in pending)
 
     def _create_totals(self) -> Totals:
         return np.zeros((self._shape[0], self._shape[1] + 1), np.int64)

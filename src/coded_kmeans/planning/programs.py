@@ -24,7 +24,12 @@ from coded_kmeans.api.tasks import (
     UpdateTask,
     ValidateTask,
 )
-from coded_kmeans.circuits.library import build_conversion_circuit, build_division_circuit, build_unmasking_circuit
+from coded_kmeans.circuits.library import (
+    build_conversion_circuit,
+    build_division_circuit,
+    build_one_or_two_circuit,
+    build_unmasking_circuit,
+)
 from coded_kmeans.circuits.shallow_conversion import build_shallow_conversion_circuit
 from coded_kmeans.circuits.tournament import build_argmin_circuit
 from coded_kmeans.coding.conversion_code import get_conversion_code
@@ -35,8 +40,9 @@ from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.assignment import assign_labels
 from coded_kmeans.lloyd.layout import ShareKind, ShareLayout
+from coded_kmeans.lloyd.release import build_release
 from coded_kmeans.lloyd.sums import append_holder_weights, insert_absent_holders, sum_clusters
-from coded_kmeans.lloyd.update import build_release, update_centers
+from coded_kmeans.lloyd.update import update_centers
 from coded_kmeans.lloyd.validation import validate_rows
 from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
@@ -56,7 +62,7 @@ CHECK_STAGE = "result check"
 def _read_sum(
     program: Program, layout: ShareLayout, kind: ShareKind, names: Iterable[str], holder_count: int = 0
 ) -> Sharing:
-    objects = [program.read_objects([name], *layout.get_format(kind, holder_count=holder_count)) for name in names]
+    objects = (program.read_objects([name], *layout.get_format(kind, holder_count=holder_count)) for name in names)
     return functools.reduce(Sharing.__add__, objects)
 
 
@@ -88,13 +94,13 @@ def _add_assignment(program: Program, task: AssignTask) -> Outputs:
 
 def _add_update(program: Program, task: UpdateTask) -> Outputs:
     layout = ShareLayout(program.group, task.parameters)
-    totals = _read_sum(program, layout, "totals", task.totals)
+    totals = _read_sum(program, layout, "totals", task.totals, task.release_rule.holder_count)
     centers = _read_sum(program, layout, "centers", [task.centers])
     if task.release and not task.flags_all_centers:
         flags = _read_sum(program, layout, "release", [task.release])[:, -1:]
     else:
         flags = encode_constant(program, PRIME_FIELD, int(task.flags_all_centers), len(centers), 1)
-    centers, flags = update_centers(totals, centers, flags, task.parameters, task.row_count, task.minimum_release_size)
+    centers, flags = update_centers(totals, centers, flags, task.parameters, task.row_count, task.release_rule)
     release = build_release(centers, flags)
     program.stage = CHECK_STAGE
     verify_shares([centers, release])
@@ -161,6 +167,7 @@ def clear_caches() -> None:
         build_shallow_conversion_circuit,
         build_argmin_circuit,
         build_division_circuit,
+        build_one_or_two_circuit,
         build_unmasking_circuit,
     ):
         cached.cache_clear()

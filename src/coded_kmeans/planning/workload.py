@@ -22,6 +22,7 @@ from coded_kmeans.api.tasks import (
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.lloyd.release import choose_release_rule
 from coded_kmeans.lloyd.seeding.plan import SeedingPlan, count_sampled_rows
 from coded_kmeans.mpc.runtime.cost import Cost
 from coded_kmeans.planning import sizing
@@ -96,9 +97,10 @@ class Workload:
     def predict_update(self) -> list[Cost]:
         """Include the gather of the totals and the scatter of the centers, which run for all other groups at once."""
         parameters, row_count = self.parameters, sum(self.holder_row_counts)
-        tasks: list[JobTask] = [UpdateTask(parameters, row_count, ("",), "", None, parameters.get_release_size(2))]
+        rule = choose_release_rule(parameters, len(self.holder_row_counts), iteration=1)
+        tasks: list[JobTask] = [UpdateTask(parameters, row_count, ("",), "", None, rule)]
         if self.cluster.group_count > 1:
-            gather = (TransferPart("totals", ("",)),)
+            gather = (TransferPart("totals", ("",), holder_count=rule.holder_count),)
             scatter = TransferPart("centers", ("",)), TransferPart("release", ("",))
             tasks += [TransferTask(parameters, parts, 0) for parts in (gather, scatter)]
         return list(map(self._predict_cost, tasks))

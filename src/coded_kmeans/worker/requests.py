@@ -12,6 +12,7 @@ import psutil
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.messages import Done, Message
+from coded_kmeans.api.migrations import decode_commit
 from coded_kmeans.api.objects import (
     ObjectKind,
     format_staged_name,
@@ -112,10 +113,11 @@ class RequestHandler:
             raise UnavailableError(f"the worker does not hold {name}")
         return data
 
-    async def _read_commit(self, job_id: str, iteration: int) -> Commit:
+    async def _read_commit(self, holder: str, job_id: str, iteration: int) -> tuple[Commit, Seal]:
         if iteration < 1 or format_commit_name(job_id, iteration) not in self._store.names:
             raise UnavailableError(f"the worker knows of no committed iteration {iteration} of job {job_id}")
-        return decode_record(await self._read_object(format_commit_name(job_id, iteration)), Commit)
+        seal = await self._read_seal(holder, job_id)
+        return decode_commit(await self._read_object(format_commit_name(job_id, iteration)), seal.job), seal
 
     async def _read_result(self, name: str, job_id: str, kind: ObjectKind) -> memoryview:
         """A wrong commit record must not release rows, totals or the results of another job."""
@@ -130,16 +132,14 @@ class RequestHandler:
         return seal
 
     async def _read_centers(self, holder: str, job_id: str, iteration: int) -> Buffer:
-        commit = await self._read_commit(job_id, iteration)
-        await self._read_seal(holder, job_id)
-        for name in commit.releases or commit.centers:
+        commit, _ = await self._read_commit(holder, job_id, iteration)
+        for name in commit.releases:
             if name in self._store.names:
-                return await self._read_result(name, job_id, "release" if commit.releases else "centers")
+                return await self._read_result(name, job_id, commit.release_kind)
         raise UnavailableError(f"the worker does not hold the centers of iteration {iteration} of job {job_id}")
 
     async def _read_labels(self, holder: str, job_id: str, iteration: int, segment_names: tuple[str, ...]) -> Buffer:
-        commit = await self._read_commit(job_id, iteration)
-        seal = await self._read_seal(holder, job_id)
+        commit, seal = await self._read_commit(holder, job_id, iteration)
         manifests = [manifest for manifest in seal.manifests if manifest.holder == holder]
         requested = set(segment_names)
         if not requested <= {segment.object_name for manifest in manifests for segment in manifest.segments}:

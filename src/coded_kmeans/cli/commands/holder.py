@@ -135,7 +135,7 @@ def download_result(
             print(f"Verified {len(labels) - unchecked_count} labels of upload {format_value(name)}{remark}")
         else:
             result.save(output_directory)
-    announce_withheld_clusters(result.withheld_clusters)
+    announce_withheld_clusters(result.withheld_clusters, result.is_final)
     if duplicate_clusters := result.duplicate_clusters:
         print(describe_duplicate_clusters(duplicate_clusters), file=sys.stderr)
     finality = "final" if result.is_final else "not final"

@@ -98,7 +98,8 @@ def compute_reference(
     iteration_count = job.parameters.iteration_count
     with show_progress("Running centralized Lloyd") as progress:
         for completed_count in range(1, iteration_count + 1):
-            reference.run_iteration(read_chunks(job, *inputs))
+            holder_chunks = (read_chunks(job, holder_input) for holder_input in inputs)
+            reference.run_iteration(*holder_chunks, is_final=completed_count == iteration_count)
             progress.update(completed_count, iteration_count + 1)
         labels = [map(reference.assign, read_chunks(job, holder_input)) for holder_input in inputs]
         save_results(

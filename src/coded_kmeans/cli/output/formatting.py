@@ -34,13 +34,12 @@ def print_table(rows: Iterable[Sequence[object]]) -> None:
         print("  ".join(cell.ljust(width) for cell, width in zip(row, widths, strict=True)).rstrip())
 
 
-def announce_withheld_clusters(withheld_clusters: list[int]) -> None:
+def announce_withheld_clusters(withheld_clusters: list[int], is_final: bool = True) -> None:
+    from coded_kmeans.client.result import describe_withheld_clusters
+
     if withheld_clusters:
-        print(
-            f"The centers of clusters {withheld_clusters} are withheld, because each was computed from fewer than "
-            "minimum_release_size rows. They are NaN in centers.npy and -1 in quantized_centers.npy.",
-            file=sys.stderr,
-        )
+        values = "They are NaN in centers.npy and -1 in quantized_centers.npy."
+        print(describe_withheld_clusters(withheld_clusters, is_final), values, file=sys.stderr)
 
 
 def format_time(timestamp: float | None) -> str | None:

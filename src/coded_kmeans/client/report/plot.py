@@ -54,6 +54,8 @@ def draw_convergence(report: "Report") -> bytes:
         axes.set_yscale("symlog", linthresh=10 ** np.floor(np.log10(positive_values.min())), linscale=0.5)
         axes.set(ylabel=axis_label, ylim=(0, 10 ** (np.floor(np.log10(positive_values.max())) + 1)))
         axes.grid(alpha=0.3)
+        if report.iteration > 1 and np.isnan(values).all():
+            axes.text(0.5, 0.5, "Withheld", transform=axes.transAxes, horizontalalignment="center")
         if len(fields) > 1:
             axes.legend(loc="upper right")
     axes.set(xlabel="Iteration", xlim=(0.5, report.iteration + 0.5))

@@ -158,9 +158,16 @@ def _describe_convergence(report: Report) -> str:
             f"Not converged: in iteration {last.iteration}, {last.moved_center_count} of {len(report.clusters)} "
             f"centers moved, by up to {last.maximum_center_shift:.4g}, and {labels}."
         )
+    if last.changed_label_count:
+        return f"Not converged: in iteration {last.iteration}, {labels}, so a center moved whose shift is withheld."
+    compared_count = sum(cluster.center_shift is not None for cluster in report.clusters)
+    centers = (
+        f"none of the {compared_count} centers with a known shift moved" if compared_count else "no shift is known"
+    )
+    stable_iteration = max((each.iteration for each in report.convergence if each.changed_label_count), default=1)
     return (
-        f"Convergence is unknown, because withheld centers may have moved. In iteration {last.iteration}, "
-        f"no released center moved, and {labels}."
+        f"Convergence is unknown, because withheld centers may have moved. In iteration {last.iteration}, {centers}. "
+        f"None of this holder's {report.row_count} labels changed after iteration {stable_iteration}."
     )
 
 
@@ -174,6 +181,11 @@ def _describe_centers(report: Report) -> list[str]:
             f"The centers of clusters {report.unmoved_clusters} never moved after iteration 1. Such a cluster was "
             "already stable, or it is empty or below minimum_cluster_size and kept its center."
             + (f" This holder has no row in clusters {empty_clusters}." if empty_clusters else "")
+        )
+    if any(each.withheld_center_count for each in report.convergence[: report.iteration - report.is_final]):
+        notes.append(
+            "A shift is known only if both iterations released the center. With several holders, iterations before "
+            "the final one release only centers of at least 2**precision_bits rows."
         )
     if report.withheld_clusters:
         notes.append(

@@ -98,10 +98,9 @@ class Download:
 
     async def read_centers(self) -> Array:
         """Return the centers from the first group that delivers them, starting with one that has the caller's rows."""
-        layout, group_count, has_release = self._layout, len(self._location.groups), self._location.has_release
+        layout, group_count = self._layout, len(self._location.groups)
         request = ReadCenters(self._job_id, self._location.iteration)
-        share_format = layout.get_format("release" if has_release else "centers")
-        decode_centers = layout.decode_release if has_release else layout.decode_centers
+        share_format, decode_centers = layout.get_format(self._location.release_kind), layout.decode_release
         first_group_index = next((segment.group_index for segment in list_segments(self._location)), 0)
         results: list[Array] = []
         errors: list[CodedKMeansError] = []

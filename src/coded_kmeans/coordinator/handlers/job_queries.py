@@ -169,7 +169,7 @@ class JobQueries:
             unverified_workers,
             progress.column_digest,
             job.surplus_count,
-            bool(progress.commits[iteration - 1].releases),
+            progress.commits[iteration - 1].release_kind,
             job=self._summarize_job(job),
         )
 

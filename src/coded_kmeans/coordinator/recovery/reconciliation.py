@@ -8,13 +8,12 @@ import asyncio
 import logging
 import secrets
 from collections.abc import Collection, Mapping
-from typing import Any
 
 from msgspec.structs import replace
 
 from coded_kmeans.api.control import DeleteObjects
 from coded_kmeans.api.objects import parse_object_name
-from coded_kmeans.api.records import CLUSTER_SCOPE, decode_record, is_record_name
+from coded_kmeans.api.records import CLUSTER_SCOPE, is_record_name
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery.record_merge import (
     REVOCATION_SCOPE,
@@ -153,8 +152,8 @@ class Recovery:
         if revision is None:
             return
 
-        async def read_record(name: str, record_type: type[Any]) -> Any:
-            return decode_record(await self._fetch_record(name, list(iterate_mask(names[name]))), record_type)
+        async def fetch_record(name: str) -> bytes:
+            return await self._fetch_record(name, list(iterate_mask(names[name])))
 
         async def apply_writes(writes: Writes, conditions: Mapping[str, int]) -> None:
             fence = {GENERATION_KEY: revision, **conditions}
@@ -165,12 +164,12 @@ class Recovery:
         job_revisions = {entry.key: entry.revision for entry in await context.catalog.store.get_range(JOB_PREFIX)}
         await view.refresh()
         if is_placement_lost:  # The quorums are those of the latest placement, so they are counted in the next step.
-            await apply_writes(await merge_placement(names, read_record), {})
+            await apply_writes(await merge_placement(names, fetch_record), {})
             return
         await apply_writes(merge_revocations(names), {})
         for job_id in sorted(find_lost_scopes(view, names) - {REVOCATION_SCOPE}):
             key = JOB_PREFIX + job_id
-            await apply_writes(await merge_job(context, job_id, names, read_record), {key: job_revisions.get(key, 0)})
+            await apply_writes(await merge_job(context, job_id, names, fetch_record), {key: job_revisions.get(key, 0)})
             logger.info("job %s: recovered from the workers' records", job_id)
         absent = {index for index in range(len(context.cluster.worker_addresses)) if not reporting >> index & 1}
         unverified = tuple(sorted(absent.union(generation.unverified_workers)))

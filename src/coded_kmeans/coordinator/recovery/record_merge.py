@@ -4,18 +4,19 @@ Workers store a record only after its transaction, so such a record proves that 
 """
 
 from collections.abc import Awaitable, Callable, Collection
-from typing import Any, TypeAlias
+from typing import TypeAlias
 
 from msgspec.structs import replace
 
+from coded_kmeans.api.migrations import decode_commit
 from coded_kmeans.api.objects import format_object_name, list_suffixes, parse_object_name
 from coded_kmeans.api.records import (
     CLUSTER_SCOPE,
-    Commit,
     JobRecord,
     Manifest,
     Seal,
     Withdrawal,
+    decode_record,
     format_commit_name,
     format_job_name,
     format_manifest_name,
@@ -39,8 +40,8 @@ from coded_kmeans.coordinator.state.view import MetadataView
 
 REVOCATION_SCOPE = "revocations"
 
-RecordReader: TypeAlias = Callable[[str, type[Any]], Awaitable[Any]]
-"""Fetches the record with an object name and a type from a worker."""
+RecordReader: TypeAlias = Callable[[str], Awaitable[bytes]]
+"""Fetches the encoded record with an object name from a worker."""
 Writes: TypeAlias = dict[str, object | None]
 """In the order in which they must be applied."""
 
@@ -79,19 +80,19 @@ def merge_revocations(names: Collection[str]) -> Writes:
     return {REVOCATION_PREFIX + each: True for each in list_revocation_ids(names)}
 
 
-async def merge_placement(names: Collection[str], read_record: RecordReader) -> Writes:
+async def merge_placement(names: Collection[str], fetch_record: RecordReader) -> Writes:
     """Each replacement uses up a spare, so the latest placement has the fewest."""
     spare_count = min(map(int, list_suffixes(names, CLUSTER_SCOPE, "placement")))
-    return {PLACEMENT_KEY: await read_record(format_placement_name(spare_count), Placement)}
+    return {PLACEMENT_KEY: decode_record(await fetch_record(format_placement_name(spare_count)), Placement)}
 
 
 async def _merge_manifests(
-    job: JobRecord, known: tuple[Manifest, ...], names: Collection[str], read_record: RecordReader
+    job: JobRecord, known: tuple[Manifest, ...], names: Collection[str], fetch_record: RecordReader
 ) -> tuple[Manifest, ...]:
     job_id, withdrawn_ids = job.job_id, job.withdrawn_ids
     lost_names = {format_object_name(job_id, "manifest", suffix) for suffix in list_suffixes(names, job_id, "manifest")}
     lost_names -= {format_manifest_name(job_id, manifest) for manifest in known}
-    lost = [await read_record(name, Manifest) for name in sorted(lost_names)]
+    lost = [decode_record(await fetch_record(name), Manifest) for name in sorted(lost_names)]
     merged: list[Manifest] = []
     for manifest in [*known, *sorted(lost, key=lambda manifest: manifest.sequence)]:
         if manifest.upload_id not in withdrawn_ids:
@@ -109,7 +110,7 @@ def _remove_superseded(job: JobRecord, manifests: tuple[Manifest, ...]) -> tuple
     return job, tuple(each for each in manifests if latest[each.holder, each.name] is each)
 
 
-async def merge_job(context: Context, job_id: str, names: Collection[str], read_record: RecordReader) -> Writes:
+async def merge_job(context: Context, job_id: str, names: Collection[str], fetch_record: RecordReader) -> Writes:
     """Return the writes for one job. Its JobRecord is last, and makes the other writes visible."""
     catalog, progress = context.catalog, context.view.stored_jobs.get(job_id)
     if job_id in list_suffixes(names, CLUSTER_SCOPE, "tombstone"):
@@ -118,16 +119,17 @@ async def merge_job(context: Context, job_id: str, names: Collection[str], read_
 
     versions: list[JobRecord] = [progress.job] if progress else []
     if state_versions := list_suffixes(names, job_id, "job"):
-        versions.append(await read_record(format_job_name(job_id, max(map(int, state_versions))), JobRecord))
+        latest_name = format_job_name(job_id, max(map(int, state_versions)))
+        versions.append(decode_record(await fetch_record(latest_name), JobRecord))
     seal: Seal | None = None
     if progress and progress.job.sealed_at is not None:
         seal = Seal(progress.job, progress.manifests)
     elif format_commit_name(job_id, 0) in names:
-        seal = await read_record(format_commit_name(job_id, 0), Seal)
+        seal = decode_record(await fetch_record(format_commit_name(job_id, 0)), Seal)
     job = max([*versions, seal.job] if seal else versions, key=lambda version: version.state_version)
 
     known_manifests = progress.manifests if progress else ()
-    manifests = seal.manifests if seal else await _merge_manifests(job, known_manifests, names, read_record)
+    manifests = seal.manifests if seal else await _merge_manifests(job, known_manifests, names, fetch_record)
     job, manifests = _remove_superseded(job, manifests)
     manifest_entries = await catalog.store.get_range(format_data_prefix(job_id, "manifest/"))
     writes: Writes = dict.fromkeys(entry.key for entry in manifest_entries)
@@ -139,7 +141,8 @@ async def merge_job(context: Context, job_id: str, names: Collection[str], read_
     iteration = progress.job.committed_iteration if progress else 0
     while seal and format_commit_name(job_id, iteration + 1) in names:
         iteration += 1
-        writes[format_commit_key(job_id, iteration)] = await read_record(format_commit_name(job_id, iteration), Commit)
+        data = await fetch_record(format_commit_name(job_id, iteration))
+        writes[format_commit_key(job_id, iteration)] = decode_commit(data, seal.job)
 
     if iteration == job.parameters.iteration_count:
         job = replace(job, state="succeeded", reason=None, suspect_sequences=(), ended_at=context.get_time())

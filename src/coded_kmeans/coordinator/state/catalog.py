@@ -8,7 +8,8 @@ import msgspec
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.messages import Groups
-from coded_kmeans.api.records import JobRecord, Manifest, decode_record, encode_record
+from coded_kmeans.api.migrations import decode_commit, is_result_obsolete
+from coded_kmeans.api.records import Commit, JobRecord, Manifest, decode_record, encode_record
 from coded_kmeans.api.requests import TaskKind
 from coded_kmeans.coordinator.waiting import ChangeSignal
 from coded_kmeans.errors import NotFoundError
@@ -82,8 +83,6 @@ class TaskResult(msgspec.Struct, frozen=True):
     row_count: int
     started_at: float
     finished_at: float
-    has_release: bool = True
-    """Whether an update or a scatter stored a release beside the centers. False in a record of format version 1."""
     used_masks: bool = False
     """Whether an assignment consumed stored masks."""
 
@@ -201,11 +200,20 @@ class Catalog:
         manifests = await self.read_records(format_data_prefix(job_id, "manifest/"), Manifest)
         return tuple(sorted(manifests, key=lambda manifest: manifest.sequence))
 
+    async def read_commits(self, job: JobRecord) -> tuple[Commit, ...]:
+        entries = await self.store.get_range(format_data_prefix(job.job_id, "commit/"))
+        return tuple(decode_commit(entry.value, job) for entry in entries)
+
     async def read_results(self, prefix: str) -> list[TaskResult]:
-        return [
-            msgspec.structs.replace(decode_record(each.value, TaskResult), has_release=each.value[0] > 1)
-            for each in await self.store.get_range(prefix)
-        ]
+        """Delete and omit the obsolete results of an earlier release, so that their tasks run again."""
+        results = []
+        for entry in await self.store.get_range(prefix):
+            result = decode_record(entry.value, TaskResult)
+            if is_result_obsolete(entry.value, result.key.kind):
+                await self.write({entry.key: entry.revision}, {entry.key: None})
+            else:
+                results.append(result)
+        return results
 
     async def read_generation(self) -> tuple[Generation, int]:
         generation, revision = await self.read(GENERATION_KEY, Generation)

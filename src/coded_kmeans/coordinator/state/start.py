@@ -21,9 +21,9 @@ from coded_kmeans.api.tasks import CopyTask, JobTask, PackTask, SampleTask, Seed
 from coded_kmeans.coordinator.state.catalog import TaskKey, TaskResult
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.layout import ObjectFormat, ShareLayout
+from coded_kmeans.lloyd.release import keeps_source_flags
 from coded_kmeans.lloyd.seeding.plan import SeedingPlan, choose_sampled_rows
 from coded_kmeans.lloyd.seeding.rounds import get_sample_format, get_state_format
-from coded_kmeans.lloyd.update import keeps_source_flags
 from coded_kmeans.planning.seeding import choose_round_count
 
 HOME_GROUP_INDEX = 0

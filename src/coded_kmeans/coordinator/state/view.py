@@ -4,7 +4,7 @@ import asyncio
 from typing import NamedTuple
 
 from coded_kmeans.api.config import ClusterConfig
-from coded_kmeans.api.records import Commit, JobRecord, Manifest
+from coded_kmeans.api.records import JobRecord, Manifest
 from coded_kmeans.coordinator.state.catalog import (
     COORDINATOR_PREFIX,
     JOB_PREFIX,
@@ -143,7 +143,7 @@ class MetadataView:
                     return await self._load_job(current, current_revision) if current else None
             (manifests, index), commits = await self._load_manifests(job, cached), ()
         if len(commits) != job.committed_iteration:
-            commits = tuple(await catalog.read_records(format_data_prefix(job_id, "commit/"), Commit))
+            commits = await catalog.read_commits(job)
         prefixes = [format_pass_prefix(job_id, job.committed_iteration + offset) for offset in (0, 1)]
         if job.state == "open" and any(staging.state == "validating" for staging in stagings):
             prefixes = [format_data_prefix(job_id, "validation/")]

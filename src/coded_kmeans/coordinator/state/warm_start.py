@@ -46,8 +46,8 @@ async def plan_warm_start(context: Context, request: CreateJob) -> WarmStart | N
     return WarmStart(
         source_job_id=source.job.job_id,
         centers=commit.centers[HOME_GROUP_INDEX],
-        release=commit.releases[HOME_GROUP_INDEX] if commit.releases else None,
-        release_size=source.job.parameters.get_release_size(len(holders)) if commit.releases else 1,
+        release=commit.find_flags(HOME_GROUP_INDEX),
+        release_size=commit.release_size,
         holders=tuple(holders),
         column_digest=source.column_digest,
     )

@@ -1,0 +1,148 @@
+"""The tasks and commits of Lloyd's iterations, as a pure function of a job's records.
+
+Pass `p` labels the rows under centers `C_p`. With `c` iterations committed, the totals of pass `c` are gathered in the
+home group, which computes `C_(c+1)` and scatters it. Pass `c + 1` follows, and then commit `c + 1`.
+`start.py` has the tasks that make `C_0`.
+
+A batch that has a copy is ready in two groups. The first result counts, and its outputs stay in the group that made it.
+"""
+
+import functools
+import itertools
+from collections.abc import Iterator
+from typing import Literal
+
+from coded_kmeans.api.objects import ObjectKind, compute_token, format_object_name
+from coded_kmeans.api.records import Batch, Commit
+from coded_kmeans.api.requests import TaskKind
+from coded_kmeans.api.tasks import AssignTask, JobTask, TransferPart, TransferTask, UpdateTask
+from coded_kmeans.coordinator.state.catalog import BatchCopy, TaskKey
+from coded_kmeans.coordinator.state.job_records import JobRecords
+from coded_kmeans.coordinator.state.ready_task import ReadyTask
+from coded_kmeans.coordinator.state.start import HOME_GROUP_INDEX, JobStart
+from coded_kmeans.lloyd.layout import CountRanges
+
+
+class JobIterations:
+    def __init__(self, records: JobRecords, start: JobStart) -> None:
+        self._records, self._job, self._start = records, records.job, start
+
+    def iterate_tasks(self) -> Iterator[ReadyTask]:
+        """Yield the tasks whose inputs exist. Some may have a result already."""
+        yield from self._iterate_assignments(self._job.committed_iteration)
+        yield from self._iterate_update_tasks()
+        yield from self._iterate_assignments(self._job.committed_iteration + 1)
+
+    def build_next_commit(self) -> Commit | None:
+        records, iteration = self._records, self._job.committed_iteration + 1
+        centers = _require_all([self._get_centers(iteration, index) for index in range(records.cluster.group_count)])
+        labels = _require_all([self._get_output(iteration, "assign", each.index, "labels") for each in records.batches])
+        releases = _require_all([self._get_update_output(index, "release") for index in range(len(centers))])
+        if not (centers and labels and releases):
+            return None
+        results = [records.find_batch_result(iteration, batch) for batch in records.batches]
+        label_groups = tuple(each.group_index for each in results if each)
+        return Commit(iteration, centers, labels, releases, label_groups, records.release_size)
+
+    def _get_output(self, pass_index: int, kind: TaskKind, number: int, object_kind: ObjectKind) -> str | None:
+        result = self._records.results.get(TaskKey(self._job.job_id, pass_index, kind, number))
+        return format_object_name(self._job.job_id, object_kind, result.attempt_id) if result else None
+
+    def _get_centers(self, pass_index: int, group_index: int) -> str | None:
+        if pass_index == self._job.committed_iteration:
+            commits = self._records.commits
+            return commits[-1].centers[group_index] if commits else self._start.get_centers(group_index)
+        return self._get_update_output(group_index, "centers")
+
+    def _get_update_output(self, group_index: int, object_kind: ObjectKind) -> str | None:
+        """Return the group's copy of an output of the update that follows the committed pass."""
+        kind: TaskKind = "update" if group_index == HOME_GROUP_INDEX else "scatter"
+        return self._get_output(self._job.committed_iteration, kind, group_index, object_kind)
+
+    def _list_update_parts(self) -> tuple[TransferPart, ...]:
+        """Return the stored outputs of the home group's update."""
+        kinds: tuple[Literal["centers", "release"], ...] = ("centers", "release")
+        names = [self._get_update_output(HOME_GROUP_INDEX, kind) for kind in kinds]
+        return tuple(TransferPart(kind, (name,)) for kind, name in zip(kinds, names, strict=True) if name)
+
+    def _get_batch_totals(self, group_index: int) -> dict[int, str | None]:
+        """Return by batch index the totals that the group has computed, and None for those that it still may."""
+        pass_index, totals = self._job.committed_iteration, {}
+        for batch in self._records.batches:
+            result = self._records.find_batch_result(pass_index, batch)
+            if group_index in ((result.group_index,) if result else self._records.get_batch_groups(batch)):
+                totals[batch.index] = self._get_output(pass_index, "assign", batch.index, "totals")
+        return totals
+
+    def _compute_gather_number(self, group_index: int, batch_indexes: list[int]) -> int:
+        """A batch whose result was lost may run again in another group. No earlier gather must then be used."""
+        if batch_indexes == [batch.index for batch in self._records.batches if batch.group_index == group_index]:
+            return group_index
+        return self._records.cluster.group_count + int(compute_token(group_index, *batch_indexes)[:15], 16)
+
+    def _order_batches(self) -> Iterator[tuple[Batch, BatchCopy | None]]:
+        """Batches without a copy come first. The two groups then take the others from opposite ends."""
+        batches, copies = self._records.batches, self._records.copies
+        yield from ((batch, None) for batch in sorted(batches, key=lambda batch: batch.index in copies))
+        yield from ((batches[index], copies[index]) for index in sorted(copies, reverse=True))
+
+    @functools.cached_property
+    def _segment_holders(self) -> dict[str, str]:
+        return {segment.object_name: each.holder for each in self._records.manifests for segment in each.segments}
+
+    def _list_count_ranges(self, batch: Batch) -> CountRanges:
+        ranges: dict[str, list[tuple[int, int]]] = {holder: [] for holder in self._records.holders}
+        holders, end = map(self._segment_holders.__getitem__, batch.object_names), 0
+        for holder, run in itertools.groupby(zip(holders, batch.block_counts, strict=True), lambda pair: pair[0]):
+            start, end = end, end + sum(block_count for _, block_count in run)
+            ranges[holder].append((start, end))
+        return tuple(map(tuple, ranges.values()))
+
+    def _iterate_assignments(self, pass_index: int) -> Iterator[ReadyTask]:
+        records, job, parameters = self._records, self._job, self._job.parameters
+        needs_labels, needs_totals = pass_index > 0, pass_index < parameters.iteration_count
+        needs_holder_counts = self._records.get_release_rule(pass_index).holder_count > 0
+        for batch, copy in self._order_batches():
+            group_index, segments = (
+                (copy.group_index, (copy.object_name,)) if copy else (batch.group_index, batch.object_names)
+            )
+            if centers := self._get_centers(pass_index, group_index):
+                ranges = self._list_count_ranges(batch) if needs_holder_counts else ()
+                task = AssignTask(
+                    parameters, segments, batch.block_count, centers, needs_labels, needs_totals, count_ranges=ranges
+                )
+                key, group = TaskKey(job.job_id, pass_index, "assign", batch.index), records.layout.group
+                is_shared, size = batch.index in records.copies, min(batch.block_count / job.batch_block_limit, 1)
+                yield ReadyTask(key, group_index, group, task, batch.row_count, is_shared, bool(copy), size)
+
+    def _iterate_update_tasks(self) -> Iterator[ReadyTask]:
+        job, pass_index = self._job, self._job.committed_iteration
+        rule, commits = self._records.get_release_rule(pass_index), self._records.commits
+
+        def create_task(kind: TaskKind, number: int, group_index: int, task: JobTask) -> ReadyTask:
+            key = TaskKey(job.job_id, pass_index, kind, number)
+            return ReadyTask(key, group_index, self._records.layout.group, task)
+
+        home_totals = list(self._get_batch_totals(HOME_GROUP_INDEX).values())
+        for group_index in range(HOME_GROUP_INDEX + 1, self._records.cluster.group_count):
+            if totals := self._get_batch_totals(group_index):
+                number = self._compute_gather_number(group_index, list(totals))
+                inputs = _require_all(list(totals.values()))
+                home_totals.append(self._get_output(pass_index, "gather", number, "totals") if inputs else None)
+                if inputs:
+                    part = TransferPart("totals", inputs, holder_count=rule.holder_count)
+                    gather = TransferTask(job.parameters, (part,), HOME_GROUP_INDEX)
+                    yield create_task("gather", number, group_index, gather)
+            if parts := self._list_update_parts():
+                scatter = TransferTask(job.parameters, parts, group_index)
+                yield create_task("scatter", group_index, HOME_GROUP_INDEX, scatter)
+        if (inputs := _require_all(home_totals)) and (centers := self._get_centers(pass_index, HOME_GROUP_INDEX)):
+            release = commits[-1].find_flags(HOME_GROUP_INDEX) if commits else self._start.get_release()
+            flags_all_centers = not commits and self._start.flags_all_centers(self._records.release_size)
+            update = UpdateTask(job.parameters, job.row_count, inputs, centers, release, rule, flags_all_centers)
+            yield create_task("update", HOME_GROUP_INDEX, HOME_GROUP_INDEX, update)
+
+
+def _require_all(names: list[str | None]) -> tuple[str, ...]:
+    """Return `names`, or nothing if one is missing."""
+    return tuple(filter(None, names)) if all(names) else ()

@@ -1,0 +1,142 @@
+"""The stored records of one job at one revision, with look-ups in them."""
+
+import functools
+from collections import Counter
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.records import Batch, Commit, JobRecord, Manifest, format_manifest_name, list_batches
+from coded_kmeans.api.requests import Segment
+from coded_kmeans.coordinator.state.catalog import BatchCopy, TaskKey, TaskResult
+from coded_kmeans.coordinator.state.uploads.manifest_index import ManifestIndex
+from coded_kmeans.coordinator.state.uploads.segments import iterate_segment_prefixes
+from coded_kmeans.coordinator.state.uploads.staging import Staging
+from coded_kmeans.lloyd.layout import ShareLayout
+from coded_kmeans.lloyd.release import ReleaseRule, choose_release_rule
+
+
+@dataclass(frozen=True)
+class JobRecords:
+    cluster: ClusterConfig
+    job: JobRecord
+    revision: int
+    manifests: tuple[Manifest, ...]
+    commits: tuple[Commit, ...]
+    results: dict[TaskKey, TaskResult]
+    """Of the committed pass and the next one, or of the validations while the job is open."""
+    stagings: tuple[Staging, ...] = ()
+    """Oldest first."""
+    partial_index: ManifestIndex = field(default_factory=ManifestIndex)
+    """Of a prefix of `manifests`."""
+    copies: dict[int, BatchCopy] = field(default_factory=dict)
+    """By batch index."""
+
+    @functools.cached_property
+    def index(self) -> ManifestIndex:
+        return self.partial_index.add_manifests(self.manifests[len(self.partial_index.by_name) :])
+
+    @functools.cached_property
+    def active_stagings(self) -> list[Staging]:
+        """The unfinished uploads that can still become part of the job."""
+        states = ("validating",) if self.job.is_closed else ("validating", "storing")
+        return [each for each in self.stagings if each.state in states and self.job.state == "open"]
+
+    @functools.cached_property
+    def validating_stagings(self) -> list[Staging]:
+        return [each for each in self.active_stagings if each.state == "validating"]
+
+    @functools.cached_property
+    def finished_validations(self) -> frozenset[int]:
+        return frozenset(key.number for key in self.results if key.kind == "validate")
+
+    @functools.cached_property
+    def row_counts(self) -> Counter[tuple[str, int]]:
+        """By holder and group index, the unfinished uploads included."""
+        counts = self.index.row_counts.copy()
+        for staging in self.active_stagings:
+            for group_index, row_count in staging.segments:
+                counts[staging.holder, group_index] += row_count
+        return counts
+
+    @property
+    def column_digest(self) -> str | None:
+        """That of the uploads or, before the first table, of the job that the centers come from."""
+        return self.index.column_digest or (self.job.warm_start.column_digest if self.job.warm_start else None)
+
+    def find_manifest(self, holder: str, name: str) -> Manifest | None:
+        return self.index.by_name.get((holder, name))
+
+    def find_staging(self, holder: str, name: str) -> Staging | None:
+        return next((each for each in self.active_stagings if (each.holder, each.upload.name) == (holder, name)), None)
+
+    @functools.cached_property
+    def batches(self) -> list[Batch]:
+        return list_batches(self.job, self.manifests, self.cluster)
+
+    @functools.cached_property
+    def manifest_names(self) -> frozenset[str]:
+        """Includes those of withdrawn uploads, whose copies remain on the workers."""
+        uploads = self.manifests + self.job.withdrawals
+        return frozenset(format_manifest_name(self.job.job_id, upload) for upload in uploads)
+
+    @functools.cached_property
+    def withdrawn_prefixes(self) -> frozenset[str]:
+        """The object names of the withdrawn segments, without the trailing encoding id."""
+        job = self.job
+        return frozenset(
+            prefix
+            for each in job.withdrawals
+            for prefix in iterate_segment_prefixes(
+                job.job_id,
+                self.layout,
+                job.segment_row_count,
+                each.holder,
+                each.upload_id,
+                each.fingerprint,
+                each.row_count,
+            )
+        )
+
+    @functools.cached_property
+    def layout(self) -> ShareLayout:
+        return self.job.get_layout(self.cluster)
+
+    @functools.cached_property
+    def holders(self) -> list[str]:
+        """Those with an acknowledged upload, sorted."""
+        return sorted({manifest.holder for manifest in self.manifests})
+
+    @property
+    def release_size(self) -> int:
+        return self.job.parameters.get_release_size(len(self.holders))
+
+    def get_release_rule(self, pass_index: int) -> ReleaseRule:
+        """Return the rule of the update that reads the totals of the pass."""
+        return choose_release_rule(self.job.parameters, len(self.holders), pass_index + 1)
+
+    def get_batch_groups(self, batch: Batch) -> tuple[int, ...]:
+        """Return the indexes of the groups that hold the rows of `batch`."""
+        copy = self.copies.get(batch.index)
+        return (batch.group_index, copy.group_index) if copy else (batch.group_index,)
+
+    def find_batch_result(self, pass_index: int, batch: Batch) -> TaskResult | None:
+        return self.results.get(TaskKey(self.job.job_id, pass_index, "assign", batch.index))
+
+    def locate_labels(self, holder: str, iteration: int) -> dict[str, tuple[Segment, ...]]:
+        """Return the segments of each upload of `holder`, with the group that holds their labels of `iteration`."""
+        commit = self.commits[iteration - 1]
+        groups = {name: commit.label_groups[batch.index] for batch in self.batches for name in batch.object_names}
+        return {
+            manifest.name: tuple(replace(each, group_index=groups[each.object_name]) for each in manifest.segments)
+            for manifest in self.manifests
+            if manifest.holder == holder
+        }
+
+    @property
+    def completed_row_passes(self) -> int:
+        committed = self.job.committed_iteration
+        if self.job.state == "succeeded":
+            return (committed + 1) * self.job.row_count
+        return committed * self.job.row_count + sum(result.row_count for result in self.results.values())

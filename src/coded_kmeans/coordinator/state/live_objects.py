@@ -1,0 +1,86 @@
+"""The objects that a job's workers should hold, as a pure function of its records. Repair restores them."""
+
+import functools
+import itertools
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import TypeAlias
+
+from coded_kmeans.api.objects import format_object_name
+from coded_kmeans.api.requests import Segment
+from coded_kmeans.coordinator.state.job_records import JobRecords
+from coded_kmeans.coordinator.state.start import HOME_GROUP_INDEX, JobStart
+from coded_kmeans.coordinator.state.uploads.validation_tasks import (
+    ValidationTasks,
+)
+from coded_kmeans.lloyd.layout import ObjectFormat, ShareLayout
+
+
+@dataclass(frozen=True)
+class LiveObject:
+    """An object that every worker of a group should hold."""
+
+    group_index: int
+    format: ObjectFormat
+    surplus_count: int
+
+
+_Objects: TypeAlias = Iterator[tuple[str | None, int, ObjectFormat]]
+"""The name, the group index and the format of each object. One that does not exist has no name."""
+
+
+def _get_segment_format(layout: ShareLayout, row_count: int) -> ObjectFormat:
+    return layout.get_format("rows", layout.count_blocks(row_count))
+
+
+def describe_segment(records: JobRecords, segment: Segment) -> LiveObject:
+    segment_format = _get_segment_format(records.layout, segment.row_count)
+    return LiveObject(segment.group_index, segment_format, records.job.surplus_count)
+
+
+def _iterate_committed_objects(records: JobRecords) -> _Objects:
+    get_format = records.layout.get_format
+    for commit in records.commits:
+        yield from ((name, index, get_format("centers")) for index, name in enumerate(commit.centers))
+        yield from ((name, index, get_format(commit.release_kind)) for index, name in enumerate(commit.releases))
+        for name, group_index, batch in zip(commit.labels, commit.label_groups, records.batches, strict=True):
+            yield name, group_index, get_format("labels", batch.block_count)
+
+
+def _iterate_rows(records: JobRecords, validation_tasks: ValidationTasks) -> _Objects:
+    layout = records.layout
+    for manifest in records.manifests:
+        for segment in manifest.segments:
+            yield segment.object_name, segment.group_index, _get_segment_format(layout, segment.row_count)
+    for number in records.finished_validations & validation_tasks.keys():
+        group_index, task = validation_tasks[number]
+        for name, row_count in zip(task.outputs, task.row_counts, strict=True):
+            yield name, group_index, _get_segment_format(layout, row_count)
+    for index, copy in records.copies.items():
+        yield copy.object_name, copy.group_index, layout.get_format("rows", records.batches[index].block_count)
+
+
+def _iterate_task_outputs(records: JobRecords) -> _Objects:
+    job, get_format = records.job, records.layout.get_format
+    for (_, pass_index, kind, number), result in records.results.items():
+        format_name = functools.partial(format_object_name, job.job_id, suffix=result.attempt_id)
+        if kind in ("update", "scatter"):
+            yield format_name("centers"), number, get_format("centers")
+            yield format_name("release"), number, get_format("release")
+        if kind in ("assign", "gather") and pass_index < job.parameters.iteration_count:
+            totals_format = get_format("totals", holder_count=records.get_release_rule(pass_index).holder_count)
+            yield format_name("totals"), HOME_GROUP_INDEX if kind == "gather" else result.group_index, totals_format
+        if kind == "assign" and pass_index:
+            yield format_name("labels"), result.group_index, get_format("labels", records.batches[number].block_count)
+
+
+def list_live_objects(records: JobRecords, start: JobStart, validation_tasks: ValidationTasks) -> dict[str, LiveObject]:
+    """Return the committed results and, unless the job has succeeded, the inputs of its remaining tasks."""
+    parts = [_iterate_committed_objects(records)]
+    if records.job.state != "succeeded":
+        parts += [start.iterate_objects(), _iterate_rows(records, validation_tasks), _iterate_task_outputs(records)]
+    return {
+        name: LiveObject(group_index, object_format, records.job.surplus_count)
+        for name, group_index, object_format in itertools.chain(*parts)
+        if name
+    }

@@ -1,0 +1,23 @@
+"""A task whose inputs exist, as the scheduler receives it."""
+
+from dataclasses import dataclass
+
+from coded_kmeans.api.tasks import JobTask
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.coordinator.state.catalog import TaskKey
+
+
+@dataclass(frozen=True)
+class ReadyTask:
+    key: TaskKey
+    group_index: int
+    group: GroupParameters
+    task: JobTask
+    row_count: int = 0
+    is_shared: bool = False
+    """Another group has a task with the same key."""
+    reads_copy: bool = False
+    slot_fraction: float = 1.0
+    """The part of a scheduler slot that a validation or a batch occupies."""
+    merged_keys: tuple[TaskKey, ...] = ()
+    """The validations that this task runs in one attempt. They get its result, and `key` is never stored."""

@@ -1,0 +1,68 @@
+"""Which centers the holders may download (docs/protocol.md, "Released centers").
+
+Each center has a secret flag that blanks it in the release. Flags never affect the centers or the labels. A cluster
+that keeps its center keeps its flag, and `ReleaseRule` gives the flag of a recomputed center.
+"""
+
+from collections.abc import Iterable
+
+import msgspec
+
+from coded_kmeans.circuits.library import build_one_or_two_circuit
+from coded_kmeans.coding.group import LANE_COUNT
+from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
+from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
+from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
+from coded_kmeans.mpc.primitives.reshare import reshare
+from coded_kmeans.mpc.runtime.program import Sharing, concatenate, pad_rows
+
+
+class ReleaseRule(msgspec.Struct, frozen=True):
+    """The row counts at which one update releases a recomputed center."""
+
+    minimum_size: int
+    """A center of fewer rows is withheld."""
+    unconditional_size: int
+    """A center of at least as many rows is released. Between the two sizes, it must have no dominant holder."""
+    holder_count: int = 0
+    """The number of holders whose cluster counts the totals must have. It is 0 if the two sizes are equal."""
+
+
+def choose_release_rule(parameters: JobParameters, holder_count: int, iteration: int) -> ReleaseRule:
+    """Return the rule of the update that computes the centers of `iteration`, if `holder_count` holders have rows."""
+    size = parameters.get_release_size(holder_count)
+    unconditional_size = max(size, 1 << parameters.precision_bits) if min(size, holder_count) > 1 else size
+    if iteration == parameters.iteration_count and size < unconditional_size:
+        return ReleaseRule(size, unconditional_size, holder_count)
+    return ReleaseRule(unconditional_size, unconditional_size)
+
+
+def keeps_source_flags(
+    release_size: int, source_release_size: int, holders: Iterable[str], source_holders: Iterable[str]
+) -> bool:
+    """Return whether a job may release what the job that it starts from has released. Otherwise it flags all (leak)."""
+    return release_size <= source_release_size and set(holders) <= set(source_holders)
+
+
+def count_dominant_holders(counts: Sharing, holder_counts: Sharing, row_count: int) -> Sharing:
+    """Return, as a degree-D [center, 1], how many holders own all but one or two rows of each cluster.
+
+    The inputs are counts[center, 1] and holder_counts[center, holder], each at most `row_count`. They and the result
+    stay shared (leak).
+    """
+    bit_count = row_count.bit_length() + 1
+    bits = convert_to_binary(pad_rows(counts - holder_counts, LANE_COUNT), bit_count)
+    counts.program.stage = "release"
+    is_dominant = convert_to_prime(evaluate_circuit(build_one_or_two_circuit(bit_count), bits))
+    return is_dominant[0, : holder_counts.size].reshape(*holder_counts.shape).sum(axis=1)[:, None]
+
+
+def build_release(centers: Sharing, flags: Sharing) -> Sharing:
+    """Return what holders may decode: release[center, feature + flag], with zeros in place of a flagged center.
+
+    Holders see whole polynomials, so the release is a fresh degree-D sharing. The local product would reveal the
+    withheld center through its high coefficients (leak).
+    """
+    centers.program.stage = "release"
+    return reshare(concatenate([centers * (1 - flags), flags], axis=1))
