@@ -92,6 +92,20 @@ def test_upload_reconnects_and_repeats_the_same_encoding(service):
     service.assert_committed_rows(rows)
 
 
+def test_upload_repeats_a_share_after_an_internal_error_of_its_worker(service):
+    failed_indexes = set()
+
+    async def fail_first_request(role, index, request):
+        if role == "worker" and index not in failed_indexes:
+            failed_indexes.add(index)
+            raise MemoryError
+
+    service.intercept_request = fail_first_request
+    rows = create_rows(100)
+    service.run_client(lambda client: client.upload(JOB_ID, rows))
+    service.assert_committed_rows(rows)
+
+
 def test_upload_without_a_quorum_commits_nothing(service):
     pause_servers(service, "worker", (0, 1, 2))
     with pytest.raises(UnavailableError, match="6 are required; worker 0"):

@@ -29,6 +29,7 @@ from coded_kmeans.errors import NotFoundError, UnavailableError
 from coded_kmeans.metadata.interface import MetadataStore
 from coded_kmeans.net.interface import Connection, Network
 from coded_kmeans.net.rpc import serve_requests
+from coded_kmeans.service.listening import accept_connections
 from coded_kmeans.service.monitoring import Sample
 
 SHUTDOWN_SECONDS = 1.0
@@ -61,9 +62,8 @@ class Coordinator:
         context, tasks = self._context, asyncio.TaskGroup()
         view, leases = context.view, LeaseKeeper(context, tasks, self._drive_resource)
         synchronizer = WorkerSynchronizer(context, self._publisher)
-        listener = await self._network.listen(listen_address, self._accept_connection)
         try:
-            async with tasks:
+            async with accept_connections(self._network, listen_address, self._accept_connection), tasks:
                 tasks.create_task(repeat_forever(leases.renew_lease, ChangeSignal(), RENEWAL_SECONDS))
                 tasks.create_task(repeat_forever(view.refresh, context.catalog.written, POLL_SECONDS))
                 tasks.create_task(repeat_forever(leases.update_leases, view.changed, PERIOD_SECONDS))
@@ -77,7 +77,6 @@ class Coordinator:
                 expire_entries = functools.partial(audit.delete_expired_entries, context)
                 tasks.create_task(repeat_forever(expire_entries, ChangeSignal(), AUDIT_EXPIRY_SECONDS))
         finally:
-            listener.close()
             context.registry.close()
             with contextlib.suppress(UnavailableError, TimeoutError):
                 await asyncio.wait_for(leases.revoke_lease(), SHUTDOWN_SECONDS)

@@ -36,6 +36,7 @@ from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
 from coded_kmeans.net.interface import Buffer, Connection, Identity, Network
 from coded_kmeans.net.mesh import Mesh
 from coded_kmeans.net.rpc import serve_requests
+from coded_kmeans.service.listening import accept_connections
 from coded_kmeans.service.monitoring import Sample
 from coded_kmeans.storage.objects import ObjectStore
 from coded_kmeans.worker.attempt import WorkerAttempt
@@ -94,15 +95,13 @@ class Worker:
 
     async def serve(self, listen_address: str) -> None:
         """Run until cancelled."""
-        listener = await self._network.listen(listen_address, self._accept_connection)
         try:
-            async with self._tasks:
+            async with accept_connections(self._network, listen_address, self._accept_connection), self._tasks:
                 self._tasks.create_task(self._store.scan_forever())
                 self._tasks.create_task(self._limit_backlog_forever())
                 for index in range(len(self._cluster.coordinator_addresses)):
                     self._tasks.create_task(self._follow_coordinator(index))
         finally:
-            listener.close()
             self._mesh.close()
 
     async def check_health(self) -> None:

@@ -46,7 +46,7 @@ class Peer:
 
 
 class WorkerCall:
-    """One request to one worker, repeated after every UnavailableError."""
+    """One request to one worker, repeated after every UnavailableError and every internal error of the worker."""
 
     def __init__(self, worker: Peer, payload: Buffer = b"") -> None:
         self.worker = worker
@@ -80,13 +80,15 @@ class WorkerCall:
 
     async def _run_attempts(self, request: WorkerRequest, on_retry: Callable[[], None]) -> None:
         for delay_seconds in generate_backoff_delays():
+            rpc_client = None
             try:
                 rpc_client = await self.worker.connect()
                 _, self.response_payload = await rpc_client.call(request, Done, self._payload)
                 return
             except CodedKMeansError as error:
+                is_internal = rpc_client is not None and type(error) is CodedKMeansError
                 # The traceback references this frame, and the cycle would keep the payload allocated.
-                self.error = type(error)(str(error))
+                self.error = (UnavailableError if is_internal else type(error))(str(error))
             if self.is_refused:
                 return
             on_retry()
