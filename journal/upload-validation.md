@@ -111,7 +111,7 @@ A closed job let the holder store a blocked segment again, and could not tell wh
 | Refuse the new encoding, and do nothing else | No: a complete upload would be lost to S failures. |
 | Refuse it, and let the group repair the staged shares | Chosen. The repaired shares are still staged, so the validation checks them. It also works without the holder. |
 | Compare the old and the new encoding on shares | Not built. It needs as many old shares as a repair, and a new opening. |
-| Name each encoding by a hash of its salted shares, which the workers check | Not built. It is the only option without the limit below, but the client must hash all shares, 11 GB for 15 million rows. |
+| Name each encoding by a hash of its salted shares, which the workers check | [Built later](upload-commitment.md). It is the only option that covers a lost share, but the client must hash all shares, 11 GB for 15 million rows. |
 
 There was a second way. A receipt counted while its worker was disconnected, so a holder could claim it and write that share
 later. In a group of 4, a quorum could then contain only one share from before the cutoff. Inventories must now confirm D + 1 + S copies.
@@ -135,7 +135,5 @@ a valid upload while the attempts still search for a faulty worker.
 ## Limits
 
 - Uploads stored by 0.1.0 have no duplicate digest. The digest is a sum of row hashes, and takes 37 ns per row of 32 features.
-- A worker that loses a staged share accepts another under its name. In a small group, one such loss between the cutoff and the
-  validation can let the holder change its rows. docs/threat-model.md has the bound.
 - Small groups cannot locate S wrong shares, so they still need up to 24 attempts for an inconsistent upload.
 - An unacknowledged upload is not copied to the workers. If the metadata is lost after the cutoff, it is refused.

@@ -18,6 +18,7 @@ from coded_kmeans.cluster.readiness import wait_until_ready
 from coded_kmeans.cluster.temporary import start_temporary_cluster
 from coded_kmeans.coordinator.main import open_configured_store
 from coded_kmeans.coordinator.state.catalog import Catalog
+from coded_kmeans.lloyd.commitment import compute_commitments
 from coded_kmeans.lloyd.layout import encode_rows
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.rpc import RpcClient
@@ -172,10 +173,13 @@ class RunningCluster:
     def store_segment(self, holder, job_id, plan, change_share=bytes):
         """Store ROWS of `holder` as the only segment of `plan` on every worker of its group."""
         (segment,) = plan.segments
-        request = StoreShare(job_id, "upload", segment.key, secrets.token_hex(16))
         shares = encode_rows(ROWS[holder.name], self.config.group)
+        shares = np.array([np.frombuffer(change_share(share.tobytes()), np.uint64) for share in shares])
+        encoding_id, commitments = compute_commitments(shares, self.config.group)
+        shares = np.hstack([shares, commitments])
+        request = StoreShare(job_id, "upload", segment.key, encoding_id)
         for index, share in zip(plan.groups[segment.group_index], shares, strict=False):
-            self.send_request(holder, Identity("worker", str(index)), request, payload=change_share(share.tobytes()))
+            self.send_request(holder, Identity("worker", str(index)), request, payload=share.tobytes())
         return Encoding(request.encoding_id, b"\xff")
 
 

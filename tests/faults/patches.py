@@ -12,7 +12,7 @@ from coded_kmeans.api.frames import ATTEMPT_ID_BYTES
 from coded_kmeans.api.requests import Segment
 from coded_kmeans.api.tasks import ValidateTask
 from coded_kmeans.client.connections.revocations import Revocations
-from coded_kmeans.client.transfer import share_writer
+from coded_kmeans.client.transfer import share_writer, upload
 from coded_kmeans.coding.lagrange import LagrangeCode
 from coded_kmeans.coordinator.handlers import uploads
 from coded_kmeans.coordinator.maintenance import validation
@@ -21,7 +21,7 @@ from coded_kmeans.coordinator.service import Coordinator
 from coded_kmeans.coordinator.state.cluster.clock import ClusterClock
 from coded_kmeans.coordinator.state.uploads import storage_checks
 from coded_kmeans.coordinator.state.uploads.staging import Staging
-from coded_kmeans.lloyd import update
+from coded_kmeans.lloyd import commitment, update
 from coded_kmeans.lloyd import validation as row_validation
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.mpc.conversion import coordinates
@@ -169,6 +169,8 @@ def acknowledge_before_quorum(set_attribute):
     """Bug: one receipt completes a segment, and the staged shares become the job's rows without a validation."""
     wrap_attribute(set_attribute, share_writer, "is_quorum_decided")(lambda original, calls, _: original(calls, 1))
     wrap_attribute(set_attribute, share_writer, "check_quorum")(lambda *_: None)
+    wrap_attribute(set_attribute, commitment, "count_commitment_elements")(lambda *_: 0)
+    set_attribute(upload, "compute_commitments", lambda shares, group: share_writer.create_empty_commitments(shares))
     wrap_attribute(set_attribute, uploads, "has_receipt_quorum")(lambda *_: True)
     wrap_attribute(set_attribute, storage_checks, "_is_stored")(lambda *_: True)
     wrap_attribute(set_attribute, uploads, "plan_validations")(lambda *_: asyncio.sleep(0, []))

@@ -16,10 +16,11 @@ import msgspec
 from coded_kmeans import Client
 from coded_kmeans.api.upload_requests import CommitUpload
 from coded_kmeans.api.worker_requests import StoreShare
+from coded_kmeans.client.transfer import upload
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.net.rpc import RpcClient
 from tests.faults.history import capture_outcome
-from tests.simulation.defects import add_defect
+from tests.simulation.defects import current_defect, encode_with_defect
 
 FAULTS = ("kill_during_shares", "kill_before_commit", "kill_during_commit", "kill_after_commit", "drop_acknowledgement")
 INVALID_SHARES = "invalid_shares"
@@ -41,8 +42,6 @@ def install_fault(fault, generator):
             kill_process()
         if is_first_commit and fault == "kill_during_commit":
             asyncio.get_running_loop().call_later(generator.uniform(0.001, 0.01), kill_process)
-        if isinstance(request, StoreShare) and fault == INVALID_SHARES:
-            arguments = arguments[0], add_defect(arguments[1], defect, worker_index=0)
         response = await original_call(self, request, *arguments)
         if isinstance(request, StoreShare) and fault == "kill_during_shares":
             if next(share_counter) == last_share_index:
@@ -55,6 +54,9 @@ def install_fault(fault, generator):
         return response
 
     RpcClient.call = call_with_fault
+    if fault == INVALID_SHARES:
+        current_defect.set(defect)
+        upload.encode_rows = encode_with_defect
 
 
 def upload_with_fault(profile, job_id, name, rows_path, fault):

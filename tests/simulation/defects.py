@@ -1,8 +1,13 @@
-"""A faulty client, as a network that changes the shares that the production client sends."""
+"""A faulty client, as an encoder that changes the shares of the production client."""
+
+from contextvars import ContextVar
 
 import numpy as np
 
 from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.lloyd.layout import encode_rows
+
+current_defect = ContextVar("current_defect", default=None)
 
 
 def add_defect(share, defect, worker_index):
@@ -14,18 +19,10 @@ def add_defect(share, defect, worker_index):
     return PRIME_FIELD.add(elements, offsets).tobytes()
 
 
-class DefectiveNetwork:
-    def __init__(self, network, defect):
-        self._network, self._defect = network, defect
-        self.peer_certificates = network.peer_certificates
-
-    async def connect(self, address, identity):
-        connection = await self._network.connect(address, identity)
-        send = connection.send
-
-        def send_with_defect(header, payload=b"", *arguments, **options):
-            payload = add_defect(payload, self._defect, int(identity.name)) if len(payload) else payload
-            send(header, payload, *arguments, **options)
-
-        connection.send = send_with_defect
-        return connection
+def encode_with_defect(rows, group):
+    """Replaces the client's `encode_rows`, so that the client commits to the wrong shares."""
+    shares = encode_rows(rows, group)
+    if defect := current_defect.get():
+        for position, share in enumerate(shares):
+            share[:] = np.frombuffer(add_defect(share, defect, position), PRIME_FIELD.dtype)
+    return shares

@@ -17,6 +17,7 @@ from coded_kmeans.worker.attempt import WorkerAttempt
 from tests.masks.monitor import MaskMonitor
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.corruption import CorruptionInjector
+from tests.simulation.defects import encode_with_defect
 from tests.simulation.scenario import draw_scenario
 from tests.simulation.scheduler import Scheduler
 from tests.simulation.workload import Workload
@@ -92,6 +93,7 @@ def _patch_environment(cluster, scenario, seed, mask_monitor):
         mock.patch(
             "coded_kmeans.coordinator.handlers.creation.choose_batch_block_limit", lambda *_: scenario.batch_block_limit
         ),
+        mock.patch("coded_kmeans.client.transfer.upload.encode_rows", encode_with_defect),
         mask_monitor.patch_workers(),
         mock.patch.object(WorkerAttempt, "enter_stage", observe_stage),
         mock.patch.multiple(logger, handlers=[log_monitor], propagate=False),

@@ -18,7 +18,7 @@ from coded_kmeans.lloyd.reference import Reference
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
 from tests.simulation.cluster import RETENTION_SECONDS
-from tests.simulation.defects import DefectiveNetwork
+from tests.simulation.defects import current_defect
 from tests.simulation.invariants import list_last_commit_objects, list_leaks, list_storage_differences, read_manifests
 
 POLL_SECONDS = 0.5
@@ -142,12 +142,14 @@ class Workload:
 
     async def _upload_with_defect(self, machine, network, upload):
         await asyncio.sleep(self._created_at + upload.start_seconds - self._scheduler.now)
-        async with self._create_client(machine, DefectiveNetwork(network, upload.defect)) as client:
+        current_defect.set(upload.defect)
+        async with self._create_client(machine, network) as client:
             try:
                 assert not await self._send_upload(client, upload), f"{upload} was acknowledged with its defect"
             except InvalidInputError as error:
                 assert "failed its validation" in str(error), error
                 self._cluster.log_event(f"{upload.name} is invalid: {error}")
+        current_defect.set(None)
         self._rejected_names.add(upload.name)
 
     async def _upload_rows(self, client, upload):

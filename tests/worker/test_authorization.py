@@ -37,6 +37,7 @@ from coded_kmeans.api.upload_requests import (
 from coded_kmeans.api.worker_requests import GetMetrics, ReadCenters, ReadLabels, StoreShare, WorkerRequest
 from coded_kmeans.cluster.certificates import CertificateAuthority
 from coded_kmeans.errors import InvalidInputError, PermissionDeniedError, RefusedError, UnavailableError
+from coded_kmeans.lloyd.commitment import count_commitment_elements
 from coded_kmeans.net.framing import FRAME_PREFIX, encode_frame
 from coded_kmeans.net.interface import MAXIMUM_HEADER_BYTES, Identity
 from coded_kmeans.net.rpc import ENVELOPE, RpcClient
@@ -188,6 +189,7 @@ def test_holder_can_neither_overwrite_nor_claim_a_segment_and_cannot_commit_a_wr
     encoding = cluster.store_segment(HOLDER_A, job_id, plan)
     overwrite = StoreShare(job_id, "upload", plan.segments[0].key, encoding.encoding_id)
     share_bytes = 3 * 8 * 4 * math.ceil(len(ROWS["a"]) / cluster.config.group.block_row_count)
+    share_bytes += 8 * count_commitment_elements(cluster.config.group)
     for holder in (HOLDER_A, HOLDER_B):
         for index in range(3):
             cluster.send_request(holder, Identity("worker", str(index)), overwrite, payload=bytes(share_bytes))

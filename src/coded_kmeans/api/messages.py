@@ -4,7 +4,7 @@ from typing import Annotated, TypeAlias
 
 import msgspec
 
-from coded_kmeans.api.objects import Token
+from coded_kmeans.api.objects import EncodingId
 from coded_kmeans.coding.group import POINT_COUNT
 
 Groups: TypeAlias = tuple[tuple[int, ...], ...]
@@ -22,6 +22,6 @@ class Done(Message, frozen=True):
 class Encoding(Message, frozen=True):
     """One encoding of a segment or of the initial centers, stored under `StoreShare.encoding_id`."""
 
-    encoding_id: Token
+    encoding_id: EncodingId
     receipts: Annotated[bytes, msgspec.Meta(max_length=POINT_COUNT // 8)]
     """Little-endian bitmap of the positions that confirmed a durable write."""

@@ -11,6 +11,8 @@ from coded_kmeans.net.interface import Identity
 JobId: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{16}\Z")]
 Token: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 """128 bits in hexadecimal."""
+EncodingId: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{32,44}\Z")]
+"""Random for initial centers. That of a segment is the holder's commitment to its shares."""
 ObjectKind: TypeAlias = Literal[
     "upload",
     "rows",
@@ -57,6 +59,10 @@ def format_staged_prefix(holder: str) -> str:
 def format_staged_name(job_id: str, holder: str, byte_count: int, key: str, encoding_id: str) -> str:
     """Return the name of a segment that awaits validation. A worker derives each holder's disk use from such names."""
     return f"{job_id}{format_staged_prefix(holder)}{byte_count}-{key}-{encoding_id}"
+
+
+def parse_encoding_id(staged_name: str) -> str:
+    return staged_name.rpartition("-")[2]
 
 
 def parse_staged_byte_count(name: str) -> int:

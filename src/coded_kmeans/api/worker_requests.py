@@ -5,7 +5,7 @@ from typing import Annotated, Literal, TypeAlias
 import msgspec
 
 from coded_kmeans.api.messages import Message
-from coded_kmeans.api.objects import JobId, Token
+from coded_kmeans.api.objects import EncodingId, JobId, Token
 
 
 class StoreShare(Message, frozen=True):
@@ -14,8 +14,10 @@ class StoreShare(Message, frozen=True):
     job_id: JobId
     kind: Literal["upload", "centers"]
     key: Token
-    encoding_id: Token
-    """Random, and new for every encoding: shares of two encodings must never mix."""
+    encoding_id: EncodingId
+    """New for every encoding: shares of two encodings must never mix."""
+    commitment: bytes = b""
+    """The salt and the digests of a segment's share. They are stored after the payload."""
 
 
 class ReadCenters(Message, frozen=True):

@@ -12,10 +12,11 @@ from typing import TypeVar
 import msgspec
 
 from coded_kmeans.api.control import Failed, Finished, Plan, Reported, WorkerMessage
-from coded_kmeans.api.objects import format_object_name, is_mask_name
-from coded_kmeans.api.tasks import AssignTask
+from coded_kmeans.api.objects import format_object_name, is_mask_name, parse_encoding_id
+from coded_kmeans.api.tasks import AssignTask, ValidateTask
 from coded_kmeans.api.worker_requests import StageMetrics
 from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.lloyd.commitment import open_commitment
 from coded_kmeans.lloyd.validation import InvalidUploadError
 from coded_kmeans.mpc.runtime.execution import Output, compute_checksum, run_program
 from coded_kmeans.mpc.runtime.messages import Report
@@ -161,7 +162,15 @@ class WorkerAttempt:
             return self._masks.pop(name, None)
         if self.session.position in self.plan.ignored_senders:
             return None
-        return await (self._store.wait_and_read if is_required else self._store.read)(name)
+        data = await (self._store.wait_and_read if is_required else self._store.read)(name)
+        return await self._open_commitment(name, data) if data and isinstance(self.plan.task, ValidateTask) else data
+
+    async def _open_commitment(self, name: str, data: memoryview) -> memoryview:
+        group, position = self.session.group, self.session.position
+        share = await self.compute(lambda: open_commitment(parse_encoding_id(name), data, group, position), len(data))
+        if share is None:
+            raise ProtocolError("a staged share differs from the one that its holder committed to", position)
+        return share
 
     async def _store_output(self, name: str, output: Output) -> None:
         """Write the shares, and read them back: a corruption after their check must not count towards a quorum."""

@@ -83,6 +83,7 @@ class RequestHandler:
         raise PermissionDeniedError(f"{peer.role} {peer.name!r} may not send this {type(request).__name__} request")
 
     async def _store_share(self, owner: Identity, request: StoreShare, payload: Buffer) -> None:
+        payload = b"".join([payload, request.commitment])
         if not payload or len(payload) % 8 or np.frombuffer(payload, PRIME_FIELD.dtype).max() >= PRIME:
             raise InvalidInputError(f"the payload of {len(payload)} bytes is not an array of 8-byte field elements")
         if request.kind == "upload":

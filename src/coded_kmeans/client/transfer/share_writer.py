@@ -33,6 +33,11 @@ class StoredEncoding:
         return Encoding(self.encoding_id, encode_mask(receipts))
 
 
+def create_empty_commitments(shares: Array) -> tuple[str, Array]:
+    """Return a random encoding id, and no commitment for any worker."""
+    return os.urandom(16).hex(), shares[:, :0].copy()
+
+
 class ShareWriter:
     """Background writes are tasks of `scope` and end with it."""
 
@@ -45,14 +50,26 @@ class ShareWriter:
         self._receipt_count = 0
 
     async def store_encoding(
-        self, key: str, worker_indexes: Sequence[int], encode: Callable[[], Array]
+        self,
+        key: str,
+        worker_indexes: Sequence[int],
+        encode: Callable[[], Array],
+        commit: Callable[[Array], tuple[str, Array]] = create_empty_commitments,
     ) -> StoredEncoding:
-        """Run `encode` on a thread, and return when Q of `worker_indexes` hold their row of its result."""
-        request = StoreShare(self._job_id, self._kind, key, encoding_id=os.urandom(16).hex())
-        shares = await asyncio.to_thread(encode)
+        """Run `encode` on a thread, and return when Q of `worker_indexes` hold their row of its result.
+
+        `commit` returns the encoding id and each worker's commitment for that result.
+        """
+
+        def encode_and_commit() -> tuple[Array, str, Array]:
+            shares = encode()
+            return shares, *commit(shares)
+
+        shares, encoding_id, commitments = await asyncio.to_thread(encode_and_commit)
         workers = await self._session.confirm_workers(worker_indexes)
         calls = [WorkerCall(worker, share.data.cast("B")) for worker, share in zip(workers, shares, strict=True)]
-        for call in calls:
+        for call, commitment in zip(calls, commitments, strict=True):
+            request = StoreShare(self._job_id, self._kind, key, encoding_id, commitment.tobytes())
             self._pending_writes[call] = self._scope.start_task(self._write_share(call, request))
         quorum = self._session.group.quorum
         await self._scope.wait_while_progressing(
@@ -65,7 +82,7 @@ class ShareWriter:
                 self._background_bytes[call] = shares[0].nbytes
         while sum(self._background_bytes.values()) > BACKGROUND_WINDOW_BYTES:
             self._remove_write(next(iter(self._background_bytes))).cancel()
-        return StoredEncoding(request.encoding_id, calls)
+        return StoredEncoding(encoding_id, calls)
 
     async def wait_for_background_writes(self) -> None:
         """Give responsive workers a grace period, which continues while they make progress."""

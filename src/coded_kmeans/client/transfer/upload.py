@@ -26,6 +26,7 @@ from coded_kmeans.client.sources.source_files import UploadData, check_column_na
 from coded_kmeans.client.transfer.share_writer import ShareWriter, StoredEncoding
 from coded_kmeans.errors import InvalidInputError, UnavailableError
 from coded_kmeans.fields.field import Array
+from coded_kmeans.lloyd.commitment import compute_commitments
 from coded_kmeans.lloyd.layout import ShareLayout, encode_rows
 
 PIPELINE_BYTES = 1280 * 2**20
@@ -140,8 +141,9 @@ class _Upload:
 
         async def store_segment(segment: PlannedSegment, quantized_rows: Array) -> None:
             encode = functools.partial(encode_rows, quantized_rows, self._layout.group)
+            commit = functools.partial(compute_commitments, group=self._layout.group)
             worker_indexes = plan.groups[segment.group_index]
-            stored_encodings[segment.key] = await writer.store_encoding(segment.key, worker_indexes, encode)
+            stored_encodings[segment.key] = await writer.store_encoding(segment.key, worker_indexes, encode, commit)
             self._stored_row_count += segment.row_count
             self._on_progress(self._stored_row_count, self._rows.row_count)
 

@@ -158,8 +158,8 @@ class UploadService:
         for index in indexes:
             name = staging.format_staged_name(progress.layout, index, encodings[index].encoding_id)
             objects.append((staging.segments[index][0], name, encodings[index]))
-        # The holder can still write to the workers that lack a segment. Any Q workers must include D + 1 confirmed
-        # ones, or such writes could change the rows after the cutoff.
+        # Receipts are the holder's claim. Any Q workers must include D + 1 confirmed ones, so that the shares that
+        # arrived before the cutoff determine the rows.
         minimum_count = progress.layout.group.degree + 1 + context.cluster.fault_threshold
         return tuple(indexes[each] for each in await find_missing_objects(context, objects, minimum_count))
 

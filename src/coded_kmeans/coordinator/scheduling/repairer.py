@@ -5,7 +5,6 @@ repaired ones are staged too, so the validation still checks every share.
 """
 
 import asyncio
-import itertools
 import logging
 import math
 from collections import Counter
@@ -15,7 +14,6 @@ from contextlib import contextmanager
 from msgspec.structs import replace
 
 from coded_kmeans.api.objects import parse_object_name
-from coded_kmeans.api.requests import Segment
 from coded_kmeans.api.tasks import RepairTask, ValidateTask
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.context import Context
@@ -27,6 +25,7 @@ from coded_kmeans.coordinator.scheduling.retry_policy import GiveUp, RetryPolicy
 from coded_kmeans.coordinator.state.catalog import TaskKey
 from coded_kmeans.coordinator.state.progress import LiveObject, ReadyTask
 from coded_kmeans.fields.binary import BINARY_FIELD
+from coded_kmeans.lloyd.commitment import get_staged_format
 from coded_kmeans.mpc.runtime.messages import build_mask
 
 NEEDED_SCAN_SECONDS = 0.05
@@ -226,8 +225,9 @@ class GroupRepairer:
                     and isinstance(task, ValidateTask)
                     and not has_input_quorum(self._context, ready.group_index, task)
                 ):
-                    segments = map(Segment, task.inputs, itertools.repeat(ready.group_index), task.row_counts)
-                    yield ready, {each.object_name: progress.describe_segment(each) for each in segments}
+                    formats = [get_staged_format(progress.layout, row_count) for row_count in task.row_counts]
+                    objects = [LiveObject(ready.group_index, each, ready.group.surplus_count) for each in formats]
+                    yield ready, dict(zip(task.inputs, objects, strict=True))
 
     async def repair_staged_forever(self) -> None:
         """Each repair serves one validation, so that a failure is attributed to one upload."""

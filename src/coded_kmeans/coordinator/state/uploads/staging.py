@@ -17,6 +17,7 @@ from coded_kmeans.api.requests import Segment
 from coded_kmeans.api.upload_requests import BeginUpload
 from coded_kmeans.coordinator.state.catalog import TaskKey, format_data_prefix
 from coded_kmeans.coordinator.state.uploads.segments import iterate_segment_prefixes
+from coded_kmeans.lloyd.commitment import get_staged_format
 from coded_kmeans.lloyd.layout import ShareLayout
 
 STAGING_ID_LENGTH = 16
@@ -58,7 +59,7 @@ class Staging(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         return f"{self.staging_id}{index:016x}"
 
     def format_staged_name(self, layout: ShareLayout, index: int, encoding_id: str) -> str:
-        byte_count = layout.count_segment_bytes(self.segments[index][1])
+        byte_count = get_staged_format(layout, self.segments[index][1]).byte_count
         key = self.format_segment_key(index)
         return format_staged_name(self.upload.job_id, self.holder, byte_count, key, encoding_id)
 
