@@ -17,7 +17,7 @@ from coded_kmeans.coordinator.scheduling.attempt_state import AttemptState
 from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
 from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.cluster.leases import LeaseKeeper
-from coded_kmeans.lloyd import update
+from coded_kmeans.lloyd.release import build_release
 from coded_kmeans.worker.router import FrameRouter
 from tests.simulation.faults import FAULT_KINDS, PERMANENT_FAULT_KINDS, ROTATION_PERIODS
 from tests.simulation.runner import run_seed
@@ -138,7 +138,7 @@ def seal_during_validation(monkeypatch):
 def release_small_clusters(monkeypatch):
     monkeypatch.setattr(
         "coded_kmeans.planning.programs.build_release",
-        lambda centers, flags: update.build_release(centers, flags - flags),
+        lambda centers, flags: build_release(centers, flags - flags),
     )
 
 

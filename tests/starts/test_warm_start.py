@@ -16,7 +16,7 @@ from tests.cli.support import CommandRunner, wait_until
 from tests.cluster.test_exactness import pause_workers
 from tests.coordinator.support import start_cluster
 from tests.starts.support import JOB_TIMEOUT_SECONDS, create_job, create_reference, finish_job
-from tests.upgrade.test_upgrade import ITERATION_COUNT, UpgradedCluster
+from tests.upgrade.test_upgrade import ARCHIVES, ITERATION_COUNT, UpgradedCluster
 
 GROUP_SIZE = 6
 SOURCE_ROWS = {
@@ -147,9 +147,10 @@ def test_job_without_a_quorum_copies_later_or_fails_if_its_source_is_deleted_fir
     finish_job(cluster, job_ids[0], NEXT_ROWS, continue_reference(jobs[0], kept, NEXT_ROWS))
 
 
-def test_source_in_the_layout_of_the_previous_release(tmp_path):
-    """Its shares have a higher degree and it has no flags, so a center that is not recomputed is withheld."""
-    upgraded = UpgradedCluster(tmp_path)
+@pytest.mark.parametrize("release", ARCHIVES)
+def test_source_of_an_earlier_release(tmp_path, release):
+    """It has no flags, or those of a weaker rule, so a center that is not recomputed is withheld."""
+    upgraded = UpgradedCluster(tmp_path, release)
     bounds = {"lower_bounds": -1, "upper_bounds": 1, "precision_bits": 12, "iteration_count": 1}
     job = JobSpec.create(cluster_count=3, feature_count=2, initial_centers_from_job=upgraded.jobs["finished"], **bounds)
     centers = upgraded.expected[f"centers-{ITERATION_COUNT}"]
