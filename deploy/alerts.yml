@@ -36,6 +36,14 @@ groups:
           summary: >-
             Required holder {{ $labels.holder }} has no upload in job {{ $labels.job_id }}, whose cutoff is in less than
             an hour. Contact it, or run `job extend` or `job seal --without`.
+      - alert: TooFewHoldersNearCutoff
+        expr: >-
+          max by (job_id) (coded_kmeans_job_holders_below_minimum) > 0
+          and on (job_id) coded_kmeans_job_cutoff_timestamp_seconds - time() < 3600
+        annotations:
+          summary: >-
+            Job {{ $labels.job_id }} is {{ $value }} holders below its minimum_holder_count, and its cutoff is in less than
+            an hour. Contact the holders without an upload, or run `job extend`.
       # For a job every 24 hours: fires an hour after the timer should have created one.
       - alert: NoRecentJob
         expr: time() - max(coded_kmeans_last_job_creation_timestamp_seconds) > 25 * 3600

@@ -59,6 +59,13 @@ CASES = {
             DAY_MINUTES + 1: [],
         },
     ),
+    "TooFewHoldersNearCutoff": (
+        {
+            f'coded_kmeans_job_cutoff_timestamp_seconds{{job_id="open",{FIRST}}}': "7200x100",
+            f'coded_kmeans_job_holders_below_minimum{{job_id="open",{FIRST}}}': "2x69 0x30",
+        },
+        {60: [], 61: [{"job_id": "open"}], 70: []},
+    ),
     "HolderMissingNearCutoff": (
         {
             f'coded_kmeans_job_cutoff_timestamp_seconds{{job_id="extended",{FIRST}}}': "7200x69 14400x120",

@@ -7,7 +7,7 @@ import msgspec
 from coded_kmeans.api.messages import Message
 from coded_kmeans.api.objects import JobId
 
-JobAction: TypeAlias = Literal["create", "extend", "seal", "cancel", "retry", "fail", "succeed", "delete"]
+JobAction: TypeAlias = Literal["create", "extend", "exclude", "seal", "cancel", "retry", "fail", "succeed", "delete"]
 """Every holder may read these entries. They contain only what a job's status shows to it."""
 HolderAction: TypeAlias = Literal["upload", "reject_upload", "withdraw", "request_download"]
 """Of the holders, only the one that the entry concerns may read it."""

@@ -8,6 +8,7 @@ from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
 
+from coded_kmeans.api.holder_minimums import HolderCount, HolderMinimums, ReleaseSize
 from coded_kmeans.coding.group import GroupParameters, choose_groups
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.net.tls import parse_address
@@ -110,8 +111,8 @@ class ClusterConfig(Config, frozen=True, kw_only=True):
                 )
 
 
-class Profile(Config, frozen=True, kw_only=True):
-    """A client's profile: the cluster and the credentials to reach it with."""
+class Credentials(Config, frozen=True, kw_only=True):
+    """The cluster, and the credentials to reach it with."""
 
     cluster: Path
     ca_certificate: Path
@@ -119,7 +120,18 @@ class Profile(Config, frozen=True, kw_only=True):
     private_key: Path
 
 
-class ServiceConfig(Profile, frozen=True, kw_only=True):
+class Profile(Credentials, frozen=True, kw_only=True):
+    """A client's profile. A holder's rows take part in no job that is below the minimums."""
+
+    minimum_holder_count: HolderCount | None = None
+    minimum_release_size: ReleaseSize | None = None
+
+    @property
+    def minimums(self) -> HolderMinimums:
+        return HolderMinimums(self.minimum_holder_count or 1, self.minimum_release_size or 1)
+
+
+class ServiceConfig(Credentials, frozen=True, kw_only=True):
     index: int
     listen_address: str
     monitoring_address: str | None = None

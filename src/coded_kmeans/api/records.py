@@ -10,6 +10,7 @@ from typing import Literal, TypeVar
 import msgspec
 
 from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.holder_minimums import NO_MINIMUMS, HolderMinimums
 from coded_kmeans.api.objects import compute_token, format_object_name, list_suffixes
 from coded_kmeans.api.requests import DEFAULT_WINDOW_SECONDS, Segment, StartKind
 from coded_kmeans.api.upload_requests import BeginUpload
@@ -19,6 +20,8 @@ from coded_kmeans.lloyd.parameters import JobParameters
 
 RECORD_FORMAT_VERSION = 3
 """Earlier versions lack fields that have defaults here. `migrations.py` converts what a default cannot express."""
+WITHDRAWAL_CAPACITY = 4096
+"""Keeps a job's record within one metadata value."""
 CLUSTER_SCOPE = "cluster"
 """Takes the job id's position in the names of placements, tombstones and revocations."""
 _RECORD_NAME_PATTERN = re.compile(
@@ -27,7 +30,7 @@ _RECORD_NAME_PATTERN = re.compile(
 )
 
 
-class Withdrawal(msgspec.Struct, frozen=True):
+class Withdrawal(msgspec.Struct, frozen=True, omit_defaults=True):
     """The tombstone of an upload. Its fields determine the names of the segments that it releases."""
 
     upload_id: str
@@ -36,10 +39,14 @@ class Withdrawal(msgspec.Struct, frozen=True):
     row_count: int
     is_superseded: bool = False
     """The upload's shares were lost, and its holder has stored the same rows again."""
+    is_excluded: bool = False
+    """The seal has removed the upload, because the job does not meet its `minimums`."""
 
     @classmethod
-    def create(cls, manifest: "Manifest", is_superseded: bool = False) -> "Withdrawal":
-        return cls(manifest.upload_id, manifest.holder, manifest.fingerprint, manifest.row_count, is_superseded)
+    def create(cls, manifest: "Manifest", is_superseded: bool = False, is_excluded: bool = False) -> "Withdrawal":
+        return cls(
+            manifest.upload_id, manifest.holder, manifest.fingerprint, manifest.row_count, is_superseded, is_excluded
+        )
 
 
 class WarmStart(msgspec.Struct, frozen=True, kw_only=True):
@@ -93,7 +100,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     is_closed: bool = False
     """The cutoff or a seal request has come during validations. The job is sealed when they have ended."""
     excused_holders: tuple[str, ...] = ()
-    """The `required_holders` that a seal request has exempted."""
+    """The holders that a seal request has allowed the job to start without."""
+    minimum_holder_count: int = 1
     warm_start: WarmStart | None = None
 
     @property
@@ -136,6 +144,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     """The number of withdrawn uploads that had the same holder and name."""
     column_digest: str | None = None
     content_digest: str | None = None
+    minimums: HolderMinimums = NO_MINIMUMS
 
     @functools.cached_property
     def upload_id(self) -> str:
@@ -197,11 +206,6 @@ class Batch:
 
 def compute_upload_id(holder: str, name: str, version: int) -> str:
     return compute_token(holder, name, version)
-
-
-def list_missing_holders(job: JobRecord, manifests: Iterable[Manifest]) -> tuple[str, ...]:
-    holders = {manifest.holder for manifest in manifests}.union(job.excused_holders)
-    return tuple(holder for holder in job.required_holders if holder not in holders)
 
 
 def find_column_digest(uploads: Iterable[Manifest | BeginUpload]) -> str | None:

@@ -9,6 +9,7 @@ import msgspec
 
 from coded_kmeans.api.audit import ListAuditEntries
 from coded_kmeans.api.cluster_requests import AddRevocations, GetClusterStatus, ReadmitWorker, ReplaceWorker
+from coded_kmeans.api.holder_minimums import MAXIMUM_HOLDER_COUNT, HolderCount
 from coded_kmeans.api.job_references import IDENTIFIER_PATTERN, JobAction, JobName
 from coded_kmeans.api.messages import Encoding, Groups, Message
 from coded_kmeans.api.objects import JobId
@@ -20,7 +21,7 @@ JobState: TypeAlias = Literal["open", "running", "paused", "succeeded", "failed"
 TaskKind: TypeAlias = Literal["assign", "gather", "update", "scatter", "validate", "sample", "seed", "start", "copy"]
 StartKind: TypeAlias = Literal["file", "k-means++", "job"]
 HolderName: TypeAlias = Annotated[str, msgspec.Meta(pattern=rf"\A{IDENTIFIER_PATTERN}\Z")]
-HolderNames: TypeAlias = Annotated[tuple[HolderName, ...], msgspec.Meta(max_length=1024)]
+HolderNames: TypeAlias = Annotated[tuple[HolderName, ...], msgspec.Meta(max_length=MAXIMUM_HOLDER_COUNT)]
 JobCursor: TypeAlias = tuple[float, str]
 """The `created_at` and `job_id` of a job. It remains valid if that job is deleted."""
 DEFAULT_WINDOW_SECONDS = 4 * 3600.0
@@ -66,7 +67,7 @@ class JobStatus(Message, frozen=True, kw_only=True):
     ended_at: float | None
     name: str | None = None
     missing_holders: tuple[str, ...] = ()
-    """The required holders that have no upload and are not excused."""
+    """The required holders that have no upload or are among `excluded_holders`, and are not excused."""
     excused_holders: tuple[str, ...] = ()
     """The required holders that have no upload, and without which an administrator has sealed the job."""
     withdrawal_count: int = 0
@@ -87,6 +88,9 @@ class JobStatus(Message, frozen=True, kw_only=True):
     """Whether the job still needs its source job."""
     chosen_center_count: int | None = None
     """None unless k-means++ is running."""
+    minimum_holder_count: int = 1
+    excluded_holders: tuple[str, ...] = ()
+    """The holders whose own minimums the job does not meet. The seal removes their uploads."""
 
 
 class FindJob(Message, frozen=True):
@@ -171,6 +175,7 @@ class CreateJob(Message, frozen=True):
     """A job id, a bare name or NAME@YYYY-MM-DD."""
     requires_source_job: bool = True
     """Otherwise the job uses k-means++ if no such job has succeeded."""
+    minimum_holder_count: HolderCount = 1
 
 
 INITIAL_CENTERS_KEY = "0" * 32
@@ -182,7 +187,7 @@ class ChangeJob(Message, frozen=True):
     job_id: JobId
     action: Literal["seal", "cancel", "retry", "delete"]
     excused_holders: HolderNames = ()
-    """For a seal: the required holders that need no upload. They may be why the job has failed at its cutoff."""
+    """For a seal: the required or excluded holders to start without. The job may have failed for their lack."""
 
 
 class ExtendJob(Message, frozen=True):

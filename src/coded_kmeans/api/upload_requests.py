@@ -4,6 +4,7 @@ from typing import Annotated, Literal, TypeAlias
 
 import msgspec
 
+from coded_kmeans.api.holder_minimums import NO_MINIMUMS, HolderMinimums
 from coded_kmeans.api.messages import Encoding, Groups, Message
 from coded_kmeans.api.objects import JobId, Token
 from coded_kmeans.lloyd.parameters import JobParameters
@@ -49,6 +50,7 @@ class BeginUpload(Message, frozen=True):
     content_digest: Token | None = None
     """As `fingerprint`, without name and row order. It shows only whether a holder's uploads to a job are equal."""
     allow_duplicate: bool = False
+    minimums: HolderMinimums = NO_MINIMUMS
 
 
 class PlannedSegment(Message, frozen=True):

@@ -18,6 +18,7 @@ from coded_kmeans.api import requests
 from coded_kmeans.api.audit import AuditEntry, AuditPage, ListAuditEntries
 from coded_kmeans.api.cluster_requests import AddRevocations, ClusterStatus, ReadmitWorker, ReplaceWorker
 from coded_kmeans.api.config import ClusterConfig, Profile, load_config
+from coded_kmeans.api.holder_minimums import NO_MINIMUMS, HolderMinimums
 from coded_kmeans.api.job_references import IDENTIFIER_RULE, JobAction, describe_job, parse_job_reference
 from coded_kmeans.api.messages import Done, Encoding
 from coded_kmeans.api.requests import JobStatus, JobSummary, TaskTiming
@@ -45,7 +46,7 @@ from coded_kmeans.client.sources.source_files import UploadData, open_job_source
 from coded_kmeans.client.transfer.download import download_result
 from coded_kmeans.client.transfer.history import download_history
 from coded_kmeans.client.transfer.share_writer import ShareWriter
-from coded_kmeans.client.transfer.upload import upload_rows
+from coded_kmeans.client.transfer.upload import Uploader
 from coded_kmeans.errors import (
     CodedKMeansError,
     InvalidInputError,
@@ -81,6 +82,7 @@ class AsyncClient:
 
     `fingerprint_key` is a secret of the holder. It must be the same for an upload and its retry.
     `revocation_file` keeps the revocations that the client learns for later processes.
+    The holder's rows take part in no job that is below `minimums`.
     A `job_id` argument may also be NAME@YYYY-MM-DD, a bare name or `latest`; see `find_job`.
     """
 
@@ -92,10 +94,11 @@ class AsyncClient:
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
         *,
         revocation_file: Path | None = None,
+        minimums: HolderMinimums = NO_MINIMUMS,
     ) -> None:
         self._session = Session(cluster, network, timeout_seconds, revocation_file)
         self._coordinators, self._peer_certificates = self._session.coordinator_pool, network.peer_certificates
-        self._fingerprint_key = fingerprint_key
+        self._uploader = Uploader(self._session, fingerprint_key, minimums)
         self._profile: Path | None = None
 
     @classmethod
@@ -112,6 +115,7 @@ class AsyncClient:
             load_fingerprint_key(key_path),
             timeout_seconds,
             revocation_file=get_revocation_path(key_path),
+            minimums=credentials.minimums,
         )
         client._profile = Path(profile).absolute()
         return client
@@ -148,6 +152,7 @@ class AsyncClient:
             3600 * job.window_hours,
             job.initial_centers_from_job,
             job.requires_source_job,
+            job.minimum_holder_count,
         )
         status = await self._coordinators.call(request, JobStatus, fail_fast=False)
         if job.initial_centers_from_job is not None:
@@ -213,9 +218,8 @@ class AsyncClient:
         async with self._session.watch_revocations():
             job_id, refusal = await self._resolve_upload_job(job_id, on_job)
             try:
-                receipt = await upload_rows(
-                    self._session, self._fingerprint_key, job_id, data, name, on_progress, allow_duplicate
-                )
+                upload = await self._uploader.scan_rows(job_id, data, name, allow_duplicate)
+                receipt = await self._uploader.store_rows(upload, on_progress)
             except (InvalidInputError, RefusedError) as error:
                 if refusal is None or isinstance(error, PermissionDeniedError):
                     raise
@@ -232,6 +236,7 @@ class AsyncClient:
         if refusal:
             raise RefusedError(refusal)
         status = await self.get_status(job_id)
+        self._uploader.minimums.check_job(job_id, status.parameters)
         sources = await asyncio.to_thread(open_job_sources, data, status.parameters, status.column_digest)
         return await asyncio.to_thread(check_sources, sources, status.parameters, allow_duplicate=allow_duplicate)
 
@@ -434,7 +439,7 @@ class AsyncClient:
 
         uploads = await self.list_uploads(result.job_id)
         sources = await asyncio.to_thread(open_job_sources, data, result.parameters)
-        return Verification(result, sources, uploads, self._fingerprint_key, id_column)
+        return Verification(result, sources, uploads, self._uploader.fingerprint_key, id_column)
 
     async def _resolve_job(self, reference: str, action: JobAction | None = None) -> str:
         """Return the job id. An id needs no request, and its job need not exist."""

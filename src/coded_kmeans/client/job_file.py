@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from coded_kmeans.api.holder_minimums import MAXIMUM_HOLDER_COUNT
 from coded_kmeans.api.job_references import IDENTIFIER_RULE, JobName, parse_job_reference
 from coded_kmeans.api.requests import (
     DEFAULT_WINDOW_SECONDS,
@@ -44,6 +45,7 @@ class JobSpec:
     initial_centers_from_job: str | None = None
     requires_source_job: bool = True
     """If False, the job starts with k-means++ when no job named `initial_centers_from_job` has succeeded."""
+    minimum_holder_count: int = 1
 
     @classmethod
     def create(
@@ -69,6 +71,7 @@ class JobSpec:
         transforms: TransformTable = (),
         seed: int = 0,
         initial_centers_from_job: str | None = None,
+        minimum_holder_count: int = 1,
     ) -> Self:
         """Validate the arguments. Each bound is a number or one number per feature.
 
@@ -131,8 +134,23 @@ class JobSpec:
         maximum_hours = MAXIMUM_WINDOW_SECONDS / 3600
         if not 0 < window_hours <= maximum_hours:
             raise InvalidInputError(f"window_hours must be positive and at most {maximum_hours:g}, got {window_hours}")
+        minimum_holder_count = _convert_integer("minimum_holder_count", minimum_holder_count)
+        if not 1 <= minimum_holder_count <= MAXIMUM_HOLDER_COUNT:
+            raise InvalidInputError(
+                f"minimum_holder_count must be between 1 and {MAXIMUM_HOLDER_COUNT}, got {minimum_holder_count}"
+            )
         holders, requires_source_job = tuple(dict.fromkeys(holders)), source_job is None or not is_seeded
-        return cls(parameters, valid_centers, cutoff, name, holders, window_hours, source_job, requires_source_job)
+        return cls(
+            parameters,
+            valid_centers,
+            cutoff,
+            name,
+            holders,
+            window_hours,
+            source_job,
+            requires_source_job,
+            minimum_holder_count,
+        )
 
 
 class JobFile(msgspec.Struct, forbid_unknown_fields=True):
@@ -156,6 +174,7 @@ class JobFile(msgspec.Struct, forbid_unknown_fields=True):
     transforms: dict[str, Any] = {}
     seed: int = 0
     initial_centers_from_job: str | None = None
+    minimum_holder_count: int = 1
 
 
 class _ResultSummary(msgspec.Struct):

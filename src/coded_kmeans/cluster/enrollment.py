@@ -10,7 +10,7 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.serialization import Encoding
 
-from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, Profile, WorkerConfig, load_config
+from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, Credentials, Profile, WorkerConfig, load_config
 from coded_kmeans.client.fingerprint_key import get_fingerprint_key_path, load_fingerprint_key
 from coded_kmeans.cluster import certificates
 from coded_kmeans.cluster.addresses import list_certificate_hosts
@@ -116,7 +116,7 @@ def install_certificates(target: Path, certificate_path: Path) -> None:
         credential.certificate.write_bytes(certificate.public_bytes(Encoding.PEM))
 
 
-def _create_credential(identity: Identity, profile: Profile, address: str | None = None) -> Credential:
+def _create_credential(identity: Identity, profile: Credentials, address: str | None = None) -> Credential:
     hosts = list_certificate_hosts(address) if address else ()
     return Credential(identity, profile.ca_certificate, profile.certificate, profile.private_key, hosts)
 

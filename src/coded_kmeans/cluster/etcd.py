@@ -12,7 +12,7 @@ from contextlib import closing
 from pathlib import Path
 from typing import Any
 
-from coded_kmeans.api.config import Profile
+from coded_kmeans.api.config import Credentials
 from coded_kmeans.cluster.addresses import get_host, get_port
 from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.metadata.factory import create_etcd_ssl_context
@@ -22,7 +22,7 @@ from coded_kmeans.metadata.keys import MAXIMUM_OPERATION_COUNT
 REQUEST_TIMEOUT_SECONDS = 10.0
 
 
-class MemberConfig(Profile, frozen=True, kw_only=True):
+class MemberConfig(Credentials, frozen=True, kw_only=True):
     index: int
     listen_address: str
     data_directory: Path

@@ -3,8 +3,8 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from coded_kmeans.api.records import list_missing_holders
 from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.state.participants import select_participants
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.service.monitoring import Sample
 
@@ -37,7 +37,9 @@ def _collect_job_samples(progress: JobProgress) -> Iterator[Sample]:
     job, labels = progress.job, {"job_id": progress.job.job_id}
     if job.accepts_uploads and job.cutoff is not None:
         yield Sample("job_cutoff_timestamp_seconds", job.cutoff, labels)
-        for holder in list_missing_holders(job, progress.manifests):
+        participants = select_participants(job, progress.manifests)
+        yield Sample("job_holders_below_minimum", participants.missing_count, labels)
+        for holder in participants.missing_holders:
             yield Sample("job_missing_holder", 1, {**labels, "holder": holder})
     elif job.state == "running" and job.sealed_at is not None:
         row_pass_count = job.row_count * (job.parameters.iteration_count + 1)

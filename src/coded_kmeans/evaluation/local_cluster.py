@@ -64,7 +64,7 @@ def simulate_holders(
         profile_directory = cluster.directory / "profiles"
         holders = create_holders(profile_directory, sources)
         with Client(profile_directory / ADMINISTRATOR_PROFILE_NAME) as client:
-            job_id = client.create_job(replace(job, cutoff=None, required_holders=()))
+            job_id = client.create_job(replace(job, cutoff=None, required_holders=(), minimum_holder_count=1))
             upload_all(holders, job_id, show_progress)
             seal_and_wait(client, job_id, show_progress)
         results = download_all(holders, job_id, show_progress)

@@ -54,6 +54,11 @@ def _format_start(status: JobStatus) -> str:
     return f"job {status.source_job_id}" if status.source_job_id else status.start
 
 
+def _format_holder_count(status: JobStatus) -> str:
+    holders = {upload.holder for upload in status.uploads}.difference(status.excluded_holders)
+    return f"{len(holders)}, of at least {status.minimum_holder_count}"
+
+
 def _format_masks(masks: MaskStatus) -> str:
     limit = f"; at most {masks.maximum_coverage:.1%} is possible" if masks.maximum_coverage < 1 else ""
     return f"{masks.coverage:.1%} in {masks.worker_bytes / 2**20:.0f} MiB per worker{limit}"
@@ -68,6 +73,8 @@ def _list_rows(client: Client, status: JobStatus) -> list[tuple[str, object]]:
         ("initial centers", _format_start(status)),
         ("committed iteration", format_iteration(status)),
         ("rows", status.row_count),
+        ("holders", _format_holder_count(status) if status.minimum_holder_count > 1 else None),
+        ("excluded holders", list(status.excluded_holders) or None),
         ("missing holders", list(status.missing_holders) or None),
         ("sealed without", list(status.excused_holders) or None),
         ("mask coverage", status.masks and _format_masks(status.masks)),

@@ -2,10 +2,12 @@
 
 import asyncio
 import functools
+from dataclasses import dataclass, field
 from typing import Any
 
 import msgspec
 
+from coded_kmeans.api.holder_minimums import HolderMinimums
 from coded_kmeans.api.messages import Encoding
 from coded_kmeans.api.upload_requests import (
     BeginUpload,
@@ -40,43 +42,54 @@ _BEGIN_RESPONSE_TYPE: Any = UploadReceipt | UploadPlan
 _COMMIT_RESPONSE_TYPE: Any = UploadReceipt | MissingSegments | ValidationPending
 
 
-async def upload_rows(
-    session: Session,
-    fingerprint_key: bytes,
-    job_id: str,
-    data: UploadData,
-    name: str | None,
-    on_progress: ProgressCallback,
-    allow_duplicate: bool = False,
-) -> UploadReceipt:
-    if name is None:
-        name = get_default_name(data)
-    if name is not None:
-        _check_name(name)
-    settings = await session.coordinator_pool.call(GetUploadSettings(job_id), UploadSettings)
-    sources = await asyncio.to_thread(open_job_sources, data, settings.parameters)
-    rows = await ScannedRows.scan_sources(sources, settings.parameters, allow_duplicate=allow_duplicate)
-    if name is None:
-        name = f"array-{compute_mac(fingerprint_key, 'name', job_id, rows.digests[-1])}"
-    fingerprint = compute_fingerprint(fingerprint_key, job_id, name, rows.digests[-1])
-    column_digest = check_column_names(sources, settings.parameters.feature_names)
-    content_digest = rows.compute_content_fingerprint(fingerprint_key, job_id)
-    request = BeginUpload(
-        job_id,
-        name,
-        rows.row_count,
-        fingerprint,
-        settings.withdrawal_count,
-        column_digest,
-        content_digest,
-        allow_duplicate,
-    )
-    layout = ShareLayout(session.cluster.get_group(settings.surplus_count), settings.parameters)
-    receipt = await _Upload(session, layout, request, rows, on_progress).run()
-    on_progress(rows.row_count, rows.row_count)
-    return msgspec.structs.replace(
-        receipt, clipped_value_count=rows.clipped_value_count, null_value_count=rows.null_value_count
-    )
+@dataclass(frozen=True)
+class ScannedUpload:
+    """Valid rows and the request for them. Nothing about them has been sent."""
+
+    request: BeginUpload
+    rows: ScannedRows
+    layout: ShareLayout
+
+
+@dataclass(frozen=True)
+class Uploader:
+    session: Session
+    fingerprint_key: bytes = field(repr=False)
+    minimums: HolderMinimums
+
+    async def scan_rows(self, job_id: str, data: UploadData, name: str | None, allow_duplicate: bool) -> ScannedUpload:
+        if name is None:
+            name = get_default_name(data)
+        if name is not None:
+            _check_name(name)
+        settings = await self.session.coordinator_pool.call(GetUploadSettings(job_id), UploadSettings)
+        self.minimums.check_job(job_id, settings.parameters)
+        sources = await asyncio.to_thread(open_job_sources, data, settings.parameters)
+        rows = await ScannedRows.scan_sources(sources, settings.parameters, allow_duplicate=allow_duplicate)
+        if name is None:
+            name = f"array-{compute_mac(self.fingerprint_key, 'name', job_id, rows.digests[-1])}"
+        request = BeginUpload(
+            job_id,
+            name,
+            rows.row_count,
+            compute_fingerprint(self.fingerprint_key, job_id, name, rows.digests[-1]),
+            settings.withdrawal_count,
+            check_column_names(sources, settings.parameters.feature_names),
+            rows.compute_content_fingerprint(self.fingerprint_key, job_id),
+            allow_duplicate,
+            self.minimums,
+        )
+        layout = ShareLayout(self.session.cluster.get_group(settings.surplus_count), settings.parameters)
+        return ScannedUpload(request, rows, layout)
+
+    async def store_rows(self, upload: ScannedUpload, on_progress: ProgressCallback) -> UploadReceipt:
+        """Call this within `Session.watch_revocations`. It may be repeated."""
+        rows = upload.rows
+        receipt = await _Upload(self.session, upload.layout, upload.request, rows, on_progress).run()
+        on_progress(rows.row_count, rows.row_count)
+        return msgspec.structs.replace(
+            receipt, clipped_value_count=rows.clipped_value_count, null_value_count=rows.null_value_count
+        )
 
 
 class _Upload:

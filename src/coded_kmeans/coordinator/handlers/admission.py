@@ -15,8 +15,21 @@ MAXIMUM_UPLOAD_SEGMENTS = 4096
 """Keeps a manifest within one metadata value."""
 
 
+def check_minimums(progress: JobProgress, holder: str, upload: BeginUpload) -> None:
+    """Refuse minimums that the job cannot meet, or that differ from those of the holder's complete uploads."""
+    job = progress.job
+    upload.minimums.check_job(job.job_id, job.parameters)
+    validating = (each.minimums for each in progress.validating_stagings if each.holder == holder)
+    if (stored := progress.index.minimums.get(holder) or next(validating, upload.minimums)) != upload.minimums:
+        raise InvalidInputError(
+            f"this holder's uploads to job {job.job_id} have {stored}, and its profile has {upload.minimums}; "
+            "withdraw them and upload them again"
+        )
+
+
 def check_admission(progress: JobProgress, holder: str, upload: BeginUpload) -> None:
     """Compare `upload` with the job's other uploads. One that is being validated counts as if it were valid."""
+    check_minimums(progress, holder, upload)
     job, name = progress.job, upload.name
     stagings = [each for each in progress.active_stagings if (each.holder, each.upload.name) != (holder, name)]
     validating = [each for each in stagings if each.state == "validating"]

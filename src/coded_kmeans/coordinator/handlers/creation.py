@@ -91,6 +91,7 @@ async def _build_record(context: Context, creator: Identity, request: CreateJob)
         created_at=context.get_time(),
         name=request.name,
         required_holders=request.required_holders,
+        minimum_holder_count=request.minimum_holder_count,
         window_seconds=request.window_seconds,
         surplus_count=layout.group.surplus_count,
     )
@@ -118,6 +119,7 @@ async def insert_job(context: Context, creator: Identity, job: JobRecord) -> Non
     catalog, key, tombstone_key = context.catalog, JOB_PREFIX + job.job_id, TOMBSTONE_PREFIX + job.job_id
     details = {"name": job.name, "cutoff": job.cutoff, "required_holders": job.required_holders}
     details |= {"source_job_id": job.warm_start.source_job_id} if job.warm_start else {}
+    details |= {"minimum_holder_count": job.minimum_holder_count} if job.minimum_holder_count > 1 else {}
     while True:
         _, revision = await catalog.read(CREATION_KEY, float)
         await _check_name(context, job.job_id, job.name)

@@ -4,7 +4,7 @@ import msgspec
 
 from coded_kmeans.api.job_references import parse_job_reference
 from coded_kmeans.api.messages import Message
-from coded_kmeans.api.records import JobRecord, list_missing_holders
+from coded_kmeans.api.records import JobRecord
 from coded_kmeans.api.requests import (
     CoordinatorRequest,
     FindJob,
@@ -28,6 +28,7 @@ from coded_kmeans.coordinator.masks.inventory import describe_masks
 from coded_kmeans.coordinator.state import audit, lifecycle
 from coded_kmeans.coordinator.state.catalog import TaskResult, format_data_prefix
 from coded_kmeans.coordinator.state.job_names import select_job
+from coded_kmeans.coordinator.state.participants import list_excluded_holders, select_participants
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.errors import NotFoundError, PermissionDeniedError, RefusedError
 from coded_kmeans.net.interface import Identity
@@ -132,7 +133,9 @@ class JobQueries:
             sealed_at=job.sealed_at,
             ended_at=job.ended_at,
             name=job.name,
-            missing_holders=list_missing_holders(job, progress.manifests),
+            missing_holders=select_participants(job, progress.manifests).missing_holders,
+            minimum_holder_count=job.minimum_holder_count,
+            excluded_holders=list_excluded_holders(job, progress.manifests),
             excused_holders=tuple(sorted(set(job.excused_holders) - {each.holder for each in progress.manifests})),
             withdrawal_count=len(job.withdrawals),
             window_seconds=job.window_seconds,
@@ -158,7 +161,9 @@ class JobQueries:
             raise RefusedError(f"job {job.job_id} has not committed iteration {iteration}; its state is {job.state}")
         uploads = progress.locate_labels(holder, iteration)
         if not uploads:
-            raise PermissionDeniedError(f"holder {holder!r} has no upload in job {job.job_id}")
+            is_excluded = holder in list_excluded_holders(job, progress.manifests)
+            cause = ", which was below the minimums in its profile" if is_excluded else ""
+            raise PermissionDeniedError(f"holder {holder!r} has no upload in job {job.job_id}{cause}")
         view = self._context.view
         unverified_workers = view.generation.unverified_workers
         return ResultLocation(

@@ -11,7 +11,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from coded_kmeans.api.messages import Encoding
-from coded_kmeans.api.records import JobRecord, Manifest, compute_upload_id, list_missing_holders
+from coded_kmeans.api.records import JobRecord, Manifest, compute_upload_id
 from coded_kmeans.api.upload_requests import (
     BeginUpload,
     CommitUpload,
@@ -22,10 +22,11 @@ from coded_kmeans.api.upload_requests import (
     ValidationPending,
 )
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.coordinator.handlers.admission import allocate_segments, check_admission
+from coded_kmeans.coordinator.handlers.admission import allocate_segments, check_admission, check_minimums
 from coded_kmeans.coordinator.maintenance.losses import find_lost_objects
 from coded_kmeans.coordinator.maintenance.validation import list_blocked_validations, plan_validations
 from coded_kmeans.coordinator.state.lifecycle import check_before_cutoff, end_stagings, read_progress
+from coded_kmeans.coordinator.state.participants import select_participants
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.uploads.staging import STAGING_ID_LENGTH, Staging, Validation, discard_staging
 from coded_kmeans.coordinator.state.uploads.storage_checks import find_missing_objects, has_receipt_quorum
@@ -48,6 +49,8 @@ class UploadService:
         while True:
             progress = await read_progress(context, upload.job_id)
             manifest, staging = _find_upload(progress, holder, upload)
+            if progress.job.accepts_uploads:  # A repetition must not appear to apply new minimums.
+                check_minimums(progress, holder, upload)
             if staging:
                 return self._create_plan(progress, staging, is_resumed)
             if manifest and not await self._is_lost(progress, manifest):
@@ -223,11 +226,14 @@ class UploadService:
 
 def _list_stagings_required_for_seal(progress: JobProgress, excused_holders: Sequence[str]) -> list[Staging]:
     """Return the validating uploads that would allow a seal which is not allowed yet."""
-    job, stagings = progress.job, progress.validating_stagings
-    missing_holders = set(list_missing_holders(job, progress.manifests)).difference(excused_holders)
-    if job.state != "open" or missing_holders - {each.holder for each in stagings}:
+    job = replace(progress.job, excused_holders=(*progress.job.excused_holders, *excused_holders))
+    stagings = progress.validating_stagings
+    current, expected = (select_participants(job, [*progress.manifests, *added]) for added in ([], stagings))
+    if job.state != "open" or current.allows_seal_request or not expected.allows_seal_request:
         return []
-    return [each for each in stagings if each.holder in missing_holders or not job.row_count]
+    return [each for each in stagings if each.holder in current.missing_holders] or [
+        each for each in stagings if each.holder not in current.holders
+    ]
 
 
 def _create_receipt(manifest: Manifest) -> UploadReceipt:
@@ -273,5 +279,7 @@ def _find_upload(progress: JobProgress, holder: str, upload: BeginUpload) -> tup
             "withdraw it or use another name"
         )
     if staging and (staging.upload.fingerprint, staging.upload.row_count) != identity:
+        staging = None
+    if staging and staging.state == "storing" and staging.minimums != upload.minimums:
         staging = None
     return manifest, staging

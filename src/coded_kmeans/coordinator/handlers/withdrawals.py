@@ -6,7 +6,7 @@ job's record. Each upload under a name has its own id, so a delayed request neve
 
 from msgspec.structs import replace
 
-from coded_kmeans.api.records import Withdrawal
+from coded_kmeans.api.records import WITHDRAWAL_CAPACITY, Withdrawal
 from coded_kmeans.api.upload_requests import WithdrawUpload
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.audit import create_entry
@@ -16,9 +16,6 @@ from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.uploads.staging import discard_staging
 from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError
 from coded_kmeans.net.interface import Identity
-
-WITHDRAWAL_CAPACITY = 4096
-"""Keeps a job's record within one metadata value. A holder may use as many entries as remain for the others."""
 
 
 def _find_name(progress: JobProgress, holder: str, upload_id: str) -> str:
@@ -41,6 +38,7 @@ async def withdraw_upload(context: Context, holder: str, request: WithdrawUpload
         if not job.accepts_uploads:
             raise RefusedError(f"job {job.job_id} is {job.describe_closure()}, so upload {name!r} cannot be withdrawn")
         check_before_cutoff(context, job)
+        # A holder may use as many entries as remain for the others.
         if len(own) >= max(WITHDRAWAL_CAPACITY - len(job.withdrawals), 1):
             raise InvalidInputError(f"holder {holder!r} has reached its limit of {len(own)} withdrawals from this job")
         records = create_entry(context, Identity("holder", holder), "withdraw", job.job_id, name=name)

@@ -11,7 +11,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from coded_kmeans.api.objects import parse_object_name
-from coded_kmeans.api.records import JobRecord, list_group_segments, list_missing_holders
+from coded_kmeans.api.records import WITHDRAWAL_CAPACITY, JobRecord, Manifest, Withdrawal, list_group_segments
 from coded_kmeans.api.requests import MAXIMUM_CUTOFF_DAYS
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.audit import Records, create_entry, create_throttled_entry
@@ -21,9 +21,11 @@ from coded_kmeans.coordinator.state.catalog import (
     TRANSACTION_SIZE,
     format_commit_key,
     format_data_prefix,
+    format_manifest_key,
     format_pass_prefix,
     format_throttle_prefix,
 )
+from coded_kmeans.coordinator.state.participants import Participants, list_excluded_holders, select_participants
 from coded_kmeans.coordinator.state.progress import JobProgress, ReadyTask
 from coded_kmeans.coordinator.state.uploads.staging import Staging, discard_staging
 from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError, UnavailableError
@@ -58,21 +60,21 @@ def _change_state(
 
 
 async def _seal_record(context: Context, job: JobRecord) -> JobRecord:
-    """Seal the job, or close it while uploads are being validated.
+    """Seal the job, or close it while uploads remain to be validated or excluded.
 
     The other records are read after `job`, so they match it if its revision still holds.
     """
     stagings = await context.catalog.read_records(format_data_prefix(job.job_id, "staging/"), Staging)
+    closed_job = replace(job, is_closed=True, state_version=job.state_version + 1)
     if any(staging.state == "validating" for staging in stagings):
-        return replace(job, is_closed=True, state_version=job.state_version + 1)
+        return closed_job
     now, layout = context.get_time(), job.get_layout(context.cluster)
     manifests = await context.catalog.read_manifests(job.job_id)
-    if missing := list_missing_holders(job, manifests):
-        remedy = "; the other uploads are kept, and `job seal --without` starts the job" if job.row_count else ""
-        reason = f"required holders had no upload at the cutoff: {', '.join(missing)}{remedy}"
+    participants = select_participants(job, manifests)
+    if reason := _find_seal_failure(participants, manifests):
         return _change_state(job, "failed", reason=reason, ended_at=now)
-    if not job.row_count:
-        return _change_state(job, "failed", reason="no rows were uploaded before the cutoff", ended_at=now)
+    if participants.excluded_holders:
+        return closed_job
     batch_sizes = []
     for group_index in range(context.cluster.group_count):
         block_counts = [layout.count_blocks(each.row_count) for each in list_group_segments(manifests, group_index)]
@@ -80,9 +82,41 @@ async def _seal_record(context: Context, job: JobRecord) -> JobRecord:
     return replace(job, state="running", batch_sizes=tuple(batch_sizes), sealed_at=now)
 
 
+def _find_seal_failure(participants: Participants, manifests: Sequence[Manifest]) -> str | None:
+    job, excluded_holders = participants.job, set(participants.excluded_holders)
+    if participants.missing_count and job.row_count:
+        return f"at the cutoff, {participants.describe_missing_count()}"
+    if missing := participants.missing_holders:
+        remedy = "; the other uploads are kept, and `job seal --without` starts the job" if job.row_count else ""
+        if excluded_holders.isdisjoint(missing):
+            return f"required holders had no upload at the cutoff: {', '.join(missing)}{remedy}"
+        return f"required holders cannot take part: {', '.join(missing)}; {participants.describe_exclusion()}{remedy}"
+    if not job.row_count:
+        return "no rows were uploaded before the cutoff"
+    excluded_count = sum(manifest.holder in excluded_holders for manifest in manifests)
+    if excluded_count > max(WITHDRAWAL_CAPACITY - len(job.withdrawals), 0):
+        return f"{participants.describe_exclusion()}; their uploads exceed the job's {WITHDRAWAL_CAPACITY} withdrawals"
+    return None
+
+
 async def seal_closed_job(context: Context, progress: JobProgress) -> None:
+    """Take the next step of a closed job whose validations have ended: an exclusion, the seal or the failure."""
     job = await _seal_record(context, progress.job)
-    await context.catalog.write_job(job, progress.revision, _create_failure_entry(context, job))
+    if job.state == "open" and (excluded_holders := select_participants(job, progress.manifests).excluded_holders):
+        await _exclude_uploads(context, progress, excluded_holders[0])
+    else:
+        await context.catalog.write_job(job, progress.revision, _create_failure_entry(context, job))
+
+
+async def _exclude_uploads(context: Context, progress: JobProgress, holder: str) -> None:
+    """Withdraw as many of the uploads of `holder` as fit in one transaction."""
+    job = progress.job
+    records = create_entry(context, None, "exclude", job.job_id, holder=holder)
+    for manifest in [each for each in progress.manifests if each.holder == holder][: TRANSACTION_SIZE - len(records)]:
+        job = replace(job, row_count=job.row_count - manifest.row_count)
+        job = job.add_withdrawal(Withdrawal.create(manifest, is_excluded=True))
+        records[format_manifest_key(job.job_id, holder, manifest.name)] = None
+    await context.catalog.write_job(job, progress.revision, records)
 
 
 def is_past_cutoff(context: Context, job: JobRecord) -> bool:
@@ -152,8 +186,9 @@ async def reject_upload(context: Context, ready: ReadyTask, reason: str, fence: 
             return  # Another coordinator has the group's lease.
 
 
-def _add_excused_holders(job: JobRecord, excused_holders: Sequence[str]) -> JobRecord:
-    if unknown := sorted(set(excused_holders) - set(job.required_holders)):
+def _add_excused_holders(job: JobRecord, excused_holders: Sequence[str], manifests: Sequence[Manifest]) -> JobRecord:
+    known_holders = {*job.required_holders, *job.excused_holders, *list_excluded_holders(job, manifests)}
+    if unknown := sorted(set(excused_holders) - known_holders):
         raise InvalidInputError(f"job {job.job_id} does not require these holders: {', '.join(unknown)}")
     if added := tuple(sorted(set(excused_holders) - set(job.excused_holders))):
         return replace(job, excused_holders=job.excused_holders + added, state_version=job.state_version + 1)
@@ -161,17 +196,17 @@ def _add_excused_holders(job: JobRecord, excused_holders: Sequence[str]) -> JobR
 
 
 async def record_pending_seal(context: Context, actor: Identity, job_id: str, excused_holders: Sequence[str]) -> None:
-    """Store `excused_holders` in a closed job whose other missing holders all have an upload in validation.
+    """Store `excused_holders` in a closed job that can then start if its uploads in validation are valid.
 
     The seal request waits for those verdicts. Without this record, the job would fail when they arrive.
     """
     while excused_holders:
         progress = await read_progress(context, job_id)
-        job, validating_holders = progress.job, {staging.holder for staging in progress.validating_stagings}
-        if job.state != "open" or not job.is_closed or not validating_holders:
+        job, stagings = progress.job, progress.validating_stagings
+        if job.state != "open" or not job.is_closed or not stagings:
             return
-        changed = _add_excused_holders(job, excused_holders)
-        if changed is job or not validating_holders.issuperset(list_missing_holders(changed, progress.manifests)):
+        changed = _add_excused_holders(job, excused_holders, progress.manifests)
+        if changed is job or not select_participants(changed, [*progress.manifests, *stagings]).is_sufficient:
             return
         entry = _create_change_entry(context, actor, "seal", job, changed)
         if await context.catalog.write_job(changed, progress.revision, entry):
@@ -189,19 +224,28 @@ async def _apply_seal(context: Context, job: JobRecord, excused_holders: Sequenc
 
     Only acknowledged uploads count, so no later verdict can fail a job whose seal has succeeded.
     """
-    changed = _add_excused_holders(job, excused_holders)
+    manifests = await context.catalog.read_manifests(job.job_id)
+    changed = _add_excused_holders(job, excused_holders, manifests)
     is_closed = job.state == "open" and job.is_closed
     outcome = "cannot start" if is_closed else f"stays {job.state}"
-    missing = list_missing_holders(changed, await context.catalog.read_manifests(job.job_id))
+    participants = select_participants(changed, manifests)
+    missing = tuple(holder for holder in participants.missing_holders if holder not in participants.excluded_holders)
     progress = context.view.jobs.get(job.job_id)
     validating_holders = {staging.holder for staging in progress.validating_stagings} if progress else set()
     if not job.row_count and not (missing and validating_holders):
         raise RefusedError(f"job {job.job_id} has no uploads, so it {outcome}")
+    if participants.missing_count and job.row_count:
+        raise RefusedError(f"job {job.job_id} {outcome}: {participants.describe_missing_count()}")
     if missing:
         missing = tuple(holder for holder in missing if holder not in validating_holders) or missing
         raise RefusedError(
             f"job {job.job_id} {outcome} unless it is sealed with --without (without=) for each of these "
             f"required holders, which have no upload: {', '.join(missing)}"
+        )
+    if not participants.allows_seal_request:
+        raise RefusedError(
+            f"job {job.job_id} {outcome}: {participants.describe_exclusion()}; "
+            "--without (without=) for each of them removes their uploads and starts the job"
         )
     if progress and context.lost_objects and not context.lost_objects.isdisjoint(progress.list_irreplaceable_inputs()):
         raise RefusedError(f"job {job.job_id} {outcome}: some of its inputs are lost, and its status names them")

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
+from coded_kmeans.api.holder_minimums import HolderMinimums
 from coded_kmeans.api.records import Manifest, find_column_digest
 
 
@@ -18,6 +19,8 @@ class ManifestIndex:
     row_counts: Counter[tuple[str, int]] = field(default_factory=Counter)
     """By holder and group index."""
     column_digest: str | None = None
+    minimums: dict[str, HolderMinimums] = field(default_factory=dict)
+    """By holder."""
 
     def add_manifests(self, manifests: Sequence[Manifest]) -> "ManifestIndex":
         """Return an index that also has `manifests`."""
@@ -33,4 +36,5 @@ class ManifestIndex:
             self.upload_counts + Counter(each.holder for each in manifests),
             row_counts,
             self.column_digest or find_column_digest(manifests),
+            self.minimums | {each.holder: each.minimums for each in manifests},
         )

@@ -11,6 +11,7 @@ from typing import Literal
 
 import msgspec
 
+from coded_kmeans.api.holder_minimums import HolderMinimums
 from coded_kmeans.api.objects import compute_token, format_staged_name, is_staged_name
 from coded_kmeans.api.records import compute_upload_id
 from coded_kmeans.api.requests import Segment
@@ -51,6 +52,10 @@ class Staging(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     @functools.cached_property
     def upload_id(self) -> str:
         return compute_upload_id(self.holder, self.upload.name, self.version)
+
+    @property
+    def minimums(self) -> HolderMinimums:
+        return self.upload.minimums
 
     def format_key(self) -> str:
         return format_data_prefix(self.upload.job_id, "staging/") + self.staging_id
