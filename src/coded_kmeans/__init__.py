@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 from coded_kmeans.errors import (
     CodedKMeansError,
     InvalidInputError,
+    MissedCutoffError,
     NotFoundError,
     PermissionDeniedError,
     RefusedError,
@@ -49,6 +50,7 @@ __all__ = [
     "FeatureTransform",
     "InvalidInputError",
     "JobSpec",
+    "MissedCutoffError",
     "NotFoundError",
     "PermissionDeniedError",
     "RefusedError",

@@ -25,5 +25,9 @@ class PermissionDeniedError(RefusedError):
     """The certificate's role or identity does not authorize the request."""
 
 
+class MissedCutoffError(RefusedError):
+    """`participate` found its job closed without the holder's rows. The CLI exits with status 3."""
+
+
 class UnavailableError(CodedKMeansError):
     """A peer or quorum did not answer. The outcome is unknown and the request may be retried."""

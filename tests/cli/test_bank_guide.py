@@ -49,12 +49,16 @@ def test_guide_runs_as_written(runner, shell, tmp_path):
     runner.run_command("reference", "practice/job.toml", "accounts", "south.csv", "--output-directory", "ref")
     expected_labels = np.load(tmp_path / "ref/labels/accounts.npy")
     accounts, labels = pq.read_table(tmp_path / "accounts"), pq.read_table(tmp_path / "result/labels.parquet")
-    assert labels.drop_columns(["center_distance", "is_center_withheld"]).to_pydict() == {
+    assert labels.drop_columns(["center_distance", "is_center_withheld", "own_cluster_fraction"]).to_pydict() == {
         "account_id": accounts["account_id"].to_pylist(),
         "cluster_label": expected_labels.tolist(),
         "source_file": ["accounts/business.parquet"] * 3000 + ["accounts/retail.parquet"] * 7000,
         "source_row": [*range(3000), *range(7000)],
     }
+    expected_fractions = (np.bincount(expected_labels) / 10_000)[expected_labels]
+    np.testing.assert_array_equal(labels["own_cluster_fraction"], expected_fractions)
+    columns = ["account_id", "cluster_label", "center_distance", "own_cluster_fraction"]
+    assert pq.read_table(tmp_path / "scores.parquet").rename_columns(columns) == labels.select(columns)
     with Client(tmp_path / NORTH[1]) as client:
         result = client.download("nightly")
         assert {upload.clipped_value_count for upload in client.get_status("nightly").uploads} == {0}

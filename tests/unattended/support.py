@@ -14,3 +14,16 @@ def expire_cutoff(cluster, job_id):
         assert await catalog.write_job(replace(job, cutoff=time.time() - 10), revision)
 
     cluster.run_with_catalog(write_cutoff)
+
+
+def age_job(cluster, job_id, hours):
+    """Move all times of an ended job `hours` into the past."""
+
+    async def write_times(catalog):
+        job, revision = await catalog.read_job(job_id)
+        keys = [key for key in ("cutoff", "created_at", "sealed_at", "ended_at") if getattr(job, key)]
+        assert await catalog.write_job(
+            replace(job, **{key: getattr(job, key) - 3600 * hours for key in keys}), revision
+        )
+
+    cluster.run_with_catalog(write_times)

@@ -1,5 +1,6 @@
 """Which job a name refers to, and what the commands say about it."""
 
+import contextlib
 import json
 from datetime import UTC, date, datetime, timedelta, timezone
 
@@ -10,11 +11,11 @@ from msgspec.structs import replace
 from coded_kmeans.api.job_references import NameReference, parse_job_reference
 from coded_kmeans.api.records import JobRecord
 from coded_kmeans.client.job_file import JobSpec
-from coded_kmeans.coordinator.state.job_names import select_job
+from coded_kmeans.coordinator.state.job_names import select_current_job, select_job
 from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError
 from tests.cli.support import CommandRunner, write_inputs
 from tests.coordinator.support import ROWS, TIMEOUT_SECONDS, start_cluster
-from tests.unattended.support import CUTOFF, expire_cutoff
+from tests.unattended.support import CUTOFF, age_job, expire_cutoff
 
 FIRST_CUTOFF = datetime(2027, 3, 1, 1, tzinfo=UTC).timestamp()
 RECORD_FIELDS = {
@@ -177,3 +178,37 @@ def test_creation_and_deletion_name_the_job(cluster, tmp_path):
     line = f"Using job {job.job_id} (cutoff {datetime.fromtimestamp(job.cutoff, UTC):%FT%TZ}, open)"
     assert line in stderr and line in read_stderr(runner, "job", "delete", job.job_id, *profile)
     assert "delete" in runner.run_command("audit", "--job", job.job_id, *profile)
+
+
+@pytest.mark.parametrize(
+    ("text", "states", "changes", "hours", "is_refused"),
+    [
+        ("nightly", "succeeded", {}, 11.9, False),
+        ("nightly", "succeeded", {}, 12, True),
+        ("nightly", "succeeded", {"ended_at": FIRST_CUTOFF + 20 * 3600}, 23.9, False),
+        ("nightly", "succeeded", {"ended_at": FIRST_CUTOFF + 20 * 3600}, 24, True),
+        ("nightly", "running", {"ended_at": None}, 99, False),
+        ("nightly", "succeeded", {"cutoff": None}, 99, False),
+        ("nightly", "succeeded succeeded", {"cutoff": None}, 99, True),
+        ("nightly@2027-03-01", "succeeded", {}, 99, False),
+        ("latest", "succeeded", {}, 99, False),
+    ],
+)
+def test_bare_name_of_a_recurring_job_expires_for_reads(text, states, changes, hours, is_refused):
+    *jobs, newest = create_records(states)
+    jobs.append(replace(newest, **{"sealed_at": FIRST_CUTOFF, "ended_at": FIRST_CUTOFF + 60, **changes}))
+    with pytest.raises(RefusedError, match="names no current job") if is_refused else contextlib.nullcontext():
+        assert (
+            select_current_job(jobs, parse_job_reference(text), "read", lambda: FIRST_CUTOFF + 3600 * hours) is jobs[-1]
+        )
+
+
+def test_next_evening_gets_no_result_by_a_bare_name(cluster, tmp_path):
+    runner, holder, profile = CommandRunner(tmp_path), cluster.clients["a"], get_profile_option(cluster, "a")
+    age_job(cluster, job_id := cluster.finish_job(cluster.create_job(name="old", cutoff=CUTOFF)), hours=16)
+    for command in ("job wait", "job status --watch", "report", "download --output-directory out"):
+        assert "names no current job" in runner.read_error(*command.split(), "old", *profile, exit_status=1)
+    for operation in (holder.wait_for_job, holder.download, holder.create_report):
+        with pytest.raises(RefusedError, match=job_id):
+            operation("old")
+    assert holder.get_status("old").job_id == holder.download(f"old@{CUTOFF - timedelta(days=1):%F}").job_id == job_id

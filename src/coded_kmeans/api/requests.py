@@ -91,6 +91,7 @@ class JobStatus(Message, frozen=True, kw_only=True):
     minimum_holder_count: int = 1
     excluded_holders: tuple[str, ...] = ()
     """The holders whose own minimums the job does not meet. The seal removes their uploads."""
+    is_caller_excluded: bool = False
 
 
 class FindJob(Message, frozen=True):
@@ -99,7 +100,7 @@ class FindJob(Message, frozen=True):
     reference: Annotated[str, msgspec.Meta(max_length=128)]
     """A job id, a bare name or NAME@YYYY-MM-DD."""
     action: JobAction | None = None
-    """The change that the caller intends. InvalidInputError if it could be meant for two jobs."""
+    """What the caller intends. A name is refused if that could be meant for another job."""
 
 
 class JobSummary(Message, frozen=True, kw_only=True):

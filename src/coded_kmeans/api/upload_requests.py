@@ -103,6 +103,7 @@ class StoredUpload(Message, frozen=True):
     name: str
     row_count: int
     fingerprint: str
+    content_digest: str | None = None
 
 
 class UnfinishedUpload(Message, frozen=True):

@@ -20,10 +20,12 @@ from coded_kmeans.cli.commands import (
     local,
     metadata,
     network,
+    participate,
     plan,
+    score,
     synthetic,
 )
-from coded_kmeans.errors import CodedKMeansError, InvalidInputError
+from coded_kmeans.errors import CodedKMeansError, InvalidInputError, MissedCutoffError
 
 PROGRAM_NAME = "coded-kmeans"
 INTERRUPT_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
@@ -38,7 +40,9 @@ app = typer.Typer(
 )
 app.add_typer(local.app)
 app.add_typer(plan.app)
+app.add_typer(participate.app)
 app.add_typer(holder.app)
+app.add_typer(score.app)
 app.add_typer(audit.app)
 app.add_typer(cluster.process_app)
 cluster.app.add_typer(network.app)
@@ -87,6 +91,8 @@ def main() -> NoReturn:
         exit_status = TYPER_INTERRUPT_STATUS
     except InvalidInputError as error:
         _exit_with_error(str(error), 2)
+    except MissedCutoffError as error:
+        _exit_with_error(str(error), 3)
     except (CodedKMeansError, OSError) as error:
         _exit_with_error(str(error) or type(error).__name__, 1)
     except Exception as error:

@@ -23,6 +23,13 @@ DataPaths = Annotated[
 ]
 Profile = Annotated[Path, typer.Option("--profile", help="A client profile, such as DIR/profiles/admin.toml.")]
 OutputDirectory = Annotated[Path, typer.Option("--output-directory", help="The directory for the result files.")]
+UploadName = Annotated[
+    str | None, typer.Option("--name", help="Identifies the upload among this holder's. Default: the file name.")
+]
+AllowDuplicate = Annotated[
+    bool, typer.Option("--allow-duplicate", help="Accept rows that equal another file's or an earlier upload's.")
+]
+Timeout = Annotated[float | None, typer.Option("--timeout", metavar="SECONDS", min=0, help="Default: no timeout.")]
 AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 ProfileDirectory = Annotated[
     Path, typer.Option("--profiles", metavar="DIR", help="A directory with admin.toml and every holder's profile.")

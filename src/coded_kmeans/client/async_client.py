@@ -47,6 +47,7 @@ from coded_kmeans.client.transfer.download import download_result
 from coded_kmeans.client.transfer.history import download_history
 from coded_kmeans.client.transfer.share_writer import ShareWriter
 from coded_kmeans.client.transfer.upload import Uploader
+from coded_kmeans.client.waiting import POLL_BACKOFF_FACTOR, describe_state, has_succeeded
 from coded_kmeans.errors import (
     CodedKMeansError,
     InvalidInputError,
@@ -67,8 +68,6 @@ if TYPE_CHECKING:
 
 DEFAULT_TIMEOUT_SECONDS = 60.0
 MAXIMUM_POLL_INTERVAL_SECONDS = 0.2
-POLL_BACKOFF_FACTOR = 1.03
-"""The poll interval is then the initial delay plus 3% of the time already waited."""
 METRICS_TIMEOUT_SECONDS = 10.0
 
 JobCallback: TypeAlias = Callable[[JobSummary], None]
@@ -184,13 +183,13 @@ class AsyncClient:
         if status.is_copying_centers:
             logger.warning("job %s has not copied its centers yet: keep job %s", status.job_id, status.source_job_id)
         elif status.state == "failed":
-            raise CodedKMeansError(f"job {status.job_id} ended in state {_describe_state(status)}")
+            raise CodedKMeansError(f"job {status.job_id} ended in state {describe_state(status)}")
 
     async def find_job(self, job_id: str, *, action: JobAction | None = None) -> JobSummary:
         """Return the id, name, state and times of the job that `job_id` refers to.
 
         A bare name means the newest job that has it, and NAME@YYYY-MM-DD the newest whose cutoff, or else creation, is
-        on that UTC date. With `action`, a name is refused if that change could also be meant for an earlier job.
+        on that UTC date. With `action`, a name is refused if that action could also be meant for another job.
         """
         parse_job_reference(job_id)
         job = await self._coordinators.call(requests.FindJob(job_id, action), JobSummary)
@@ -214,7 +213,7 @@ class AsyncClient:
         Rows that equal an earlier upload's or another file's are refused without `allow_duplicate`.
         `on_job` receives the job before the rows are read.
         """
-        on_progress = on_progress or _ignore_progress
+        on_progress = on_progress or _ignore_event
         async with self._session.watch_revocations():
             job_id, refusal = await self._resolve_upload_job(job_id, on_job)
             try:
@@ -227,6 +226,48 @@ class AsyncClient:
         if refusal:
             logger.warning("%s, which already has this upload; nothing was added", refusal)
         return receipt
+
+    async def participate(
+        self,
+        job_id: str,
+        data: UploadData,
+        *,
+        output_directory: str | os.PathLike[str] | None = None,
+        id_column: str | None = None,
+        name: str | None = None,
+        allow_duplicate: bool = False,
+        allow_unchanged: bool = False,
+        timeout_seconds: float | None = None,
+        on_job: JobCallback | None = None,
+        on_progress: ProgressCallback | None = None,
+        on_receipt: Callable[[UploadReceipt], None] | None = None,
+        on_status: StatusCallback | None = None,
+    ) -> Result:
+        """Wait until the job exists, then `upload`, `wait_for_job`, `download` and `verify_result`.
+
+        It continues after every outage until `timeout_seconds`, and a repetition resumes. Rows that equal this holder's
+        in the previous job of the same name are refused without `allow_unchanged`.
+        Raises MissedCutoffError if the job has closed without the rows.
+        """
+        from coded_kmeans.client.participation import Participation  # Importing pyarrow is slow.
+
+        if timeout_seconds is not None and not timeout_seconds >= 0:
+            raise InvalidInputError(f"timeout_seconds must be at least 0, got {timeout_seconds}")
+        return await Participation(
+            client=self,
+            uploader=self._uploader,
+            reference=job_id,
+            data=data,
+            output_directory=None if output_directory is None else Path(output_directory),
+            id_column=id_column,
+            name=name,
+            allow_duplicate=allow_duplicate,
+            allow_unchanged=allow_unchanged,
+            on_job=on_job or _ignore_event,
+            on_progress=on_progress or _ignore_event,
+            on_receipt=on_receipt or _ignore_event,
+            on_status=on_status or _ignore_event,
+        ).run(timeout_seconds)
 
     async def check_upload(
         self, job_id: str, data: UploadData, *, allow_duplicate: bool = False, on_job: JobCallback | None = None
@@ -287,23 +328,23 @@ class AsyncClient:
 
         `data` is one of this holder's uploads. It is verified as by `verify_result`, and adds its inertia.
         """
-        job_id = await self._resolve_job(job_id)
+        job_id = await self._resolve_job(job_id, "read")
         iteration = None if iteration is None else _convert_index("iteration", iteration)
         upload_name = totals = None
         if data is not None:
             result = await self.download(job_id, iteration=iteration)
             verification, iteration = await self._prepare_verification(result, data, None), result.iteration
             upload_name, totals = await asyncio.to_thread(verification.compute_totals)
-        history = await download_history(self._session, job_id, iteration, on_progress or _ignore_progress)
+        history = await download_history(self._session, job_id, iteration, on_progress or _ignore_event)
         return create_report(history, upload_name, totals)
 
     async def download(
         self, job_id: str, *, iteration: int | None = None, on_progress: ProgressCallback | None = None
     ) -> Result:
         """Return the centers and this holder's labels of `iteration`, by default the latest committed one."""
-        job_id = await self._resolve_job(job_id)
+        job_id = await self._resolve_job(job_id, "read")
         iteration = None if iteration is None else _convert_index("iteration", iteration)
-        return await download_result(self._session, job_id, iteration, on_progress or _ignore_progress)
+        return await download_result(self._session, job_id, iteration, on_progress or _ignore_event)
 
     async def get_status(self, job_id: str) -> JobStatus:
         job_id = await self._resolve_job(job_id)
@@ -344,6 +385,7 @@ class AsyncClient:
         """Close the job to uploads and start it. For administrators.
 
         `without` names required holders that need no upload, even if the job has failed at its cutoff for their lack.
+        It must also name each holder whose own minimums the job does not meet. Their uploads are removed.
         """
         if not _has_type(without, requests.HolderNames):
             raise InvalidInputError(f"without must be a list of holder names of {IDENTIFIER_RULE}")
@@ -368,7 +410,7 @@ class AsyncClient:
 
         Raises CodedKMeansError if the job fails or is cancelled, and UnavailableError after `timeout_seconds`.
         """
-        job_id = await self._resolve_job(job_id)
+        job_id = await self._resolve_job(job_id, "read")
         status: JobStatus | None = None
         delays = generate_backoff_delays(MAXIMUM_POLL_INTERVAL_SECONDS, POLL_BACKOFF_FACTOR)
         try:
@@ -378,15 +420,13 @@ class AsyncClient:
                     if status is not None and status != previous_status:
                         if on_status is not None:
                             on_status(status)
-                        if status.state == "succeeded":
+                        if has_succeeded(status):
                             return status
-                        if status.state in ("failed", "cancelled"):
-                            raise CodedKMeansError(f"job {job_id} ended in state {_describe_state(status)}")
                     await asyncio.sleep(next(delays))
         except TimeoutError:
             if not timeout.expired():
                 raise
-            detail = f"its last state was {_describe_state(status)}" if status else "no coordinator responded"
+            detail = f"its last state was {describe_state(status)}" if status else "no coordinator responded"
             raise UnavailableError(f"job {job_id} did not end within {timeout_seconds:g} seconds; {detail}") from None
 
     async def list_tasks(self, job_id: str) -> list[TaskTiming]:
@@ -499,11 +539,7 @@ def _convert_time(name: str, value: object) -> float:
     return value.timestamp()
 
 
-def _describe_state(status: JobStatus) -> str:
-    return f"{status.state}: {status.reason}" if status.reason else status.state
-
-
-def _ignore_progress(completed_row_count: int, row_count: int) -> None:
+def _ignore_event(*_: object) -> None:
     pass
 
 

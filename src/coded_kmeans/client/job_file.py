@@ -20,11 +20,12 @@ from coded_kmeans.api.requests import (
     MAXIMUM_WINDOW_SECONDS,
     HolderNames,
 )
+from coded_kmeans.client.saved_result import read_summary
 from coded_kmeans.client.sources.row_source import open_source
 from coded_kmeans.client.withheld_centers import replace_withheld_centers
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import MAX_CLUSTER_COUNT, MAX_FEATURE_COUNT, check_parameters
-from coded_kmeans.lloyd.parameters import DEFAULT_MAXIMUM_CLIPPED_FRACTION, FeatureTransform, JobParameters
+from coded_kmeans.lloyd.parameters import DEFAULT_MAXIMUM_CLIPPED_FRACTION, JobParameters
 from coded_kmeans.lloyd.quantization import NUMERIC_KINDS, check_rows, dequantize_centers, quantize_rows
 from coded_kmeans.lloyd.transforms import TransformTable, have_same_units, parse_transforms
 
@@ -177,11 +178,6 @@ class JobFile(msgspec.Struct, forbid_unknown_fields=True):
     minimum_holder_count: int = 1
 
 
-class _ResultSummary(msgspec.Struct):
-    feature_names: tuple[str, ...] = ()
-    transforms: tuple[FeatureTransform, ...] = ()
-
-
 def load_job(path: str | os.PathLike[str]) -> JobSpec:
     """Read and validate a job.toml. Its `initial_centers` path is relative to the directory of `path`."""
     with open_job_file(Path(path)) as job_file:
@@ -192,7 +188,7 @@ def load_job(path: str | os.PathLike[str]) -> JobSpec:
         arguments["initial_centers"] = centers = _read_centers(centers_path, job_file.feature_names)
         if centers_path.is_dir():
             transforms = parse_transforms(job_file.transforms, job_file.feature_names, centers.shape[1])
-            if not have_same_units(_read_summary(centers_path).transforms, transforms):
+            if not have_same_units(read_summary(centers_path).transforms, transforms):
                 raise InvalidInputError(
                     f"initial_centers: {centers_path} is from a job with other transforms, and thus other units"
                 )
@@ -212,15 +208,8 @@ def open_job_file(path: Path) -> Iterator[JobFile]:
         raise InvalidInputError(f"{path}: not a valid UTF-8 TOML file: {error}") from error
 
 
-def _read_summary(directory: Path) -> _ResultSummary:
-    try:
-        return msgspec.json.decode((directory / "result.json").read_bytes(), type=_ResultSummary)
-    except (OSError, msgspec.DecodeError) as error:
-        raise InvalidInputError(f"{directory} is not a complete download: it has no valid result.json") from error
-
-
 def _find_downloaded_centers(directory: Path, feature_names: tuple[str, ...]) -> Path:
-    summary = _read_summary(directory)
+    summary = read_summary(directory)
     if feature_names and summary.feature_names and feature_names != summary.feature_names:
         raise InvalidInputError(f"{directory} has feature_names {list(summary.feature_names)}, unlike this job")
     return directory / "centers.npy"

@@ -6,8 +6,9 @@ import warnings
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from functools import cached_property
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any, Self
 
 import msgspec
 import numpy as np
@@ -15,16 +16,21 @@ from numpy.typing import NDArray
 
 from coded_kmeans.api.job_references import compute_job_date
 from coded_kmeans.api.requests import JobSummary
+from coded_kmeans.client.job_file import JobSpec, load_job
+from coded_kmeans.client.saved_result import JOB_TIME_KEYS, RESULT_FORMAT_VERSION, read_saved_result
 from coded_kmeans.client.scoring import ScoredBlock, Scorer
-from coded_kmeans.client.sources.source_files import UploadData, open_job_sources
-from coded_kmeans.errors import CodedKMeansError
+from coded_kmeans.client.sources.source_files import UploadData, list_paths, open_job_sources
+from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 from coded_kmeans.lloyd.layout import WITHHELD
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.transforms import invert_transforms
 from coded_kmeans.storage.files import open_atomic_file
 
-RESULT_FORMAT_VERSION = 3
-"""Version 1 has no withheld centers and no transforms. Version 2 lacks the job's name and times."""
+if TYPE_CHECKING:
+    import pyarrow as pa
+
+COUNTED_LABEL_COUNT = 2**20
+"""Per call of `np.bincount`, which copies its input to int64."""
 LABEL_TABLE_NAME = "labels.parquet"
 INPUT_UNIT_CENTERS_NAME = "centers_in_input_units.npy"
 
@@ -48,6 +54,35 @@ class Result:
     """Views of `labels_` by upload name, in the same order."""
     column_digest: str | None = field(default=None, repr=False)
     """Of the column names of the job's uploads, if they were tables that were matched by position."""
+
+    @classmethod
+    def load(cls, directory: str | os.PathLike[str], *, job: JobSpec | str | os.PathLike[str] | None = None) -> Self:
+        """Read a saved download. Only one of release 0.2.0 or earlier needs `job`, its JobSpec or job.toml."""
+        if job is not None and not isinstance(job, JobSpec):
+            job = load_job(job)
+        saved = read_saved_result(Path(directory), job.parameters if job else None)
+        row_counts = {upload.name: upload.row_count for upload in saved.summary.uploads}
+        return cls(
+            job_id=saved.summary.job_id,
+            job=saved.summary.job,
+            parameters=saved.parameters,
+            iteration=saved.summary.iteration,
+            is_final=saved.summary.is_final,
+            cluster_centers_=saved.centers,
+            quantized_centers=saved.quantized_centers,
+            labels_=saved.labels,
+            labels_by_upload=dict(zip(row_counts, split_labels(saved.labels, list(row_counts.values())), strict=True)),
+            column_digest=saved.summary.column_digest,
+        )
+
+    @cached_property
+    def own_cluster_fractions(self) -> NDArray[np.float64]:
+        """By cluster, the part of this holder's uploaded rows that has its label. Withheld clusters are included."""
+        counts = np.zeros(self.parameters.cluster_count, np.int64)
+        for start in range(0, len(self.labels_), COUNTED_LABEL_COUNT):
+            labels = self.labels_[start : start + COUNTED_LABEL_COUNT]
+            counts += np.bincount(labels, minlength=len(counts))[: len(counts)]
+        return counts / len(self.labels_)
 
     @property
     def withheld_clusters(self) -> list[int]:
@@ -75,13 +110,38 @@ class Result:
         """
         return np.concatenate([np.empty(0), *(block.distances for block in self._score_rows(data))])
 
-    def _score_rows(self, data: UploadData) -> Iterator[ScoredBlock]:
+    def score(self, data: UploadData, *, id_column: str | None = None) -> "pa.Table":
+        """Return each row's `id_column`, `label` as by `predict`, `center_distance` and `own_cluster_fraction`."""
+        import pyarrow as pa  # Importing pyarrow is slow.
+
+        from coded_kmeans.client.score_tables import create_score_tables
+
+        blocks, metadata = self._score_rows(data, id_column), create_table_metadata(self)
+        return pa.concat_tables(create_score_tables(blocks, self.own_cluster_fractions, id_column, metadata))
+
+    def save_scores(
+        self, data: UploadData, output_file: str | os.PathLike[str], *, id_column: str | None = None
+    ) -> int:
+        """Stream the table of `score` to a Parquet file, which changes only on success. Return the row count."""
+        from coded_kmeans.client.score_tables import create_score_tables, write_score_tables
+
+        if (path := Path(output_file)).suffix.lower() != ".parquet":
+            raise InvalidInputError(f"{path}: the output file must end in .parquet")
+        blocks, metadata = self._score_rows(data, id_column), create_table_metadata(self)
+        if any(path.resolve().is_relative_to(input_path.resolve()) for input_path in list_paths(data)):
+            raise InvalidInputError(f"{path}: the output file must not be an input, or be inside one")
+        with report_write_errors(path):
+            return write_score_tables(
+                create_score_tables(blocks, self.own_cluster_fractions, id_column, metadata), path
+            )
+
+    def _score_rows(self, data: UploadData, id_column: str | None = None) -> Iterator[ScoredBlock]:
         if len(withheld_clusters := self.withheld_clusters) == len(self.quantized_centers):
             raise CodedKMeansError(f"cannot predict: every center of iteration {self.iteration} is withheld")
         if withheld_clusters:
             warnings.warn(f"clusters {withheld_clusters} are withheld, so no row is assigned to them", stacklevel=3)
         sources = open_job_sources(data, self.parameters, self.column_digest)
-        return Scorer(self.parameters, self.quantized_centers).score_sources(sources)
+        return Scorer(self.parameters, self.quantized_centers).score_sources(sources, id_column)
 
     def save(self, output_directory: str | os.PathLike[str], *, label_table: Path | None = None) -> None:
         """Write the centers, labels.npy and result.json.
@@ -91,7 +151,8 @@ class Result:
         directory = Path(output_directory)
         uploads = [{"name": name, "row_count": len(labels)} for name, labels in self.labels_by_upload.items()]
         times = _list_job_times(self.job) if self.job else {}
-        details = {"job_id": self.job_id, **times, "uploads": uploads}
+        details = {"job_id": self.job_id, **times, "uploads": uploads, "column_digest": self.column_digest}
+        details["parameters"] = msgspec.to_builtins(self.parameters)
         with replace_result_files(
             directory, self.parameters, self.iteration, self.cluster_centers_, self.quantized_centers, **details
         ):
@@ -102,9 +163,18 @@ class Result:
             _save_array(directory / "labels.npy", self.labels_)
 
 
+def split_labels(labels: NDArray[np.int32], row_counts: list[int]) -> list[NDArray[np.int32]]:
+    """Return consecutive views of `labels` with lengths `row_counts`."""
+    return np.split(labels, np.cumsum(row_counts, dtype=np.intp))[:-1]
+
+
+def create_table_metadata(result: Result) -> dict[str, str]:
+    return {"job_id": result.job_id, "iteration": str(result.iteration)}
+
+
 def _list_job_times(job: JobSummary) -> dict[str, object]:
-    times = {key: getattr(job, key) for key in ("cutoff", "created_at", "sealed_at", "ended_at")}
-    return {"job_name": job.name, "job_date": compute_job_date(job).isoformat(), **times}
+    times = {key: getattr(job, key) for key in JOB_TIME_KEYS}
+    return {"job_name": job.name, "job_date": compute_job_date(job).isoformat(), "job_state": job.state, **times}
 
 
 def list_withheld_clusters(quantized_centers: NDArray[np.int64]) -> list[int]:
@@ -151,6 +221,7 @@ def replace_result_files(
     iteration: int,
     centers: NDArray[np.float64],
     quantized_centers: NDArray[np.int64],
+    /,
     **details: object,
 ) -> Iterator[None]:
     """Delete result.json, let the block write the labels, then write the centers and a result.json with `details`.

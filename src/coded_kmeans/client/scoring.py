@@ -36,6 +36,19 @@ class ScoredBlock(NamedTuple):
     """Euclidean, in transformed units, of rows that are neither clipped nor quantized. NaN if no center is released."""
 
 
+def read_blocks(
+    source: RowSource, parameters: JobParameters, id_column: str | None
+) -> Iterator[tuple[NDArray[Any], Any]]:
+    """Yield consecutive blocks of rows, each with its values of `id_column`."""
+    if hasattr(source, "read_blocks"):  # Importing TableSource would import pyarrow.
+        yield from source.read_blocks(id_column, is_parallel=False)
+    elif id_column is not None:
+        raise InvalidInputError(f"{source.name}: an array has no id column {id_column!r}")
+    else:
+        for rows in source.read_chunks(BLOCK_VALUE_COUNT // parameters.feature_count):
+            yield rows, None
+
+
 class Scorer:
     def __init__(self, parameters: JobParameters, quantized_centers: NDArray[np.int64]) -> None:
         self._parameters, self._step = parameters, compute_step(parameters)
@@ -49,20 +62,16 @@ class Scorer:
 
     def score_sources(self, sources: Sequence[RowSource], id_column: str | None = None) -> Iterator[ScoredBlock]:
         """Transform and validate the rows as an upload does, and yield them in order."""
+        id_type = None
         for source in sources:
             row_index, transformer = 0, create_transformer(source, self._parameters)
-            for rows, ids in self._read_blocks(source, id_column):
+            for rows, ids in read_blocks(source, self._parameters, id_column):
+                if ids is not None:
+                    if id_type is not None and ids.type != id_type:
+                        raise InvalidInputError(f"{source.name}: the id column's type differs from earlier files'")
+                    id_type = ids.type
                 yield ScoredBlock(source.name, row_index, ids, *self._score_rows(rows, transformer, source, row_index))
                 row_index += len(rows)
-
-    def _read_blocks(self, source: RowSource, id_column: str | None) -> Iterator[tuple[NDArray[Any], Any]]:
-        if hasattr(source, "read_blocks"):  # Importing TableSource would import pyarrow.
-            yield from source.read_blocks(id_column, is_parallel=False)
-        elif id_column is not None:
-            raise InvalidInputError(f"{source.name}: an array has no id column {id_column!r}")
-        else:
-            for rows in source.read_chunks(BLOCK_VALUE_COUNT // self._parameters.feature_count):
-                yield rows, None
 
     def _score_rows(
         self, rows: NDArray[Any], transformer: RowTransformer, source: RowSource, row_index: int

@@ -75,6 +75,7 @@ class Client:
     create_job = _create_blocking_method(AsyncClient.create_job)
     find_job = _create_blocking_method(AsyncClient.find_job)
     upload = _create_blocking_method(AsyncClient.upload)
+    participate = _create_blocking_method(AsyncClient.participate)
     check_upload = _create_blocking_method(AsyncClient.check_upload)
     list_uploads = _create_blocking_method(AsyncClient.list_uploads)
     list_unfinished_uploads = _create_blocking_method(AsyncClient.list_unfinished_uploads)

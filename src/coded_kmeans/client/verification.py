@@ -14,7 +14,7 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from coded_kmeans.api.upload_requests import StoredUpload
-from coded_kmeans.client.result import LABEL_TABLE_NAME, Result, report_write_errors
+from coded_kmeans.client.result import LABEL_TABLE_NAME, Result, create_table_metadata, report_write_errors
 from coded_kmeans.client.scoring import DistanceTotals, ScoredBlock, Scorer
 from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sources.scanned_rows import (
@@ -27,7 +27,20 @@ from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 from coded_kmeans.lloyd.layout import WITHHELD
 from coded_kmeans.storage.files import create_synced_file
 
-LABEL_COLUMN_NAMES = ("cluster_label", "source_file", "source_row", "center_distance", "is_center_withheld")
+LABEL_COLUMN_NAMES = (
+    "cluster_label",
+    "source_file",
+    "source_row",
+    "center_distance",
+    "is_center_withheld",
+    "own_cluster_fraction",
+)
+DICTIONARY_COLUMN_NAMES = ["cluster_label", "source_file", "own_cluster_fraction"]
+
+
+def check_id_column(id_column: str | None, output_directory: str | os.PathLike[str] | None) -> None:
+    if id_column is not None and (output_directory is None or id_column in LABEL_COLUMN_NAMES):
+        raise InvalidInputError(f"id_column needs an output_directory and must not be one of {LABEL_COLUMN_NAMES}")
 
 
 @dataclass(frozen=True)
@@ -40,8 +53,7 @@ class Verification:
 
     def run(self, output_directory: str | os.PathLike[str] | None) -> str:
         """Return the name of the upload that has the rows. `output_directory` changes only after the verification."""
-        if self.id_column is not None and (output_directory is None or self.id_column in LABEL_COLUMN_NAMES):
-            raise InvalidInputError(f"id_column needs an output_directory and must not be one of {LABEL_COLUMN_NAMES}")
+        check_id_column(self.id_column, output_directory)
         if output_directory is None:
             return self._verify_rows(None, None)
         with report_write_errors(Path(output_directory)):
@@ -86,12 +98,8 @@ class Verification:
                 if table_file is not None:
                     table = self._build_table(block, is_withheld)
                     writer = writer or stack.enter_context(
-                        pq.ParquetWriter(table_file, table.schema, use_dictionary=list(LABEL_COLUMN_NAMES[:2]))
+                        pq.ParquetWriter(table_file, table.schema, use_dictionary=DICTIONARY_COLUMN_NAMES)
                     )
-                    if table.schema != writer.schema:
-                        raise InvalidInputError(
-                            f"{block.source_name}: the id column's type differs from earlier files'"
-                        )
                     writer.write_table(table)
         upload_name = self._find_upload(digest, end)
         if mismatch_count := mismatch_counts.get(upload_name, end) + abs(len(labels_by_upload[upload_name]) - end):
@@ -112,9 +120,10 @@ class Verification:
 
     def _build_table(self, block: ScoredBlock, is_withheld: NDArray[np.bool_]) -> pa.Table:
         names = pa.repeat(block.source_name.encode(errors="backslashreplace").decode(), len(block.labels))
-        values = block.labels, names, block.row_index + np.arange(len(block.labels)), block.distances, is_withheld
+        row_indexes, fractions = block.row_index + np.arange(len(block.labels)), self.result.own_cluster_fractions
+        values = block.labels, names, row_indexes, block.distances, is_withheld, fractions[block.labels]
         id_columns = {} if self.id_column is None else {self.id_column: block.ids}
-        metadata = {"job_id": self.result.job_id, "iteration": str(self.result.iteration)}
+        metadata = create_table_metadata(self.result)
         return pa.table(id_columns | dict(zip(LABEL_COLUMN_NAMES, values, strict=True)), metadata=metadata)
 
     def _find_upload(self, digest: bytes, row_count: int) -> str:

@@ -1,6 +1,5 @@
 """`coded-kmeans upload`, `uploads`, `withdraw`, `download` and `report`."""
 
-import sys
 from dataclasses import astuple
 from pathlib import Path
 from typing import Annotated
@@ -9,8 +8,18 @@ import typer
 
 from coded_kmeans.cli.job_argument import announce_job, resolve_job
 from coded_kmeans.cli.option_groups import CsvOptions, expand_option_groups
-from coded_kmeans.cli.options import AsJson, DataPaths, JobId, OutputDirectory, Profile, open_client
-from coded_kmeans.cli.output.formatting import announce_withheld_clusters, format_value, print_json, print_table
+from coded_kmeans.cli.options import (
+    AllowDuplicate,
+    AsJson,
+    DataPaths,
+    JobId,
+    OutputDirectory,
+    Profile,
+    UploadName,
+    open_client,
+)
+from coded_kmeans.cli.output.formatting import format_value, print_json, print_table
+from coded_kmeans.cli.output.holder_messages import describe_receipt, print_saved_result, print_verification
 from coded_kmeans.cli.output.holder_report import print_holder_report
 from coded_kmeans.errors import InvalidInputError
 
@@ -24,15 +33,11 @@ def upload_rows(
     data_paths: DataPaths,
     profile: Profile,
     csv_options: CsvOptions,
-    name: Annotated[
-        str | None, typer.Option(help="Identifies the upload among this holder's. Default: the file name.")
-    ] = None,
+    name: UploadName = None,
     is_dry_run: Annotated[
         bool, typer.Option("--dry-run", help="Validate the rows and count their quantization levels. Send nothing.")
     ] = False,
-    allow_duplicate: Annotated[
-        bool, typer.Option("--allow-duplicate", help="Accept rows that equal another file's or an earlier upload's.")
-    ] = False,
+    allow_duplicate: AllowDuplicate = False,
 ) -> None:
     """Upload a holder's rows as shares. All paths form one upload, and repeating it never counts rows twice."""
     from coded_kmeans.cli.output.progress import show_progress
@@ -56,9 +61,7 @@ def upload_rows(
             on_progress=progress.update,
             on_job=announce_job,
         )
-    clipping = f"; clipped {receipt.clipped_value_count} values" if receipt.clipped_value_count else ""
-    nulls = f"; replaced {receipt.null_value_count} nulls" if receipt.null_value_count else ""
-    print(f"Saved {receipt.row_count} rows of holder {receipt.holder} as {format_value(receipt.name)}{clipping}{nulls}")
+    print(describe_receipt(receipt))
 
 
 @app.command("uploads")
@@ -117,29 +120,21 @@ def download_result(
 ) -> None:
     """Download the centers and this holder's labels."""
     from coded_kmeans.cli.output.progress import show_progress
-    from coded_kmeans.client.result import describe_duplicate_clusters
 
     if id_column is not None and not data_paths:
         raise InvalidInputError("--id-column needs --verify with the uploaded files, which contain the ids")
     with open_client(profile) as client:
-        job_id = resolve_job(client, job_id)
+        job_id = resolve_job(client, job_id, "read")
         with show_progress("Downloading") as progress:
             result = client.download(job_id, iteration=iteration, on_progress=progress.update)
         if data_paths:
             files = csv_options.describe_files(data_paths)
             with show_progress("Verifying"):
                 name = client.verify_result(result, files, output_directory=output_directory, id_column=id_column)
-            labels = result.labels_by_upload[name]
-            unchecked_count = sum(int((labels == index).sum()) for index in result.withheld_clusters)
-            remark = f"; {unchecked_count} more name a withheld center and cannot be checked" if unchecked_count else ""
-            print(f"Verified {len(labels) - unchecked_count} labels of upload {format_value(name)}{remark}")
+            print_verification(result, name)
         else:
             result.save(output_directory)
-    announce_withheld_clusters(result.withheld_clusters, result.is_final)
-    if duplicate_clusters := result.duplicate_clusters:
-        print(describe_duplicate_clusters(duplicate_clusters), file=sys.stderr)
-    finality = "final" if result.is_final else "not final"
-    print(f"Saved iteration {result.iteration} ({finality}) of job {result.job_id} to {format_value(output_directory)}")
+    print_saved_result(result, output_directory)
 
 
 @app.command("report")
@@ -163,7 +158,7 @@ def report_quality(
 
     files = csv_options.describe_files(data_paths) if data_paths else None
     with open_client(profile) as client, show_progress("Comparing the iterations") as progress:
-        job_id = resolve_job(client, job_id)
+        job_id = resolve_job(client, job_id, "read")
         report = client.create_report(job_id, files, iteration=iteration, on_progress=progress.update)
     if output_directory is not None:
         report.save(output_directory)

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from coded_kmeans.cli.job_argument import announce_job, resolve_job
-from coded_kmeans.cli.options import AsJson, JobFile, JobId, MetricsTimeout, Profile, open_client
+from coded_kmeans.cli.options import AsJson, JobFile, JobId, MetricsTimeout, Profile, Timeout, open_client
 from coded_kmeans.cli.output.formatting import format_time, print_json, print_table, read_json
 from coded_kmeans.cli.time_option import create_time_option
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
@@ -99,9 +99,7 @@ def show_status(
 def wait_for_job(
     job_id: JobId,
     profile: Profile,
-    timeout_seconds: Annotated[
-        float | None, typer.Option("--timeout", metavar="SECONDS", min=0, help="Default: no timeout.")
-    ] = None,
+    timeout_seconds: Timeout = None,
     as_json: AsJson = False,
 ) -> None:
     """Wait until a job succeeds. Exit with status 1 on failure, cancellation or timeout."""

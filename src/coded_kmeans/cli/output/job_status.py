@@ -26,7 +26,7 @@ def print_status(client: Client, status: JobStatus, as_json: bool) -> None:
 
 def watch_status(client: Client, job_id: str) -> None:
     """Print the status whenever it changes, also across an outage. Raise unless the job succeeds."""
-    status, previous_rows = client.get_status(job_id), None
+    status, previous_rows = client.get_status(client.find_job(job_id, action="read").job_id), None
     while True:
         try:
             status = client.get_status(status.job_id)

@@ -30,7 +30,7 @@ class CsvFiles:
     def __post_init__(self) -> None:
         if self.decimal_separator not in ("point", "comma", None):
             raise InvalidInputError(f"decimal_separator must be 'point' or 'comma', got {self.decimal_separator!r}")
-        if not _list_paths(self.paths):
+        if not list_paths(self.paths):
             raise InvalidInputError("paths must be a path or a non-empty list of paths")
 
 
@@ -52,7 +52,7 @@ def open_sources(
     nullable_indexes: Set[int] = frozenset(),
 ) -> list[RowSource]:
     """Return the sources in row order. Among several files, those with a valid header and no rows are omitted."""
-    if paths := _list_paths(data):
+    if paths := list_paths(data):
         files = data if isinstance(data, CsvFiles) else CsvFiles(paths)
         csv_context = CsvContext(files.decimal_separator, files.allow_total_labels)
         sources = _open_files(paths, feature_names, nullable_indexes, csv_context)
@@ -105,12 +105,13 @@ def get_default_name(data: UploadData) -> str | None:
     """Return the base names of the paths in `data`, or None for an array or a data frame."""
     if isinstance(data, RowSource):
         return Path(data.name).name
-    return "+".join(os.path.basename(os.path.abspath(path)) for path in _list_paths(data)) or None
+    return "+".join(os.path.basename(os.path.abspath(path)) for path in list_paths(data)) or None
 
 
-def _list_paths(data: UploadData) -> list[Path]:
+def list_paths(data: UploadData) -> list[Path]:
+    """Return an empty list for data in memory."""
     if isinstance(data, CsvFiles):
-        return _list_paths(data.paths)
+        return list_paths(data.paths)
     items = data if isinstance(data, list | tuple) else [data]
     paths = [Path(item) for item in items if isinstance(item, str | os.PathLike)]
     return paths if len(paths) == len(items) else []

@@ -11,7 +11,7 @@ from coded_kmeans.api.requests import LocateResult, ResultLocation, Segment
 from coded_kmeans.api.worker_requests import ReadCenters, ReadLabels
 from coded_kmeans.client.connections.session import ProgressCallback, Session
 from coded_kmeans.client.connections.task_scope import TaskScope
-from coded_kmeans.client.result import Result
+from coded_kmeans.client.result import Result, split_labels
 from coded_kmeans.client.transfer.share_reader import ShareReader
 from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.fields.field import Array
@@ -53,7 +53,7 @@ async def download_result(
         ),
         quantized_centers=quantized_centers,
         labels_=labels,
-        labels_by_upload=dict(zip(location.uploads, _split_labels(labels, row_counts), strict=True)),
+        labels_by_upload=dict(zip(location.uploads, split_labels(labels, row_counts), strict=True)),
     )
 
 
@@ -130,7 +130,7 @@ class Download:
         )
         segment_count = max(1, min(MAXIMUM_READ_BYTES // segment_bytes, MAXIMUM_READ_SEGMENT_COUNT))
         targets_by_group: dict[int, list[_LabelTarget]] = {}
-        for target in map(_LabelTarget, segments, _split_labels(labels, row_counts)):
+        for target in map(_LabelTarget, segments, split_labels(labels, row_counts)):
             targets_by_group.setdefault(target.segment.group_index, []).append(target)
         for targets in targets_by_group.values():
             for start in range(0, len(targets), segment_count):
@@ -146,10 +146,5 @@ class Download:
         reader = ShareReader(self._session, self._location, group_index, request, share_format, layout.decode_labels)
         padded_labels = await reader.read_object()
         padded_row_counts = [block_count * group.block_row_count for block_count in block_counts]
-        for (segment, labels), values in zip(targets, _split_labels(padded_labels, padded_row_counts), strict=True):
+        for (segment, labels), values in zip(targets, split_labels(padded_labels, padded_row_counts), strict=True):
             labels[:] = values[: segment.row_count]
-
-
-def _split_labels(labels: NDArray[np.int32], row_counts: list[int]) -> list[NDArray[np.int32]]:
-    """Return consecutive views of `labels` with lengths `row_counts`."""
-    return np.split(labels, np.cumsum(row_counts, dtype=np.intp))[:-1]

@@ -27,7 +27,7 @@ from coded_kmeans.coordinator.handlers.upload_status import describe_job_conditi
 from coded_kmeans.coordinator.masks.inventory import describe_masks
 from coded_kmeans.coordinator.state import audit, lifecycle
 from coded_kmeans.coordinator.state.catalog import TaskResult, format_data_prefix
-from coded_kmeans.coordinator.state.job_names import select_job
+from coded_kmeans.coordinator.state.job_names import select_current_job, select_job
 from coded_kmeans.coordinator.state.participants import list_excluded_holders, select_participants
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.errors import NotFoundError, PermissionDeniedError, RefusedError
@@ -67,7 +67,11 @@ class JobQueries:
     async def _find_job(self, query: FindJob) -> JobSummary:
         job_id = query.reference
         if reference := parse_job_reference(query.reference):
-            job_id = select_job([each.job for each in self._context.view.jobs.values()], reference, query.action).job_id
+            jobs = [each.job for each in self._context.view.jobs.values()]
+            if query.action in ("read", "participate"):
+                job_id = select_current_job(jobs, reference, query.action, self._context.get_time).job_id
+            else:
+                job_id = select_job(jobs, reference, query.action).job_id
         job, _ = await lifecycle.read_current_job(self._context, job_id)
         return self._summarize_job(job)
 
@@ -119,6 +123,7 @@ class JobQueries:
             pause_reason or _describe_failure(job, receipts),
             describe_job_condition(self._context, progress, peer),
         )
+        excluded_holders = list_excluded_holders(job, progress.manifests)
         return JobStatus(
             job_id=job.job_id,
             state="paused" if pause_reason else state,
@@ -135,7 +140,8 @@ class JobQueries:
             name=job.name,
             missing_holders=select_participants(job, progress.manifests).missing_holders,
             minimum_holder_count=job.minimum_holder_count,
-            excluded_holders=list_excluded_holders(job, progress.manifests),
+            excluded_holders=excluded_holders,
+            is_caller_excluded=peer.role == "holder" and peer.name in excluded_holders,
             excused_holders=tuple(sorted(set(job.excused_holders) - {each.holder for each in progress.manifests})),
             withdrawal_count=len(job.withdrawals),
             window_seconds=job.window_seconds,

@@ -98,7 +98,8 @@ class RequestHandler:
                 progress = await lifecycle.read_progress(context, job_id)
                 own = [each for each in progress.manifests if each.holder == peer.name]
                 stored = tuple(
-                    StoredUpload(each.upload_id, each.name, each.row_count, each.fingerprint) for each in own
+                    StoredUpload(each.upload_id, each.name, each.row_count, each.fingerprint, each.content_digest)
+                    for each in own
                 )
                 return UploadList(stored, list_unfinished_uploads(progress, peer))
             case "holder", WithdrawUpload() as withdrawal:

@@ -1,10 +1,18 @@
 """The job that a name refers to (journal/job-names.md). Pure functions of the job records."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
-from coded_kmeans.api.job_references import LATEST_JOB_NAME, JobAction, NameReference, compute_job_date, describe_job
+from coded_kmeans.api.job_references import (
+    LATEST_JOB_NAME,
+    NIGHT_SECONDS,
+    JobAction,
+    NameReference,
+    compute_job_date,
+    describe_job,
+    format_timestamp,
+)
 from coded_kmeans.api.records import JobRecord
-from coded_kmeans.errors import InvalidInputError, NotFoundError
+from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError
 
 LISTED_JOB_COUNT = 4
 """The limit for the jobs that an error message names."""
@@ -33,6 +41,27 @@ def select_job(jobs: list[JobRecord], reference: NameReference, action: JobActio
             f"pass {'NAME@YYYY-MM-DD or ' if is_date_unique else ''}the job id"
         )
     return newest
+
+
+def select_current_job(
+    jobs: list[JobRecord], reference: NameReference, action: JobAction, get_time: Callable[[], float]
+) -> JobRecord:
+    """Return the newest match, unless it is so old that a bare name is probably meant for a job that is yet to come."""
+    job = select_job(jobs, reference, action=None)
+    if reference.job_date or job.ended_at is None:
+        return job
+    if get_time() < max((job.sealed_at or job.ended_at) + NIGHT_SECONDS, job.ended_at + job.window_seconds):
+        return job
+    message = (
+        f"'{reference}' names no current job: the newest is {describe_job(job)}, which ended at "
+        f"{format_timestamp(job.ended_at)}; for that job, pass its id or NAME@YYYY-MM-DD"
+    )
+    if action == "participate":
+        raise NotFoundError(message)
+    is_recurring = job.cutoff is not None or len(list_matching_jobs(jobs, reference)) > 1
+    if is_recurring and job.name == reference.name:
+        raise RefusedError(message)
+    return job
 
 
 def _list_other_targets(earlier_jobs: list[JobRecord], action: JobAction) -> list[JobRecord]:

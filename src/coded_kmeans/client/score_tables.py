@@ -1,0 +1,44 @@
+"""The scores of any rows under a downloaded result, as Arrow tables and as a Parquet file."""
+
+from collections.abc import Iterable, Iterator
+from contextlib import ExitStack
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from numpy.typing import NDArray
+
+from coded_kmeans.client.scoring import ScoredBlock
+from coded_kmeans.errors import InvalidInputError
+from coded_kmeans.storage.files import open_atomic_file
+
+SCORE_COLUMN_NAMES = ("label", "center_distance", "own_cluster_fraction")
+
+
+def create_score_tables(
+    blocks: Iterable[ScoredBlock],
+    own_cluster_fractions: NDArray[np.float64],
+    id_column: str | None,
+    metadata: dict[str, str],
+) -> Iterator[pa.Table]:
+    if id_column in SCORE_COLUMN_NAMES:
+        raise InvalidInputError(f"id_column must not be one of {SCORE_COLUMN_NAMES}")
+    for block in blocks:
+        values = block.labels, block.distances, own_cluster_fractions[block.labels]
+        id_columns = {} if id_column is None else {id_column: block.ids}
+        yield pa.table(id_columns | dict(zip(SCORE_COLUMN_NAMES, values, strict=True)), metadata=metadata)
+
+
+def write_score_tables(tables: Iterable[pa.Table], path: Path) -> int:
+    """Replace `path` after the last table, and return the row count."""
+    row_count, writer = 0, None
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with open_atomic_file(path) as file, ExitStack() as stack:
+        for table in tables:
+            writer = writer or stack.enter_context(
+                pq.ParquetWriter(file, table.schema, use_dictionary=["label", "own_cluster_fraction"])
+            )
+            writer.write_table(table)
+            row_count += len(table)
+    return row_count
