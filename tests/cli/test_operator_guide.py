@@ -46,6 +46,7 @@ def test_guide_runs_as_written(runner, network, tmp_path):
     *scripts, last_script = sections.values()
     assert re.findall(r"coded-kmeans job create [^)\n]*", "".join(scripts)) == [read_timer_command()] * 2
     output = shell.run_script("".join(scripts))
+    assert "warning: groups" not in output
     first_job, second_job = runner.read_json("job", "list", *ADMIN)
     assert (first_job["start"], first_job["state"]) == ("k-means++", "succeeded")
     assert (second_job["source_job_id"], second_job["state"]) == (first_job["job_id"], "succeeded")
@@ -89,7 +90,7 @@ def test_guide_runs_as_written(runner, network, tmp_path):
     runner.read_error("job", "list", "--profile", "cluster/profiles/monitoring/monitor.toml", exit_status=1)
     for index in (3, 4):
         LocalCluster(tmp_path / f"hosts/{network}.{index}").stop()
-    wait_until(lambda: fetch_page("/health") == (503, "groups [0] have fewer than 3 responsive workers\n"))
+    wait_until(lambda: fetch_page("/health") == (503, "groups [0] have fewer than 5 responsive workers\n"))
     shell.run_script(last_script)
     runner.assert_no_leftovers()
     for name in ("prometheus.yml", "alerts.yml"):

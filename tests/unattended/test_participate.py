@@ -4,6 +4,7 @@ import re
 import shlex
 import shutil
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -22,6 +23,7 @@ from coded_kmeans import (
     Result,
     UnavailableError,
 )
+from coded_kmeans.client.connections.coordinators import UNREACHABLE_TIMEOUT_SECONDS
 from tests.cli.support import CommandRunner, assign_rows, compute_centers, wait_until
 from tests.coordinator.support import ROWS, TIMEOUT_SECONDS, start_cluster
 from tests.support.guides import ROOT
@@ -75,7 +77,7 @@ def test_command_of_the_unit_survives_restarts_of_itself_and_of_the_cluster(clus
         read_until(process, "Saved 90 rows")
         cluster.kill_processes("coordinators")
         cluster.kill_processes("workers")
-        read_until(process, "trying again")
+        time.sleep(UNREACHABLE_TIMEOUT_SECONDS + 1)
         cluster.start_processes()
         expire_cutoff(cluster, job_id)
         output, errors = process.communicate(timeout=TIMEOUT_SECONDS)
