@@ -134,6 +134,9 @@ class EchoChannel:
         self.kernel_seconds[self._stage, function.__name__] += time.thread_time() - start_time
         return result
 
+    async def sleep(self, seconds: float) -> None:
+        await asyncio.sleep(seconds)
+
     async def read_object(self, name: str, is_required: bool) -> Payload | None:
         return self.objects[name]
 

@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import ssl
 import urllib.error
 import urllib.request
@@ -13,6 +14,7 @@ from coded_kmeans.cluster.launcher import LocalCluster
 from coded_kmeans.net.tls import create_ssl_context
 from tests.cli.support import wait_until
 from tests.support.guides import ROOT, Shell, choose_network, parse_sections, read_timer_command
+from tests.support.promtool import run_promtool
 
 ADMIN = ("--profile", "cluster/profiles/admin.toml")
 
@@ -44,6 +46,7 @@ def test_guide_runs_as_written(runner, network, tmp_path):
     *scripts, last_script = sections.values()
     assert re.findall(r"coded-kmeans job create [^)\n]*", "".join(scripts)) == [read_timer_command()] * 2
     output = shell.run_script("".join(scripts))
+    assert "warning: groups" not in output
     first_job, second_job = runner.read_json("job", "list", *ADMIN)
     assert (first_job["start"], first_job["state"]) == ("k-means++", "succeeded")
     assert (second_job["source_job_id"], second_job["state"]) == (first_job["job_id"], "succeeded")
@@ -77,6 +80,8 @@ def test_guide_runs_as_written(runner, network, tmp_path):
     families = text_string_to_metric_families(fetch_page("/metrics")[1])
     values = {sample.name: sample.value for family in families for sample in family.samples}
     assert [values[f"coded_kmeans_{name}"] for name in ("healthy", "quorum_margin", "revocations")] == [1, 1, 3]
+    clients = re.findall(r'client_certificate_expiry_timestamp_seconds\{client="(.*)"', fetch_page("/metrics")[1])
+    assert sorted(clients) == ["admin admin", "holder north", "monitor monitor"]  # south is revoked.
     assert fetch_page("/metrics", "north/north")[0] == 403
     with pytest.raises((ssl.SSLError, urllib.error.URLError, ConnectionError)):
         context = ssl.create_default_context(cafile=tmp_path / "cluster/ca.crt")
@@ -85,6 +90,10 @@ def test_guide_runs_as_written(runner, network, tmp_path):
     runner.read_error("job", "list", "--profile", "cluster/profiles/monitoring/monitor.toml", exit_status=1)
     for index in (3, 4):
         LocalCluster(tmp_path / f"hosts/{network}.{index}").stop()
-    wait_until(lambda: fetch_page("/health") == (503, "groups [0] have fewer than 3 responsive workers\n"))
+    wait_until(lambda: fetch_page("/health") == (503, "groups [0] have fewer than 5 responsive workers\n"))
     shell.run_script(last_script)
     runner.assert_no_leftovers()
+    for name in ("prometheus.yml", "alerts.yml"):
+        shutil.copy(ROOT / "deploy" / name, tmp_path / "prometheus")
+    promtool_output = run_promtool("check", "config", tmp_path / "prometheus/prometheus.yml")
+    assert "1 rule files found" in promtool_output and "WARNING" not in promtool_output

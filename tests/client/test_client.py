@@ -92,6 +92,20 @@ def test_upload_reconnects_and_repeats_the_same_encoding(service):
     service.assert_committed_rows(rows)
 
 
+def test_upload_repeats_a_share_after_an_internal_error_of_its_worker(service):
+    failed_indexes = set()
+
+    async def fail_first_request(role, index, request):
+        if role == "worker" and index not in failed_indexes:
+            failed_indexes.add(index)
+            raise MemoryError
+
+    service.intercept_request = fail_first_request
+    rows = create_rows(100)
+    service.run_client(lambda client: client.upload(JOB_ID, rows))
+    service.assert_committed_rows(rows)
+
+
 def test_upload_without_a_quorum_commits_nothing(service):
     pause_servers(service, "worker", (0, 1, 2))
     with pytest.raises(UnavailableError, match="6 are required; worker 0"):
@@ -339,8 +353,12 @@ def test_job_lifecycle_on_real_processes(clients, tmp_path):
     result.save(output_directory)
     dtypes = {path.name: np.load(path).dtype for path in output_directory.iterdir() if path.suffix != ".json"}
     assert dtypes == {"centers.npy": np.float64, "quantized_centers.npy": np.int64, "labels.npy": np.int32}
+    status = admin.get_status(job_id)
     assert json.loads((output_directory / "result.json").read_text()) == {
-        "format_version": 2,
+        "format_version": 3,
+        "job_name": None,
+        "job_date": time.strftime("%Y-%m-%d", time.gmtime(status.created_at)),
+        **{key: getattr(status, key) for key in ("cutoff", "created_at", "sealed_at", "ended_at")},
         "withheld_clusters": [],
         "duplicate_clusters": [],
         "transforms": [],
@@ -386,8 +404,10 @@ def test_names_and_the_job_list_work_beyond_one_frame(clients):
     assert len(msgspec.msgpack.encode(statuses)) > MAXIMUM_HEADER_BYTES
     assert [status.job_id for status in statuses if status.name == "wide"] == job_ids
     assert holder.get_status("wide").job_id == holder.get_status("latest").job_id == job_ids[-1]
-    for _ in job_ids:
+    with pytest.raises(InvalidInputError, match=r"is ambiguous.* and 81 more"):
         admin.delete_job("wide")
+    for job_id in [*job_ids[1:], "wide"]:
+        admin.delete_job(job_id)
     with pytest.raises(NotFoundError, match="'wide'"):
         holder.get_status("wide")
 

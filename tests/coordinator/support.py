@@ -18,6 +18,7 @@ from coded_kmeans.cluster.readiness import wait_until_ready
 from coded_kmeans.cluster.temporary import start_temporary_cluster
 from coded_kmeans.coordinator.main import open_configured_store
 from coded_kmeans.coordinator.state.catalog import Catalog
+from coded_kmeans.lloyd.commitment import compute_commitments
 from coded_kmeans.lloyd.layout import encode_rows
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.rpc import RpcClient
@@ -44,13 +45,13 @@ class RunningCluster:
         self.coordinator_config_path = self.directory / "coordinators/0/config.toml"
 
     def create_job(self, iteration_count=2, holders="ab", **options):
-        """Create a job and upload ROWS for `holders`."""
+        """Create a job and upload ROWS for `holders`. By default it releases every center, so all can be compared."""
         job = JobSpec.create(
             initial_centers=INITIAL_CENTERS,
             lower_bounds=0,
             upper_bounds=255,
             iteration_count=iteration_count,
-            **{"precision_bits": 8, **options},
+            **{"precision_bits": 8, "minimum_release_size": 1, **options},
         )
         job_id = self.admin.create_job(job)
         for holder in holders:
@@ -172,10 +173,13 @@ class RunningCluster:
     def store_segment(self, holder, job_id, plan, change_share=bytes):
         """Store ROWS of `holder` as the only segment of `plan` on every worker of its group."""
         (segment,) = plan.segments
-        request = StoreShare(job_id, "upload", segment.key, secrets.token_hex(16))
         shares = encode_rows(ROWS[holder.name], self.config.group)
+        shares = np.array([np.frombuffer(change_share(share.tobytes()), np.uint64) for share in shares])
+        encoding_id, commitments = compute_commitments(shares, self.config.group)
+        shares = np.hstack([shares, commitments])
+        request = StoreShare(job_id, "upload", segment.key, encoding_id)
         for index, share in zip(plan.groups[segment.group_index], shares, strict=False):
-            self.send_request(holder, Identity("worker", str(index)), request, payload=change_share(share.tobytes()))
+            self.send_request(holder, Identity("worker", str(index)), request, payload=share.tobytes())
         return Encoding(request.encoding_id, b"\xff")
 
 
@@ -184,7 +188,9 @@ def start_cluster(worker_count=4, group_size=4, **options):
     """T = S = 1. A group of 4 workers has Q = 3."""
     thresholds = {"privacy_threshold": 1, "fault_threshold": 1, "group_size": group_size}
     with (
-        start_temporary_cluster(worker_count=worker_count, holders=["a", "b"], **thresholds, **options) as launcher,
+        start_temporary_cluster(
+            worker_count=worker_count, holders=["a", "b", "c"], **thresholds, **options
+        ) as launcher,
         ExitStack() as stack,
     ):
         profiles = {name: launcher.directory / f"profiles/{name}.toml" for name in ("admin", "a", "b")}

@@ -18,7 +18,7 @@ from coded_kmeans.lloyd.reference import Reference
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
 from tests.simulation.cluster import RETENTION_SECONDS
-from tests.simulation.defects import DefectiveNetwork
+from tests.simulation.defects import current_defect
 from tests.simulation.invariants import list_last_commit_objects, list_leaks, list_storage_differences, read_manifests
 
 POLL_SECONDS = 0.5
@@ -142,12 +142,14 @@ class Workload:
 
     async def _upload_with_defect(self, machine, network, upload):
         await asyncio.sleep(self._created_at + upload.start_seconds - self._scheduler.now)
-        async with self._create_client(machine, DefectiveNetwork(network, upload.defect)) as client:
+        current_defect.set(upload.defect)
+        async with self._create_client(machine, network) as client:
             try:
                 assert not await self._send_upload(client, upload), f"{upload} was acknowledged with its defect"
             except InvalidInputError as error:
                 assert "failed its validation" in str(error), error
                 self._cluster.log_event(f"{upload.name} is invalid: {error}")
+        current_defect.set(None)
         self._rejected_names.add(upload.name)
 
     async def _upload_rows(self, client, upload):
@@ -207,11 +209,14 @@ class Workload:
             return
         assert any(self._is_acknowledged[each.name] for each in uploads), "a holder without an upload read a result"
         names = self._list_manifest_names()
-        rows = np.concatenate([upload.rows for upload in self._scenario.uploads if upload.name in names])
-        holder_count = len({upload.holder for upload in self._scenario.uploads if upload.name in names})
-        reference = Reference(self._read_job().parameters, self._scenario.initial_centers, holder_count=holder_count)
-        for _ in range(iteration):
-            reference.update(reference.compute_totals(rows))
+        parameters, holder_chunks = self._read_job().parameters, {}
+        for upload in self._scenario.uploads:
+            if upload.name in names:
+                holder_chunks.setdefault(upload.holder, []).append(upload.rows)
+        reference = Reference(parameters, self._scenario.initial_centers, holder_count=len(holder_chunks))
+        for number in range(1, iteration + 1):
+            totals = np.array([reference.compute_totals(np.concatenate(each)) for each in holder_chunks.values()])
+            reference.update(totals.sum(axis=0), totals[:, :, -1] if number == parameters.iteration_count else None)
         assert result.iteration == iteration
         np.testing.assert_array_equal(result.quantized_centers, reference.released_quantized_centers, "wrong centers")
         expected_labels = {

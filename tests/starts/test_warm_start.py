@@ -1,10 +1,12 @@
 """`initial_centers_from_job` on real processes, and in `reference`."""
 
+import json
 import shutil
 from contextlib import ExitStack
 from types import SimpleNamespace
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 from coded_kmeans import Client, JobSpec
@@ -14,12 +16,15 @@ from tests.cli.support import CommandRunner, wait_until
 from tests.cluster.test_exactness import pause_workers
 from tests.coordinator.support import start_cluster
 from tests.starts.support import JOB_TIMEOUT_SECONDS, create_job, create_reference, finish_job
-from tests.upgrade.test_upgrade import ITERATION_COUNT, UpgradedCluster
+from tests.upgrade.test_upgrade import ARCHIVES, ITERATION_COUNT, UpgradedCluster
 
 GROUP_SIZE = 6
-SOURCE_ROWS = {"a": np.array([[0, 0], [2, 4], [100, 100], [104, 100]]), "b": np.array([[250, 240], [1, 2]])}
-"""Their clusters have 3, 2 and 1 rows."""
-NEXT_ROWS = {"a": np.array([[5, 5], [9, 1], [3, 3]]), "b": np.array([[7, 7], [8, 0]])}
+SOURCE_ROWS = {
+    "a": np.array([[0, 0], [2, 4], [100, 100], [104, 100]] * 3),
+    "b": np.array([[250, 240], *[[1, 2], [102, 101]] * 4]),
+}
+"""Their clusters have 10, 10 and 1 rows."""
+NEXT_ROWS = {"a": np.array([[5, 5], [9, 1], [3, 3]] * 3), "b": np.array([[7, 7], [8, 0]] * 3)}
 """All are in one of those clusters, so the others inherit their centers and flags."""
 
 
@@ -50,10 +55,10 @@ def source(cluster):
     return run_source(cluster)
 
 
-@pytest.mark.parametrize(("release_size", "withheld_count"), [(1, 1), (2, 1), (3, 2)])
+@pytest.mark.parametrize(("release_size", "withheld_count"), [(1, 1), (10, 1), (11, 2)])
 def test_flags_are_inherited_and_a_higher_threshold_flags_all(cluster, source, release_size, withheld_count):
     job = create_job(3, initial_centers_from_job=source[0], minimum_release_size=release_size)
-    expected = continue_reference(job, source[1], NEXT_ROWS, flags_all_centers=release_size > 2)
+    expected = continue_reference(job, source[1], NEXT_ROWS, flags_all_centers=release_size > 10)
     assert finish_job(cluster, cluster.admin.create_job(job), NEXT_ROWS, expected).is_withheld.sum() == withheld_count
 
 
@@ -142,13 +147,14 @@ def test_job_without_a_quorum_copies_later_or_fails_if_its_source_is_deleted_fir
     finish_job(cluster, job_ids[0], NEXT_ROWS, continue_reference(jobs[0], kept, NEXT_ROWS))
 
 
-def test_source_in_the_layout_of_the_previous_release(tmp_path):
-    """Its shares have a higher degree and it has no flags, so a center that is not recomputed is withheld."""
-    upgraded = UpgradedCluster(tmp_path)
+@pytest.mark.parametrize("release", ARCHIVES)
+def test_source_of_an_earlier_release(tmp_path, release):
+    """It has no flags, or those of a weaker rule, so a center that is not recomputed is withheld."""
+    upgraded = UpgradedCluster(tmp_path, release)
     bounds = {"lower_bounds": -1, "upper_bounds": 1, "precision_bits": 12, "iteration_count": 1}
     job = JobSpec.create(cluster_count=3, feature_count=2, initial_centers_from_job=upgraded.jobs["finished"], **bounds)
     centers = upgraded.expected[f"centers-{ITERATION_COUNT}"]
-    uploads = {"a": centers[[0, 1]] * 0.9, "b": centers[[0, 1]] * 0.8}
+    uploads = {"a": centers[[0, 1] * 5] * 0.9, "b": centers[[0, 1] * 5] * 0.8}
     expected = continue_reference(job, Reference(job.parameters, centers), uploads, flags_all_centers=True)
     with ExitStack() as stack:
         stack.callback(upgraded.launcher.stop)
@@ -181,3 +187,35 @@ def test_command_line_and_reference_follow_one_job_file_over_two_nights(cluster,
         assert len(result.withheld_clusters) == 1
     assert "needs --source-state" in runner.read_error("reference", "strict.toml", *reference)
     assert "is not a file of" in runner.read_error("reference", "job.toml", *reference, "--source-state", "job.toml")
+
+
+def test_columns_must_match_the_source_even_after_a_job_of_arrays(cluster):
+    holder, table = cluster.clients["a"], pa.table(list(SOURCE_ROWS["a"].T), ["income", "debt"])
+    swapped, source_id = table.select(["debt", "income"]), None
+    for data in (table, SOURCE_ROWS["a"], table):
+        job_id = cluster.admin.create_job(create_job(2, initial_centers_from_job=source_id))
+        if source_id:
+            cluster.admin.delete_job(source_id)
+            for operation in (holder.check_upload, holder.upload):
+                with pytest.raises(InvalidInputError, match=r"columns differ .* initial_centers_from_job"):
+                    operation(job_id, swapped)
+        holder.upload(job_id, data)
+        cluster.admin.seal_job(job_id)
+        source_id = cluster.admin.wait_for_job(job_id, timeout_seconds=JOB_TIMEOUT_SECONDS).job_id
+
+
+def test_reference_compares_columns_with_the_saved_state(tmp_path):
+    runner, command = CommandRunner(tmp_path), ("reference", "job.toml", "--output-directory", "plain")
+    keys = "cluster_count = 2\nfeature_count = 2\niteration_count = 1\nlower_bounds = 0\nupper_bounds = 10\n"
+    (tmp_path / "job.toml").write_text(keys + 'initial_centers_from_job = "daily"\ninitial_centers = "k-means++"\n')
+    (tmp_path / "a.csv").write_text("income,debt\n9,1\n1,8\n")
+    (tmp_path / "swapped.csv").write_text("debt,income\n1,9\n8,1\n")
+    np.save(tmp_path / "a.npy", [[9, 1], [1, 8]])
+    runner.run_command(*command, "a.csv", "--save-state", "state")
+    runner.run_command(*command, "a.npy", "--source-state", "state", "--save-state", "state")
+    assert "order of the columns differ" in runner.read_error(*command, "swapped.csv", "--source-state", "state")
+    runner.run_command(*command, "a.csv", "--source-state", "state")
+    version_1_state = json.loads((tmp_path / "state").read_text()) | {"format_version": 1}
+    del version_1_state["column_digest"]
+    (tmp_path / "state").write_text(json.dumps(version_1_state))
+    runner.run_command(*command, "a.csv", "--source-state", "state")

@@ -132,6 +132,9 @@ class _MemoryChannel:
     async def compute(self, kernel, byte_count):
         return self._network.run_kernel(self._position, kernel)
 
+    async def sleep(self, seconds):
+        await asyncio.sleep(seconds)
+
     async def read_object(self, name, is_required):
         return self._network.objects[name].get(self._position)
 

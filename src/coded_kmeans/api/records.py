@@ -10,15 +10,18 @@ from typing import Literal, TypeVar
 import msgspec
 
 from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.holder_minimums import NO_MINIMUMS, HolderMinimums
 from coded_kmeans.api.objects import compute_token, format_object_name, list_suffixes
 from coded_kmeans.api.requests import DEFAULT_WINDOW_SECONDS, Segment, StartKind
 from coded_kmeans.api.upload_requests import BeginUpload
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
-from coded_kmeans.lloyd.layout import ShareLayout
+from coded_kmeans.lloyd.layout import ReleaseKind, ShareLayout
 from coded_kmeans.lloyd.parameters import JobParameters
 
-RECORD_FORMAT_VERSION = 2
-"""Version 1 lacks fields that have defaults here. A reader of version 1 would ignore them and misread the shares."""
+RECORD_FORMAT_VERSION = 3
+"""Earlier versions lack fields that have defaults here. `migrations.py` converts what a default cannot express."""
+WITHDRAWAL_CAPACITY = 4096
+"""Keeps a job's record within one metadata value."""
 CLUSTER_SCOPE = "cluster"
 """Takes the job id's position in the names of placements, tombstones and revocations."""
 _RECORD_NAME_PATTERN = re.compile(
@@ -27,7 +30,7 @@ _RECORD_NAME_PATTERN = re.compile(
 )
 
 
-class Withdrawal(msgspec.Struct, frozen=True):
+class Withdrawal(msgspec.Struct, frozen=True, omit_defaults=True):
     """The tombstone of an upload. Its fields determine the names of the segments that it releases."""
 
     upload_id: str
@@ -36,10 +39,14 @@ class Withdrawal(msgspec.Struct, frozen=True):
     row_count: int
     is_superseded: bool = False
     """The upload's shares were lost, and its holder has stored the same rows again."""
+    is_excluded: bool = False
+    """The seal has removed the upload, because the job does not meet its `minimums`."""
 
     @classmethod
-    def create(cls, manifest: "Manifest", is_superseded: bool = False) -> "Withdrawal":
-        return cls(manifest.upload_id, manifest.holder, manifest.fingerprint, manifest.row_count, is_superseded)
+    def create(cls, manifest: "Manifest", is_superseded: bool = False, is_excluded: bool = False) -> "Withdrawal":
+        return cls(
+            manifest.upload_id, manifest.holder, manifest.fingerprint, manifest.row_count, is_superseded, is_excluded
+        )
 
 
 class WarmStart(msgspec.Struct, frozen=True, kw_only=True):
@@ -49,13 +56,15 @@ class WarmStart(msgspec.Struct, frozen=True, kw_only=True):
     centers: str
     """The source's object in the home group."""
     release: str | None
-    """The same, for its flags. Release 0.1.0 made none."""
+    """The same, for its flags. None if no center is flagged."""
     release_size: int
     """The `minimum_release_size` that the source's flags stand for."""
     holders: tuple[str, ...]
     """Those who could download the source's released centers."""
     copy_id: str | None = None
     """The attempt that has copied the objects into this job. From then on the source is not needed."""
+    column_digest: str | None = None
+    """That of the source's uploads, or of its own source. This job's uploads must match it."""
 
 
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -91,7 +100,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     is_closed: bool = False
     """The cutoff or a seal request has come during validations. The job is sealed when they have ended."""
     excused_holders: tuple[str, ...] = ()
-    """The `required_holders` that a seal request has exempted."""
+    """The holders that a seal request has allowed the job to start without."""
+    minimum_holder_count: int = 1
     warm_start: WarmStart | None = None
 
     @property
@@ -134,6 +144,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     """The number of withdrawn uploads that had the same holder and name."""
     column_digest: str | None = None
     content_digest: str | None = None
+    minimums: HolderMinimums = NO_MINIMUMS
 
     @functools.cached_property
     def upload_id(self) -> str:
@@ -153,18 +164,24 @@ class Seal(msgspec.Struct, frozen=True):
 
 
 class Commit(msgspec.Struct, frozen=True):
+    """Decode a stored one with `migrations.decode_commit`."""
+
     iteration: int
     centers: tuple[str, ...]
     """The object name in each group."""
     labels: tuple[str, ...]
     """The object name for each batch."""
-    releases: tuple[str, ...] = ()
-    """In each group, the object that holders download in place of the centers. Release 0.1.0 made none."""
-    label_groups: tuple[int, ...] = ()
-    """The index of the group that holds each of `labels`. Empty in release 0.1.0, where it is the batch's group."""
+    releases: tuple[str, ...]
+    """In each group, the object that holders download in place of the centers."""
+    label_groups: tuple[int, ...]
+    """The index of the group that holds each of `labels`."""
+    release_size: int = 1
+    """The `minimum_release_size` whose rule the flags in `releases` satisfy."""
+    release_kind: ReleaseKind = "release"
 
-    def get_label_group(self, batch: "Batch") -> int:
-        return self.label_groups[batch.index] if self.label_groups else batch.group_index
+    def find_flags(self, group_index: int) -> str | None:
+        """Return the group's object that has the flags of `centers`, or None if no center is flagged."""
+        return self.releases[group_index] if self.release_kind == "release" else None
 
 
 @dataclass(frozen=True)
@@ -191,11 +208,6 @@ def compute_upload_id(holder: str, name: str, version: int) -> str:
     return compute_token(holder, name, version)
 
 
-def list_missing_holders(job: JobRecord, manifests: Iterable[Manifest]) -> tuple[str, ...]:
-    holders = {manifest.holder for manifest in manifests}.union(job.excused_holders)
-    return tuple(holder for holder in job.required_holders if holder not in holders)
-
-
 def find_column_digest(uploads: Iterable[Manifest | BeginUpload]) -> str | None:
     return next((upload.column_digest for upload in uploads if upload.column_digest), None)
 
@@ -203,8 +215,8 @@ def find_column_digest(uploads: Iterable[Manifest | BeginUpload]) -> str | None:
 def check_column_digest(source_name: str, column_digest: str | None, expected_digest: str | None) -> None:
     if column_digest and expected_digest and column_digest != expected_digest:
         raise InvalidInputError(
-            f"{source_name}: the names or order of the columns differ from an earlier upload to this job, and the job "
-            "has no feature_names to match them by; use the same header as the other holders"
+            f"{source_name}: the names or order of the columns differ from an earlier upload to this job or to the job "
+            "in initial_centers_from_job, and the job has no feature_names to match them by; use that upload's header"
         )
 
 

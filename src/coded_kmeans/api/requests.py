@@ -9,25 +9,25 @@ import msgspec
 
 from coded_kmeans.api.audit import ListAuditEntries
 from coded_kmeans.api.cluster_requests import AddRevocations, GetClusterStatus, ReadmitWorker, ReplaceWorker
+from coded_kmeans.api.holder_minimums import MAXIMUM_HOLDER_COUNT, HolderCount
+from coded_kmeans.api.job_references import IDENTIFIER_PATTERN, JobAction, JobName
 from coded_kmeans.api.messages import Encoding, Groups, Message
 from coded_kmeans.api.objects import JobId
 from coded_kmeans.api.upload_requests import UnfinishedUpload, UploadReceipt, UploadRequest
+from coded_kmeans.lloyd.layout import ReleaseKind
 from coded_kmeans.lloyd.parameters import JobParameters
 
 JobState: TypeAlias = Literal["open", "running", "paused", "succeeded", "failed", "cancelled"]
 TaskKind: TypeAlias = Literal["assign", "gather", "update", "scatter", "validate", "sample", "seed", "start", "copy"]
 StartKind: TypeAlias = Literal["file", "k-means++", "job"]
-IDENTIFIER_PATTERN = r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}"
-IDENTIFIER_RULE = "1 to 64 ASCII letters, digits, '_', '.' or '-', starting with a letter or digit"
 HolderName: TypeAlias = Annotated[str, msgspec.Meta(pattern=rf"\A{IDENTIFIER_PATTERN}\Z")]
-HolderNames: TypeAlias = Annotated[tuple[HolderName, ...], msgspec.Meta(max_length=1024)]
-JobName: TypeAlias = Annotated[str, msgspec.Meta(pattern=rf"\A(?![0-9A-Fa-f]{{16}}\Z){IDENTIFIER_PATTERN}\Z")]
-"""Never a job id, so one argument can be either."""
-LATEST_JOB_NAME = "latest"
+HolderNames: TypeAlias = Annotated[tuple[HolderName, ...], msgspec.Meta(max_length=MAXIMUM_HOLDER_COUNT)]
 JobCursor: TypeAlias = tuple[float, str]
 """The `created_at` and `job_id` of a job. It remains valid if that job is deleted."""
 DEFAULT_WINDOW_SECONDS = 4 * 3600.0
 MAXIMUM_WINDOW_SECONDS = 365 * 86400.0
+MAXIMUM_CUTOFF_DAYS = 365
+"""The limit for the time until a new cutoff. It refuses a mistyped year."""
 
 
 # Requests to a coordinator, from any client.
@@ -67,7 +67,7 @@ class JobStatus(Message, frozen=True, kw_only=True):
     ended_at: float | None
     name: str | None = None
     missing_holders: tuple[str, ...] = ()
-    """The required holders that have no upload and are not excused."""
+    """The required holders that have no upload or are among `excluded_holders`, and are not excused."""
     excused_holders: tuple[str, ...] = ()
     """The required holders that have no upload, and without which an administrator has sealed the job."""
     withdrawal_count: int = 0
@@ -88,16 +88,31 @@ class JobStatus(Message, frozen=True, kw_only=True):
     """Whether the job still needs its source job."""
     chosen_center_count: int | None = None
     """None unless k-means++ is running."""
+    minimum_holder_count: int = 1
+    excluded_holders: tuple[str, ...] = ()
+    """The holders whose own minimums the job does not meet. The seal removes their uploads."""
+    is_caller_excluded: bool = False
 
 
 class FindJob(Message, frozen=True):
-    """Answered by FoundJob: the newest job that has `name`. LATEST_JOB_NAME means the newest job if none has it."""
+    """Answered by JobSummary."""
 
-    name: JobName
+    reference: Annotated[str, msgspec.Meta(max_length=128)]
+    """A job id, a bare name or NAME@YYYY-MM-DD."""
+    action: JobAction | None = None
+    """What the caller intends. A name is refused if that could be meant for another job."""
 
 
-class FoundJob(Message, frozen=True):
+class JobSummary(Message, frozen=True, kw_only=True):
+    """The fields of JobStatus that identify a job."""
+
     job_id: JobId
+    name: JobName | None
+    state: JobState
+    cutoff: float | None
+    created_at: float
+    sealed_at: float | None
+    ended_at: float | None
 
 
 class ListJobs(Message, frozen=True):
@@ -138,8 +153,9 @@ class ResultLocation(Message, frozen=True):
     """Not to be read from: they missed a reconciliation, so their commit records may name other objects."""
     column_digest: str | None = None
     surplus_count: int = 0
-    has_release: bool = False
-    """Whether the workers answer ReadCenters with a release. Otherwise they answer with the centers."""
+    release_kind: ReleaseKind = "release"
+    """The kind of the object with which the workers answer ReadCenters."""
+    job: JobSummary | None = None
 
 
 # Requests to a coordinator, from an administrator.
@@ -157,9 +173,10 @@ class CreateJob(Message, frozen=True):
     required_holders: HolderNames = ()
     window_seconds: Annotated[float, msgspec.Meta(gt=0, le=MAXIMUM_WINDOW_SECONDS)] = DEFAULT_WINDOW_SECONDS
     initial_centers_from_job: str | None = None
-    """A job id or name."""
+    """A job id, a bare name or NAME@YYYY-MM-DD."""
     requires_source_job: bool = True
     """Otherwise the job uses k-means++ if no such job has succeeded."""
+    minimum_holder_count: HolderCount = 1
 
 
 INITIAL_CENTERS_KEY = "0" * 32
@@ -171,7 +188,7 @@ class ChangeJob(Message, frozen=True):
     job_id: JobId
     action: Literal["seal", "cancel", "retry", "delete"]
     excused_holders: HolderNames = ()
-    """For a seal: the required holders that need no upload. They may be why the job has failed at its cutoff."""
+    """For a seal: the required or excluded holders to start without. The job may have failed for their lack."""
 
 
 class ExtendJob(Message, frozen=True):

@@ -11,13 +11,25 @@ if TYPE_CHECKING:
 ClusterDirectory = Annotated[Path, typer.Argument(metavar="DIR", help="The cluster directory.")]
 JobFile = Annotated[Path, typer.Argument(metavar="JOB_FILE", help="The job's TOML file.")]
 JobId = Annotated[
-    str, typer.Argument(metavar="JOB", help="A job id, a name for the newest job that has it, or `latest`.")
+    str,
+    typer.Argument(
+        metavar="JOB",
+        help="A job id, NAME@YYYY-MM-DD with the cutoff's UTC date, NAME for its newest job, or `latest`.",
+    ),
 ]
 DataPaths = Annotated[
-    list[Path], typer.Argument(metavar="PATH...", help=".npy, .parquet, .csv or .tsv files, or directories of them.")
+    list[Path],
+    typer.Argument(metavar="PATH...", help=".npy, .parquet, .csv, .tsv or .txt files, or directories of them."),
 ]
 Profile = Annotated[Path, typer.Option("--profile", help="A client profile, such as DIR/profiles/admin.toml.")]
 OutputDirectory = Annotated[Path, typer.Option("--output-directory", help="The directory for the result files.")]
+UploadName = Annotated[
+    str | None, typer.Option("--name", help="Identifies the upload among this holder's. Default: the file name.")
+]
+AllowDuplicate = Annotated[
+    bool, typer.Option("--allow-duplicate", help="Accept rows that equal another file's or an earlier upload's.")
+]
+Timeout = Annotated[float | None, typer.Option("--timeout", metavar="SECONDS", min=0, help="Default: no timeout.")]
 AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 ProfileDirectory = Annotated[
     Path, typer.Option("--profiles", metavar="DIR", help="A directory with admin.toml and every holder's profile.")

@@ -1,7 +1,6 @@
 """The validated description of a job, and its file format job.toml."""
 
 import os
-import re
 import tomllib
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -14,19 +13,19 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from coded_kmeans.api.holder_minimums import MAXIMUM_HOLDER_COUNT
+from coded_kmeans.api.job_references import IDENTIFIER_RULE, JobName, parse_job_reference
 from coded_kmeans.api.requests import (
     DEFAULT_WINDOW_SECONDS,
-    IDENTIFIER_PATTERN,
-    IDENTIFIER_RULE,
     MAXIMUM_WINDOW_SECONDS,
     HolderNames,
-    JobName,
 )
+from coded_kmeans.client.saved_result import read_summary
 from coded_kmeans.client.sources.row_source import open_source
 from coded_kmeans.client.withheld_centers import replace_withheld_centers
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import MAX_CLUSTER_COUNT, MAX_FEATURE_COUNT, check_parameters
-from coded_kmeans.lloyd.parameters import DEFAULT_MAXIMUM_CLIPPED_FRACTION, FeatureTransform, JobParameters
+from coded_kmeans.lloyd.parameters import DEFAULT_MAXIMUM_CLIPPED_FRACTION, JobParameters
 from coded_kmeans.lloyd.quantization import NUMERIC_KINDS, check_rows, dequantize_centers, quantize_rows
 from coded_kmeans.lloyd.transforms import TransformTable, have_same_units, parse_transforms
 
@@ -47,6 +46,7 @@ class JobSpec:
     initial_centers_from_job: str | None = None
     requires_source_job: bool = True
     """If False, the job starts with k-means++ when no job named `initial_centers_from_job` has succeeded."""
+    minimum_holder_count: int = 1
 
     @classmethod
     def create(
@@ -72,6 +72,7 @@ class JobSpec:
         transforms: TransformTable = (),
         seed: int = 0,
         initial_centers_from_job: str | None = None,
+        minimum_holder_count: int = 1,
     ) -> Self:
         """Validate the arguments. Each bound is a number or one number per feature.
 
@@ -85,8 +86,12 @@ class JobSpec:
             "initial_centers_from_job", initial_centers_from_job, str | None, "a job id or a job name"
         )
         if source_job is not None:
-            if not re.fullmatch(IDENTIFIER_PATTERN, source_job):
-                raise InvalidInputError(f"initial_centers_from_job must be a job id or a job name, got {source_job!r}")
+            try:
+                parse_job_reference(source_job)
+            except InvalidInputError:
+                raise InvalidInputError(
+                    f"initial_centers_from_job must be a job id or a job name, or NAME@YYYY-MM-DD, got {source_job!r}"
+                ) from None
             if centers is not None:
                 raise InvalidInputError(
                     f'initial_centers_from_job excludes any initial_centers other than "{K_MEANS_PLUS_PLUS}"'
@@ -130,8 +135,23 @@ class JobSpec:
         maximum_hours = MAXIMUM_WINDOW_SECONDS / 3600
         if not 0 < window_hours <= maximum_hours:
             raise InvalidInputError(f"window_hours must be positive and at most {maximum_hours:g}, got {window_hours}")
+        minimum_holder_count = _convert_integer("minimum_holder_count", minimum_holder_count)
+        if not 1 <= minimum_holder_count <= MAXIMUM_HOLDER_COUNT:
+            raise InvalidInputError(
+                f"minimum_holder_count must be between 1 and {MAXIMUM_HOLDER_COUNT}, got {minimum_holder_count}"
+            )
         holders, requires_source_job = tuple(dict.fromkeys(holders)), source_job is None or not is_seeded
-        return cls(parameters, valid_centers, cutoff, name, holders, window_hours, source_job, requires_source_job)
+        return cls(
+            parameters,
+            valid_centers,
+            cutoff,
+            name,
+            holders,
+            window_hours,
+            source_job,
+            requires_source_job,
+            minimum_holder_count,
+        )
 
 
 class JobFile(msgspec.Struct, forbid_unknown_fields=True):
@@ -155,11 +175,7 @@ class JobFile(msgspec.Struct, forbid_unknown_fields=True):
     transforms: dict[str, Any] = {}
     seed: int = 0
     initial_centers_from_job: str | None = None
-
-
-class _ResultSummary(msgspec.Struct):
-    feature_names: tuple[str, ...] = ()
-    transforms: tuple[FeatureTransform, ...] = ()
+    minimum_holder_count: int = 1
 
 
 def load_job(path: str | os.PathLike[str]) -> JobSpec:
@@ -172,7 +188,7 @@ def load_job(path: str | os.PathLike[str]) -> JobSpec:
         arguments["initial_centers"] = centers = _read_centers(centers_path, job_file.feature_names)
         if centers_path.is_dir():
             transforms = parse_transforms(job_file.transforms, job_file.feature_names, centers.shape[1])
-            if not have_same_units(_read_summary(centers_path).transforms, transforms):
+            if not have_same_units(read_summary(centers_path).transforms, transforms):
                 raise InvalidInputError(
                     f"initial_centers: {centers_path} is from a job with other transforms, and thus other units"
                 )
@@ -192,15 +208,8 @@ def open_job_file(path: Path) -> Iterator[JobFile]:
         raise InvalidInputError(f"{path}: not a valid UTF-8 TOML file: {error}") from error
 
 
-def _read_summary(directory: Path) -> _ResultSummary:
-    try:
-        return msgspec.json.decode((directory / "result.json").read_bytes(), type=_ResultSummary)
-    except (OSError, msgspec.DecodeError) as error:
-        raise InvalidInputError(f"{directory} is not a complete download: it has no valid result.json") from error
-
-
 def _find_downloaded_centers(directory: Path, feature_names: tuple[str, ...]) -> Path:
-    summary = _read_summary(directory)
+    summary = read_summary(directory)
     if feature_names and summary.feature_names and feature_names != summary.feature_names:
         raise InvalidInputError(f"{directory} has feature_names {list(summary.feature_names)}, unlike this job")
     return directory / "centers.npy"

@@ -3,12 +3,12 @@
 import json
 import sys
 from collections.abc import Iterable, Sequence
-from datetime import UTC, datetime
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 
+from coded_kmeans.api.job_references import format_timestamp
 from coded_kmeans.errors import InvalidInputError
 
 Value = TypeVar("Value")
@@ -34,17 +34,16 @@ def print_table(rows: Iterable[Sequence[object]]) -> None:
         print("  ".join(cell.ljust(width) for cell, width in zip(row, widths, strict=True)).rstrip())
 
 
-def announce_withheld_clusters(withheld_clusters: list[int]) -> None:
+def announce_withheld_clusters(withheld_clusters: list[int], is_final: bool = True) -> None:
+    from coded_kmeans.client.result import describe_withheld_clusters
+
     if withheld_clusters:
-        print(
-            f"The centers of clusters {withheld_clusters} are withheld, because each was computed from fewer than "
-            "minimum_release_size rows. They are NaN in centers.npy and -1 in quantized_centers.npy.",
-            file=sys.stderr,
-        )
+        values = "They are NaN in centers.npy and -1 in quantized_centers.npy."
+        print(describe_withheld_clusters(withheld_clusters, is_final), values, file=sys.stderr)
 
 
 def format_time(timestamp: float | None) -> str | None:
-    return None if timestamp is None else f"{datetime.fromtimestamp(timestamp, UTC):%Y-%m-%dT%H:%M:%SZ}"
+    return None if timestamp is None else format_timestamp(timestamp)
 
 
 def format_value(value: object) -> str:

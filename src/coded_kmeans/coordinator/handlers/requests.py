@@ -98,7 +98,8 @@ class RequestHandler:
                 progress = await lifecycle.read_progress(context, job_id)
                 own = [each for each in progress.manifests if each.holder == peer.name]
                 stored = tuple(
-                    StoredUpload(each.upload_id, each.name, each.row_count, each.fingerprint) for each in own
+                    StoredUpload(each.upload_id, each.name, each.row_count, each.fingerprint, each.content_digest)
+                    for each in own
                 )
                 return UploadList(stored, list_unfinished_uploads(progress, peer))
             case "holder", WithdrawUpload() as withdrawal:
@@ -111,8 +112,10 @@ class RequestHandler:
                 await lifecycle.delete_job(context, job_id, actor=peer)
                 return Done()
             case "admin", ChangeJob(job_id, "seal" | "cancel" | "retry" as action, excused_holders):
-                if action == "seal" and await self._uploads.is_seal_pending(job_id, excused_holders):
-                    return ValidationPending(())
+                if action == "seal":
+                    await lifecycle.record_pending_seal(context, peer, job_id, excused_holders)
+                    if await self._uploads.is_seal_pending(job_id, excused_holders):
+                        return ValidationPending(())
                 await lifecycle.change_job(context, peer, job_id, action, excused_holders)
                 return Done()
             case "admin", ExtendJob(job_id, cutoff):

@@ -61,6 +61,9 @@ class Channel(Protocol):
     async def compute(self, kernel: Callable[[], Result], byte_count: int) -> Result:
         """Run `kernel`, which touches about `byte_count` bytes."""
 
+    async def sleep(self, seconds: float) -> None:
+        """Return after `seconds`."""
+
     async def read_object(self, name: str, is_required: bool) -> Payload | None:
         """Return this worker's share of a stored object. If it has none, wait for a repair, or else return None."""
 

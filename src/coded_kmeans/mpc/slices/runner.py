@@ -153,7 +153,7 @@ class _Runner:
     async def _report_blocked_runs(self) -> None:
         while True:
             steps = {run_id: leader.step for run_id, (leader, _) in self._leaders.items()}
-            await asyncio.sleep(BLOCKED_RUN_SECONDS)
+            await self._session.channel.sleep(BLOCKED_RUN_SECONDS)
             silent_followers = build_mask(
                 position
                 for run_id, (leader, _) in self._leaders.items()

@@ -11,12 +11,14 @@ from typing import Literal
 
 import msgspec
 
+from coded_kmeans.api.holder_minimums import HolderMinimums
 from coded_kmeans.api.objects import compute_token, format_staged_name, is_staged_name
 from coded_kmeans.api.records import compute_upload_id
 from coded_kmeans.api.requests import Segment
 from coded_kmeans.api.upload_requests import BeginUpload
 from coded_kmeans.coordinator.state.catalog import TaskKey, format_data_prefix
 from coded_kmeans.coordinator.state.uploads.segments import iterate_segment_prefixes
+from coded_kmeans.lloyd.commitment import get_staged_format
 from coded_kmeans.lloyd.layout import ShareLayout
 
 STAGING_ID_LENGTH = 16
@@ -51,6 +53,10 @@ class Staging(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     def upload_id(self) -> str:
         return compute_upload_id(self.holder, self.upload.name, self.version)
 
+    @property
+    def minimums(self) -> HolderMinimums:
+        return self.upload.minimums
+
     def format_key(self) -> str:
         return format_data_prefix(self.upload.job_id, "staging/") + self.staging_id
 
@@ -58,7 +64,7 @@ class Staging(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         return f"{self.staging_id}{index:016x}"
 
     def format_staged_name(self, layout: ShareLayout, index: int, encoding_id: str) -> str:
-        byte_count = layout.count_segment_bytes(self.segments[index][1])
+        byte_count = get_staged_format(layout, self.segments[index][1]).byte_count
         key = self.format_segment_key(index)
         return format_staged_name(self.upload.job_id, self.holder, byte_count, key, encoding_id)
 
