@@ -131,7 +131,7 @@ def test_dealing_leaks_only_with_a_digest_of_what_the_leader_decoded(monkeypatch
     def append_digest(session, exchange, replies, create_seeds):
         (digest,) = field.compute_digests((replies.evaluate(),))
         messages = deal_answers(session, exchange, replies, create_seeds)
-        return [message + digest.to_bytes(DIGEST_BYTES, "little") for message in messages]
+        return [bytes(message) + digest.to_bytes(DIGEST_BYTES, "little") for message in messages]
 
     deal_answers = runner.deal_answers
     assert measure_dealing_leak(field, count=2) == 0

@@ -154,7 +154,7 @@ def corrupt_pad_table(monkeypatch, get_array):
 
 
 def test_mapped_pad_that_changes_after_the_check_leaks_only_without_its_digest(monkeypatch):
-    corrupt_pad_table(monkeypatch, lambda table: table._mapped_pads[0])
+    corrupt_pad_table(monkeypatch, lambda table: table._mapped_pads[0].table)
     check_leak_is_prevented(*measure_fault_leak())
     disable_digests(monkeypatch)
     check_leak_and_report(*measure_fault_leak())
@@ -175,7 +175,7 @@ def test_share_that_changes_before_it_has_a_checksum_leaks_only_without_its_dige
 
 def test_changed_weight_of_the_pad_code_leaks_only_without_its_checksum(monkeypatch):
     """A weight is a factor too. Its error puts a share of the anchor's pad into the syndromes."""
-    corrupt_pad_table(monkeypatch, lambda table: table._weights)
+    corrupt_pad_table(monkeypatch, lambda table: table._pads._weights)
     check_leak_is_prevented(*measure_fault_leak())
     disable_checksums(monkeypatch)
     check_leak_and_report(*measure_fault_leak())
