@@ -23,6 +23,7 @@ from coded_kmeans.lloyd.validation import InvalidUploadError
 from coded_kmeans.mpc.runtime.execution import Output, compute_checksum, run_program
 from coded_kmeans.mpc.runtime.messages import Report
 from coded_kmeans.mpc.runtime.session import Payload, ProtocolError, Session
+from coded_kmeans.mpc.runtime.step_order import StepOrder
 from coded_kmeans.net.diagnostics import describe_exception
 from coded_kmeans.net.mesh import Mesh
 from coded_kmeans.planning.programs import build_program, clear_caches
@@ -53,6 +54,7 @@ class WorkerAttempt:
         store: ShareStore,
         notify: Callable[[WorkerMessage], None],
         stages: defaultdict[str, StageMetrics],
+        step_order: StepOrder,
     ) -> None:
         self.plan = plan
         self._keys, self._store, self._notify, self._stages = keys, store, notify, stages
@@ -61,7 +63,7 @@ class WorkerAttempt:
         self._loop = asyncio.get_running_loop()
         self._tasks = asyncio.TaskGroup()
         digest = hashlib.sha256(msgspec.msgpack.encode(plan)).digest()
-        self.session = Session(group, position, digest, self, self._tasks)
+        self.session = Session(group, position, digest, self, self._tasks, step_order)
         self._mesh, self._priority = mesh, next(_priorities)
         self._progress = self._kernel_count = 0
         self._stage: tuple[str, float] | None = None

@@ -14,7 +14,7 @@ KEYS_PER_PEER = 8
 
 
 def _compute_mac(key: bytes, message: bytes) -> bytes:
-    return hmac.digest(key, message, "sha256")
+    return hmac.new(key, message, "sha256").digest()  # `hmac.digest` would release the GIL.
 
 
 class PairKeys:

@@ -33,6 +33,7 @@ from coded_kmeans.api.records import is_record_name, list_revocation_ids
 from coded_kmeans.api.worker_requests import StageMetrics, WorkerRequest
 from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
+from coded_kmeans.mpc.runtime.step_order import StepOrder
 from coded_kmeans.net.interface import Buffer, Connection, Identity, Network
 from coded_kmeans.net.mesh import Mesh
 from coded_kmeans.net.rpc import serve_requests
@@ -86,6 +87,7 @@ class Worker:
         )
         self._mesh = Mesh(network, index, cluster.worker_addresses, self._router.route_frame, self._broadcast_heartbeat)
         self._handler = RequestHandler(cluster, self._store, self._stages, self.get_sent_bytes)
+        self._step_order = StepOrder()
         self._tasks = asyncio.TaskGroup()
 
     def get_sent_bytes(self) -> int:
@@ -218,7 +220,17 @@ class Worker:
                     return
         group = self._cluster.get_group(plan.surplus_count)
         self._router.add_attempt(
-            WorkerAttempt(plan, group, position, self._mesh, self._router.keys, self._store, link.send, self._stages)
+            WorkerAttempt(
+                plan,
+                group,
+                position,
+                self._mesh,
+                self._router.keys,
+                self._store,
+                link.send,
+                self._stages,
+                self._step_order,
+            )
         )
 
     def _broadcast_failure(self, plan: Plan) -> None:

@@ -7,9 +7,9 @@
 
 #include "kernels.h"
 
-/* Reacquiring a contended GIL can take milliseconds, so calls of a few microseconds keep it. One unit of work
+/* Reacquiring a contended GIL can take milliseconds, so calls below about 0.3 ms keep it. One unit of work
  * is one byte of an elementwise operation, or PRODUCTS_PER_WORK_UNIT bytes of multiply-adds in a matrix product. */
-#define MIN_WORK_WITHOUT_GIL 262144.0
+#define MIN_WORK_WITHOUT_GIL 4194304.0
 #define PRODUCTS_PER_WORK_UNIT 16.0
 
 #define RUN_KERNEL(work, ...)                                                                   \

@@ -18,6 +18,7 @@ from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.random import RandomStream
 from coded_kmeans.mpc.runtime.messages import Decision, Report
+from coded_kmeans.mpc.runtime.step_order import StepOrder
 
 Payload: TypeAlias = bytes | bytearray | memoryview
 FrameHandler: TypeAlias = Callable[[int, bytes, Payload], None]
@@ -137,12 +138,22 @@ async def _raise_error(error: Exception) -> None:
 
 
 class Session:
-    """`plan_digest` is the SHA-256 digest of the attempt's plan. `tasks` ends with the attempt."""
+    """`plan_digest` is the SHA-256 digest of the attempt's plan. `tasks` ends with the attempt.
+
+    A worker's attempts share one `step_order`.
+    """
 
     def __init__(
-        self, group: GroupParameters, position: int, plan_digest: bytes, channel: Channel, tasks: asyncio.TaskGroup
+        self,
+        group: GroupParameters,
+        position: int,
+        plan_digest: bytes,
+        channel: Channel,
+        tasks: asyncio.TaskGroup,
+        step_order: StepOrder | None = None,
     ) -> None:
         self.group, self.position, self.channel = group, position, channel
+        self.step_order = step_order or StepOrder()
         self.inboxes: defaultdict[bytes, Inbox] = defaultdict(Inbox)
         self.pending_checks: deque[Callable[[], None]] = deque()
         """Checks of answers that may still arrive, in a group with fewer than two surplus answers."""

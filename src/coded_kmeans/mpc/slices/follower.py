@@ -34,7 +34,7 @@ def _execute_slice(program: SliceProgram, session: Session, load_inputs: Callabl
 
 
 class Follower:
-    """`advance` may run on another thread while frames are recorded. There is one object per run id (leak)."""
+    """There is one object per run id (leak)."""
 
     def __init__(self, program: SliceProgram, session: Session, leader: int) -> None:
         self._program, self._session, self._leader = program, session, leader
@@ -45,7 +45,7 @@ class Follower:
         self._shares: Array | None = None
         """What this worker has yet to send in `step`."""
         self._dealings: dict[int, tuple[bool, Payload]] = {}
-        self._requested_step = self._replied_step = -1
+        self._dealt_count, self._requested_step, self._replied_step = 0, -1, -1
         self._has_ended = False
         self._digest_checks: list[tuple[Field, Buffer, int]] = []
         """Dealt shares are compared again once they have a checksum or were copied, so no time is unguarded (leak)."""
@@ -68,6 +68,7 @@ class Follower:
     def record_frame(self, step: int, flags: int, payload: Payload) -> None:
         if flags & (SHARES | SEEDS) and step >= self.step and not self._has_ended:
             self._dealings.setdefault(step, (bool(flags & SEEDS), payload))
+            self._dealt_count = max(self._dealt_count, step + 1)
         if flags & REQUEST:
             self._requested_step = max(self._requested_step, step + bool(flags & (SHARES | SEEDS)))
 
@@ -76,16 +77,16 @@ class Follower:
 
     def _can_skip_to_result(self) -> bool:
         steps = self._program.result_steps
-        return 0 < len(steps) <= len(self._dealings) and all(step in self._dealings for step in steps)
+        return bool(steps) and self._dealings.keys() >= steps
 
-    def estimate_work(self) -> int | None:
-        """Return the operand bytes of the next `advance`, or None if it has nothing to do."""
+    def count_missed_steps(self) -> int | None:
+        """Return the number of steps that `advance` has yet to apply, or None if it has nothing to do."""
         if not self._transcript:
             return None
         if self._can_skip_to_result():
             return 0
         if self.step < 0 or self.step in self._dealings:
-            return self._program.local_byte_counts[self.step + 1]
+            return self._dealt_count - self.step
         return 0 if self._can_reply() else None
 
     def advance(self) -> Frames | None:

@@ -13,7 +13,7 @@ import numpy as np
 
 from coded_kmeans.fields.field import Array
 from coded_kmeans.mpc.runtime.dealing import Part
-from coded_kmeans.mpc.runtime.execution import Lifetimes, count_operand_bytes
+from coded_kmeans.mpc.runtime.execution import Lifetimes
 from coded_kmeans.mpc.runtime.program import Operation, OperationKind, Program, Sharing
 from coded_kmeans.mpc.slices.pads import PadLayout, PadRange
 
@@ -39,7 +39,6 @@ class Interaction(Operation):
     """An operation with exchanges. `start` takes the session and the inputs, which it has read when it returns."""
 
     start: Callable[..., Transcript]
-    steps: range
 
 
 class Load(NamedTuple):
@@ -98,7 +97,7 @@ class SliceProgram(Program):
     ) -> range:
         """Append an operation whose transcript has `exchanges`, and return their steps."""
         steps = range(len(self.exchanges), len(self.exchanges) + len(exchanges))
-        self.operations.append(Interaction(self.stage, kind, None, inputs, outputs, start=start, steps=steps))
+        self.operations.append(Interaction(self.stage, kind, None, inputs, outputs, start=start))
         self.exchanges += exchanges
         return steps
 
@@ -112,12 +111,3 @@ class SliceProgram(Program):
         """The steps that determine all outputs, or none if an output also depends on earlier ones."""
         steps = [self.reshare_steps.get(output, ()) for output in self.outputs.values()]
         return frozenset(step for each in steps for step in each) if all(steps) else frozenset()
-
-    @functools.cached_property
-    def local_byte_counts(self) -> list[int]:
-        """The operand bytes of the work just before each step, and after the last."""
-        byte_counts, step = [*(exchange.reply.byte_count for exchange in self.exchanges), 0], 0
-        for operation in self.operations:
-            byte_counts[step] += count_operand_bytes([operation])
-            step = operation.steps.stop if isinstance(operation, Interaction) else step
-        return byte_counts

@@ -18,6 +18,7 @@ from coded_kmeans.mpc.runtime.execution import Execution, compute_checksum, coun
 from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
 from coded_kmeans.mpc.runtime.program import Sharing
 from coded_kmeans.mpc.runtime.session import Payload, Session, Step
+from coded_kmeans.mpc.runtime.step_order import StepOrder
 from coded_kmeans.mpc.slices.agreement import SliceReport, count_planned_epochs
 from coded_kmeans.mpc.slices.anchors import Epoch
 from coded_kmeans.mpc.slices.follower import Follower
@@ -27,10 +28,9 @@ from coded_kmeans.mpc.slices.pads import PadTable
 from coded_kmeans.mpc.slices.program import Load, SliceProgram
 
 PAD_STAGE = "slices"
-LARGE_WORK_BYTES = 2**20
-"""Steps with more local work than this have their own queue, so that they delay no others."""
-STEPS_PER_TURN = 16
-"""This many small steps of followers share one switch to a thread, which costs as much as one of them."""
+STEPS_PER_TURN = 8
+"""The event loop receives frames after this many steps of followers. They run on its thread: in a busy virtual
+machine, handing over the GIL costs more than a step (journal/slices.md)."""
 BLOCKED_RUN_SECONDS = 2.0
 
 
@@ -65,14 +65,6 @@ class _Inputs:
             execution.add_input(load.sharing, self._select_shares(load, slice_index, shares), checksum)
 
 
-class _WorkQueue:
-    """Followers with work, by epoch and step. Those of one step read the same pads, which then stay in the cache."""
-
-    def __init__(self) -> None:
-        self.heap: list[tuple[int, int, int, int]] = []
-        self.has_work = asyncio.Event()
-
-
 class _Runner:
     def __init__(
         self, program: SliceProgram, inputs: _Inputs, session: Session, step: Step, arrays: Sequence[Array]
@@ -83,9 +75,11 @@ class _Runner:
         self._tables: dict[int, list[PadTable]] = {}
         self._slice_indexes: dict[int, int] = {}
         self._followers: dict[int, Follower] = {}
-        self._queues = _WorkQueue(), _WorkQueue()
-        self._busy_runs: set[int] = set()
-        self._cancelled_runs: set[int] = set()
+        self._heap: list[tuple[int, int]] = []
+        self._queued_runs: set[int] = set()
+        self._arrivals = Counter[int]()
+        """The `StepOrder.frame_count` of each run's latest frame."""
+        self._has_work = asyncio.Event()
         self._leaders: dict[int, tuple[Leader, asyncio.Event]] = {}
         self._leader_tasks: dict[int, asyncio.Task[None]] = {}
         self._tasks: list[asyncio.Task[None]] = []
@@ -100,8 +94,8 @@ class _Runner:
     async def run(self) -> list[Array | None]:
         """Return each output of the selected runs, with a first axis for the slices."""
         session, program = self._session, self._program
-        for queue, step_count in zip(self._queues, (STEPS_PER_TURN, 1), strict=True):
-            self._tasks.append(session.start_background_task(self._serve_queue(queue, step_count)))
+        session.step_order.heaps.append(self._heap)
+        self._tasks.append(session.start_background_task(self._serve_followers()))
         self._tasks.append(session.start_background_task(self._report_blocked_runs()))
         session.watch_frames(self._step, self._receive_frame)
         self._report(is_urgent=True)
@@ -130,6 +124,8 @@ class _Runner:
     def close(self) -> None:
         """Free the pads and the runs at once. The garbage collector would find their cycles late."""
         self._session.watch_frames(self._step, lambda *_: None)
+        order = self._session.step_order
+        order.heaps = [heap for heap in order.heaps if heap is not self._heap]
         for task in (*self._tasks, *self._leader_tasks.values()):
             task.cancel()
         for each in (self._tables, self._followers, self._leaders, self._leader_tasks, self._tasks):
@@ -173,6 +169,8 @@ class _Runner:
         if flags != REPLY:
             if run_id % self._size == sender:
                 self._frame_counts[flags] += 1
+                order = self._session.step_order
+                order.frame_count = self._arrivals[run_id] = order.frame_count + 1
                 (follower := self._get_follower(run_id)).record_frame(step, flags, payload)
                 self._schedule_follower(run_id, follower)
         elif run_id in self._leaders:
@@ -255,48 +253,49 @@ class _Runner:
         self._schedule_follower(run_id, follower)
 
     def _cancel_run(self, run_id: int) -> None:
-        self._cancelled_runs.add(run_id)
-        if run_id not in self._busy_runs:
-            self._get_follower(run_id).end()
+        self._get_follower(run_id).end()
         if task := self._leader_tasks.pop(run_id, None):
             task.cancel()
             self._leaders.pop(run_id, None)
 
-    def _schedule_follower(self, run_id: int, follower: Follower) -> None:
-        if run_id not in self._busy_runs and (byte_count := follower.estimate_work()) is not None:
-            self._busy_runs.add(run_id)
-            queue = self._queues[byte_count >= LARGE_WORK_BYTES]
-            heapq.heappush(queue.heap, (run_id // self._size, follower.step, run_id, byte_count))
-            queue.has_work.set()
+    def _rank_run(self, run_id: int, follower: Follower) -> int | None:
+        count = follower.count_missed_steps()
+        return None if count is None else StepOrder.compute_rank(self._arrivals[run_id], count)
 
-    async def _serve_queue(self, queue: _WorkQueue, step_count: int) -> None:
-        while await queue.has_work.wait():
-            byte_counts = dict(heapq.heappop(queue.heap)[2:] for _ in range(min(len(queue.heap), step_count)))
-            advance = functools.partial(self._advance_followers, list(byte_counts))
-            for run_id, reply in await self._session.channel.compute(advance, sum(byte_counts.values())):
-                self._finish_step(run_id, reply)
-            if queue.heap:
+    def _schedule_follower(self, run_id: int, follower: Follower) -> None:
+        if run_id not in self._queued_runs and (rank := self._rank_run(run_id, follower)) is not None:
+            self._queued_runs.add(run_id)
+            heapq.heappush(self._heap, (rank, run_id))
+            self._has_work.set()
+
+    async def _serve_followers(self) -> None:
+        while await self._has_work.wait():
+            await self._session.channel.compute(self._advance_followers, 0)
+            if self._heap:
                 await asyncio.sleep(0)
             else:
-                queue.has_work.clear()
+                self._has_work.clear()
 
-    def _advance_followers(self, run_ids: list[int]) -> list[tuple[int, Frames | None]]:
-        return [(each, None if each in self._cancelled_runs else self._followers[each].advance()) for each in run_ids]
+    def _advance_followers(self) -> None:
+        step_count, rank_limit = 0, self._session.step_order.get_rank_limit()
+        while self._heap and self._heap[0][0] <= rank_limit and step_count < STEPS_PER_TURN:
+            run_id = heapq.heappop(self._heap)[1]
+            follower = self._followers[run_id]
+            if (rank := self._rank_run(run_id, follower)) is not None and rank <= rank_limit:
+                self._advance_follower(run_id, follower)
+                step_count += 1
+            self._queued_runs.remove(run_id)
+            self._schedule_follower(run_id, follower)
 
-    def _finish_step(self, run_id: int, reply: Frames | None) -> None:
-        follower = self._followers[run_id]
-        if reply:
+    def _advance_follower(self, run_id: int, follower: Follower) -> None:
+        if reply := follower.advance():
             self._send_frames(run_id, reply)
-        self._busy_runs.remove(run_id)
-        if follower.result is None and run_id not in self._cancelled_runs:
-            return self._schedule_follower(run_id, follower)
-        follower.end()
         if follower.result is not None:
+            follower.end()
             self._results |= 1 << run_id
             self._missing_slices.discard(self._slice_indexes[run_id])
             self._has_new_result.set()
             self._report(is_urgent=not self._missing_slices)
-        return None
 
 
 def _list_pad_hops(group: GroupParameters, part: Part) -> list[Hop]:
