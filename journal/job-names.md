@@ -21,8 +21,19 @@ These were compared by reasoning about the guides' commands; nothing was measure
 | Count every failed job for ever | One failed night would disable the bare name until someone deleted it. |
 | **A name is always the newest match. A change is refused while an earlier match has not ended, or failed after the last success.** | Chosen. A deletion counts every match. A withdrawal counts only open jobs, so that a failed night does not affect the banks' next one. |
 
-A read by a bare name can therefore still return last night's result. It now says so, and `NAME@DATE` prevents it.
 A repeated upload by a bare name still returns its receipt after the seal: a holder whose first attempt timed out needs that answer.
+
+## Reads by a bare name
+
+Rejecting the age limit was wrong: a script that started before tonight's job existed still got last night's result with status 0.
+
+| Limit, for a cutoff at 01:00 and the next creation at 18:00 | Result |
+|---|---|
+| `window_hours` after the job's end | Refuses from about 05:00 after a short job, which breaks the documented morning download. |
+| The interval between the name's last two jobs | Unknown on the second evening, and wrong after a repeated night. |
+| **12 hours after the seal, and `window_hours` after the end** | Chosen. It refuses from 13:00, and a late job's result stays readable for its window. |
+
+A job without a cutoff that is the only one of its name is exempt, since nothing suggests a successor. Jobs that recur in less than 12 hours still need an id.
 
 ## Misspelt holders
 
