@@ -40,6 +40,9 @@ class Engine:
     ) -> None:
         """Send or queue a copy of each payload. Streams of no engine or of another are skipped."""
 
+    def flush(self) -> None:
+        """Wake the I/O threads for the frames that `send_hop` has queued."""
+
 class Stream:
     """One connection. Until `attach`, the caller moves the ciphertext, and None means that more of it is needed."""
 

@@ -112,9 +112,19 @@ class _Dispatcher:
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self.engine = Engine(IO_THREAD_COUNT, MAXIMUM_UNDELIVERED_BYTES)
         self.connections: dict[int, TlsConnection] = {}
-        self._loop = loop
+        self._loop, self._is_flush_scheduled = loop, False
         loop.add_reader(self.engine.fileno(), self._deliver_events)
         _dispatchers[loop] = self
+
+    def schedule_flush(self) -> None:
+        """One wakeup serves all frames of one loop iteration. In a virtual machine it costs more than a frame."""
+        if not self._is_flush_scheduled:
+            self._is_flush_scheduled = True
+            self._loop.call_soon(self._flush_frames)
+
+    def _flush_frames(self) -> None:
+        self._is_flush_scheduled = False
+        self.engine.flush()
 
     def remove_connection(self, stream_id: int) -> None:
         del self.connections[stream_id]
@@ -148,6 +158,7 @@ def send_hop(header: bytes, messages: Sequence[tuple[TlsConnection, Buffer]], ke
     """Implements `Network.send_hop` for connections of the running event loop."""
     if dispatcher := _dispatchers.get(asyncio.get_running_loop()):
         dispatcher.engine.send_hop(header, [(each._stream, payload) for each, payload in messages], key, priority)
+        dispatcher.schedule_flush()
 
 
 def _close_streams() -> None:

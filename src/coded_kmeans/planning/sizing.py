@@ -23,7 +23,7 @@ BATCH_BUDGET_FRACTION = 0.26
 MAXIMUM_SEGMENT_BLOCKS = 1024
 MAXIMUM_SEGMENT_BYTES = 2**20
 """Of one worker's share."""
-TAPER_FRACTIONS = (0.5,)
+TAPER_FRACTIONS: tuple[float, ...] = ()
 """The sizes of a pass's first batches, and in reverse of its last ones. The links are idle during the first batch's
 local work, and the last slices run alone. A smaller batch shortens both (journal/slices.md)."""
 MINIMUM_TAPERED_BLOCKS = 4096

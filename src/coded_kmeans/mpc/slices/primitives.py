@@ -22,7 +22,7 @@ from coded_kmeans.mpc.slices.program import Exchange, SliceProgram, Transcript
 
 MAXIMUM_HOP_BYTES = 2**25
 """Of all replies to a leader in one step. It bounds the leader's memory, and the delay of its link's other frames."""
-ROUND_TRIP_PRICE_BYTES = 2**13
+ROUND_TRIP_PRICE_BYTES = 2**15
 """A further step is worthwhile if it shortens each worker's replies by more than this (journal/slices.md)."""
 
 

@@ -28,6 +28,8 @@ from coded_kmeans.mpc.slices.pads import PadTable
 from coded_kmeans.mpc.slices.program import Load, SliceProgram
 
 PAD_STAGE = "slices"
+LEADER_THREAD_DIVISOR = 16
+"""A leader's step has many small kernels, so it leaves the event loop only at this multiple of the usual size."""
 STEPS_PER_TURN = 8
 """The event loop receives frames after this many steps of followers. They run on its thread: in a busy virtual
 machine, handing over the GIL costs more than a step (journal/slices.md)."""
@@ -231,7 +233,7 @@ class _Runner:
             hops = leader.advance(
                 await session.channel.compute(
                     functools.partial(deal_answers, session, exchange, leader.get_replies(step), create_seeds),
-                    self._size * exchange.dealings[0].byte_count,
+                    self._size * exchange.dealings[0].byte_count // LEADER_THREAD_DIVISOR,
                 ),
                 seeded_positions,
             )

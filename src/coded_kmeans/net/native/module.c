@@ -217,10 +217,14 @@ static PyObject *send_engine_hop(EngineObject *self, PyObject *arguments) {
             schedule_frame(each->receiver->stream, each->frame);
         PyBuffer_Release(&each->payload);
     }
-    notify_threads(self->engine);
     PyMem_Free(messages);
     Py_DECREF(items);
     return is_valid ? Py_NewRef(Py_None) : NULL;
+}
+
+static PyObject *flush_engine(EngineObject *self, PyObject *Py_UNUSED(arguments)) {
+    if (self->pid == getpid()) notify_threads(self->engine);
+    Py_RETURN_NONE;
 }
 
 static PyObject *create_stream_object(PyTypeObject *type, PyObject *arguments, PyObject *Py_UNUSED(keywords)) {
@@ -392,6 +396,7 @@ static PyObject *get_queued_bytes(StreamObject *self, PyObject *Py_UNUSED(argume
 static PyMethodDef engine_methods[] = {
     METHOD("fileno", get_engine_descriptor, METH_NOARGS),
     METHOD("take_events", take_engine_events, METH_NOARGS),
+    METHOD("flush", flush_engine, METH_NOARGS),
     METHOD("send_hop", send_engine_hop, METH_VARARGS),
     {0},
 };
