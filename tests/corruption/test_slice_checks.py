@@ -9,9 +9,9 @@ from coded_kmeans.mpc.primitives.sources import encode_public
 from coded_kmeans.mpc.runtime.execution import Execution
 from coded_kmeans.mpc.slices.anchors import Epoch
 from coded_kmeans.mpc.slices.follower import Follower
-from coded_kmeans.mpc.slices.leader import _decode_replies, deal_answers
+from coded_kmeans.mpc.slices.leader import _append_digests, _decode_replies, deal_answers
 from coded_kmeans.mpc.slices.messages import REPLY
-from coded_kmeans.mpc.slices.pads import PadTable
+from coded_kmeans.mpc.slices.pads import PadTable, _PadCode
 from coded_kmeans.mpc.slices.primitives import _exchange_ranges
 from coded_kmeans.mpc.slices.runner import PAD_STAGE, _Inputs, run_slices
 from tests.corruption.campaign import MESSAGE_ROLE
@@ -38,23 +38,30 @@ def skip_self_check(subject, session="self._session"):
 
 BUGS = {
     "leader's slots against the replies": Bug(
-        deal_answers, {"verify_polynomials(": "("}, Injections(KIND, "leader", "_decode_replies", stage="sums")
-    ),
-    "leader's second translation": Bug(
         deal_answers,
-        {"secrets = exchange.translate(slots)\n    for": "for"},
+        {"_verify_digests(session, exchange.reply": "(session, exchange.reply"},
+        Injections(KIND, "leader", "_decode_replies", stage="sums"),
+    ),
+    "leader's second translation of a reshare": Bug(
+        deal_answers,
+        {"exchange.translate(slot_digests)": "_compute_digests(field, secrets)"},
         Injections(KIND, "leader", "_add_prime_slots", stage="sums"),
+    ),
+    "leader's second translation of an opening": Bug(
+        deal_answers,
+        {"field, exchange.translate(slots))": "field, secrets)"},
+        Injections(KIND, "leader", "<locals>.translate", stage="open to binary"),
     ),
     "leader's dealing": Bug(
         deal_answers,
-        {"verify_dealing(": "("},
+        {"_verify_digests(session, part": "(session, part"},
         Injections(KIND, "leader", "LagrangeCode.evaluate", stage="argmin"),
         has_wrong_factor,
     ),
-    "leader's digests before its check": Bug(
-        deal_answers,
-        {"return messages": "return _pack_messages(dealings, replies.code.worker_points)", "messages = _": "0 and _"},
-        Injections(KIND, "leader", "_pack_messages", "dealings", "argmin"),
+    "leader's checked digests in its messages": Bug(
+        _append_digests,
+        {"] = encode_digest(part.field, digest": "] = encode_digest(f := part.field, *f.compute_digests((view[:-8],))"},
+        Injections(KIND, "leader", "_append_digests", "view", "argmin"),
         has_wrong_factor,
     ),
     "leader's second computation of syndromes": Bug(
@@ -87,7 +94,7 @@ BUGS = {
     "check of an epoch": Bug(
         Epoch.receive_pads,
         {"codeword.verify_own_share(": "("},
-        Injections("prepare", "epoch receiver", "PadTable.__init__", "_mapped_pads"),
+        Injections("prepare", "epoch receiver", "PadTable.__init__", "tables"),
         has_wrong_factor,
     ),
     "digest of a reshare": Bug(
@@ -115,9 +122,15 @@ BUGS = {
         has_wrong_factor,
     ),
     "weights of the pads": Bug(
-        PadTable.add_pads,
-        {"compute_checksum(weights) == self._weight_checksums[leader]": "True"},
+        _PadCode.take_pad,
+        {"if _compute_weight_checksums(": "if False and _compute_weight_checksums("},
         Injections(KIND, WAITING_ROLE, variable="_weights", stage="subtraction"),
+        has_sent_wrong_message,
+    ),
+    "pads that were combined ahead": Bug(
+        _PadCode.take_pad,
+        {"self._compute_digests([pad]) == [digest]": "True"},
+        Injections(KIND, WAITING_ROLE, variable="_combined", stage="argmin"),
         has_sent_wrong_message,
     ),
     "waiting wires": Bug(

@@ -10,7 +10,7 @@ A table is pads[row, dealer, byte]. A leader's pad is one line per row and set, 
 That is T times the pad's size, so one pass also combines the pads of the leaders that will need them next.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -85,38 +85,53 @@ def _build_table(field: Field, readers: Iterable[ShareReader], shape: tuple[int,
     return table
 
 
-class _PadCode:
-    """The leaders' combinations of one table. Threads may share it: a race only combines a pad twice."""
+def _compute_weight_checksums(weights: Array, skipped_sets: Iterable[int]) -> list[int]:
+    """Include each leader's skipped set. Its weights are zeros, so skipping another would zero a part of the pad."""
+    return [compute_checksum(row) ^ skipped_set for row, skipped_set in zip(weights, skipped_sets, strict=True)]
 
-    def __init__(self, field: Field, table: Array, weights: Array, skipped_sets: list[int], anchor_count: int) -> None:
+
+class _PadCode:
+    """The leaders' combinations of one table. With `has_digests`, a pad that waits for its run keeps a digest."""
+
+    def __init__(
+        self, field: Field, table: Array, weights: Array, skipped_sets: list[int], anchor_count: int, has_digests: bool
+    ) -> None:
         self.table, self._field, self._weights = table, field, weights
-        self._skipped_sets, self._anchor_count = skipped_sets, anchor_count
-        self._weight_checksums = list(map(compute_checksum, weights))
+        self._skipped_sets, self._anchor_count, self._has_digests = skipped_sets, anchor_count, has_digests
+        self._weight_checksums = _compute_weight_checksums(weights, skipped_sets)
         self._next_indexes: dict[int, int] = {}
         """For each leader with a run, the exchange index that follows the last one that it used."""
-        self._combined: dict[int, dict[int, Array]] = {}
-        """By leader and exchange index."""
+        self._combined: dict[int, dict[int, tuple[Array, int]]] = {}
+        """Pads and their digests, by leader and exchange index."""
+
+    def _compute_digests(self, pads: Sequence[Array]) -> list[int]:
+        return self._field.compute_digests(tuple(pads)) if self._has_digests else [0] * len(pads)
 
     def take_pad(self, leader: int, pads: PadRange) -> Array | None:
-        """Return the pad in whole rows, as an array that the caller owns, or None if a weight has changed (leak)."""
+        """Return the pad in whole rows, as an array that the caller owns, or None if it or a weight has changed.
+
+        A zeroed part of either would leave a product without its pad (leak).
+        """
         index, combined = pads.exchange_index, self._combined.setdefault(leader, {})
         for skipped_index in range(self._next_indexes.get(leader, index), index):
             combined.pop(skipped_index, None)
         self._next_indexes[leader] = index + 1
-        if (pad := combined.pop(index, None)) is not None:
-            return pad
+        if index in combined:
+            pad, digest = combined.pop(index)
+            return pad if self._compute_digests([pad]) == [digest] else None
         followers = sorted(
             (index - next_index, each)
-            for each, next_index in self._next_indexes.copy().items()
-            if 0 <= index - next_index < LOOKAHEAD_EXCHANGE_COUNT and index not in self._combined.get(each, ())
+            for each, next_index in self._next_indexes.items()
+            if 0 <= index - next_index < LOOKAHEAD_EXCHANGE_COUNT and index not in self._combined[each]
         )
         leaders = [leader, *(each for _, each in followers[: MAXIMUM_COMBINED_COUNT - 1])]
         weights, skipped_sets = self._weights[leaders], bytes(self._skipped_sets[each] for each in leaders)
         pad, *others = self._field.combine_lines(self.table[pads.rows], weights, skipped_sets, self._anchor_count)
-        if list(map(compute_checksum, weights)) != [self._weight_checksums[each] for each in leaders]:
+        digests = self._compute_digests(others)
+        if _compute_weight_checksums(weights, skipped_sets) != [self._weight_checksums[each] for each in leaders]:
             return None
-        for each, other in zip(leaders[1:], others, strict=True):
-            self._combined.get(each, {})[index] = other
+        for each, other, digest in zip(leaders[1:], others, digests, strict=True):
+            self._combined[each][index] = other, digest
         return pad
 
     def release_leader(self, leader: int) -> None:
@@ -140,8 +155,10 @@ class PadTable:
         weights = weights.reshape(len(weights), -1)
         negated_weights = field.subtract(0, weights)
         pads, *tables = (_build_table(field, each.values(), (boundaries[-1] + 1, len(dealers))) for each in readers)
-        self._pads = _PadCode(field, pads, weights, skipped_sets, count)
-        self._mapped_pads = [_PadCode(field, table, negated_weights, skipped_sets, count) for table in tables]
+        self._pads = _PadCode(field, pads, weights, skipped_sets, count, has_digests=True)
+        self._mapped_pads = [
+            _PadCode(field, table, negated_weights, skipped_sets, count, has_digests=False) for table in tables
+        ]
         self._digests: list[Array] = []
         """For each part, digests[leader, exchange] of the negated mapped pads."""
         self.check_shares = np.zeros(2 * DIGEST_BYTES // field.dtype.itemsize, field.dtype)
