@@ -55,8 +55,10 @@ def generate_array_cases(stream: RandomStream) -> Iterator[Case]:
         yield f"{field.name} sum 256x256", large.size, partial(field.sum, large, 0)
         yield f"{field.name} invert 256x256", large.size, partial(field.invert, large)
         yield f"{field.name} sample 2**20", 2**20, partial(field.sample, stream, 2**20)
-        pads, weights = field.sample(stream, 100, 135, LINE_BYTES // field.dtype.itemsize), field.sample(stream, 135)
-        yield f"{field.name} add_lines 100x9x15", pads.size, partial(field.add_lines, b"", pads, weights, 15, 0)
+        pads = field.sample(stream, 100, 135, LINE_BYTES // field.dtype.itemsize)
+        for count in (1, 16):
+            combine = partial(field.combine_lines, pads, field.sample(stream, count, 135), bytes(count), 15)
+            yield f"{field.name} combine_lines 100x9x15, {count} outputs", count * pads.size, combine
         yield f"{field.name} compute_digests 256x256", large.size, partial(field.compute_digests, (large,))
     values, table = stream.read(2**20), BINARY_FIELD.multiply(np.arange(256), 7)
     yield "transpose_bits 2**20", values.size, partial(BINARY_FIELD.transpose_bits, values)

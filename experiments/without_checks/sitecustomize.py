@@ -27,8 +27,8 @@ if any("coded" in argument or "local_work" in argument for argument in sys.orig_
     def deal_unchecked_translation(deal_round, part, secrets, translate, _verify_secrets):
         return deal_round.deal(part, translate(secrets))
 
-    def add_zero_digests(table, _pads, boundaries):
-        table._digests.append(np.zeros((len(table._weights), len(boundaries)), np.uint64))
+    def add_zero_digests(table, _pads, weights, boundaries):
+        table._digests.append(np.zeros((len(weights), len(boundaries)), np.uint64))
 
     GroupParameters.add_surplus = lambda group: group
     schedule._Scheduler.build_layer = build_unchecked_layer

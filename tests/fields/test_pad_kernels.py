@@ -23,14 +23,19 @@ from tests.fields.test_arithmetic import (
 pytestmark = pytest.mark.usefixtures("instruction_set")
 
 
-def compute_line_sums(field, addend, table, weights, set_size, skipped_set):
+def compute_line_sums(field, table, weights, skipped_set, set_size):
     add = functools.partial(compute_elementwise, field, "add")
     products = compute_elementwise(field, "multiply", table, weights[:, None])
     sums = functools.reduce(add, (products[:, member::set_size] for member in range(set_size)))
     sums = np.delete(sums, skipped_set, axis=1).ravel()
-    return add(
-        compute_bit_transpose(sums) if field is BINARY_FIELD else sums, np.pad(addend, (0, len(sums) - len(addend)))
-    )
+    return compute_bit_transpose(sums) if field is BINARY_FIELD else sums
+
+
+def check_combined_lines(field, table, weights, skipped_sets, set_size):
+    results = field.combine_lines(table, weights, skipped_sets, set_size)
+    for result, *arguments in zip(results, weights, skipped_sets, strict=True):
+        np.testing.assert_array_equal(result, compute_line_sums(field, table, *arguments, set_size), strict=True)
+    return results
 
 
 def compute_digest(field, data):
@@ -51,39 +56,73 @@ def embed_in_buffer(data, offset):
     row_count=st.integers(0, 9),
     set_count=st.integers(1, 10),
     set_size=st.integers(1, 17),
-    skipped_set=st.integers(0, 255),
-    missing_count=st.integers(0, 700),
+    skipped_sets=st.binary(min_size=1, max_size=5),
     offset=st.integers(0, 63),
 )
-@example(row_count=2, set_count=2, set_size=127, skipped_set=1, missing_count=0, offset=1)
-@example(row_count=2, set_count=171, set_size=1, skipped_set=170, missing_count=1, offset=1)
-@example(row_count=150, set_count=9, set_size=15, skipped_set=4, missing_count=3, offset=0)
-def test_add_lines(field, row_count, set_count, set_size, skipped_set, missing_count, offset):
-    line_size, layout = LINE_BYTES // field.dtype.itemsize, (set_size, skipped_set % set_count)
-    table = generate_elements(field, row_count, set_count * set_size, line_size, seed=offset)
-    weights = generate_elements(field, set_count * set_size, seed=missing_count)
-    addend = generate_elements(field, max(row_count * (set_count - 1) * line_size - missing_count, 0))
-    result = field.add_lines(embed_in_buffer(addend.tobytes(), offset), table, weights, *layout)
-    np.testing.assert_array_equal(result, compute_line_sums(field, addend, table, weights, *layout), strict=True)
+@example(row_count=2, set_count=2, set_size=127, skipped_sets=bytes([1, 0]), offset=1)
+@example(row_count=2, set_count=171, set_size=1, skipped_sets=bytes([170, 128]), offset=1)
+@example(row_count=3, set_count=9, set_size=15, skipped_sets=bytes(range(17)), offset=8)
+@example(row_count=150, set_count=9, set_size=15, skipped_sets=bytes([4]), offset=0)
+def test_combine_lines(field, row_count, set_count, set_size, skipped_sets, offset):
+    skipped_sets = bytes(each % set_count for each in skipped_sets)
+    table = generate_elements(field, row_count, set_count * set_size, LINE_BYTES // field.dtype.itemsize, seed=offset)
+    weights = generate_elements(field, len(skipped_sets), set_count * set_size, seed=offset + 1)
+    results = check_combined_lines(field, table, weights, skipped_sets, set_size)
 
-    output, *inputs = (embed_in_buffer(each.tobytes(), offset) for each in (0 * result, addend, table, weights))
-    _kernels.add_lines(field._kernel_field, output, *inputs, *layout)
-    assert output.obj == embed_in_buffer(result.tobytes(), offset).obj
-
-
-def test_add_lines_with_every_binary_weight_and_value():
-    weights, addend = np.arange(256, dtype=np.uint8), np.empty(0, np.uint8)
-    table = np.repeat(weights.reshape(-1, 1, LINE_BYTES), 256, axis=1)
-    for skipped_set in (0, 255):
-        arguments = addend, table, weights, 1, skipped_set
-        np.testing.assert_array_equal(BINARY_FIELD.add_lines(*arguments), compute_line_sums(BINARY_FIELD, *arguments))
+    outputs = tuple(embed_in_buffer((~each).tobytes(), offset) for each in results)
+    inputs = (embed_in_buffer(each.tobytes(), offset) for each in (table, weights))
+    _kernels.combine_lines(field._kernel_field, outputs, *inputs, skipped_sets, set_count, set_size)
+    assert [each.obj for each in outputs] == [embed_in_buffer(each.tobytes(), offset).obj for each in results]
 
 
-@pytest.mark.parametrize("weight", [1, PRIME - 1])
-def test_add_lines_with_the_largest_prime_elements(weight):
-    addend = np.array([0, 1, 254, 255, 256, PRIME - 256, PRIME - 255, PRIME - 1], np.uint64)
-    arguments = addend, np.full((1, 510, 8), PRIME - 1, np.uint64), np.full(510, weight, np.uint64), 255, 0
-    np.testing.assert_array_equal(PRIME_FIELD.add_lines(*arguments), compute_line_sums(PRIME_FIELD, *arguments))
+def test_combine_lines_with_every_binary_weight_and_value():
+    elements = np.arange(256, dtype=np.uint8)
+    table, weights = np.repeat(elements.reshape(-1, 1, LINE_BYTES), 128, axis=1), np.tile(elements, 2).reshape(4, 128)
+    check_combined_lines(BINARY_FIELD, table, weights, bytes([0, 0, 127, 127]), 1)
+
+
+@pytest.mark.parametrize("value", [PRIME - 1, PRIME - 2**21, PRIME - 2**42])
+def test_combine_lines_with_the_largest_prime_limbs_and_set(value):
+    weights = np.repeat(np.array([[1], [PRIME - 1], [PRIME - 2**32]], np.uint64), 510, axis=1)
+    check_combined_lines(PRIME_FIELD, np.full((1, 510, 8), value, np.uint64), weights, bytes(3), 255)
+
+
+def test_combined_prime_lines_are_canonical_if_they_sum_to_the_modulus():
+    table = np.tile(np.array([[1], [PRIME - 1]], np.uint64), (1, 2, 8))
+    (result,) = PRIME_FIELD.combine_lines(table, np.ones((1, 4), np.uint64), bytes(1), 2)
+    assert result.tolist() == [0] * 8
+
+
+@for_each_field
+@property_settings
+@given(addend_count=st.integers(0, 300), further_count=st.integers(0, 70), offset=st.integers(0, 63))
+def test_add_in_place_changes_only_the_first_elements(field, addend_count, further_count, offset):
+    values, addend = (
+        generate_elements(field, addend_count + further_count),
+        generate_elements(field, addend_count, seed=1),
+    )
+    expected = compute_elementwise(field, "add", values, np.pad(addend, (0, further_count)))
+    buffer = embed_in_buffer(values.tobytes(), offset)
+    field.add_in_place(np.frombuffer(buffer, field.dtype), embed_in_buffer(addend.tobytes(), 63 - offset))
+    assert buffer.obj == embed_in_buffer(expected.tobytes(), offset).obj
+
+
+@for_each_field
+@pytest.mark.parametrize("spare_bytes", [DIGEST_BYTES, 72])
+@pytest.mark.parametrize(
+    ("output_count", "input_count", "width"), [(1, 1, 1), (7, 3, 67), (135, 67, 1001), (250, 200, 9)]
+)
+def test_matmul_writes_nothing_to_the_spare_bytes(field, output_count, input_count, width, spare_bytes):
+    matrix, rows = generate_elements(field, output_count, input_count), generate_elements(field, input_count, width)
+    addends, row_bytes = tuple(generate_elements(field, output_count, width)), width * field.dtype.itemsize
+    expected = field.matmul(matrix, rows, addends=addends)
+    result = field.matmul(matrix, rows, addends=addends, spare_bytes=spare_bytes)
+    assert result[0].nbytes == row_bytes + spare_bytes
+    np.testing.assert_array_equal(result[:, :width], expected)
+
+    output = embed_in_buffer(b"\x5a" * result.nbytes, 3)
+    _kernels.matmul(field._kernel_field, output, matrix, rows, output_count, 0, row_bytes, False, addends, spare_bytes)
+    assert output.obj == embed_in_buffer(b"".join(row.tobytes() + b"\x5a" * spare_bytes for row in expected), 3).obj
 
 
 @for_each_field

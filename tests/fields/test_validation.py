@@ -18,12 +18,16 @@ def add_rotations(sums, output_rows, row_count, width=1024):
     return PRIME_FIELD.add_rotations(inputs, np.array(sums, np.int32), np.array(output_rows, np.int32), row_count)
 
 
-def add_lines(
-    field=PRIME, output_bytes=256, addend_bytes=0, table_bytes=768, weight_bytes=48, set_size=2, skipped_set=0
+def combine_lines(
+    field=PRIME, outputs=None, table_bytes=768, weight_bytes=96, skipped_sets=b"\0\2", set_count=3, set_size=2
 ):
-    """The defaults are valid: 2 rows of 3 sets."""
-    inputs = bytes(addend_bytes), bytes(table_bytes), bytes(weight_bytes)
-    _kernels.add_lines(field, bytearray(output_bytes), *inputs, set_size, skipped_set)
+    """The defaults are valid: 2 outputs for 2 rows of 3 sets."""
+    outputs = (bytearray(256), bytearray(256)) if outputs is None else outputs
+    _kernels.combine_lines(field, outputs, bytes(table_bytes), bytes(weight_bytes), skipped_sets, set_count, set_size)
+
+
+def multiply_with_gap(output_bytes, gap, row_size=16):
+    _kernels.matmul(PRIME, bytearray(output_bytes), WORDS, WORDS, 2, 0, row_size, False, (), gap)
 
 
 @pytest.mark.parametrize(
@@ -56,15 +60,30 @@ def add_lines(
             ("sum 0 has", lambda instruction=instruction: add_rotations([instruction], [1], 2))
             for instruction in [(0, 1, 1, 0), (2, 0, 0, 0), (1, 2, 0, 0), (1, 0, -1, 0), (1, 0, 1, 0), (1, 0, 0, 512)]
         ),
-        ("set_size is 0", lambda: add_lines(set_size=0)),
-        ("unknown field 2", lambda: add_lines(field=2)),
-        ("skipped_set 3 is not one of 3", lambda: add_lines(skipped_set=3)),
-        ("skipped_set 0 is not one of 0", lambda: add_lines(weight_bytes=15)),
-        ("output of 256 bytes", lambda: add_lines(weight_bytes=47)),
-        ("output of 255 bytes", lambda: add_lines(output_bytes=255)),
-        ("output of 320 bytes", lambda: add_lines(output_bytes=320)),
-        ("does not match 1 rows", lambda: add_lines(table_bytes=767)),
-        ("addend of 264 bytes", lambda: add_lines(addend_bytes=264)),
+        ("set_size is 0", lambda: combine_lines(set_size=0)),
+        ("set_count or set_size is 0", lambda: combine_lines(set_count=0)),
+        ("unknown field 2", lambda: combine_lines(field=2)),
+        ("not one of 3 sets", lambda: combine_lines(skipped_sets=b"\0\3")),
+        ("not one of 3 sets", lambda: combine_lines(skipped_sets=b"\xff\0")),
+        *(("match 2 outputs", lambda size=size: combine_lines(weight_bytes=size)) for size in (0, 48, 95, 104)),
+        *(("match 2 outputs", lambda sets=sets: combine_lines(skipped_sets=sets)) for sets in (bytes(1), bytes(3))),
+        ("the bytes skipped_sets", lambda: combine_lines(skipped_sets=bytearray(2))),
+        ("outputs of 0 bytes", lambda: combine_lines(outputs=())),
+        ("outputs of 255 bytes", lambda: combine_lines(outputs=np.zeros((2, 255), np.uint8))),
+        ("outputs of 320 bytes", lambda: combine_lines(outputs=np.zeros((2, 320), np.uint8))),
+        ("row 1 has 128 bytes", lambda: combine_lines(outputs=(bytearray(256), bytearray(128)))),
+        ("must be writable", lambda: combine_lines(outputs=(bytearray(256), bytes(256)))),
+        ("match 1 rows", lambda: combine_lines(table_bytes=767)),
+        ("divide the output", lambda: PRIME_FIELD.add_in_place(np.ones(2, np.uint64), bytes(24))),
+        ("whole elements", lambda: PRIME_FIELD.add_in_place(np.ones(2, np.uint64), bytes(12))),
+        ("output of 32 bytes", lambda: multiply_with_gap(32, 8)),
+        ("output of 40 bytes", lambda: multiply_with_gap(40, 8)),
+        ("output of 16 bytes", lambda: multiply_with_gap(16, -8)),
+        ("output of 16 bytes", lambda: multiply_with_gap(16, 16, row_size=-8)),
+        ("output of 16 bytes", lambda: multiply_with_gap(16, 2**63 - 8)),
+        ("output of 32 bytes", lambda: PRIME_FIELD.matmul(WORDS, WORDS, spare_bytes=4)),
+        ("same multiple of 8", lambda: _kernels.reduce_random_words(bytearray(8), bytes(16))),
+        ("same multiple of 8", lambda: _kernels.reduce_random_words(bytearray(12), bytes(12))),
         ("unknown field 2", lambda: _kernels.compute_digests(2, (bytes(8),))),
         ("row 1 has 8 bytes, expected 16", lambda: PRIME_FIELD.compute_digests((bytes(16), bytes(8)))),
         ("unknown field", lambda: _kernels.apply_elementwise(2, ADD, bytearray(8), bytes(8), bytes(8))),
@@ -102,9 +121,17 @@ def test_matmul_releases_row_buffers_after_success_and_failure():
         row.clear()
 
 
-@pytest.mark.parametrize("name", ["set_size", "skipped_set"])
-@pytest.mark.parametrize("value", [-1, 258])
-def test_set_size_and_skipped_set_do_not_wrap_around(name, value):
-    add_lines()
+@pytest.mark.parametrize(
+    ("name", "value"), [("set_size", -1), ("set_size", 258), ("set_count", -1), ("set_count", 259)]
+)
+def test_set_size_and_set_count_do_not_wrap_around(name, value):
+    combine_lines()
     with pytest.raises(OverflowError):
-        add_lines(**{name: value})
+        combine_lines(**{name: value})
+
+
+@pytest.mark.parametrize("values", [np.frombuffer(bytes(16), np.uint64), np.zeros(4, np.uint64)[::2]])
+def test_add_in_place_refuses_read_only_and_strided_values(values):
+    with pytest.raises(TypeError, match="read-write"):
+        PRIME_FIELD.add_in_place(values, WORDS[0])
+    assert not values.any()
