@@ -29,12 +29,7 @@ def assert_predictions(prediction, measurements, tolerance=0.2):
 
 
 @pytest.fixture
-def equal_batches(monkeypatch):
-    monkeypatch.setattr(sizing, "TAPER_FRACTIONS", ())
-
-
-@pytest.fixture
-def recorded_settings(monkeypatch, equal_batches):
+def recorded_settings(monkeypatch):
     """The runs of release 0.1.0 had two batches in flight and no surplus answers."""
     monkeypatch.setattr(sizing, "BATCH_BUDGET_FRACTION", 0.45)
     monkeypatch.setattr(sizing, "BATCHES_IN_FLIGHT", 2)
@@ -64,7 +59,7 @@ def test_plan_matches_150_machines(recorded_settings):
     assert_predictions(prediction, measurements)
 
 
-def test_plan_matches_150_machines_under_pauses(equal_batches):
+def test_plan_matches_150_machines_under_pauses():
     report = json.loads(REPORT_PATH.with_name("150-machines-pauses.json").read_text())
     rate, passes = report["plain_tcp_received_megabytes_per_second"]["percentile_10"], report["passes"]
     network = f"--worker-megabytes-per-second {rate} --hop-milliseconds {report['hop_milliseconds']}"

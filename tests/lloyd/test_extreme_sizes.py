@@ -10,7 +10,11 @@ from coded_kmeans.lloyd.limits import MAX_CENTER_VALUE_COUNT, MAX_CLUSTER_COUNT,
 from coded_kmeans.net.interface import MAXIMUM_PAYLOAD_BYTES
 from coded_kmeans.planning.masks import plan_masks
 from coded_kmeans.planning.programs import build_program
-from coded_kmeans.planning.sizing import choose_batch_block_limit, choose_validation_block_limit
+from coded_kmeans.planning.sizing import (
+    choose_batch_block_limit,
+    choose_segment_block_count,
+    choose_validation_block_limit,
+)
 from tests.support.tasks import create_parameters
 
 SHAPES = [
@@ -23,7 +27,7 @@ SHAPES = [
 def list_largest_tasks(cluster, parameters):
     layout, block_count = ShareLayout(cluster.group, parameters), choose_batch_block_limit(cluster, parameters)
     row_count = choose_validation_block_limit(layout, block_count) * cluster.group.block_row_count
-    mask_plan = plan_masks(cluster, layout, block_count)
+    mask_plan = plan_masks(cluster, layout, block_count, choose_segment_block_count(layout, block_count))
     names = tuple(map(str, range(mask_plan.count_batch_objects(block_count))))
     return [
         ValidateTask(parameters, (), (row_count,), ("",)),

@@ -160,7 +160,8 @@ def list_main_job_block_counts(block_limit):
 
 def test_predicted_cost_of_the_main_job():
     block_limit = choose_batch_block_limit(MAIN_CLUSTER, MAIN_LAYOUT.parameters)
-    counts, mask_plan = list_main_job_block_counts(block_limit), plan_masks(MAIN_CLUSTER, MAIN_LAYOUT, block_limit)
+    counts = list_main_job_block_counts(block_limit)
+    mask_plan = plan_masks(MAIN_CLUSTER, MAIN_LAYOUT, block_limit, choose_segment_block_count(MAIN_LAYOUT, block_limit))
     unchecked_bytes, checked_bytes, masked_bytes = (
         np.average([predict_main_job_cost(surplus_count, count, plan)[0] for count in counts], weights=counts)
         for surplus_count, plan in [(0, None), (2, None), (2, mask_plan)]

@@ -2,8 +2,6 @@
 
 import functools
 import itertools
-import math
-from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -16,7 +14,7 @@ from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.mpc.masks.format import MaskFormat, fits_mask
 from coded_kmeans.mpc.slices.agreement import count_epoch_slices
 from coded_kmeans.planning.programs import build_program
-from coded_kmeans.planning.sizing import choose_batch_sizes, list_batch_intervals
+from coded_kmeans.planning.sizing import choose_batch_sizes, count_batches
 
 OBJECTS_PER_BATCH = 30
 """A batch discards half an object on average. More objects would mean more files, and more names in every inventory."""
@@ -34,6 +32,7 @@ class MaskPlan:
     layout: ShareLayout
     mask_format: MaskFormat
     batch_block_limit: int
+    segment_block_count: int
 
     def count_batch_objects(self, block_count: int) -> int:
         return plan_batch(self.layout.group, self.layout.parameters, block_count, self.mask_format).object_count
@@ -45,31 +44,33 @@ class MaskPlan:
         """Return the most objects that one attempt prepares: those of one epoch."""
         return max(count_epoch_slices(self.layout.group) // self.mask_format.masks_per_object, 1)
 
-    def count_job_objects(self, block_counts: Sequence[int], missing_block_count: int, segment_block_count: int) -> int:
+    def count_job_objects(self, block_counts: Sequence[int], missing_block_count: int) -> int:
         """Return one group's objects for all passes over segments of `block_counts` and the blocks yet to come."""
         if missing_block_count:
-            count = _bound_pass_objects(self, sum(block_counts) + missing_block_count, segment_block_count)
+            count = _bound_pass_objects(self, sum(block_counts) + missing_block_count)
         else:
             remaining, sizes = iter(block_counts), choose_batch_sizes(list(block_counts), self.batch_block_limit)
             count = sum(self.count_batch_objects(sum(itertools.islice(remaining, size))) for size in sizes)
         return count * (self.layout.parameters.iteration_count + 1)
 
 
+def _list_batch_sizes(block_count: int, segment_block_count: int, block_limit: int) -> range:
+    """Return the block counts that a pass's batches can have. Each differs from the mean by less than a segment."""
+    if (batch_count := count_batches(block_count, segment_block_count, block_limit)) == 1:
+        return range(block_count, block_count + 1)
+    smallest_size = max(block_count // batch_count - segment_block_count + 1, 1)
+    return range(smallest_size, -(-block_count // batch_count) + segment_block_count)
+
+
 @functools.lru_cache(256)
-def _bound_pass_objects(plan: MaskPlan, block_count: int, segment_block_count: int) -> int:
-    """Return objects that suffice wherever the segments end. A batch differs from its interval by less than one."""
-    intervals = list_batch_intervals(block_count, segment_block_count, plan.batch_block_limit)
-    if len(intervals) == 1:
-        return plan.count_batch_objects(block_count)
+def _bound_pass_objects(plan: MaskPlan, block_count: int) -> int:
+    """Return a number of objects that suffices wherever the segments end."""
+    limits, block_units = (plan.segment_block_count, plan.batch_block_limit), plan.layout.parameters.cluster_count
     object_units = plan.mask_format.masks_per_object * plan.mask_format.count_units(plan.layout.group)
-    block_units, largest_count, discarded_units = plan.layout.parameters.cluster_count, 0, 0
-    for interval, batch_count in Counter(intervals).items():
-        smallest_size = max(math.floor(interval) - segment_block_count + 1, 1)
-        sizes = range(smallest_size, min(math.ceil(interval) + segment_block_count, plan.batch_block_limit + 1))
-        counts = {size: plan.count_batch_objects(size) for size in sizes}
-        largest_count += batch_count * max(counts.values())
-        discarded_units += batch_count * max(counts[size] * object_units - size * block_units for size in sizes)
-    return min(largest_count, (block_count * block_units + discarded_units) // object_units)
+    batch_count = count_batches(block_count, *limits)
+    counts = {size: plan.count_batch_objects(size) for size in _list_batch_sizes(block_count, *limits)}
+    discarded_units = batch_count * max(count * object_units - size * block_units for size, count in counts.items())
+    return min(batch_count * max(counts.values()), (block_count * block_units + discarded_units) // object_units)
 
 
 @functools.lru_cache(64)
@@ -80,7 +81,9 @@ def predict_preparation_memory(plan: MaskPlan) -> int:
 
 
 @functools.lru_cache(64)
-def plan_masks(cluster: ClusterConfig, layout: ShareLayout, batch_block_limit: int) -> MaskPlan | None:
+def plan_masks(
+    cluster: ClusterConfig, layout: ShareLayout, batch_block_limit: int, segment_block_count: int
+) -> MaskPlan | None:
     """Return None without `expected_row_count`, for a single cluster, and for scores that leave no guard bit."""
     parameters = layout.parameters
     if (
@@ -91,9 +94,10 @@ def plan_masks(cluster: ClusterConfig, layout: ShareLayout, batch_block_limit: i
         return None
     block_count = -(-layout.count_blocks(parameters.expected_row_count) // cluster.group_count)
     block_count += int(PADDING_FRACTION * block_count)
-    slicing = plan_batch(layout.group, parameters, min(block_count, batch_block_limit))
+    largest_size = _list_batch_sizes(block_count, segment_block_count, batch_block_limit)[-1]
+    slicing = plan_batch(layout.group, parameters, largest_size)
     least_count = min(-(-MINIMUM_OBJECT_UNITS // slicing.mask_format.count_units(layout.group)), slicing.slice_count)
     count = max(-(-slicing.slice_count // OBJECTS_PER_BATCH), least_count)
     mask_format = replace(slicing.mask_format, is_compact=cluster.compact_masks, masks_per_object=count)
     mask_format = mask_format.add_label_masks(layout.group, parameters.cluster_count, parameters.label_bits)
-    return MaskPlan(layout, mask_format, batch_block_limit)
+    return MaskPlan(layout, mask_format, batch_block_limit, segment_block_count)

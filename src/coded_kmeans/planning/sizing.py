@@ -1,9 +1,8 @@
 """Segment and batch sizes, from the workers' memory budget."""
 
-import bisect
 import functools
 import itertools
-import math
+from collections import Counter
 from collections.abc import Callable
 
 from coded_kmeans.api.config import ClusterConfig
@@ -23,11 +22,6 @@ BATCH_BUDGET_FRACTION = 0.26
 MAXIMUM_SEGMENT_BLOCKS = 1024
 MAXIMUM_SEGMENT_BYTES = 2**20
 """Of one worker's share."""
-TAPER_FRACTIONS: tuple[float, ...] = ()
-"""The sizes of a pass's first batches, and in reverse of its last ones. The links are idle during the first batch's
-local work, and the last slices run alone. A smaller batch shortens both (journal/slices.md)."""
-MINIMUM_TAPERED_BLOCKS = 4096
-"""A smaller batch's time depends on its hop count more than on its size."""
 _PROBE_BLOCK_COUNT, _PROBE_COUNT = 2**16, 6
 
 
@@ -96,20 +90,10 @@ def count_batches(block_count: int, largest_segment_block_count: int, block_limi
     return -(-block_count // (block_limit - largest_segment_block_count + 1))
 
 
-def list_batch_intervals(block_count: int, largest_segment_block_count: int, block_limit: int) -> list[float]:
-    """Return the nominal block count of each batch of one group's pass."""
-    is_tapered = block_limit >= MINIMUM_TAPERED_BLOCKS and block_count > 3 * block_limit
-    first = [fraction * block_limit for fraction in TAPER_FRACTIONS if is_tapered]
-    middle_block_count = round(block_count - 2 * sum(first))
-    middle_count = count_batches(middle_block_count, largest_segment_block_count, block_limit)
-    return [*first, *[middle_block_count / middle_count] * middle_count, *reversed(first)]
-
-
 def choose_batch_sizes(block_counts: list[int], block_limit: int) -> tuple[int, ...]:
-    """Return the segment counts of consecutive batches, none above `block_limit` blocks."""
-    if not sum(block_counts):
+    """Return the segment counts of consecutive batches of similar size, none above `block_limit` blocks."""
+    if not (block_count := sum(block_counts)):
         return ()
-    intervals = list_batch_intervals(sum(block_counts), max(block_counts), block_limit)
-    ends = [math.ceil(round(end, 6)) for end in itertools.accumulate(intervals[:-1])]
+    batch_count = count_batches(block_count, max(block_counts), block_limit)
     starts = itertools.accumulate(block_counts[:-1], initial=0)
-    return tuple(len(list(run)) for _, run in itertools.groupby(starts, lambda start: bisect.bisect(ends, start)))
+    return tuple(Counter(min(start * batch_count // block_count, batch_count - 1) for start in starts).values())

@@ -69,16 +69,19 @@ class Workload:
         return sizing.choose_batch_block_limit(self.cluster, self.parameters)
 
     @cached_property
+    def _segment_block_count(self) -> int:
+        return sizing.choose_segment_block_count(self.layout, self._block_limit)
+
+    @cached_property
     def batches(self) -> Mapping[int, int]:
         """The number of a pass's batches of each block count."""
         if self.block_count > MAXIMUM_BATCH_COUNT * self._block_limit:
             raise InvalidInputError(
                 f"a group would have more than {MAXIMUM_BATCH_COUNT} batches per pass; add workers or worker memory"
             )
-        segment_block_count = sizing.choose_segment_block_count(self.layout, self._block_limit)
-        segment_block_count = min(segment_block_count, max(self.holder_block_counts))
-        intervals = sizing.list_batch_intervals(self.block_count, segment_block_count, self._block_limit)
-        return Counter(max(round(interval), 1) for interval in intervals)
+        segment_block_count = min(self._segment_block_count, max(self.holder_block_counts))
+        batch_count = sizing.count_batches(self.block_count, segment_block_count, self._block_limit)
+        return {max(round(self.block_count / batch_count), 1): batch_count}
 
     def _predict_cost(self, task: Task) -> Cost:
         return _add_framing(build_program(self.layout.group, task).predict_cost())
@@ -122,7 +125,7 @@ class Workload:
 
     def count_masks(self) -> tuple[MaskPlan | None, int, int]:
         """Return the masks' plan, the objects that the job needs, and how many fit. Without a budget, all do."""
-        if (plan := plan_masks(self.cluster, self.layout, self._block_limit)) is None:
+        if (plan := plan_masks(self.cluster, self.layout, self._block_limit, self._segment_block_count)) is None:
             return None, 0, 0
         pass_count = sum(plan.count_batch_objects(block_count) * count for block_count, count in self.batches.items())
         needed_count = pass_count * (self.parameters.iteration_count + 1)

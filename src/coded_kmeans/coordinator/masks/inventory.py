@@ -54,7 +54,8 @@ def get_members(context: Context, group_index: int) -> Members:
 
 
 def get_mask_plan(context: Context, progress: JobProgress) -> MaskPlan | None:
-    return plan_masks(context.cluster, progress.layout, progress.job.batch_block_limit)
+    job, layout = progress.job, progress.layout
+    return plan_masks(context.cluster, layout, job.batch_block_limit, layout.count_blocks(job.segment_row_count))
 
 
 def find_usable_objects(context: Context, job_id: str, group_index: int) -> set[str]:
@@ -71,7 +72,7 @@ def measure_supply(context: Context, progress: JobProgress, plan: MaskPlan, grou
         layout.count_blocks(each.row_count) for each in list_group_segments(progress.manifests, group_index)
     ]
     missing_block_count = layout.count_blocks(-(-missing_row_count // context.cluster.group_count))
-    needed_count = plan.count_job_objects(block_counts, missing_block_count, layout.count_blocks(job.segment_row_count))
+    needed_count = plan.count_job_objects(block_counts, missing_block_count)
     if not plan.fits_batch(sum(block_counts)):
         return MaskSupply(set(), needed_count, 0)
     names = find_usable_objects(context, job.job_id, group_index)
