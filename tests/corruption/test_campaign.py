@@ -3,10 +3,10 @@
 import pytest
 
 from tests.corruption.campaign import GROUP, list_targets, run_campaign
-from tests.corruption.scenarios import SLICED_KINDS, TASK_KINDS, get_scenario
+from tests.corruption.scenarios import TASK_KINDS, get_scenario
 
 INJECTION_COUNTS = {
-    "assign": 40,
+    "assign": 50,
     "triple-product assign": 10,
     "stored-mask assign": 5,
     "compact-mask assign": 5,
@@ -17,7 +17,7 @@ INJECTION_COUNTS = {
     "repair": 130,
     "binary repair": 130,
 }
-"""With 0 workers down, and again with S. Each stage and role gets at least one; with slices, in either case."""
+"""With 0 workers down, and again with S. Each stage and role gets at least one."""
 RESHARE_ROLES = {"message", "local", "pad dealer", "source", "king", "opener", "writer"}
 CONVERSION_ROLES = {"receiver", "anchor", "gates", "free-coordinate dealer", "pivot owner", "pivot source or receiver"}
 FOLLOWER_ROLES = {"replying follower", "receiving follower", "computing follower", "waiting run"}
@@ -48,7 +48,9 @@ def test_campaign_has_at_least_1000_injections():
     assert 2 * sum(INJECTION_COUNTS[kind] for kind in TASK_KINDS) >= 1000
 
 
-def inject_errors(kind, down_count):
+@pytest.mark.parametrize("down_count", [0, GROUP.fault_threshold])
+@pytest.mark.parametrize("kind", TASK_KINDS)
+def test_no_worker_stores_a_wrong_output(kind, down_count):
     scenario = get_scenario(GROUP, kind, down_count)
     assert scenario.is_exact(scenario.reference) and scenario.is_complete(scenario.reference)
     targets, stages = list_targets(scenario), {"deal", "store", *scenario.list_stages()}
@@ -57,18 +59,9 @@ def inject_errors(kind, down_count):
         targets = {cell: cell_targets for cell, cell_targets in targets.items() if cell[0] in stages}
     assert {role for _, role in targets} >= EXPECTED_ROLES[kind]
     assert {stage for stage, _ in targets} >= stages
-    if kind in SLICED_KINDS:
-        cells = sorted(cell for cell in list_targets(get_scenario(GROUP, kind, 1)) if cell[0] in stages)
-        targets = {cell: each for cell, each in targets.items() if cell not in cells[down_count::2]}
     records = run_campaign(scenario, targets, max(INJECTION_COUNTS[kind], len(targets)))
     assert {(record.stage, record.role) for record in records} == targets.keys()
     assert scenario.is_exact(retry := scenario.run_attempt(entropy_seed=1)) and scenario.is_complete(retry)
-    return records
-
-
-@pytest.mark.parametrize("kind", TASK_KINDS)
-def test_no_worker_stores_a_wrong_output(kind):
-    records = inject_errors(kind, 0) + inject_errors(kind, GROUP.fault_threshold)
     assert not [record.description for record in records if record.outcome in ("wrong", "stalled")]
     transient_records = [record for record in records if not record.is_persistent]
     assert not [record.description for record in transient_records if record.is_retry_exact is False]

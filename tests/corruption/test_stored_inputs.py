@@ -65,6 +65,8 @@ def test_validation_needs_its_degree_check():
     def run_attempt():
         return run_with_wrong_share(scenario, name, last, 0, lambda each: None if is_lost(each) else each.payload)
 
+    with mock.patch.object(scenario, "max_delay_ticks", 0):
+        assert scenario.is_exact(run_with_wrong_share(scenario, name, last))
     assert scenario.is_exact(run_attempt())
     with plant_bug(validate_rows, {"_check_degree(rows)": "pass"}):
         assert not scenario.is_exact(run_attempt())

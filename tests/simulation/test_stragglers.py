@@ -19,14 +19,12 @@ from coded_kmeans.coordinator.state.catalog import COORDINATOR_PREFIX, Coordinat
 from coded_kmeans.coordinator.state.progress import ReadyTask
 from coded_kmeans.worker.attempt import WorkerAttempt
 from coded_kmeans.worker.pair_keys import PairKeys
-from tests.scheduling.admission import count_admitted_batches
 from tests.simulation.runner import run_scenario
 from tests.simulation.scenario import Upload, draw_scenario
 from tests.simulation.scheduler import run_in_virtual_time
 
 PAUSE_SECONDS = 30.0
-INITIAL_BATCH_COUNT = count_admitted_batches(BatchLoad(1.0, is_blocked=False))
-BLOCKED_BATCH_LIMIT = count_admitted_batches(BatchLoad(1.0, is_blocked=True))
+INITIAL_BATCH_COUNT, BLOCKED_BATCH_LIMIT = 2, 3
 
 
 @dataclass
@@ -116,7 +114,7 @@ def measure_resumed_attempt(batches, stage, seed):
 
 
 @pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize("stage", ["scores", "slices", "adders", "sums"])
+@pytest.mark.parametrize("stage", ["scores", "slices", "adders", "one-hot", "sums"])
 def test_resumed_workers_do_not_wait_for_paused_dealers(batches, stage, seed):
     assert measure_resumed_attempt(batches, stage, seed) < PAUSE_SECONDS / 4
 
