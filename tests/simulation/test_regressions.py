@@ -19,6 +19,7 @@ from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.catalog import Catalog
 from coded_kmeans.coordinator.state.cluster.registry import WorkerRegistry
 from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.mpc.runtime.step_order import StepOrder
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.worker.attempt import WorkerAttempt
 from coded_kmeans.worker.pair_keys import PairKeys
@@ -57,8 +58,8 @@ def test_ended_attempt_reports_no_failure_from_task_that_was_already_runnable():
             task=REPAIR_TASK,
             surplus_count=0,
         )
-        notify, payloads = mock.Mock(), []
-        attempt = WorkerAttempt(plan, GROUP, 0, mock.Mock(), PairKeys(), None, notify, defaultdict(StageMetrics))
+        notify, payloads, stages = mock.Mock(), [], defaultdict(StageMetrics)
+        attempt = WorkerAttempt(plan, GROUP, 0, mock.Mock(), PairKeys(), None, notify, stages, StepOrder())
         inbox = attempt.session.inboxes[b"tag"]
 
         async def read_message():

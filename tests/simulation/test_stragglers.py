@@ -51,7 +51,7 @@ def batches(monkeypatch):
     return batches
 
 
-def run_job(seed, batch_count, prepare_cluster=lambda cluster, injector: None):
+def run_job(seed, batch_count, prepare_cluster=lambda cluster, injector: None, cluster_count=2):
     """Run two iterations on 7 workers with T = S = 2. A socket buffer holds little more than one frame."""
     scenario, generator = draw_scenario(seed), np.random.default_rng(seed)
     cluster = msgspec.structs.replace(
@@ -70,7 +70,7 @@ def run_job(seed, batch_count, prepare_cluster=lambda cluster, injector: None):
         socket_buffer_bytes=128,
         batch_block_limit=1,
         iteration_count=2,
-        initial_centers=generator.random((2, 1)),
+        initial_centers=generator.random((cluster_count, 1)),
         uploads=(Upload("a", "upload", 0.0, generator.random((batch_count * cluster.group.block_row_count, 1))),),
         seal_seconds=3.0,
         has_cutoff=False,
@@ -107,7 +107,7 @@ def measure_resumed_attempt(batches, stage, seed):
 
         cluster.on_phase = observe_phase
 
-    run_job(seed, 1, prepare_cluster)
+    run_job(seed, 1, prepare_cluster, 5 if stage == "one-hot" else 2)  # One label bit needs no exchange in that stage.
     assert sorted(batches[1].plan.late_positions) == [5, 6]
     assert all(batch.finished_at for batch in batches)
     return batches[1].finished_at - swap_times[0]

@@ -107,7 +107,7 @@ class Run:
             *(
                 functools.partial(self.advance_follower, position)
                 for position, follower in enumerate(self.followers)
-                if follower.estimate_work() is not None
+                if follower.count_missed_steps() is not None
             ),
             *(
                 functools.partial(deliver_copies, each)
@@ -141,7 +141,7 @@ def test_every_follower_obtains_the_result_in_any_order_of_frames(group, random)
     run.run_until_idle(random.choice, lambda *_: random.choice([1, 1, 2]))
     for frame in random.sample(run.sent_frames, len(run.sent_frames)):
         run.deliver_frame(*frame)
-    assert not run.pending_frames and all(follower.estimate_work() is None for follower in run.followers)
+    assert not run.pending_frames and all(follower.count_missed_steps() is None for follower in run.followers)
     run.check_results()
 
 
