@@ -19,6 +19,10 @@ BATCHES_IN_FLIGHT = 3
 """For predictions: about how many are in their large hops at a time."""
 BATCH_BUDGET_FRACTION = 0.26
 """The part of a worker's memory budget for one batch without stored masks."""
+RESERVED_MEMORY_BYTES = 384 * 2**20
+"""For the interpreter, a leader's steps, spare epochs and gaps in the heap (journal/fault-testing.md)."""
+MINIMUM_BATCH_MEMORY_BYTES = 24 * 2**20
+"""The reserve shrinks no batch below this size."""
 MAXIMUM_SEGMENT_BLOCKS = 1024
 MAXIMUM_SEGMENT_BYTES = 2**20
 """Of one worker's share."""
@@ -56,12 +60,16 @@ def _choose_block_limit(predict_cost: Callable[[int], Cost], memory_bytes: float
     return block_count
 
 
+def choose_batch_memory_bytes(budget_bytes: int) -> float:
+    """Return the memory for one batch. BATCHES_IN_FLIGHT of them leave at least RESERVED_MEMORY_BYTES."""
+    unreserved_bytes = (budget_bytes - RESERVED_MEMORY_BYTES) / BATCHES_IN_FLIGHT
+    return min(budget_bytes * BATCH_BUDGET_FRACTION, max(unreserved_bytes, MINIMUM_BATCH_MEMORY_BYTES))
+
+
 def choose_batch_block_limit(cluster: ClusterConfig, parameters: JobParameters) -> int:
     """Return the most blocks in one batch. They fill the masks of the slices of whole epochs."""
-    layout, memory_bytes = (
-        ShareLayout(cluster.group, parameters),
-        cluster.worker_memory_budget_bytes * BATCH_BUDGET_FRACTION,
-    )
+    layout = ShareLayout(cluster.group, parameters)
+    memory_bytes = choose_batch_memory_bytes(cluster.worker_memory_budget_bytes)
     block_limit = _choose_block_limit(functools.partial(predict_batch_cost, layout), memory_bytes)
     code = plan_batch(layout.group, parameters, block_limit).mask_format.get_code(layout.group)
     period_unit_count, slice_count = len(code.pivots) * code.period, count_epoch_slices(layout.group)
