@@ -171,6 +171,9 @@ class JobChecker:
     def check_job(self):
         for status in select_operations(self._operations, "get_status", "refused"):
             self._check(2, False, f"the job vanished: {status.error}", status)
+        for seal in select_operations(self._operations, "seal_job", "refused"):
+            is_lost = "inputs are lost" in (seal.error or "")  # A job's inputs are its acknowledged centers and rows.
+            self._check(1, not is_lost, f"acknowledged shares were lost: {seal.error}", seal)
         has_final_status = bool(self._statuses) and self._statuses[-1].started_at > self._final_time
         self._check(5, has_final_status, "no status was readable after the workload ended")
         if self._statuses:
@@ -380,6 +383,8 @@ class JobChecker:
         has_ended = state == "succeeded" or is_cancelled or (state == "failed" and not self._included)
         description = f"state {state} at iteration {committed}: {status['reason']}"
         self._check(5, has_ended, f"the job did not finish; {description}")
+        is_lost = state == "failed" and "lost" in (status["reason"] or "")
+        self._check(1, not is_lost, f"acknowledged shares were lost: {description}")
         if self._included:
             self._check(1, has_ended or committed > 0, f"acknowledged rows never reached a result; {description}")
         final_downloads = {
@@ -476,6 +481,8 @@ def check_history(path, clock_skew_seconds=DEFAULT_CLOCK_SKEW_SECONDS):
             check_window(report, event, statuses)
         elif event["type"] == "fault":
             report.counts[f"faults: {event['action']}"] += 1
+        elif event["type"] == "counts":
+            report.counts.update(event["counts"])
     return report
 
 

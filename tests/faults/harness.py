@@ -6,6 +6,7 @@ import shutil
 import tempfile
 import threading
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from dataclasses import dataclass, field
@@ -28,8 +29,11 @@ from tests.faults.history import Recorder, capture_outcome
 from tests.faults.patches import (
     CLOCK_OFFSET_FILE_NAME,
     CORRUPTION_FILE_NAME,
+    ISOLATION_FILE_NAME,
     MASK_LOG_FILE_NAME,
     PERMANENT_CORRUPTION,
+    ROLE_FILE_NAME,
+    SLICE_LOG_FILE_NAME,
     install_patches,
 )
 from tests.faults.workload import Workload, WorkloadOptions
@@ -57,6 +61,8 @@ class Scenario:
     workload_options: dict = field(default_factory=dict)
     patches: tuple = ()
     group_size: int = GROUP_SIZE
+    privacy_threshold: int = 1
+    memory_budget_bytes: int = MEMORY_BUDGET_BYTES
 
 
 class FaultRun:
@@ -216,6 +222,9 @@ class FaultRun:
         for handle in handles:
             handle.kill()
         psutil.wait_procs(handles, TIMEOUT_SECONDS)
+        for kind, indexes in indexes_by_kind.items():
+            for index in indexes:
+                self._stopped_handles.pop((kind, index), None)
 
     def kill_all_processes(self):
         self.kill_processes(**{kind: range(len(each)) for kind, each in self.cluster.get_processes().items()})
@@ -274,6 +283,26 @@ class FaultRun:
         yield
         path.unlink()
 
+    def pause_in_role(self, worker_index, role):
+        """Return once the worker has stopped within a hop that it sends in `role`. It needs `stop_in_role`."""
+        (handle,) = self._get_handles(f"pause {role}s among", "workers", [worker_index])
+        self._stopped_handles["workers", worker_index] = handle
+        self._write_control_file("workers", worker_index, ROLE_FILE_NAME, role)
+        wait_until(lambda: handle.status() == psutil.STATUS_STOPPED, TIMEOUT_SECONDS)
+
+    def resume_worker(self, worker_index):
+        self.recorder.record_event("fault", action="resume", indexes=[worker_index])
+        self._stopped_handles.pop(("workers", worker_index)).resume()
+
+    def isolate_worker(self, worker_index):
+        """It needs the patch `isolate_from_peers`."""
+        self.recorder.record_event("fault", action="isolate workers", indexes=[worker_index])
+        self._write_control_file("workers", worker_index, ISOLATION_FILE_NAME, "")
+
+    def end_isolations(self):
+        for path in self.cluster.directory.glob(f"workers/*/{ISOLATION_FILE_NAME}"):
+            path.unlink()
+
     def corrupt_stored_shares(self, worker_index):
         """Flip a bit in each of the worker's row shares, under a valid checksum."""
         directory = self.get_data_directory("workers", worker_index)
@@ -317,18 +346,23 @@ def is_successful(operation, name):
     return operation.name == name and operation.outcome == "ok"
 
 
+def count_slice_events(cluster_directory):
+    paths = cluster_directory.glob(f"coordinators/*/{SLICE_LOG_FILE_NAME}")
+    return Counter(line for path in paths for line in path.read_text().splitlines())
+
+
 def run_scenario(scenario, directory, seed=0):
     """Return the checker's report. The history and the processes' logs remain in `directory`."""
     cluster_directory, history_path = directory / "cluster", directory / "history.jsonl"
     initialize_cluster(
         cluster_directory,
         worker_count=GROUP_COUNT * scenario.group_size + 1,
-        privacy_threshold=1,
+        privacy_threshold=scenario.privacy_threshold,
         fault_threshold=FAULT_THRESHOLD,
         holders=["a", "b", "c"],
         group_size=scenario.group_size,
         metadata="etcd",
-        worker_memory_budget_bytes=MEMORY_BUDGET_BYTES,
+        worker_memory_budget_bytes=scenario.memory_budget_bytes,
         retention_seconds=RETENTION_SECONDS,
     )
     cluster = LocalCluster(cluster_directory)
@@ -348,6 +382,7 @@ def run_scenario(scenario, directory, seed=0):
             for path in cluster_directory.glob(f"workers/*/{MASK_LOG_FILE_NAME}"):
                 for attempt_id, *names in map(str.split, path.read_text().splitlines()):
                     recorder.record_event("mask_use", attempt_id=attempt_id, names=names)
+            recorder.record_event("counts", counts=count_slice_events(cluster_directory))
             for index in range(3):  # etcd preallocates 128 MiB per member.
                 shutil.rmtree(cluster_directory / "metadata" / str(index) / "data", ignore_errors=True)
     return check_history(history_path)

@@ -2,8 +2,8 @@
 
 An operation has an `invoke` event and a `complete` event with the same `id`. Its `outcome` is `ok`, `refused` (no
 effect) or `unknown`. A `rows` event holds the content of an upload. A fault injector may add `fault` events,
-`revoke` operations, `stored_jobs` events that list the jobs on a worker's disk, `mask_use` events, and `window` events
-that give an interval and the `expected` behavior in it. Times are Unix seconds on a monotonic clock.
+`revoke` operations, `stored_jobs` events that list the jobs on a worker's disk, `mask_use` and `counts` events, and
+`window` events that give an interval and the `expected` behavior in it. Times are Unix seconds on a monotonic clock.
 """
 
 import base64

@@ -4,13 +4,15 @@ import asyncio
 import functools
 import os
 import random
+import signal
 import sys
 import time
 from pathlib import Path
 
+from coded_kmeans.api.control import InventoryChange
 from coded_kmeans.api.frames import ATTEMPT_ID_BYTES
 from coded_kmeans.api.requests import Segment
-from coded_kmeans.api.tasks import ValidateTask
+from coded_kmeans.api.tasks import AssignTask, ValidateTask
 from coded_kmeans.client.connections.revocations import Revocations
 from coded_kmeans.client.transfer import share_writer, upload
 from coded_kmeans.coding.lagrange import LagrangeCode
@@ -25,7 +27,13 @@ from coded_kmeans.lloyd import commitment, update
 from coded_kmeans.lloyd import validation as row_validation
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.mpc.conversion import coordinates
-from coded_kmeans.mpc.runtime.session import DIGEST_BYTES
+from coded_kmeans.mpc.masks import slicing
+from coded_kmeans.mpc.runtime.codeword import Codeword
+from coded_kmeans.mpc.runtime.session import DIGEST_BYTES, PREFIX_BYTES, TAG_BYTES
+from coded_kmeans.mpc.slices import leader
+from coded_kmeans.mpc.slices.agreement import SliceAgreement, count_epoch_slices
+from coded_kmeans.mpc.slices.messages import HEADER, REPLY, SEEDS, SHARES, RunSchedule, RunSelection
+from coded_kmeans.mpc.slices.runner import PAD_STAGE
 from coded_kmeans.net.mesh import Mesh
 from coded_kmeans.planning import programs
 from coded_kmeans.worker.attempt import WorkerAttempt
@@ -38,6 +46,12 @@ CLOCK_OFFSET_FILE_NAME = "clock-offset"
 CORRUPTION_FILE_NAME = "corruption"
 PERMANENT_CORRUPTION = "permanent"
 MASK_LOG_FILE_NAME = "mask-uses"
+ROLE_FILE_NAME = "stopping-role"
+ISOLATION_FILE_NAME = "isolation"
+SLICE_LOG_FILE_NAME = "slice-events"
+STOP_PROBABILITIES = {"leader": 0.03, "anchor": 0.1}
+"""Per hop in that role."""
+ISOLATION_POLL_SECONDS = 0.05
 FLIP_PROBABILITY = 0.01
 WRITE_BEHIND_SECONDS = 600
 
@@ -129,16 +143,107 @@ def replay_frames(set_attribute):
             original(mesh, header, [(peer_index, payload)] * 2, key, priority)
 
 
+def use_many_slices(set_attribute):
+    """Cut each batch into the slices of two epochs, and append the arbiter's takeovers and selections to a file."""
+    set_attribute(slicing, "_choose_slice_count", lambda group, *_: 2 * count_epoch_slices(group))
+
+    @wrap_attribute(set_attribute, SliceAgreement, "decide")
+    def decide(original, agreement, *arguments):
+        decision, slices, events = original(agreement, *arguments), agreement._slices, []
+        if isinstance(decision, RunSchedule):
+            events = ["slices taken over" for index in decision.started_runs.values() if len(slices[index]) > 1]
+        elif isinstance(decision, RunSelection):
+            events = ["slices selected"] * len(slices)
+            events += ["slices finished twice" for runs in slices if sum(run.is_finished for run in runs) > 1]
+            events += ["selections of several epochs"] * (len(slices) > count_epoch_slices(agreement._group))
+        if events:
+            with get_control_path(SLICE_LOG_FILE_NAME).open("a") as file:
+                print(*events, sep="\n", file=file)
+        return decision
+
+
+def get_sender_role(attempt, tag, stage):
+    if not isinstance(attempt.plan.task, AssignTask):
+        return None
+    if len(tag) > TAG_BYTES:
+        return "leader" if HEADER.unpack(tag[PREFIX_BYTES:])[2] & (SHARES | SEEDS) else None
+    return "anchor" if stage == PAD_STAGE else None
+
+
+def stop_in_role(set_attribute):
+    """In the role that a control file names, send a hop to only some receivers, remove the file, and raise SIGSTOP.
+
+    An anchor's hops are those of its deal, before the agreement, and those of the epoch's check, after it.
+    """
+
+    @wrap_attribute(set_attribute, WorkerAttempt, "send")
+    def send(original, attempt, tag, messages, stage):
+        role, path = get_sender_role(attempt, tag, stage), None
+        if role and random.random() < STOP_PROBABILITIES[role]:
+            path = get_control_path(ROLE_FILE_NAME)
+        if not (path and path.exists() and path.read_text() == role):
+            original(attempt, tag, messages, stage)
+            return
+        path.unlink()
+        messages = [(position, bytes(payload)) for position, payload in messages]
+        sent_count = random.randint(0, len(messages))
+
+        def stop_process():
+            signal.raise_signal(signal.SIGSTOP)
+            original(attempt, tag, messages[sent_count:], stage)
+
+        original(attempt, tag, messages[:sent_count], stage)
+        asyncio.get_running_loop().call_soon(stop_process)  # After the transport's flush.
+
+
+def isolate_from_peers(set_attribute):
+    """While a control file exists, delay all frames from and to other workers. Heartbeats continue."""
+    delayed_calls = []
+    get_path = functools.cache(lambda: get_control_path(ISOLATION_FILE_NAME))
+
+    def release_calls():
+        if get_path().exists():
+            asyncio.get_running_loop().call_later(ISOLATION_POLL_SECONDS, release_calls)
+            return
+        calls, delayed_calls[:] = list(delayed_calls), []
+        for call in calls:
+            call()
+
+    def delay_call(function, *arguments):
+        if not delayed_calls:
+            asyncio.get_running_loop().call_soon(release_calls)
+        delayed_calls.append(functools.partial(function, *arguments))
+
+    def is_isolated():
+        return bool(delayed_calls) or os.access(get_path(), os.F_OK)
+
+    @wrap_attribute(set_attribute, Mesh, "send_hop")
+    def send_hop(original, mesh, header, messages, *options):
+        if is_isolated():
+            delay_call(original, mesh, header, [(index, bytes(payload)) for index, payload in messages], *options)
+        else:
+            original(mesh, header, messages, *options)
+
+    @wrap_attribute(set_attribute, FrameRouter, "route_frame")
+    def route_frame(original, *arguments):
+        if is_isolated():
+            delay_call(original, *arguments)
+        else:
+            original(*arguments)
+
+
 def ignore_tags(set_attribute):
-    """Bug: a frame's attempt id and digest are ignored, and so are inconsistent answers, results and row counts.
+    """Bug: a reply's attempt id and digest are ignored, and so are inconsistent answers, results and row counts.
 
     Validations keep their digests. They would otherwise refuse every upload, and no job would have a result.
+    Dealings keep their attempt id, because the digests of their shares would otherwise fail every attempt.
     """
 
     @wrap_attribute(set_attribute, FrameRouter, "route_frame")
     def route_frame(original, router, worker_index, header, payload):
-        attempt_id = header[:ATTEMPT_ID_BYTES]
-        if router.is_known(attempt_id) and attempt_id not in router.attempts and router.attempts:
+        attempt_id, tag = header[:ATTEMPT_ID_BYTES], header[ATTEMPT_ID_BYTES:]
+        is_reply = len(tag) > TAG_BYTES and HEADER.unpack(tag[PREFIX_BYTES:])[2] == REPLY
+        if is_reply and router.is_known(attempt_id) and attempt_id not in router.attempts and router.attempts:
             attempt_id = next(reversed(router.attempts))
         original(router, worker_index, attempt_id + header[ATTEMPT_ID_BYTES:], payload)
 
@@ -154,7 +259,14 @@ def ignore_tags(set_attribute):
         if not isinstance(attempt.plan.task, ValidateTask):
             attempt.session.begin_step = begin_step_without_digest
 
+    @wrap_attribute(set_attribute, leader.Leader, "record_reply")
+    def record_reply(original, state, sender, step, payload):
+        has_expected_size = step < len(state._exchanges) and len(payload) == state._exchanges[step].reply.byte_count
+        return original(state, sender, step, payload) if has_expected_size else None
+
     skip_checks(set_attribute)
+    wrap_attribute(set_attribute, Codeword, "verify_own_share")(lambda *_: None)
+    wrap_attribute(set_attribute, leader, "verify_polynomials")(lambda *_: None)
 
 
 def skip_checks(set_attribute):
@@ -197,6 +309,8 @@ def commit_before_storage(set_attribute):
 
         if "/labels-" in name:
             cache[name] = memoryview(bytes(data))
+            store.names.add(name)  # A coordinator repeats a task whose result is in no inventory.
+            store._on_change(InventoryChange(added=[name]))
             tasks.append(asyncio.create_task(write_behind()))
         else:
             await original(store, name, data)
@@ -233,6 +347,9 @@ PATCHES = {
         corrupt_values,
         record_mask_uses,
         replay_frames,
+        use_many_slices,
+        stop_in_role,
+        isolate_from_peers,
         ignore_tags,
         skip_checks,
         acknowledge_before_quorum,

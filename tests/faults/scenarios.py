@@ -10,12 +10,15 @@ from tests.faults.harness import (
     CHECKED_GROUP_SIZE,
     FAULT_THRESHOLD,
     GROUP_COUNT,
+    MEMORY_BUDGET_BYTES,
     RETENTION_SECONDS,
     ROW_COUNT,
     STAGES,
     Scenario,
+    count_slice_events,
     is_successful,
 )
+from tests.faults.workload import run_concurrently
 from tests.simulation.bit_flips import SEAMS
 
 ROTATION_SECONDS = (0.2, 1, 5, 30)
@@ -25,6 +28,8 @@ LONG_JOB = {"iteration_count": 1000, "cancels_last_job": True, "cutoff_probabili
 CONCURRENT_JOBS = {"concurrent_job_count": 2, "release_sizes": (None, ROW_COUNT, 2 * ROW_COUNT)}
 JOBS_WITH_MASKS = {"concurrent_job_count": 1, "cutoff_probability": 0, "preparation_seconds": 60}
 """No mask is prepared while another job runs."""
+TAKEOVER_TIMEOUT_SECONDS = 10
+SLICE_PATCHES = ("use_many_slices", "stop_in_role", "isolate_from_peers")
 
 
 def rotate_pauses(run, pause_seconds, is_one_group):
@@ -349,6 +354,48 @@ def interrupt_jobs_with_masks(run):
     run.require_progress()
 
 
+def keep_paused(run, worker_index):
+    pass
+
+
+def kill_paused_worker(run, worker_index):
+    run.kill_processes(workers=[worker_index])
+
+
+def resume_in_isolation(run, worker_index):
+    run.isolate_worker(worker_index)
+    run.resume_worker(worker_index)
+
+
+def resume_after_takeover(run, worker_index):
+    """The worker continues its runs beside those that replace them. An anchor may have none."""
+    deadline = time.monotonic() + TAKEOVER_TIMEOUT_SECONDS
+
+    def count_takeovers():
+        return count_slice_events(run.cluster.directory)["slices taken over"]
+
+    initial_count = count_takeovers()
+    while count_takeovers() == initial_count and time.monotonic() < deadline:
+        time.sleep(0.02)
+    run.resume_worker(worker_index)
+
+
+def interrupt_slice_roles(run):
+    """Each fault hits a current leader and a current anchor of each group. All but the last outlast a commit."""
+
+    def interrupt_worker(inject_fault, victim):
+        run.pause_in_role(*victim)
+        inject_fault(run, victim[0])
+
+    for inject_fault in (keep_paused, kill_paused_worker, resume_in_isolation, resume_after_takeover):
+        victims = list(zip(run.choose_workers(), ("leader", "anchor") * GROUP_COUNT, strict=True))
+        run_concurrently(functools.partial(interrupt_worker, inject_fault), victims)
+        run.require_progress()
+        run.resume_processes()
+        run.end_isolations()
+        run.restart_processes()
+
+
 SCENARIOS = {
     **{
         f"rotate_pauses_{seconds}s_{scope}": Scenario(
@@ -401,4 +448,19 @@ SCENARIOS = {
             (interrupt_jobs_with_masks, JOBS_WITH_MASKS, ("corrupt_values", "record_mask_uses")),
         )
     },
+    "interrupt_slice_roles": Scenario(
+        interrupt_slice_roles,
+        LONG_JOB,
+        SLICE_PATCHES,
+        CHECKED_GROUP_SIZE,
+        privacy_threshold=2,
+        memory_budget_bytes=8 * MEMORY_BUDGET_BYTES,
+    ),
+    "interrupt_slice_roles_with_masks": Scenario(
+        interrupt_slice_roles,
+        JOBS_WITH_MASKS | {"participates": True},
+        (*SLICE_PATCHES, "record_mask_uses"),
+        CHECKED_GROUP_SIZE,
+        memory_budget_bytes=2 * MEMORY_BUDGET_BYTES,
+    ),
 }

@@ -1,6 +1,6 @@
 """Runs fault scenarios with consecutive seeds. The directory of a failed run is kept.
 
-Usage: python -m tests.faults.soak --output-directory DIR [--seeds N] [--processes N] [--checked] [SCENARIO ...]
+Usage: python -m tests.faults.soak --output-directory DIR [--seeds N] [--processes N] [OPTION ...] [SCENARIO ...]
 """
 
 import argparse
@@ -17,10 +17,14 @@ from tests.faults.harness import CHECKED_GROUP_SIZE, GROUP_SIZE, run_scenario
 from tests.faults.scenarios import SCENARIOS
 
 
-def run_seed(name, seed, output_directory, group_size):
+def run_seed(name, seed, output_directory, group_size, workload_options):
     """Print the verdict, and return the counts of the run."""
     directory, started_at = output_directory / f"{name}-{seed}", time.monotonic()
-    scenario = dataclasses.replace(SCENARIOS[name], group_size=max(SCENARIOS[name].group_size, group_size))
+    scenario = dataclasses.replace(
+        SCENARIOS[name],
+        group_size=max(SCENARIOS[name].group_size, group_size),
+        workload_options=SCENARIOS[name].workload_options | workload_options,
+    )
     try:
         report = run_scenario(scenario, directory, seed)
         counts, failure = report.counts, "" if report.is_valid else report.format_text()
@@ -41,13 +45,15 @@ def run_command():
     parser.add_argument("--seeds", type=int, default=10, help="runs of each scenario")
     parser.add_argument("--processes", type=int, default=1, help="concurrent runs, of about 3 cores each")
     parser.add_argument("--checked", action="store_true", help="use groups with E = 2 in every scenario")
+    parser.add_argument("--participate", action="store_true", help="let a holder run `participate` on every job")
     arguments = parser.parse_args()
     if unknown_names := set(arguments.scenarios).difference(SCENARIOS):
         parser.error(f"unknown scenarios: {sorted(unknown_names)}")
     group_size = CHECKED_GROUP_SIZE if arguments.checked else GROUP_SIZE
+    workload_options = {"participates": True} if arguments.participate else {}
     with ProcessPoolExecutor(arguments.processes, max_tasks_per_child=1) as executor:
         futures = [
-            executor.submit(run_seed, name, seed, arguments.output_directory.resolve(), group_size)
+            executor.submit(run_seed, name, seed, arguments.output_directory.resolve(), group_size, workload_options)
             for seed in range(arguments.first_seed, arguments.first_seed + arguments.seeds)
             for name in arguments.scenarios or SCENARIOS
         ]

@@ -84,6 +84,8 @@ def check_steps(path, changed_steps, expected_behavior="progress", job=JOB, even
             if step_name == "final status":
                 recorder.record_event("final_reads")
             completion = {"outcome": "ok" if response or name == "seal_job" else "refused", "response": response}
+            if isinstance(response, str):
+                completion = {"outcome": "refused", "error": response}
             recorder.record_operation("a", name, "j", arguments, completion.copy)
         recorder.record_event("window", started_at=started_at, expected=expected_behavior)
         for event_type, fields in events:
@@ -116,6 +118,7 @@ def test_correct_history_is_valid(tmp_path):
         ({"status before withdrawal": create_status("open", 0, ())}, 1, "missing before its withdrawal"),
         ({"open status": create_status("open", 0, (WITHDRAWN_RECEIPT, RECEIPT))}, 1, "is still listed"),
         ({"status": create_status(uploads=(WITHDRAWN_RECEIPT, RECEIPT))}, 1, "uploads are"),
+        ({"seal": ("seal_job", {}, "RefusedError: some of its inputs are lost")}, 1, "acknowledged shares were lost"),
         ({"status": create_status("running", 0)}, 2, "committed_iteration is 0 after a read of 1"),
         ({"status": ("get_status", {}, None)}, 2, "vanished"),
         ({"second download": ("download", {"iteration": 1}, None)}, 2, "iteration 1 is committed"),

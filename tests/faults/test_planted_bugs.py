@@ -24,7 +24,7 @@ def check_with_bugs(scenario_name, bugs, expected_messages, directory, **changes
     ("bug", "scenario_name", "promise", "expected_message"),
     [
         ("ignore_tags", "replay_messages", 3, "differ from Lloyd"),
-        ("acknowledge_before_quorum", "wipe_after_upload_without_quorum", 1, "never reached a result; state failed"),
+        ("acknowledge_before_quorum", "wipe_after_upload_without_quorum", 1, "acknowledged shares were lost"),
         ("commit_before_storage", "kill_all_processes_after_commit", 2, "no final read of committed iteration 1"),
         ("skip_checks", "corrupt_values_with_workers_down", 3, "differ from Lloyd"),
     ],

@@ -13,3 +13,5 @@ def test_promises_hold_under_faults(name, tmp_path):
     if "release_sizes" in SCENARIOS[name].workload_options:
         assert report.counts["centers withheld"] > 0 and report.counts["centers released"] > 0
     assert bool(report.counts["masks used"]) == ("record_mask_uses" in SCENARIOS[name].patches)
+    if "use_many_slices" in SCENARIOS[name].patches:
+        assert report.counts["selections of several epochs"] > 0 and report.counts["slices taken over"] > 0

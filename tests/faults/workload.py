@@ -50,6 +50,8 @@ class WorkloadOptions:
     concurrent_job_count: int = 1
     preparation_seconds: float = 0.0
     """If positive, jobs have an `expected_row_count`, and their uploads wait for masks for at most this long."""
+    participates: bool = False
+    """Whether jobs have names, and one holder also runs `participate` on each, by its name and date."""
     cancels_last_job: bool = False
     client_timeout_seconds: float = 20.0
     stall_timeout_seconds: float = 300.0
@@ -139,21 +141,14 @@ class Workload:
 
     def _download_iteration(self, client, job_id, iteration):
         def download(api):
-            result = api.download(job_id, iteration=iteration)
-            return {
-                "iteration": result.iteration,
-                "is_final": result.is_final,
-                "quantized_centers": result.quantized_centers.tolist(),
-                "withheld_clusters": list(result.withheld_clusters),
-                "nan_counts": np.isnan(result.cluster_centers_).sum(axis=1).tolist(),
-                "labels": {name: encode_array(labels) for name, labels in result.labels_by_upload.items()},
-            }
+            return encode_result(api.download(job_id, iteration=iteration))
 
         return self._call_client(client, "download", job_id, {"iteration": iteration}, download)
 
     def _create_job(self, arguments, cutoff_delay_seconds):
         cutoff = cutoff_delay_seconds and time.time() + cutoff_delay_seconds
-        job = JobSpec.create(**arguments, cutoff=cutoff and datetime.fromtimestamp(cutoff, UTC))
+        name = f"night-{time.time_ns()}" if self._options.participates else None
+        job = JobSpec.create(**arguments, name=name, cutoff=cutoff and datetime.fromtimestamp(cutoff, UTC))
         recorded = {**arguments, "cutoff": cutoff}
         return self._call_client(ADMIN, "create_job", None, recorded, lambda api: {"job_id": api.create_job(job)})
 
@@ -218,7 +213,39 @@ class Workload:
         job_id = job.response["job_id"]
         self._job_ids.append(job_id)
         self._wait_for_masks(job_id)
+        functions = [self._complete_job, self._participate_in_job][: 1 + self._options.participates]
+        run_concurrently(lambda function: function(job, job_index), functions)
 
+    def _participate_in_job(self, job, job_index):
+        """Record each call as an upload, and its end as a download. A call that times out is repeated."""
+        generator = self._create_generator(job_index, "participation")
+        upload = self._create_upload(job, generator.choice(self._holders), "participation", generator)
+        if not (status := self._retry_while_unknown(self._get_status, ADMIN, upload.job_id).response):
+            return
+        reference = f"{status['name']}@{datetime.fromtimestamp(status['cutoff'] or status['created_at'], UTC).date()}"
+        options = {"allow_duplicate": True, "timeout_seconds": self._options.client_timeout_seconds}
+        client, receipts, completion = self._clients[upload.holder], [], {"outcome": "unknown"}
+
+        def download_result():
+            result = client.participate(reference, upload.rows, name=upload.name, on_receipt=receipts.append, **options)
+            return encode_result(result)
+
+        def execute():
+            nonlocal completion
+            receipts.clear()
+            completion = capture_outcome(download_result)
+            return {"outcome": "ok", "response": msgspec.to_builtins(receipts[0])} if receipts else completion
+
+        arguments = {"name": upload.name, "row_count": len(upload.rows)}
+        while completion["outcome"] == "unknown" and not self._is_stalled():
+            self._recorder.record_operation(upload.holder, "upload", upload.job_id, arguments, execute)
+            self._recorder.record_event("counts", counts={f"participate {completion['outcome']}": 1})
+        if receipts:
+            arguments = {"iteration": self._options.iteration_count}
+            self._recorder.record_operation(upload.holder, "download", upload.job_id, arguments, completion.copy)
+
+    def _complete_job(self, job, job_index):
+        job_id = job.response["job_id"]
         with ThreadPoolExecutor(len(self._holders)) as executor, ThreadPoolExecutor(1) as invalid_executor:
             remaining = executor.map(lambda holder: self._withdraw_early(job, job_index, holder), self._holders)
             invalid_upload = invalid_executor.submit(self._upload_invalid_shares, job, job_index)
@@ -359,6 +386,17 @@ class Workload:
             for iteration in range(1, status["committed_iteration"] + 1 if status else 0):
                 if self._retry_while_unknown(self._download_iteration, holder, job_id, iteration).outcome == "unknown":
                     return
+
+
+def encode_result(result):
+    return {
+        "iteration": result.iteration,
+        "is_final": result.is_final,
+        "quantized_centers": result.quantized_centers.tolist(),
+        "withheld_clusters": list(result.withheld_clusters),
+        "nan_counts": np.isnan(result.cluster_centers_).sum(axis=1).tolist(),
+        "labels": {name: encode_array(labels) for name, labels in result.labels_by_upload.items()},
+    }
 
 
 def generate_rows(generator, row_count, feature_count):
