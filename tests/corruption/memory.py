@@ -125,6 +125,8 @@ def find_slice_stage(frame):
 
 def find_arrays(value, path, depth=SEARCH_DEPTH):
     """Return (attribute path, array) for the nonempty arrays in `value`. A buffer of bytes counts as an array."""
+    if isinstance(value, bytes) and len(value) == 1:  # CPython shares these objects, with `Flip` itself too.
+        return []
     if isinstance(value, bytes | bytearray | memoryview):
         value = np.frombuffer(value, np.uint8) if memoryview(value).c_contiguous else None
     if isinstance(value, np.ndarray):

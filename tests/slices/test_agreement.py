@@ -8,7 +8,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.mpc.runtime.leader_load import LeaderLoad, LeaderPool
+from coded_kmeans.mpc.runtime.leader_load import LATENESS_STEP_COUNT, LeaderLoad, LeaderPool
 from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
 from coded_kmeans.mpc.slices import agreement
 from coded_kmeans.mpc.slices.agreement import SliceAgreement, SliceReport, count_planned_epochs
@@ -31,6 +31,8 @@ class Batch:
         self.results = [set() for _ in range(group.size)]
         self.lost_results = set()
         """Pairs of a position and a run id."""
+        self.step_counts = [(0, 0)] * group.size
+        """Each position's seeded and explicit steps."""
         self.agreement = SliceAgreement(group, self._create_report(0), self.load)
 
     def list_active_runs(self):
@@ -48,6 +50,8 @@ class Batch:
             },
             {run_id: step for run_id, step in self.steps.items() if run_id % self.group.size == position},
             encode_mask(build_mask(self.results[position])),
+            b"",
+            *self.step_counts[position],
         )
 
     def tick(self, now, paused=(), isolated=(), delayed=()):
@@ -209,3 +213,51 @@ def test_blocked_batches_do_not_all_wait_for_each_other():
             batch.blocked_runs.update(batch.steps)
         assert index != 1 or batches[-1].load.is_queued
     assert not all(batch.load.is_queued for batch in batches)
+
+
+def list_leaders(pool, slice_count, step_counts=(0, 0), **faults):
+    """Run a batch in which position 0 reports `step_counts`."""
+    batch = Batch(GROUPS[3], slice_count, pool)
+    batch.step_counts[0] = step_counts
+    batch.run_until_selection(**faults)
+    batch.load.close()
+    return [run_id % batch.group.size for run_id in batch.steps]
+
+
+def test_late_follower_leads_in_no_attempt_until_it_keeps_up_again():
+    pool, group, count = LeaderPool(), GROUPS[3], LATENESS_STEP_COUNT
+    average_counts = group.privacy_threshold * count, (group.size - group.privacy_threshold) * count
+    assert 0 in list_leaders(pool, 6, average_counts)
+    assert 0 not in list_leaders(pool, 6, (3 * count, 0)) + list_leaders(pool, 6)
+    assert 0 in list_leaders(pool, 6, (0, 3 * count))
+
+
+def test_short_pause_makes_no_follower_late_however_often_its_steps_are_reported():
+    batch = Batch(GROUPS[3], 40)
+    batch.step_counts[0] = LATENESS_STEP_COUNT // 9, 0
+    batch.run_until_selection()
+    assert [batch.load.pool.find_late_followers(fraction) for fraction in (0.09, 0.11)] == [0b1, 0]
+
+
+def test_late_followers_lead_if_no_other_worker_can():
+    pool = LeaderPool()
+    for position in range(2, GROUPS[3].size):
+        pool.record_steps(position, 9 * LATENESS_STEP_COUNT, 0)
+    leaders = list_leaders(pool, 6, paused=[0])
+    assert leaders[0] == 1 and len(leaders) == 6
+
+
+@pytest.mark.parametrize(
+    ("slice_count", "fault", "is_repeated"), [(3, "isolated", False), (4, "isolated", True), (3, "paused", True)]
+)
+def test_takeover_of_a_timely_leader_waits_for_the_finished_fraction_or_an_idle_group(slice_count, fault, is_repeated):
+    other_load = LeaderLoad()
+    other_load.is_advancing, batch = True, Batch(GROUPS[3], slice_count, other_load.pool)
+    assert ((slice_count - 1) / slice_count >= agreement.FINISHED_FRACTION) == (slice_count == 4)
+    for index in range(100):
+        if not batch.selection:
+            batch.tick(index * TICK_SECONDS, **{fault: [0] if batch.steps else []})
+    assert len(batch.steps) == slice_count + is_repeated
+    other_load.clear()
+    batch.run_until_selection(100 * TICK_SECONDS, **{fault: [0]})
+    assert len(batch.steps) == slice_count + 1
