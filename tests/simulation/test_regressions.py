@@ -7,7 +7,7 @@ from unittest import mock
 import msgspec
 import pytest
 
-from coded_kmeans.api.control import Failed, Heartbeat, Plan
+from coded_kmeans.api.control import EndAttempt, Failed, Heartbeat, Plan
 from coded_kmeans.api.records import JobRecord, encode_record
 from coded_kmeans.api.tasks import RepairTask
 from coded_kmeans.api.worker_requests import StageMetrics
@@ -126,6 +126,23 @@ def test_worker_is_unresponsive_before_its_close_callback_runs():
         assert workers.registry.get_responsive_workers(range(4)) == [1, 2, 3]
 
     run_in_virtual_time(close_connection())
+
+
+def test_restarted_worker_is_told_once_to_drop_the_frames_of_a_running_attempt():
+    async def restart_worker():
+        workers = HeartbeatSenders()
+        attempt = workers.create_attempt()
+        task = asyncio.create_task(attempt.run())
+        await asyncio.sleep(1)
+        workers.connections[3] = mock.Mock(peer=Identity("worker", "3"), is_closed=False, queued_bytes=0)
+        workers.registry.accept(workers.connections[3])
+        await asyncio.sleep(2)
+        header = msgspec.msgpack.encode(EndAttempt(attempt.plan.attempt_id))
+        counts = [[call.args[0] for call in each.send.call_args_list].count(header) for each in workers.connections]
+        assert counts == [0, 0, 0, 1] and not task.done()
+        task.cancel()
+
+    run_in_virtual_time(restart_worker())
 
 
 def test_attempt_is_not_abandoned_when_awaited_worker_resumes():

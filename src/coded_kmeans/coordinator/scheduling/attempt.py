@@ -62,6 +62,7 @@ class Attempt:
             if index in registry.links and index not in omitted_workers
         }
         self._positions = {link: position for position, link in self._links.items()}
+        self._latest_links = {link.index: link for link in self._links.values()}
         self._workers, self._omitted_workers = workers, omitted_workers
         incarnations = [b""] * len(workers)
         for position, link in self._links.items():
@@ -111,6 +112,13 @@ class Attempt:
         for link in self._links.values():
             link.send(header, key=self.plan.attempt_id)
 
+    def _end_on_new_links(self) -> None:
+        """A worker that has restarted never rejoins. It would keep its peers' frames, and wait for their plan."""
+        for index, link in self._latest_links.items():
+            if (new_link := self._registry.links.get(index, link)) is not link:
+                self._latest_links[index] = new_link
+                new_link.send(EndAttempt(self.plan.attempt_id))
+
     def _handle_message(self, link: WorkerLink, message: Reported | Finished | Failed) -> None:
         if (position := self._positions.get(link)) is not None:
             self.state.handle_event(Received(position, message))
@@ -141,6 +149,7 @@ class Attempt:
         self._registry.attempt_handlers[self.plan.attempt_id] = self._handle_message
         self._broadcast(self.plan)
         while True:
+            self._end_on_new_links()
             for instruction in self.state.handle_event(self._create_tick()):
                 match instruction:
                     case Decided():
