@@ -125,7 +125,8 @@ class ProcessLoop(asyncio.AbstractEventLoop):
         return self._scheduler.now
 
     def call_soon(self, callback, *arguments, context=None):
-        handle = asyncio.Handle(callback, arguments, self, context or contextvars.Context())
+        # An empty context is false.
+        handle = asyncio.Handle(callback, arguments, self, contextvars.Context() if context is None else context)
         self._add_ready_handle(handle)
         return handle
 
