@@ -11,14 +11,15 @@ from coded_kmeans.mpc.runtime.cost import Cost
 from coded_kmeans.planning.timing import Machine, Pauses
 
 GROUP = GroupParameters(150, 15, 15).add_surplus()
-MACHINE = Machine(2e8, 0.02, 4, 7e-9, 9e-9)
-BATCH = Cost(2_000_000_000, 0, 0, 270)
+MACHINE = Machine(2e8, 0.02, 4, 7e-9, 9e-9, 2e-9, 1e-4)
+BATCH = Cost(2_000_000_000, 40_000, 0, 270)
 PASS = {BATCH: 25}
 
+byte_seconds = st.floats(0, 1e-7)
 machines = st.builds(
-    Machine, st.floats(1e6, 1e10), st.floats(1e-4, 1), st.floats(0.5, 64), st.floats(0, 1e-7), st.floats(0, 1e-7)
+    Machine, st.floats(1e6, 1e10), st.floats(1e-4, 1), st.floats(0.5, 64), *[byte_seconds] * 3, st.floats(0, 1e-3)
 )
-costs = st.builds(Cost, st.integers(1, 10**10), st.just(0), st.just(0), st.integers(1, 500))
+costs = st.builds(Cost, st.integers(1, 10**10), st.integers(1, 10**5), st.just(0), st.integers(1, 500))
 
 
 @given(machines, st.dictionaries(costs, st.integers(1, 100), min_size=1, max_size=3))
@@ -27,27 +28,36 @@ def test_time_is_between_the_rooflines_and_one_attempt_after_another(machine, at
     byte_count = sum(cost.sent_bytes * count for cost, count in attempts.items())
     core_seconds = byte_count * (machine.worker_core_seconds_per_byte + machine.network_core_seconds_per_byte)
     assert seconds > max(byte_count / machine.bytes_per_second, core_seconds / machine.core_count)
+    frame_count = sum(cost.message_count * count for cost, count in attempts.items())
+    assert seconds > byte_count * machine.loop_seconds_per_byte + frame_count * machine.loop_seconds_per_frame
     assert seconds > max(cost.hop_count for cost in attempts) * machine.hop_seconds
     assert seconds <= 1.000001 * sum(machine.predict_seconds({cost: 1}) * count for cost, count in attempts.items())
 
 
 @pytest.mark.parametrize(
-    ("changes", "expected"), [({}, "link"), ({"core_count": 2}, "cpu"), ({"hop_seconds": 0.5}, "latency")]
+    ("changes", "expected"),
+    [
+        ({}, "link"),
+        ({"core_count": 2}, "cpu"),
+        ({"hop_seconds": 0.5}, "latency"),
+        ({"loop_seconds_per_byte": 6e-9}, "event_loop"),
+        ({"loop_seconds_per_frame": 3e-4}, "event_loop"),
+    ],
 )
 def test_bottleneck_follows_the_machine(changes, expected):
     assert replace(MACHINE, **changes).find_bottleneck(PASS) == expected
 
 
-def test_small_batches_at_the_ends_shorten_a_pass():
-    assert MACHINE.predict_seconds({BATCH: 24, replace(BATCH, sent_bytes=10**9): 2}) < MACHINE.predict_seconds(PASS)
+def test_the_idle_time_occurs_once_per_pass():
+    one, two, many = (MACHINE.predict_seconds({BATCH: count}) for count in (1, 2, 25))
+    assert two < 2 * one and many == pytest.approx(one + 24 * (two - one))
 
 
 def test_each_paused_worker_costs_time_and_less_when_spread_over_groups():
-    seconds = [Pauses(GROUP, 1, count).predict_seconds(MACHINE, PASS) for count in range(16)]
-    assert seconds[0] == pytest.approx(MACHINE.predict_seconds(PASS)) and seconds == sorted(set(seconds))
-    assert seconds[6] < Pauses(GROUP, 2, 15).predict_seconds(MACHINE, PASS) < seconds[9]
+    factors = [Pauses(GROUP, 1, count).predict_factor() for count in range(16)]
+    assert factors[0] == pytest.approx(1) and factors == sorted(set(factors))
+    assert factors[6] < Pauses(GROUP, 2, 15).predict_factor() < factors[9]
 
 
 def test_periods_with_more_than_s_paused_members_make_no_progress():
-    group = GroupParameters(4, 1, 0)
-    assert Pauses(group, 4, 1).predict_seconds(MACHINE, PASS) >= MACHINE.predict_seconds(PASS) * 4 / 3
+    assert Pauses(GroupParameters(4, 1, 0), 4, 1).predict_factor() == pytest.approx(4 / 3)

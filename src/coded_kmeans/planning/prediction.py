@@ -9,12 +9,10 @@ from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import check_job_limits
 from coded_kmeans.planning import sizing
-from coded_kmeans.planning.timing import Attempts, Machine, Pauses, Resource
-from coded_kmeans.planning.workload import Workload, count_bytes
+from coded_kmeans.planning.timing import Attempts, Machine, Pauses, Resource, count_bytes
+from coded_kmeans.planning.workload import Workload
 
 BASE_MEMORY_BYTES = 90 * 2**20
-WORKING_SET_FRACTION = 0.52
-"""A worker's memory for one batch, relative to the bytes that it sends for it (fitted: journal/cost-model.md)."""
 DEFAULT_PAUSED_FRACTION = 0.05
 
 
@@ -65,6 +63,15 @@ class Prediction:
     ten_gigabit_paused_masked_job_seconds: float
 
 
+class Concurrency(NamedTuple):
+    """The most attempts that the coordinator runs together in one group."""
+
+    batch_count: int
+    masked_batch_count: int
+    preparation_counts: tuple[int, int]
+    """The range of the limit for preparations. Within it, as many run as fit the memory budget."""
+
+
 class _Totals(NamedTuple):
     """Seconds or bytes."""
 
@@ -102,8 +109,21 @@ class _Job:
 
     def predict_seconds(self, machine: Machine, pauses: Pauses) -> _Totals:
         """An update has too few bytes to leave a paused worker behind."""
-        update_seconds = sum(machine.predict_seconds({cost: 1}) for cost in self.update)
-        return self.add_attempts(lambda attempts: pauses.predict_seconds(machine, attempts), update_seconds)
+        update_seconds, factor = sum(map(machine.predict_lockstep_seconds, self.update)), pauses.predict_factor()
+        return self.add_attempts(lambda attempts: factor * machine.predict_seconds(attempts), update_seconds)
+
+    def predict_memory_bytes(self, concurrency: Concurrency, budget_bytes: int) -> int:
+        """Return the peak of the passes with and without masks, and of the preparations."""
+        phases = [(self.passes[0], concurrency.batch_count)]
+        if self._preparation:
+            phases.append((self._masked_passes[0], concurrency.masked_batch_count))
+            minimum_count, maximum_count = concurrency.preparation_counts
+            fitting_count = budget_bytes // max(cost.memory_bytes for cost in self._preparation)
+            phases.append((self._preparation, min(max(fitting_count, minimum_count), maximum_count)))
+        return BASE_MEMORY_BYTES + max(
+            min(sum(attempts.values()), limit) * max(cost.memory_bytes for cost in attempts)
+            for attempts, limit in phases
+        )
 
 
 def _create_pauses(cluster: ClusterConfig, paused_count: int | None) -> Pauses:
@@ -150,7 +170,11 @@ def _predict_upload_seconds(workload: Workload, machine: Machine) -> tuple[float
 
 
 def predict_job(
-    workload: Workload, machine: Machine, paused_count: int | None = None, operator_count: int | None = None
+    workload: Workload,
+    machine: Machine,
+    concurrency: Concurrency,
+    paused_count: int | None = None,
+    operator_count: int | None = None,
 ) -> Prediction:
     """Raise InvalidInputError if the job would be refused. By default, each worker has its own operator."""
     cluster, layout, row_count = workload.cluster, workload.layout, sum(workload.holder_row_counts)
@@ -176,7 +200,7 @@ def predict_job(
         for byte_count in (traffic.job, traffic.preparation + traffic.masked_job)
     )
 
-    memory_bytes = BASE_MEMORY_BYTES + min(batch_count, sizing.BATCHES_IN_FLIGHT) * batch.memory_bytes
+    memory_bytes = job.predict_memory_bytes(concurrency, cluster.worker_memory_budget_bytes)
     return Prediction(
         group_size=cluster.group_size,
         group_count=cluster.group_count,
@@ -187,7 +211,7 @@ def predict_job(
         bottleneck=machine.find_bottleneck(job.passes[0]),
         upload_seconds=upload_seconds,
         validation_seconds=validation_seconds,
-        seeding_seconds=seeding_task_count * machine.predict_seconds({seeding_cost: 1}),
+        seeding_seconds=seeding_task_count * machine.predict_lockstep_seconds(seeding_cost),
         pass_seconds=seconds.full_pass,
         last_pass_seconds=seconds.last_pass,
         update_seconds=seconds.update,
@@ -202,8 +226,8 @@ def predict_job(
         inter_operator_bytes=inter_operator_bytes,
         bytes_per_row_pass=traffic.job / row_pass_count,
         full_pass_bytes_per_row=traffic.full_pass / row_count,
-        peak_worker_bytes=round(memory_bytes),
-        paused_peak_worker_bytes=round(memory_bytes),
+        peak_worker_bytes=memory_bytes,
+        paused_peak_worker_bytes=memory_bytes,
         worker_disk_bytes=sizing.count_disk_bytes(layout, workload.block_count),
         mask_coverage=job.mask_coverage,
         mask_worker_bytes=job.mask_bytes,

@@ -1,50 +1,42 @@
 """The time of one group's attempts, from their traffic and hops and from what a machine can do (journal/cost-model.md).
 
-An attempt that runs alone takes the sum of its link time, its hops and most of its CPU time. With several in flight,
-one finishes in the time that the busier of link and CPU needs for it. A pass takes that interval per batch, and at its
-two ends together the rest of one batch's time alone. Only a few are in flight, which is a third limit.
+The slices of concurrent attempts keep one resource busy: the link, the cores, or the thread of the event loop. That
+resource is idle at both ends, during the local work before the first slice and after the last.
 """
 
-import itertools
 import math
-from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, replace
-from typing import Literal, NamedTuple, TypeAlias
+from typing import Literal, TypeAlias
 
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.mpc.runtime.cost import Cost
 from coded_kmeans.planning import sizing
 
 UTILIZATION = 0.9
-"""Of the busiest resource, in the middle of a pass."""
-SERIAL_CPU_FRACTION = 0.65
-"""The part of a worker's CPU time for an attempt that overlaps neither that attempt's traffic nor itself."""
-SPEED_RANK_EXPONENT = 0.15
-"""The speed of a group's r-th slowest machine is proportional to r to this power, as measured with plain TCP."""
-REPLAY_FRACTION = 0.6
-"""The time until all resumed workers have caught up, relative to the time that the group took for the same steps."""
+"""Of the link or the cores, if they are the limit."""
+IDLE_CPU_FRACTION = 0.35
+"""The local work at both ends together, relative to a worker's CPU time for one attempt."""
+PAUSE_SLOWDOWN = 0.4
+"""The relative extra time while S members of a group are paused. It is proportional to their number."""
 TEN_GIGABIT_BYTES_PER_SECOND = 1.175e9
 """TCP payload at an MTU of 1,500."""
 TEN_GIGABIT_CORE_SECONDS_PER_BYTE = 1e-9
 """An assumption for the kernel's work with a network card and no tunnel."""
 
-Resource: TypeAlias = Literal["link", "cpu", "latency"]
+Resource: TypeAlias = Literal["link", "cpu", "event_loop", "latency"]
 Attempts: TypeAlias = Mapping[Cost, int]
-"""The number of attempts of each cost. The smallest run first and last."""
+"""The number of attempts of each cost."""
 
 
-class _Demand(NamedTuple):
-    """Of one attempt."""
-
-    link_seconds: float
-    cpu_seconds: float
-    alone_seconds: float
+def count_bytes(attempts: Attempts) -> int:
+    """Return what one worker sends in `attempts`."""
+    return sum(cost.sent_bytes * count for cost, count in attempts.items())
 
 
 @dataclass(frozen=True)
 class Machine:
-    """The slowest machine that a hop waits for while none is paused. CPU times are per byte sent."""
+    """One of a group's slower machines. Times are per byte or frame sent, and include the receipt of another."""
 
     bytes_per_second: float
     """What it sends, and receives, while all do."""
@@ -53,6 +45,9 @@ class Machine:
     worker_core_seconds_per_byte: float
     network_core_seconds_per_byte: float
     """Outside the worker's process, such as in interrupts or a tunnel."""
+    loop_seconds_per_byte: float
+    loop_seconds_per_frame: float
+    """Both are elapsed times of the event loop's thread, including its waits for a core and the interpreter lock."""
 
     def replace_link(self) -> "Machine":
         """Return this machine on a 10 Gbit/s link."""
@@ -62,38 +57,36 @@ class Machine:
             network_core_seconds_per_byte=min(self.network_core_seconds_per_byte, TEN_GIGABIT_CORE_SECONDS_PER_BYTE),
         )
 
-    def _predict_demand(self, cost: Cost, byte_factor: float) -> _Demand:
-        byte_count = byte_factor * cost.sent_bytes
+    def _predict_limits(self, attempts: Attempts) -> dict[Resource, float]:
+        """Return the shortest time for `attempts` that each resource allows."""
+        byte_count = count_bytes(attempts)
+        frame_count = sum(cost.message_count * count for cost, count in attempts.items())
+        hop_count = sum(cost.hop_count * count for cost, count in attempts.items())
         core_seconds = byte_count * (self.worker_core_seconds_per_byte + self.network_core_seconds_per_byte)
-        link_seconds = byte_count / (UTILIZATION * self.bytes_per_second)
-        cpu_seconds = core_seconds / (UTILIZATION * self.core_count)
-        serial_seconds = link_seconds + SERIAL_CPU_FRACTION * byte_count * self.worker_core_seconds_per_byte
-        return _Demand(link_seconds, cpu_seconds, max(serial_seconds, cpu_seconds) + cost.hop_count * self.hop_seconds)
-
-    def predict_limits(self, attempts: Attempts, byte_factor: float = 1.0) -> dict[Resource, float]:
-        """Return the shortest time for `attempts` that each resource allows, at `byte_factor` times their bytes."""
-        demands = sorted((self._predict_demand(cost, byte_factor), count) for cost, count in attempts.items())
-        link, cpu, alone = (sum(demand[index] * count for demand, count in demands) for index in range(3))
-        smallest, largest = demands[0][0], demands[-1][0]
         return {
-            "link": link + smallest.alone_seconds - smallest.link_seconds,
-            "cpu": cpu + smallest.alone_seconds - smallest.cpu_seconds,
-            "latency": max(alone / sizing.BATCHES_IN_FLIGHT, largest.alone_seconds),
+            "link": byte_count / (UTILIZATION * self.bytes_per_second),
+            "cpu": core_seconds / (UTILIZATION * self.core_count),
+            "event_loop": byte_count * self.loop_seconds_per_byte + frame_count * self.loop_seconds_per_frame,
+            "latency": hop_count * self.hop_seconds / sizing.BATCHES_IN_FLIGHT,
         }
 
     def find_bottleneck(self, attempts: Attempts) -> Resource:
-        """Return the resource that limits `attempts`. For a single attempt it is the latency."""
-        limits = self.predict_limits(attempts)
-        return "latency" if sum(attempts.values()) == 1 else max(limits, key=limits.__getitem__)
+        """Return the resource that limits the slices of `attempts`."""
+        limits = self._predict_limits(attempts)
+        return max(limits, key=limits.__getitem__)
 
-    def predict_seconds(self, attempts: Attempts, byte_factor: float = 1.0) -> float:
-        """Return the time for `attempts` without pauses."""
-        return max(self.predict_limits(attempts, byte_factor).values())
+    def predict_seconds(self, attempts: Attempts) -> float:
+        """Return the time for `attempts`, which run as slices, without pauses."""
+        idle_seconds = max(
+            cost.hop_count * self.hop_seconds + IDLE_CPU_FRACTION * cost.sent_bytes * self.worker_core_seconds_per_byte
+            for cost in attempts
+        )
+        return max(self._predict_limits(attempts).values()) + idle_seconds
 
-
-class _Slowdown(NamedTuple):
-    byte_factor: float
-    stall_factor: float
+    def predict_lockstep_seconds(self, cost: Cost) -> float:
+        """Return the time for one attempt without slices, whose hops, traffic and local work do not overlap."""
+        byte_seconds = 1 / (UTILIZATION * self.bytes_per_second) + self.worker_core_seconds_per_byte
+        return cost.hop_count * self.hop_seconds + cost.sent_bytes * byte_seconds
 
 
 @dataclass(frozen=True)
@@ -111,22 +104,11 @@ class Pauses:
         for count in range(max(self.paused_count - other_count, 0), min(self.paused_count, size) + 1):
             yield count, math.comb(size, count) * math.comb(other_count, self.paused_count - count) / set_count
 
-    def _predict_slowdown(self, resumed_count: int, paused_count: int) -> _Slowdown:
-        """Hops wait for a slower machine. If the resumed and the paused workers are more than S, the attempts also
-        stall until enough have caught up. The first do so sooner than the last.
-        """
-        group = self.group
-        rank_factor = ((group.fault_threshold + 1) / (group.fault_threshold + 1 - paused_count)) ** SPEED_RANK_EXPONENT
-        needed_count = max(resumed_count + paused_count - group.fault_threshold, 0)
-        return _Slowdown(rank_factor, 1 + REPLAY_FRACTION * math.sqrt(needed_count / max(resumed_count, 1)))
-
-    def predict_seconds(self, machine: Machine, attempts: Attempts) -> float:
-        """Return the time at the mean rate of all periods. One with more than S paused members makes no progress."""
-        counts, probabilities = list(self._iterate_counts()), defaultdict[_Slowdown, float](float)
-        for (resumed_count, resumed_probability), (paused_count, probability) in itertools.product(counts, repeat=2):
-            if paused_count <= self.group.fault_threshold:
-                probabilities[self._predict_slowdown(resumed_count, paused_count)] += probability * resumed_probability
+    def predict_factor(self) -> float:
+        """Return the time of slices relative to that without pauses. With more than S paused, a group stalls."""
+        fault_threshold = self.group.fault_threshold
         return 1 / sum(
-            probability / (slowdown.stall_factor * machine.predict_seconds(attempts, slowdown.byte_factor))
-            for slowdown, probability in probabilities.items()
+            probability / (1 + PAUSE_SLOWDOWN * count / max(fault_threshold, 1))
+            for count, probability in self._iterate_counts()
+            if count <= fault_threshold
         )

@@ -38,11 +38,6 @@ def _add_framing(cost: Cost) -> Cost:
     return replace(cost, sent_bytes=cost.sent_bytes + cost.message_count * MESSAGE_OVERHEAD_BYTES)
 
 
-def count_bytes(attempts: Attempts) -> int:
-    """Return what one worker sends in `attempts`."""
-    return sum(cost.sent_bytes * count for cost, count in attempts.items())
-
-
 @dataclass(frozen=True)
 class Workload:
     """The rows are assumed to spread evenly over the groups."""

@@ -1,6 +1,7 @@
 """The `plan` command."""
 
 import dataclasses
+import itertools
 import math
 from typing import TYPE_CHECKING, Annotated
 
@@ -17,6 +18,7 @@ from coded_kmeans.cli.output.formatting import format_value, print_json, print_t
 from coded_kmeans.errors import InvalidInputError
 
 if TYPE_CHECKING:
+    from coded_kmeans.planning.prediction import Concurrency
     from coded_kmeans.planning.timing import Machine
 
 MAXIMUM_HOLDER_COUNT = 4096
@@ -38,14 +40,20 @@ class MachineOptions:
     ] = 217.0
     hop_milliseconds: Annotated[
         float, typer.Option(min=0.001, max=1e6, help="The duration of one all-to-all exchange of small messages.")
-    ] = 20.0
+    ] = 14.0
     worker_cores: Annotated[float, typer.Option(min=0.001, max=1e6, help="The cores of one worker.")] = 4.0
     worker_core_seconds_per_gigabyte: Annotated[
         float, typer.Option(min=0, max=1e6, help="The worker's CPU time per GB that it sends.")
-    ] = 5.7
+    ] = 7.5
     network_core_seconds_per_gigabyte: Annotated[
         float, typer.Option(min=0, max=1e6, help="The host's further CPU time per GB, such as that of a tunnel.")
-    ] = 8.9
+    ] = 7.8
+    loop_seconds_per_gigabyte: Annotated[
+        float, typer.Option(min=0, max=1e6, help="The time of the worker's event loop per GB that it sends.")
+    ] = 4.4
+    loop_microseconds_per_frame: Annotated[
+        float, typer.Option(min=0, max=1e6, help="The event loop's further time per frame that it sends.")
+    ] = 160.0
 
     def create_machine(self) -> "Machine":
         from coded_kmeans.planning.timing import Machine
@@ -59,6 +67,8 @@ class MachineOptions:
             core_count=self.worker_cores,
             worker_core_seconds_per_byte=self.worker_core_seconds_per_gigabyte / 1e9,
             network_core_seconds_per_byte=self.network_core_seconds_per_gigabyte / 1e9,
+            loop_seconds_per_byte=self.loop_seconds_per_gigabyte / 1e9,
+            loop_seconds_per_frame=self.loop_microseconds_per_frame / 1e6,
         )
 
 
@@ -119,12 +129,26 @@ def plan_job(
         upper_bounds=(1.0,) * shape.feature_count,
     )
     workload = Workload(cluster, parameters, data.holder_row_counts)
-    prediction = dataclasses.asdict(predict_job(workload, machine, paused_count, operator_count))
+    prediction = dataclasses.asdict(predict_job(workload, machine, _get_concurrency(), paused_count, operator_count))
     if as_json:
         print_json(prediction)
     else:
         rows = [(key, value, _format_with_unit(key, value)) for key, value in prediction.items()]
         print_table([("PREDICTION", "VALUE", ""), *rows])
+
+
+def _get_concurrency() -> "Concurrency":
+    """Return the coordinator's limits, which the planning layer cannot import."""
+    from coded_kmeans.coordinator.masks.pool import MAXIMUM_ATTEMPT_LIMIT, MINIMUM_ATTEMPT_LIMIT
+    from coded_kmeans.coordinator.scheduling.admission import STORED_MASKS_SIZE, BatchLoad, admits_batch
+    from coded_kmeans.planning.prediction import Concurrency
+
+    def count_batches(size: float) -> int:
+        load = BatchLoad(unstarted_fraction=0.0, is_blocked=False, size=size)
+        return next(count for count in itertools.count(1) if not admits_batch([load] * count))
+
+    preparation_counts = MINIMUM_ATTEMPT_LIMIT, MAXIMUM_ATTEMPT_LIMIT
+    return Concurrency(count_batches(1.0), count_batches(STORED_MASKS_SIZE), preparation_counts)
 
 
 def _format_with_unit(key: str, value: float) -> str:
