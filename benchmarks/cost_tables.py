@@ -7,18 +7,21 @@ import sys
 from typing import Any
 
 NIGHTLY_JOB = {"rows": 600_000_000, "iterations": 20, "workers": 300, "privacy-threshold": 15, "fault-threshold": 15}
+NIGHTLY_JOB |= {"worker-memory": 12288}
 VARIED_OPTIONS = {
+    "worker-memory": (5120, 8192, 12288),
     "privacy-threshold": (1, 3, 7, 15),
     "precision-bits": (8, 12, 16, 20, 24),
     "group-size": (50, 60, 75, 100, 150),
 }
 NO_TUNNEL = {"network-core-seconds-per-gigabyte": 1, "worker-megabytes-per-second": 1175}
+FAST_LOOP = {"loop-seconds-per-gigabyte": 2, "loop-microseconds-per-frame": 80}
 MACHINES = {
     "The defaults": {},
     "10 Gbit/s": NO_TUNNEL,
-    "10 Gbit/s, hops of 5 ms": NO_TUNNEL | {"hop-milliseconds": 5},
-    "10 Gbit/s, hops of 5 ms, 2 cores": NO_TUNNEL | {"hop-milliseconds": 5, "worker-cores": 2},
-    "1 Gbit/s, hops of 5 ms": NO_TUNNEL | {"hop-milliseconds": 5, "worker-megabytes-per-second": 117},
+    "10 Gbit/s, fast event loop": NO_TUNNEL | FAST_LOOP,
+    "10 Gbit/s, fast event loop, 2 cores": NO_TUNNEL | FAST_LOOP | {"worker-cores": 2},
+    "1 Gbit/s": NO_TUNNEL | {"worker-megabytes-per-second": 117},
 }
 MASK_OPTIONS = ("--mask-storage 0", "--mask-storage 30", "--mask-storage 60", "--mask-storage 100")
 COMPACT_MASK_OPTIONS = ("--compact-masks --mask-storage 15", "--compact-masks --mask-storage 35")
@@ -48,7 +51,7 @@ def print_header(*titles: str) -> None:
 
 def print_predictions(name: str, values: tuple[int, ...]) -> None:
     titles = "Groups", "kB per row-pass", "Hops per batch", "Hops per update", "Predicted hours", "With pauses"
-    print_header(f"`--{name}`", *titles)
+    print_header(f"`--{name}`", *titles, "With pauses and stored masks")
     for value in values:
         plan = run_command("plan", NIGHTLY_JOB | {name: value})
         print_row(
@@ -57,7 +60,7 @@ def print_predictions(name: str, values: tuple[int, ...]) -> None:
             f"{plan['bytes_per_row_pass'] / 1000:.1f}",
             plan["batch_hop_count"],
             plan["update_hop_count"],
-            *(f"{plan[key] / 3600:.1f}" for key in ("job_seconds", "paused_job_seconds")),
+            *(f"{plan[key] / 3600:.1f}" for key in ("job_seconds", "paused_job_seconds", "paused_masked_job_seconds")),
         )
     print()
 

@@ -6,13 +6,13 @@ An operator must size a cluster before it exists. Traffic, hops, batch sizes and
 the coordinator uses. Time and memory need a model. Its inputs must be measurable before any job runs, and it must hold for
 machines other than the few clusters that it could be fitted to.
 
-## Time
+## Time in lockstep (until 0.2.0)
 
 | Model | Outcome |
 |---|---|
 | Link and hops only: mean value analysis of a closed queue, and one factor for pauses | 68.9 s against 76.2 s for a pass on 150 machines. For the next run it needed three fitted factors: 0.82 of the link, a loss at the ends, and 1.37 for pauses. It had no CPU, so it said nothing about two cores or fast links, and a pass with S paused took 60% longer than predicted. |
 | The busiest resource per batch, plus one batch alone for the ends, with all of a batch's CPU time in sequence | 3 constants. It predicted 100 s for that pass of 76.2 s, which had only two batches in flight. |
-| **The same with 65% of the CPU time in sequence, and the batches in flight as a separate limit** | Chosen: `planning/timing.py`. |
+| **The same with 65% of the CPU time in sequence, and the batches in flight as a separate limit** | Chosen. |
 
 | Constant | Value | Source |
 |---|---|---|
@@ -45,7 +45,7 @@ No run has been limited by the CPU or has had 10 Gbit/s links, so those predicti
 A worker's share of a mask is larger if fewer dealers give it a seed. With 8 local workers the masks took 51 to 87 MiB around a mean of 68, and the
 fullest workers ended the preparation at 75% of the predicted coverage. The coverage now follows from the largest size.
 
-## Memory
+## Memory in lockstep (until 0.2.0)
 
 I first used the ratio of memory to traffic from `memory.md`, 0.45. It predicted 28% and 16% too little for the two
 local runs below, which report the maximum over workers on an overloaded machine. 0.52 is within 20% of all runs, but it
@@ -60,3 +60,54 @@ was chosen after seeing them, so they do not validate it. With pauses, the backl
 | 20 local workers, 1 million rows, d = 8, k = 16 | The same | 6.94 kB; 12.3 MB; 289 MB | 6.83 kB; 12.4 MB; 313 MB |
 
 The sizing rule has changed since both runs on separate machines, so the predictions use budgets that give the same batches: 4608 and 2600 MiB.
+
+## Slices
+
+With [slices](slices.md) no worker replays a backlog, and frames are smaller and more numerous. For a pass with stored masks on 150 machines,
+the model above predicted 79 s, limited by the link. It took 101 s, at 140 MB/s and with the event loop's thread 65% busy on average.
+`planning/timing.py` now takes the busiest of link, cores and that thread, and adds an idle time for both ends.
+
+The constants come from two runs of code that was still being tuned. Run A had 150 machines, T = S = 15, 120 million rows and a budget of
+11,264 MiB. Run B had 50 machines, T = S = 5 and 6 million rows. Bytes and frames are counted by today's programs, with those runs' slice sizes.
+
+| Constant | Value | Source |
+|---|---|---|
+| CPU time in the worker; outside it | 7.5; 7.8 s per GB | Samples of A, over its preparation and first pass |
+| Hop | 14 ms | A's update of 5.8 s. Plain TCP tests of 150 machines gave 20 ms or more, which would predict 8 s. |
+| `IDLE_CPU_FRACTION` | 0.35 | Read from the samples: the ends lost about 17 s in A's pass, 10 s in its preparation and 3 s in B's passes. The model gives 12, 15 and 4 s. |
+| Event loop | 4.4 s per GB, 160 µs per frame | Least squares of the logarithms of the five times below |
+| Link, `UTILIZATION` | 217 MB/s, 0.9 | Unchanged |
+
+| Fitted time | GB; frames per worker | Model | Measured | Error |
+|---|---|---|---|---|
+| A, pass with masks | 12.1; 150,000 | 89.5 s | 101 s | -11% |
+| A, four concurrent preparations, from the first start to the last end | 18.4; 119,000 | 115 s | 105 s | +9% |
+| B, pass with masks, mean of 5, hops of 5.5 ms | 1.89; 42,000 | 19.0 s | 17.2 s | +10% |
+| B, the same with slices of twice the size | 1.89; 22,000 | 15.8 s | 15.6 s | +1% |
+| B, the middle of its preparation | 3.63; 47,000 | 23.5 s | 25.7 s | -9% |
+
+| Rejected | Why |
+|---|---|
+| The thread's CPU time (about 1.3 s per GB and 200 µs per frame) over a fixed utilization | At 55% it fits A's pass, and is 40% too slow for B's. The chosen constants are elapsed times, and three times the thread's CPU time per byte. |
+| `IDLE_CPU_FRACTION` as a third free constant | The fit is a little closer at 0.05, which contradicts the samples. |
+
+Five times separate the cost per byte from that per frame only weakly, and the event loop's limit is within 15% of the link's for large slices.
+Predictions for small budgets and for faster links are therefore the least certain.
+
+Memory is `Cost.memory_bytes` times the attempts that the coordinator admits, plus 90 MiB. It has no fitted constant. For A's four preparations that is
+8,610 MiB, against a measured median of 8,770 and a maximum of 9,010. For its pass it is 6,310 MiB against 7,500, in processes that had held more before.
+
+### Prediction before the next run
+
+Committed before its results existed: 150 machines, 100 million rows, a budget of 12,288 MiB. The only pass with pauses so far is B's last: 18.4 s with 3 of S = 5
+paused, where its bytes suggest 15 s. The prediction therefore assumes 40% more time with S paused, in proportion to the count.
+
+| Figure | Predicted |
+|---|---|
+| Pass with masks; 8 paused; 15 paused | 76; 93; 107 s |
+| Pass without masks, 8 paused | 208 s |
+| Last pass without masks | 152 s |
+| Update | 5.7 s |
+| Upload and validation | 70 s |
+| Preparation, per pass | 91 s |
+| Peak memory | 11,020 MiB |

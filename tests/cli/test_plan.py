@@ -7,13 +7,8 @@ import pytest
 from typer.testing import CliRunner
 
 from coded_kmeans.cli.main import app
-from coded_kmeans.coding import group
-from coded_kmeans.planning import sizing
 
 REPORT_PATH = Path(__file__).parents[2] / "benchmarks" / "results" / "150-machines.json"
-RECORDED_ROW_COUNT, RECORDED_BYTES_PER_ROW = 42_000_000, 40_100
-RECORDED_CPU = "--worker-core-seconds-per-gigabyte 7.1"
-RECORDED_NETWORK = f"--worker-megabytes-per-second 193 --hop-milliseconds 17.5 {RECORDED_CPU}"
 LARGE_GROUP = "--workers 150 --privacy-threshold 15 --fault-threshold 15"
 
 
@@ -28,63 +23,27 @@ def assert_predictions(prediction, measurements, tolerance=0.2):
             assert prediction[key] == pytest.approx(value, rel=tolerance), key
 
 
-@pytest.fixture
-def recorded_settings(monkeypatch):
-    """The runs of release 0.1.0 had two batches in flight and no surplus answers."""
-    monkeypatch.setattr(sizing, "BATCH_BUDGET_FRACTION", 0.45)
-    monkeypatch.setattr(sizing, "BATCHES_IN_FLIGHT", 2)
-    monkeypatch.setattr(group, "SURPLUS_COUNT", 0)
+def test_plan_reproduces_the_run_that_its_constants_were_fitted_to():
+    """journal/cost-model.md describes the runs. This one validates nothing, but detects a changed model."""
+    prediction = predict(f"--rows 120000000 --iterations 1 {LARGE_GROUP} --worker-memory 11264")
+    assert prediction["batches_per_group"] == 4
+    assert_predictions(prediction, {"masked_pass_seconds": [101], "update_seconds": [5.8]}, tolerance=0.15)
+    assert prediction["preparation_seconds"] / 2 == pytest.approx(105, rel=0.15)  # The run prepared one of two passes.
 
 
-def test_plan_matches_150_machines(recorded_settings):
+def test_plan_matches_the_upload_and_updates_of_a_run_that_it_was_not_fitted_to():
+    """The run is of release 0.1.0. Neither part uses slices."""
     report = json.loads(REPORT_PATH.read_text())
-    # This budget gives the recorded 6 batches. The run rounded the batch count of its 5632 MiB up to an even number.
-    options = f"--iterations 5 {LARGE_GROUP} {RECORDED_NETWORK} --worker-memory 4608"
-    same_rows = predict(f"--rows {RECORDED_ROW_COUNT} {options}")
-    assert_predictions(same_rows, {"upload_seconds": [14.8]})
-    # The recorded protocol sent more per row. Times and memory are compared for a job with the same traffic per pass.
-    row_count = round(RECORDED_ROW_COUNT * RECORDED_BYTES_PER_ROW / same_rows["full_pass_bytes_per_row"])
-    prediction = predict(f"--rows {row_count} {options}")
-    assert prediction["batches_per_group"] == 6
-    measurements = {
-        "pass_seconds": [report["pass_seconds"][1]],
-        "paused_pass_seconds": report["pass_seconds"][2:5],
-        "last_pass_seconds": [report["pass_seconds"][5]],
-        "update_seconds": report["update_seconds"],
-        "paused_job_seconds": [report["seal_to_end_seconds"]],
-        "bytes_per_row_pass": [report["bytes_per_row_pass"] * RECORDED_ROW_COUNT / row_count],
-        "peak_worker_bytes": [1.6 * 2**30, 1.9 * 2**30],
-        "paused_peak_worker_bytes": [report["peak_worker_bytes"]],
-    }
-    assert_predictions(prediction, measurements)
+    prediction = predict(f"--rows 42000000 --iterations 5 {LARGE_GROUP} --worker-megabytes-per-second 193")
+    assert_predictions(prediction, {"upload_seconds": [14.8], "update_seconds": report["update_seconds"]})
 
 
-def test_plan_matches_150_machines_under_pauses():
-    report = json.loads(REPORT_PATH.with_name("150-machines-pauses.json").read_text())
-    rate, passes = report["plain_tcp_received_megabytes_per_second"]["percentile_10"], report["passes"]
-    network = f"--worker-megabytes-per-second {rate} --hop-milliseconds {report['hop_milliseconds']}"
-    job = f"--rows {report['row_count']} --holders {report['holder_count']} {LARGE_GROUP} {network} {RECORDED_CPU}"
-    prediction = predict(job)
-    assert prediction["batches_per_group"] == len(passes[0]["batch_seconds"])
-    measurements = {
-        "pass_seconds": [passes[0]["seconds"]],
-        "paused_pass_seconds": [passes[1]["seconds"]],
-        "full_pass_bytes_per_row": [report["payload_bytes_per_row_pass_with_sums"]],
-    }
-    assert_predictions(prediction, measurements, tolerance=0.1)
-    assert_predictions(predict(f"{job} --paused-workers 15"), {"paused_pass_seconds": [passes[3]["seconds"]]}, 0.1)
-    assert_predictions(prediction, {"paused_pass_seconds": [passes[2]["seconds"]]})  # The model has no pause length.
-    upload_seconds = prediction["upload_seconds"] + prediction["validation_seconds"]
-    assert upload_seconds == pytest.approx(report["upload_and_validation_seconds"], rel=0.1)
-    assert prediction["paused_peak_worker_bytes"] > report["peak_worker_mebibytes"]["maximum"] * 2**20
-
-
-def test_plan_matches_50_machines(recorded_settings):
-    network = "--worker-megabytes-per-second 294 --hop-milliseconds 10.4"  # Measured on 50 other machines of that kind.
-    job = "--rows 3260000 --workers 50 --privacy-threshold 5 --fault-threshold 5 --worker-memory 2600"
-    prediction = predict(f"{job} {network} {RECORDED_CPU}")
-    assert (prediction["batches_per_group"], prediction["batch_row_count"]) == (2, 1_630_000)
-    assert_predictions(prediction, {"pass_seconds": [12.7], "peak_worker_bytes": [2**30]})
+def test_a_larger_memory_budget_is_used_and_shortens_the_job():
+    budgets = 5120, 12288
+    small, large = (predict(f"--rows 300000000 {LARGE_GROUP} --worker-memory {budget}") for budget in budgets)
+    for prediction, budget in zip((small, large), budgets, strict=True):
+        assert 0.6 * budget < prediction["peak_worker_bytes"] / 2**20 < 1.05 * budget
+    assert large["job_seconds"] < small["job_seconds"] and large["masked_job_seconds"] < small["masked_job_seconds"]
 
 
 def test_plan_matches_a_local_run(runner):
@@ -104,8 +63,9 @@ def test_plan_matches_a_local_run(runner):
 def test_machine_options_scale_time_but_not_traffic():
     job = f"--rows 100000000 {LARGE_GROUP}"
     options = "--worker-megabytes-per-second {} --hop-milliseconds {} --worker-core-seconds-per-gigabyte {}"
-    options += " --network-core-seconds-per-gigabyte {}"
-    fast, slow = (predict(f"{job} {options.format(*values)}") for values in ((200, 10, 4, 3), (100, 20, 8, 6)))
+    options += " --network-core-seconds-per-gigabyte {} --loop-seconds-per-gigabyte {} --loop-microseconds-per-frame {}"
+    machines = (200, 10, 4, 3, 4, 100), (100, 20, 8, 6, 8, 200)
+    fast, slow = (predict(f"{job} {options.format(*values)}") for values in machines)
     for key, value in fast.items():
         if not key.startswith("ten_gigabit"):
             assert slow[key] == (pytest.approx(value * 2) if key.endswith("_seconds") else value), key
@@ -121,8 +81,10 @@ def test_masks_meet_the_traffic_targets_and_follow_the_disk_budget():
     assert compact["mask_worker_bytes"] < full["mask_worker_bytes"] / 3
 
 
-def test_ten_gigabit_links_leave_the_cpu_as_the_limit():
+def test_ten_gigabit_links_leave_the_event_loop_or_the_cpu_as_the_limit():
     night = f"--rows 300000000 --iterations 20 {LARGE_GROUP} --hop-milliseconds 2"
+    assert predict(night)["ten_gigabit_bottleneck"] == "event_loop"
+    night += " --loop-seconds-per-gigabyte 1 --loop-microseconds-per-frame 20"
     two, four = (predict(f"{night} --worker-cores {count}") for count in (2, 4))
     explicit = predict(f"{night} --worker-megabytes-per-second 1175 --network-core-seconds-per-gigabyte 1")
     assert (four["bottleneck"], two["bottleneck"], two["ten_gigabit_bottleneck"]) == ("link", "cpu", "cpu")
@@ -160,6 +122,7 @@ def test_table_shows_units(runner):
         (("--worker-megabytes-per-second", 0), "--worker-megabytes-per-second"),
         (("--hop-milliseconds", "inf"), "--hop-milliseconds"),
         (("--worker-cores", "nan"), "--worker-cores"),
+        (("--loop-microseconds-per-frame", "nan"), "--loop-microseconds-per-frame"),
         (("--paused-workers", 4), "at most 3 paused workers"),
         (("--operators", 7), "at least 8 operators"),
         (("--rows", 10**12, "--worker-memory", 1), "batches per pass"),
