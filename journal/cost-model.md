@@ -63,7 +63,7 @@ The sizing rule has changed since both runs on separate machines, so the predict
 
 ## Slices
 
-With [slices](slices.md) no worker replays a backlog, and frames are smaller and more numerous. For a pass with stored masks on 150 machines,
+With slices no worker replays a backlog, and frames are smaller and more numerous. For a pass with stored masks on 150 machines,
 the model above predicted 79 s, limited by the link. It took 101 s, at 140 MB/s and with the event loop's thread 65% busy on average.
 `planning/timing.py` now takes the busiest of link, cores and that thread, and adds an idle time for both ends.
 
@@ -73,15 +73,15 @@ The constants come from two runs of code that was still being tuned. Run A had 1
 | Constant | Value | Source |
 |---|---|---|
 | CPU time in the worker; outside it | 7.5; 7.8 s per GB | Samples of A, over its preparation and first pass |
-| Hop | 14 ms | A's update of 5.8 s. Plain TCP tests of 150 machines gave 20 ms or more, which would predict 8 s. |
-| `IDLE_CPU_FRACTION` | 0.35 | Read from the samples: the ends lost about 17 s in A's pass, 10 s in its preparation and 3 s in B's passes. The model gives 12, 15 and 4 s. |
-| Event loop | 4.4 s per GB, 160 µs per frame | Least squares of the logarithms of the five times below |
+| Hop | 20 ms | Unchanged. It gives 6.3 s for A's update of 5.8 s. I first fitted 14 ms, by mistake to the hops of a job's last update, which has more. The comparison with the updates of release 0.1.0 showed the error. |
+| `IDLE_CPU_FRACTION` | 0.35 | Read from the samples: the ends lost about 17 s in A's pass, 10 s in its preparation and 3 s in B's passes. The model gives 14, 16 and 4 s. |
+| Event loop | 4.4 s per GB, 160 µs per frame | Least squares of the logarithms of the five times below, still with hops of 14 ms |
 | Link, `UTILIZATION` | 217 MB/s, 0.9 | Unchanged |
 
 | Fitted time | GB; frames per worker | Model | Measured | Error |
 |---|---|---|---|---|
-| A, pass with masks | 12.1; 150,000 | 89.5 s | 101 s | -11% |
-| A, four concurrent preparations, from the first start to the last end | 18.4; 119,000 | 115 s | 105 s | +9% |
+| A, pass with masks | 12.1; 150,000 | 91 s | 101 s | -10% |
+| A, four concurrent preparations, from the first start to the last end | 18.4; 119,000 | 116 s | 105 s | +11% |
 | B, pass with masks, mean of 5, hops of 5.5 ms | 1.89; 42,000 | 19.0 s | 17.2 s | +10% |
 | B, the same with slices of twice the size | 1.89; 22,000 | 15.8 s | 15.6 s | +1% |
 | B, the middle of its preparation | 3.63; 47,000 | 23.5 s | 25.7 s | -9% |
@@ -104,10 +104,10 @@ paused, where its bytes suggest 15 s. The prediction therefore assumes 40% more 
 
 | Figure | Predicted |
 |---|---|
-| Pass with masks; 8 paused; 15 paused | 76; 93; 107 s |
-| Pass without masks, 8 paused | 208 s |
-| Last pass without masks | 152 s |
-| Update | 5.7 s |
-| Upload and validation | 70 s |
-| Preparation, per pass | 91 s |
+| Pass with masks; 8 paused; 15 paused | 78; 95; 109 s |
+| Pass without masks, 8 paused | 212 s |
+| Last pass without masks | 155 s |
+| Update | 6.3 s |
+| Upload and validation | 71 s |
+| Preparation, per pass, in a long one | 86 s |
 | Peak memory | 11,020 MiB |

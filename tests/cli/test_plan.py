@@ -25,16 +25,17 @@ def assert_predictions(prediction, measurements, tolerance=0.2):
 
 def test_plan_reproduces_the_run_that_its_constants_were_fitted_to():
     """journal/cost-model.md describes the runs. This one validates nothing, but detects a changed model."""
-    prediction = predict(f"--rows 120000000 --iterations 1 {LARGE_GROUP} --worker-memory 11264")
+    prediction = predict(f"--rows 120000000 --iterations 4 {LARGE_GROUP} --worker-memory 11264")
     assert prediction["batches_per_group"] == 4
     assert_predictions(prediction, {"masked_pass_seconds": [101], "update_seconds": [5.8]}, tolerance=0.15)
-    assert prediction["preparation_seconds"] / 2 == pytest.approx(105, rel=0.15)  # The run prepared one of two passes.
+    assert prediction["preparation_seconds"] / 5 == pytest.approx(105, rel=0.15)  # The run prepared one of 5 passes.
 
 
 def test_plan_matches_the_upload_and_updates_of_a_run_that_it_was_not_fitted_to():
     """The run is of release 0.1.0. Neither part uses slices."""
     report = json.loads(REPORT_PATH.read_text())
-    prediction = predict(f"--rows 42000000 --iterations 5 {LARGE_GROUP} --worker-megabytes-per-second 193")
+    network = "--worker-megabytes-per-second 193 --hop-milliseconds 17.5"
+    prediction = predict(f"--rows 42000000 --iterations 5 {LARGE_GROUP} {network}")
     assert_predictions(prediction, {"upload_seconds": [14.8], "update_seconds": report["update_seconds"]})
 
 

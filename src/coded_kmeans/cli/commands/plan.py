@@ -40,7 +40,7 @@ class MachineOptions:
     ] = 217.0
     hop_milliseconds: Annotated[
         float, typer.Option(min=0.001, max=1e6, help="The duration of one all-to-all exchange of small messages.")
-    ] = 14.0
+    ] = 20.0
     worker_cores: Annotated[float, typer.Option(min=0.001, max=1e6, help="The cores of one worker.")] = 4.0
     worker_core_seconds_per_gigabyte: Annotated[
         float, typer.Option(min=0, max=1e6, help="The worker's CPU time per GB that it sends.")
