@@ -64,7 +64,7 @@ All four concern progress. Reading the code suggested the first three, and tests
 
 ## The supply of masks
 
-Before the last upload, the number of objects assumed equal batches. The seal tapers them and cuts them at segments, so at
+Before the last upload, the number of objects assumed equal batches. The seal then tapered them and cut them at segments, so at
 n = 30 it was too low for 4 of 7 job sizes, by up to 2.2%. A shortage of one object makes a whole batch compute its masks.
 
 The count is now an upper bound over all positions of the segments' ends: the smaller of each batch's largest count, and of
@@ -73,6 +73,15 @@ batches need 96.8% to 100% of the objects, and 95.1% to 98.8% of their units, at
 planner, not from runs. In the simulation, every prepared object was used under pauses of 1, 5 and 30 s, if the
 preparation ended before the seal. A seal during the preparation discards the running attempts: with socket buffers of
 256 bytes, four such jobs used only 38% to 57% of the objects that they had started.
+
+Batches are now equal. Masks planned for the block limit gave smaller batches too few slices, so I compared three sizes in the planner,
+at n = 100, k = 64 and 10 million to 1 billion rows. An epoch has 80 slices. At n = 150 the rotation code's period gives one format for all three.
+
+| Format planned for | Slices of a mean batch | Prepared units beyond the need |
+|---|--:|--:|
+| The block limit | 56 to 78 | 2.1% to 4.3% |
+| The mean batch | 80 | 3.7% to 5.0% |
+| The mean batch and one segment (chosen) | 78 to 79 | 2.7% to 5.1% |
 
 The number of preparations was fixed at 8, and a resumed worker runs all of them at once. With a budget of 1 GiB that was
 predicted to take 1.9 budgets. It now follows from their predicted memory, between 4 and 16.
