@@ -60,13 +60,34 @@ within one call, which the threat model counts towards T:
 
 - Six hit the joined copy of an exchange's hops. A second join would detect them, for another copy of the largest arrays. I did not build it, since the copy into a
   circuit's wires and the gates themselves are computed once too.
-- Four hit a lockstep decoding. By reading, only that of the centers' norms becomes an unchecked factor, and the other factor is the weight row, whose plaintext is public.
+- Four hit a lockstep decoding. By reading, only that of the centers' norms became an unchecked factor. The next section adds its check.
 
 The tests permit a wrong factor only in the roles that decode or copy.
 
+## After the optimizations
+
+Leaders now check themselves on digests, and pads are combined ahead for several leaders. A review and the tests found three more holes.
+
+| Hole | Evidence | Fix |
+|---|---|---|
+| A zeroed line of a pad that waited for its run sent a product's shares without a pad | Reading, then a planted bug | A digest per waiting pad |
+| A changed index of a leader's skipped set zeroed a part of its pad | Reading, then `tests/slices/test_pads.py` | It is part of the weights' checksum |
+| A flipped bit in a Lagrange table, in the reshare of the centers' norms, gave a wrong factor | One injection of `test_campaign.py` | The norms are checked like a result, for one more hop per batch |
+
+Each line is `--injections 45` on the six kinds of task with slices, in both groups, with no worker and with S down.
+
+| Code | Seed | Injections | Harmless | Stopped by a check or an exception | Wrong or stalled | Wrong factor |
+|---|--:|--:|--:|--:|--:|--:|
+| Without the check of the norms | 2 | 1,080 | 391 | 689 | 0 | 2 |
+| With all fixes | 3 | 1,080 | 387 | 693 | 0 | 3 |
+
+One wrong factor of the first line hit a lockstep decoding. The other four fell between the making of an operation's output and its checksum.
+
+The tracer had a fault of its own. It flipped a `bytes` of length 1, which CPython shares, and could not undo that. It now skips them.
+
 ## Planted bugs
 
-`test_slice_checks.py` disables 25 checks in turn, `test_stored_inputs.py` the two checks of stored masks, and `test_messages.py` the digest's offset.
+`test_slice_checks.py` disables 28 checks in turn, `test_stored_inputs.py` the two checks of stored masks, and `test_messages.py` the digest's offset.
 Each gives a wrong output, a wrong factor, a wrong message or a wrong suspect. The check of the binary label masks in `compute_label_masks` has no
 such test: those shares are only added, so by reading the leader's syndromes and a preparation's result check cover them.
 

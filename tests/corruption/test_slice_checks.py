@@ -2,6 +2,7 @@
 
 import pytest
 
+from coded_kmeans.lloyd.assignment import compute_score_weights
 from coded_kmeans.mpc.masks.coordinates import MaskCoordinates
 from coded_kmeans.mpc.masks.storage import _verify_encodings, prepare_masks
 from coded_kmeans.mpc.primitives.evaluator import Wires
@@ -177,6 +178,12 @@ BUGS = {
         encode_public,
         skip_self_check("a constant", "session"),
         Injections("triple-product assign", "local", "encode_public.<locals>.run", "slots"),
+        has_wrong_factor,
+    ),
+    "norms of the centers": Bug(
+        compute_score_weights,
+        {"verify_shares([norms])": "pass"},
+        Injections("assign", "receiver", "decode_stripes", stage="scores"),
         has_wrong_factor,
     ),
     "dealt coordinates": Bug(

@@ -15,6 +15,7 @@ from coded_kmeans.mpc.masks.labels import compute_label_masks, convert_with_labe
 from coded_kmeans.mpc.masks.slicing import Slicing, plan_slices, plan_stored_slices
 from coded_kmeans.mpc.masks.storage import load_stored_masks
 from coded_kmeans.mpc.masks.values import compute_value_masks, convert_with_value_masks, get_scale
+from coded_kmeans.mpc.primitives.opening import verify_shares
 from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum
 from coded_kmeans.mpc.primitives.sources import encode_constant
 from coded_kmeans.mpc.runtime.program import Sharing, concatenate
@@ -46,6 +47,7 @@ def compute_score_weights(centers: Sharing, parameters: JobParameters) -> Sharin
     """
     centers.program.stage = "scores"
     norms = reshare((centers * centers).sum(axis=1))
+    verify_shares([norms])  # Each worker decodes its share alone, and then uses it as a factor (leak).
     return concatenate([(1 << parameters.precision_bits) - centers * 2, norms[:, None]], axis=1)
 
 
