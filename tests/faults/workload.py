@@ -224,7 +224,7 @@ class Workload:
             return
         reference = f"{status['name']}@{datetime.fromtimestamp(status['cutoff'] or status['created_at'], UTC).date()}"
         options = {"allow_duplicate": True, "timeout_seconds": self._options.client_timeout_seconds}
-        client, receipts, completion = self._clients[upload.holder], [], {"outcome": "unknown"}
+        client, receipts, completion = self._clients[upload.holder], [], {}
 
         def download_result():
             result = client.participate(reference, upload.rows, name=upload.name, on_receipt=receipts.append, **options)
@@ -237,9 +237,11 @@ class Workload:
             return {"outcome": "ok", "response": msgspec.to_builtins(receipts[0])} if receipts else completion
 
         arguments = {"name": upload.name, "row_count": len(upload.rows)}
-        while completion["outcome"] == "unknown" and not self._is_stalled():
+        while not self._is_stalled():
             self._recorder.record_operation(upload.holder, "upload", upload.job_id, arguments, execute)
             self._recorder.record_event("counts", counts={f"participate {completion['outcome']}": 1})
+            if not completion.get("error", "").startswith("UnavailableError"):
+                break
         if receipts:
             arguments = {"iteration": self._options.iteration_count}
             self._recorder.record_operation(upload.holder, "download", upload.job_id, arguments, completion.copy)
