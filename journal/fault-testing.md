@@ -112,3 +112,73 @@ equal the reference.
 | One assignment pass (the mean of a pass with totals and one without) | 6,543,417,164 |
 | Repair of S wiped workers | 198,673,888, or 3.04% of a pass (target: at most 5%) |
 | Repair while the job finishes with S workers down | 0 |
+
+## Slices
+
+A model that had written none of the code ran the histories on slices for the first time. For most runs, the machine's 32 cores had a
+load average of 160 to 240, so the faults met overloaded processes, and the times say little.
+
+### What the old histories missed
+
+Their budget of 768 KiB gives each batch one slice. `interrupt_slice_roles` cuts each batch into 14, which is two epochs at n = 9. It runs
+with T = 2, and with T = 1 and stored masks. A victim stops itself within a hop, after sending it to a random number of receivers: one
+per group while it deals as a leader, and one while it deals or checks pads. It then stays paused, is killed, is cut off from its peers while
+its heartbeats continue, or resumes once a slice has been taken over. Delayed frames arrive when the cut ends.
+
+Three planted bugs no longer reached the checker. None of the three showed a fault of the system.
+
+| Bug | What happened | Change |
+|---|---|---|
+| Acknowledgement before the quorum | The seal was refused for lost inputs, and the workload cancelled the job. | Such a refusal, or a failure for lost inputs, violates promise 1. |
+| Commit before storage | It looked like a timeout under load. In fact the coordinator found the labels in no inventory, and repeated the pass for 290 s. | The bug also lists the cached labels. |
+| Tags ignored | The checks of coordinates and the digests of dealt shares failed every attempt. | Only replies lose their tags, and two more checks are disabled. |
+
+In the simulation, seeds 50002 and 50003 seemed to acknowledge rows outside the range. The rows were valid: the simulated loop replaced
+a task's empty context at each step, so the faulty client lost its defect.
+
+### Counts
+
+The 37 earlier scenarios with seed 0, before the fixes below, violated no promise.
+
+| Quantity | Count |
+|---|--:|
+| Injected faults, of which pauses of workers | 1,923, 1,628 |
+| Jobs, committed iterations | 95, 344 |
+| Downloads, labels compared | 5,169, 36,549,863 |
+| Centers released, withheld | 16,221, 568 |
+| Uploads whose first outcome was unknown, finally included | 89, 63 |
+| Uploads that raced the closing, included | 285, 36 |
+| Checks of promises 1 to 5 | 230,144; 169,538; 22,646; 5,879; 8,421 |
+
+After the fixes below, the two new scenarios passed with seed 0: 2,054 slices were selected, and 51 taken over.
+With seeds 301 and 302 and `--participate`, 15 further runs violated no promise. They had 25 jobs, 102 iterations, 3,474 downloads,
+23 results of `participate`, and 4,310 slices with 84 takeovers. In all these runs, only 2 slices had two finished runs.
+
+A cut costs more than a pause. The cut-off workers still send heartbeats, so attempts stall until their timeout, and the job reported
+`paused` for up to 6 s at a time. Every job continued while the cut lasted.
+
+### Memory
+
+`python -m tests.faults.memory` reads each worker's peak resident size from the kernel, in one group of 12 with k = 64. S workers are
+paused for 20 to 45 s, rotated every 5 s, limited to a ninth of the time, or wiped. The table has the highest peak as a percentage
+of the budget, from one run each. A column includes the memory that the heap kept from the previous fault.
+
+| Version | T, S | Budget MiB | d | No fault | Paused | Rotated | Throttled | Wiped |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| Before | 1, 3 | 512 | 32 | 125 | 150 | | | |
+| Before | 2, 2 | 512 | 32 | 112 | 121 | | | |
+| Before | 1, 3 | 512 | 8 | 124 | | | | |
+| With the reserve | 1, 3 | 512 | 8 | | 62 | 63 | 62 | 65 |
+| With both fixes | 1, 3 | 1,024 | 8 | | 88 | | 84 | 83 |
+| With both fixes | 2, 2 | 2,048 | 8 | | 85 | | | |
+
+With stored masks, their preparation included, `benchmark` reached 77% of 512 MiB while 3 workers rotated every 20 s.
+
+- **No reserve (fixed).** Three batches get 78% of the budget, and their estimate was about right. But the interpreter, a leader's steps,
+  spare epochs and gaps in the heap took up to 368 MiB more. Batches now leave 384 MiB, which changes only budgets below 1,745 MiB.
+  I had expected the queues for the paused workers to be the cause when S > T. They held 108 MiB at the peak with a budget of 1,024.
+- **Frames for a restarted worker (fixed).** Its peers keep sending it the frames of attempts that it has left, and it kept them for a plan that
+  never comes. Workers held up to 159 MiB of such frames, and the limit is half the budget. The coordinator now ends those attempts on the new connection.
+- **Spare epochs in large groups (open, predicted).** A batch's estimate omits its two spare epochs. At n = 100, T = S = 10 and 5,120 MiB, the
+  planner gave 1,327 MiB per batch and 392 per epoch, so three batches with one spare epoch each would exceed the budget. At n = 150 it gave 628 and 214,
+  which fits. Counting them would shrink the slices of every large job, which should be measured at that size first.
