@@ -111,3 +111,18 @@ paused, where its bytes suggest 15 s. The prediction therefore assumes 40% more 
 | Upload and validation | 71 s |
 | Preparation, per pass, in a long one | 86 s |
 | Peak memory | 11,020 MiB |
+
+### The outcome
+
+| Figure | Measured | Error of that prediction | With the refitted pause factor |
+|---|---|---|---|
+| Pass with masks | 85 s | -8% | |
+| With 8 paused | 110 s | -14% | 100 s, -9% |
+| With 15 paused | 168 s | -35% | 156 s, -7% |
+| Update; 8 paused; 15 paused | 6.5; 10; 5.4 s | -3%; -37%; +17% | |
+| Preparation for 252 million row-passes, 8 paused | 330 s | -21% | 277 s, -16% |
+| Upload and validation | 170 s | -58% | |
+
+The linear pause factor was wrong. The passes took 1.29 and 1.98 times as long as without pauses, so the factor is now 1 + (paused / S)².
+Its coefficient and its exponent were both fitted to these two passes, which therefore do not validate it. It gives 1.36 for B's pass, where about 1.23 was measured.
+No other constant changed. Two preparations ran during the upload, which the model does not consider.

@@ -31,6 +31,17 @@ def test_plan_reproduces_the_run_that_its_constants_were_fitted_to():
     assert prediction["preparation_seconds"] / 5 == pytest.approx(105, rel=0.15)  # The run prepared one of 5 passes.
 
 
+def test_plan_matches_a_later_run_of_150_machines():
+    """Only the pause factor was fitted to this run, from the ratios of its passes with stored masks."""
+    job = f"--rows 100000000 --iterations 4 {LARGE_GROUP} --worker-memory 12288"
+    eight, fifteen = (predict(f"{job} --paused-workers {count}") for count in (8, 15))
+    measurements = {"masked_pass_seconds": [85], "paused_masked_pass_seconds": [110], "update_seconds": [6.5]}
+    assert_predictions(eight, measurements, tolerance=0.1)
+    assert_predictions(fifteen, {"paused_masked_pass_seconds": [168]}, tolerance=0.1)
+    # The run prepared masks for 252 million of the job's 500 million row-passes.
+    assert_predictions(eight, {"paused_preparation_seconds": [330 * 500 / 252]})
+
+
 def test_plan_matches_the_upload_and_updates_of_a_run_that_it_was_not_fitted_to():
     """The run is of release 0.1.0. Neither part uses slices."""
     report = json.loads(REPORT_PATH.read_text())

@@ -17,8 +17,8 @@ UTILIZATION = 0.9
 """Of the link or the cores, if they are the limit."""
 IDLE_CPU_FRACTION = 0.35
 """The local work at both ends together, relative to a worker's CPU time for one attempt."""
-PAUSE_SLOWDOWN = 0.4
-"""The relative extra time while S members of a group are paused. It is proportional to their number."""
+PAUSE_SLOWDOWN = 1.0
+"""The relative extra time while S members of a group are paused. It is proportional to the square of their number."""
 TEN_GIGABIT_BYTES_PER_SECOND = 1.175e9
 """TCP payload at an MTU of 1,500."""
 TEN_GIGABIT_CORE_SECONDS_PER_BYTE = 1e-9
@@ -108,7 +108,7 @@ class Pauses:
         """Return the time of slices relative to that without pauses. With more than S paused, a group stalls."""
         fault_threshold = self.group.fault_threshold
         return 1 / sum(
-            probability / (1 + PAUSE_SLOWDOWN * count / max(fault_threshold, 1))
+            probability / (1 + PAUSE_SLOWDOWN * (count / max(fault_threshold, 1)) ** 2)
             for count, probability in self._iterate_counts()
             if count <= fault_threshold
         )
