@@ -24,7 +24,7 @@ from coded_kmeans.worker.service import Worker
 from tests.cli.support import wait_until
 from tests.coordinator.support import COORDINATOR, HOLDER_A, ROWS, TIMEOUT_SECONDS, start_cluster
 
-RESULT_KINDS = {"centers", "release", "labels", "commit"}
+RESULT_KINDS = {"centers", "release", "counts", "labels", "commit"}
 
 
 @pytest.fixture(scope="module")

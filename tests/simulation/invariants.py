@@ -13,7 +13,7 @@ from coded_kmeans.coordinator.state.catalog import (
 )
 from coded_kmeans.coordinator.state.uploads.staging import Staging
 
-SHARE_KINDS = ("rows", "centers", "release", "labels", "totals")
+SHARE_KINDS = ("rows", "centers", "release", "counts", "labels", "totals")
 
 
 class StorageMonitor:
@@ -159,6 +159,8 @@ def list_storage_differences(cluster, job_id):
             for group_index, name in enumerate(commit.centers):
                 record_names = format_commit_name(job_id, 0), format_commit_name(job_id, commit.iteration)
                 expected_names[group_index] |= {name, commit.releases[group_index], *record_names}
+            if commit.iteration == job.parameters.iteration_count:
+                expected_names[0].add(commit.counts)
             for batch in batches:
                 expected_names[commit.label_groups[batch.index]].add(commit.labels[batch.index])
     differences = [] if job else [f"{each.key} remains" for each in cluster.database.get_range(f"data/{job_id}/")]

@@ -1,12 +1,13 @@
 """Jobs and rows for the tests of k-means++ and of warm starts, and their comparison with the reference."""
 
 import itertools
+import operator
 
 import numpy as np
 
 from coded_kmeans import JobSpec
-from coded_kmeans.api.tasks import PackTask, SampleTask, SeedTask
-from coded_kmeans.lloyd.layout import encode_rows
+from coded_kmeans.api.tasks import PackTask, ReseedTask, SampleTask, SeedTask
+from coded_kmeans.lloyd.layout import encode_centers, encode_rows
 from coded_kmeans.lloyd.reference import Reference
 from coded_kmeans.lloyd.seeding.plan import choose_sampled_rows
 from tests.support.lloyd_cases import iterate_reference
@@ -30,35 +31,51 @@ def create_uploads(parameters, row_counts, seed=0):
     return [generator.integers(limit, size=(count, parameters.feature_count)) for count in row_counts]
 
 
+def list_chunked_uploads(uploads):
+    return [(len(rows), np.array_split(rows, 3)) for rows in uploads]
+
+
 def create_reference(parameters, uploads, holder_count=None):
-    chunked = [(len(rows), np.array_split(rows, 3)) for rows in uploads]
-    return Reference.create_from_uploads(parameters, chunked, holder_count or len(chunked))
+    return Reference.create_from_uploads(parameters, list_chunked_uploads(uploads), holder_count or len(uploads))
 
 
-def run_seeding(runner, uploads, round_count=2, store_rows=None):
-    """Run the tasks of k-means++ on a TaskRunner, with one batch per upload. Return each task with its outputs."""
+def run_sampling(runner, uploads, store_rows=None, is_reseeding=False):
+    """Extract and pack the sample on a TaskRunner, with one batch per upload. Return each task with its outputs."""
     parameters, uploads, history = runner.parameters, sorted(uploads, key=len), []
     row_counts = tuple(map(len, uploads))
-
-    def run_task(task):
-        history.append((task, runner.run_task(task)))
-        return history[-1][1]
-
-    samples, sizes = [], []
     for rows in uploads:
         shares = store_rows(rows) if store_rows else encode_rows(rows, runner.group)
-        indexes = tuple(choose_sampled_rows(parameters, len(rows), sum(row_counts)).tolist())
+        indexes = tuple(choose_sampled_rows(parameters, len(rows), sum(row_counts), is_reseeding).tolist())
         task = SampleTask(
             parameters, (runner.store_shares(shares),), runner.layout.count_blocks(len(rows)), indexes, None
         )
-        samples.append(run_task(task)["sample"])
-        sizes.append(len(indexes))
-    ranges = tuple(itertools.pairwise(itertools.accumulate(sizes, initial=0)))
-    sample, state = run_task(PackTask(parameters, tuple(samples), ranges, row_counts))["sample"], None
+        history.append((task, runner.run_task(task)))
+    ranges = tuple(itertools.pairwise(itertools.accumulate((len(task.row_indexes) for task, _ in history), initial=0)))
+    task = PackTask(parameters, tuple(outputs["sample"] for _, outputs in history), ranges, row_counts, is_reseeding)
+    return [*history, (task, runner.run_task(task))]
+
+
+def run_seeding(runner, uploads, round_count=2, store_rows=None):
+    """As `run_sampling`, followed by the rounds of k-means++."""
+    parameters, history, state = runner.parameters, run_sampling(runner, uploads, store_rows), None
+    packing, packed = history[-1]
     for first in range(0, parameters.cluster_count, round_count):
         end = min(first + round_count, parameters.cluster_count)
-        state = run_task(SeedTask(parameters, sum(sizes), sample, state, first, end)).get("seeding")
+        task = SeedTask(parameters, packing.ranges[-1][1], packed["sample"], state, first, end)
+        history.append((task, runner.run_task(task)))
+        state = history[-1][1].get("seeding")
     return history
+
+
+def run_reseeding(runner, uploads, centers, counts, flags, call_encoder=operator.call):
+    """As `run_sampling`, followed by the reseeding of a source with these quantized `centers`, `counts` and `flags`."""
+    history = run_sampling(runner, uploads, lambda rows: call_encoder(encode_rows, rows, runner.group), True)
+    (packing, packed), release = history[-1], np.column_stack([centers * (1 - flags[:, None]), flags])
+    names = [
+        runner.store_shares(call_encoder(encode_centers, each, runner.group)) for each in (centers, counts, release)
+    ]
+    task = ReseedTask(runner.parameters, packing.ranges[-1][1], packed["sample"], *names, False)
+    return [*history, (task, runner.run_task(task))]
 
 
 def start_job(cluster, job_id, uploads):

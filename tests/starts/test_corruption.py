@@ -5,13 +5,19 @@ import functools
 import numpy as np
 import pytest
 
-from coded_kmeans.api.tasks import CopyTask, PackTask, SampleTask, SeedTask
+from coded_kmeans.api.tasks import CopyTask, PackTask, ReseedTask, SampleTask, SeedTask
 from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.fields.prime import PRIME_FIELD
 from tests.corruption.attempts import Scenario
 from tests.corruption.campaign import GROUP, list_targets, run_campaign
-from tests.starts.support import create_job, create_reference, create_uploads, run_seeding
+from tests.starts.support import create_job, create_reference, create_uploads, run_reseeding, run_seeding
 from tests.support.tasks import TaskRunner
+
+
+@pytest.fixture(autouse=True)
+def one_reseeding_round(monkeypatch):
+    """Further rounds only repeat its stages."""
+    monkeypatch.setattr("coded_kmeans.lloyd.seeding.plan.RESEEDING_ROUND_COUNT", 1)
 
 
 @functools.cache
@@ -24,6 +30,7 @@ def run_start():
     history.append((copy, runner.run_task(copy)))
     centers = runner.layout.decode_centers(runner.objects[history[-1][1]["centers"]])
     np.testing.assert_array_equal(centers, create_reference(parameters, uploads).quantized_centers)
+    history.append(run_reseeding(runner, uploads, centers[[0, 0]], np.array([18, 0]), np.zeros(2, int))[-1])
     return runner, {type(task).__name__: (task, outputs) for task, outputs in history}
 
 
@@ -43,7 +50,8 @@ class StartScenario(Scenario):
 
 
 @pytest.mark.parametrize(
-    ("task_type", "down_count"), [(SampleTask, 0), (SampleTask, 1), (CopyTask, 1), (PackTask, 1), (SeedTask, 1)]
+    ("task_type", "down_count"),
+    [(SampleTask, 0), (SampleTask, 1), (CopyTask, 1), (PackTask, 1), (SeedTask, 1), (ReseedTask, 1)],
 )
 def test_no_worker_stores_a_wrong_output(task_type, down_count):
     scenario = StartScenario(GROUP, task_type.__name__, down_count)

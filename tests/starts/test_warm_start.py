@@ -15,7 +15,7 @@ from coded_kmeans.lloyd.reference import Reference
 from tests.cli.support import CommandRunner, wait_until
 from tests.cluster.test_exactness import pause_workers
 from tests.coordinator.support import start_cluster
-from tests.starts.support import JOB_TIMEOUT_SECONDS, create_job, create_reference, finish_job
+from tests.starts.support import JOB_TIMEOUT_SECONDS, create_job, create_reference, finish_job, list_chunked_uploads
 from tests.upgrade.test_upgrade import ARCHIVES, ITERATION_COUNT, UpgradedCluster
 
 GROUP_SIZE = 6
@@ -42,7 +42,10 @@ def run_source(cluster, uploads=SOURCE_ROWS, **options):
 
 def continue_reference(job, source, uploads, flags_all_centers=False):
     is_withheld = source.is_withheld | flags_all_centers
-    return Reference.create_from_state(job.parameters, source.quantized_centers, is_withheld, len(uploads))
+    reference = Reference.create_from_state(job.parameters, source.quantized_centers, is_withheld, len(uploads))
+    if source.cluster_counts.any():  # A source of an earlier release has none.
+        reference.reseed_centers(source.cluster_counts, list_chunked_uploads(uploads.values()))
+    return reference
 
 
 def wait_for_deletion(cluster, job_id):
@@ -75,6 +78,48 @@ def test_new_holder_does_not_receive_the_records_that_a_sole_holder_could_downlo
     job, uploads = create_job(3, initial_centers_from_job=source_id), {"b": NEXT_ROWS["b"]}
     expected = continue_reference(job, source, uploads, flags_all_centers=True)
     assert finish_job(cluster, cluster.admin.create_job(job), uploads, expected).is_withheld.sum() == 2
+
+
+def run_source_with_an_empty_cluster(cluster):
+    job = create_job(3, initial_centers=np.array([[0, 0], [0, 255], [100, 100]]))
+    job_id = cluster.admin.create_job(job)
+    source = finish_job(cluster, job_id, SOURCE_ROWS, Reference(job.parameters, job.initial_centers))
+    assert source.cluster_counts.tolist() == [10, 0, 11] and not source.is_withheld.any()
+    return job_id, source
+
+
+@pytest.mark.parametrize("minimum_cluster_size", [1, 2])
+def test_empty_center_becomes_a_row_that_is_withheld(cluster, minimum_cluster_size):
+    """With a minimum of 2 the row is never recomputed, so only the flag of the reseeding withholds it."""
+    source_id, source = run_source_with_an_empty_cluster(cluster)
+    job = create_job(3, initial_centers_from_job=source_id, minimum_cluster_size=minimum_cluster_size)
+    job_id, expected = cluster.admin.create_job(job), continue_reference(job, source, SOURCE_ROWS)
+    cluster.admin.delete_job(source_id)
+    wait_for_deletion(cluster, source_id)
+    finish_job(cluster, job_id, SOURCE_ROWS, expected)
+    assert expected.cluster_counts.tolist() == [10, 1, 10]
+    assert expected.quantized_centers[expected.is_withheld].tolist() == [[250, 240]]
+
+
+def test_reference_reseeds_from_a_state_unless_an_earlier_release_saved_it(tmp_path):
+    runner, inputs = CommandRunner(tmp_path), ("a.npy", "b.npy", "--output-directory", "plain")
+    keys = "cluster_count = 3\nfeature_count = 2\niteration_count = 2\nlower_bounds = 0\nupper_bounds = 255\n"
+    (tmp_path / "first.toml").write_text(keys + 'initial_centers = "centers.npy"\n')
+    (tmp_path / "next.toml").write_text(keys + 'initial_centers_from_job = "daily"\n')
+    for name, rows in (SOURCE_ROWS | {"centers": [[0, 0], [0, 255], [100, 100]]}).items():
+        np.save(tmp_path / f"{name}.npy", rows)
+
+    def compute_outlier_label(job_file, state_option):
+        runner.run_command("reference", job_file, *inputs, state_option, "state")
+        return np.load(tmp_path / "plain/labels/b.npy")[0]
+
+    assert compute_outlier_label("first.toml", "--save-state") == 2
+    assert compute_outlier_label("next.toml", "--source-state") == 1
+    assert np.isnan(np.load(tmp_path / "plain/centers.npy")[:, 0]).tolist() == [False, True, False]
+    version_1_state = json.loads((tmp_path / "state").read_text()) | {"format_version": 1}
+    del version_1_state["column_digest"], version_1_state["cluster_counts"]
+    (tmp_path / "state").write_text(json.dumps(version_1_state))
+    assert compute_outlier_label("next.toml", "--source-state") == 2
 
 
 def test_name_means_the_newest_job_that_has_succeeded(cluster):

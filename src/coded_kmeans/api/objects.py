@@ -18,6 +18,7 @@ ObjectKind: TypeAlias = Literal[
     "rows",
     "centers",
     "release",
+    "counts",
     "labels",
     "totals",
     "sample",

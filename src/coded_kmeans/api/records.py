@@ -65,6 +65,8 @@ class WarmStart(msgspec.Struct, frozen=True, kw_only=True):
     """The attempt that has copied the objects into this job. From then on the source is not needed."""
     column_digest: str | None = None
     """That of the source's uploads, or of its own source. This job's uploads must match it."""
+    counts: str | None = None
+    """The source's `Commit.counts`. Without them, no center is reseeded."""
 
 
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -178,6 +180,8 @@ class Commit(msgspec.Struct, frozen=True):
     release_size: int = 1
     """The `minimum_release_size` whose rule the flags in `releases` satisfy."""
     release_kind: ReleaseKind = "release"
+    counts: str | None = None
+    """The home group's object with the cluster counts of the final update, for a warm start. It is never served."""
 
     def find_flags(self, group_index: int) -> str | None:
         """Return the group's object that has the flags of `centers`, or None if no center is flagged."""

@@ -18,7 +18,9 @@ from coded_kmeans.lloyd.layout import ReleaseKind
 from coded_kmeans.lloyd.parameters import JobParameters
 
 JobState: TypeAlias = Literal["open", "running", "paused", "succeeded", "failed", "cancelled"]
-TaskKind: TypeAlias = Literal["assign", "gather", "update", "scatter", "validate", "sample", "seed", "start", "copy"]
+TaskKind: TypeAlias = Literal[
+    "assign", "gather", "update", "scatter", "validate", "sample", "seed", "reseed", "start", "copy"
+]
 StartKind: TypeAlias = Literal["file", "k-means++", "job"]
 HolderName: TypeAlias = Annotated[str, msgspec.Meta(pattern=rf"\A{IDENTIFIER_PATTERN}\Z")]
 HolderNames: TypeAlias = Annotated[tuple[HolderName, ...], msgspec.Meta(max_length=MAXIMUM_HOLDER_COUNT)]

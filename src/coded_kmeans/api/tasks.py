@@ -39,6 +39,8 @@ class UpdateTask(Message, frozen=True, tag="update"):
     release_rule: ReleaseRule
     flags_all_centers: bool = False
     """Whether all `centers` are flagged, whatever `release` says."""
+    stores_counts: bool = False
+    """Whether the cluster counts are an output too."""
 
     @property
     def inputs(self) -> tuple[str, ...]:
@@ -87,6 +89,7 @@ class PackTask(Message, frozen=True, tag="pack"):
     """The start and the end of each part of the sample in the concatenation of `inputs`, upload by upload."""
     upload_row_counts: tuple[int, ...]
     """Ascending."""
+    is_reseeding: bool = False
 
 
 class SeedTask(Message, frozen=True, tag="seed"):
@@ -105,16 +108,34 @@ class SeedTask(Message, frozen=True, tag="seed"):
         return (self.sample, *filter(None, [self.state]))
 
 
+class ReseedTask(Message, frozen=True, tag="reseed"):
+    """Replaces the empty ones of a warm start's `centers` by sampled rows. It stores the centers and their release."""
+
+    parameters: JobParameters
+    sample_row_count: int
+    sample: str
+    centers: str
+    counts: str
+    release: str | None
+    flags_all_centers: bool
+    """Both as in UpdateTask."""
+
+    @property
+    def inputs(self) -> tuple[str, ...]:
+        return (self.sample, self.centers, self.counts, *filter(None, [self.release]))
+
+
 class CopyTask(Message, frozen=True, tag="copy"):
-    """Makes fresh sharings, in the layout of its job, of another job's centers and release."""
+    """Makes fresh sharings, in the layout of its job, of another job's centers, release and counts."""
 
     parameters: JobParameters
     centers: str
     release: str | None
+    counts: str | None = None
 
     @property
     def inputs(self) -> tuple[str, ...]:
-        return (self.centers, *filter(None, [self.release]))
+        return (self.centers, *filter(None, [self.release, self.counts]))
 
 
 class ValidateTask(Message, frozen=True, tag="validate"):
@@ -140,6 +161,6 @@ class RepairTask(Message, frozen=True, tag="repair"):
     surplus_count: int
 
 
-StartTask: TypeAlias = SampleTask | PackTask | SeedTask | CopyTask
+StartTask: TypeAlias = SampleTask | PackTask | SeedTask | ReseedTask | CopyTask
 JobTask: TypeAlias = AssignTask | UpdateTask | TransferTask | ValidateTask | StartTask
 Task: TypeAlias = JobTask | PrepareTask | RepairTask

@@ -17,6 +17,7 @@ from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 from coded_kmeans.evaluation.holders import Holder, map_holders
 from coded_kmeans.evaluation.progress import ProgressDisplay, hide_progress
 from coded_kmeans.lloyd.reference import Reference
+from coded_kmeans.lloyd.seeding.reference import Upload
 
 CHUNK_VALUE_COUNT = 1 << 20
 
@@ -42,6 +43,10 @@ def read_chunks(job: JobSpec, *sources: RowSource) -> Iterator[NDArray[Any]]:
         yield from map(create_transformer(source, job.parameters).transform_rows, chunks)
 
 
+def list_uploads(job: JobSpec, sources: Sequence[RowSource]) -> list[Upload]:
+    return [(sum(map(len, read_chunks(job, source))), read_chunks(job, source)) for source in sources]
+
+
 def create_reference(job: JobSpec, sources: Sequence[RowSource]) -> Reference:
     """Return the reference at the start of `job`, if each of `sources` is one holder's upload and no job is earlier."""
     if job.initial_centers is not None:
@@ -50,8 +55,7 @@ def create_reference(job: JobSpec, sources: Sequence[RowSource]) -> Reference:
         raise InvalidInputError(
             "initial_centers_from_job needs --source-state: the file of `reference --save-state` for that job"
         )
-    uploads = [(sum(map(len, read_chunks(job, source))), read_chunks(job, source)) for source in sources]
-    return Reference.create_from_uploads(job.parameters, uploads, len(sources))
+    return Reference.create_from_uploads(job.parameters, list_uploads(job, sources), len(sources))
 
 
 def compare_with_reference(

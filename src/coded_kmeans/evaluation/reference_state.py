@@ -13,6 +13,7 @@ from coded_kmeans.lloyd.limits import check_same_coordinates
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.reference import Reference
 from coded_kmeans.lloyd.release import keeps_source_flags
+from coded_kmeans.lloyd.seeding.reference import Upload
 from coded_kmeans.storage.files import write_private_file
 
 
@@ -25,6 +26,8 @@ class _State(msgspec.Struct, frozen=True):
     is_withheld: list[bool]
     column_digest: str | None = None
     """As `BeginUpload.column_digest`. Version 1 lacks it."""
+    cluster_counts: list[int] | None = None
+    """Of the final update. Version 1 lacks them, like a job of its release, so no center is reseeded."""
 
 
 def save_state(
@@ -37,6 +40,7 @@ def save_state(
         reference.quantized_centers.tolist(),
         reference.is_withheld.tolist(),
         column_digest,
+        reference.cluster_counts.tolist(),
     )
     try:
         write_private_file(path, msgspec.json.encode(state))
@@ -45,7 +49,7 @@ def save_state(
 
 
 def load_state(
-    path: Path, parameters: JobParameters, holders: Sequence[str], column_digest: str | None
+    path: Path, parameters: JobParameters, holders: Sequence[str], uploads: Sequence[Upload], column_digest: str | None
 ) -> tuple[Reference, str | None]:
     """Return the reference of a job that starts from the state in `path`, and the digest of its centers' columns."""
     try:
@@ -61,4 +65,6 @@ def load_state(
     sizes = parameters.get_release_size(len(holders)), source_size
     is_withheld = np.array(state.is_withheld) | (not keeps_source_flags(*sizes, holders, state.holders))
     reference = Reference.create_from_state(parameters, np.array(state.quantized_centers), is_withheld, len(holders))
+    if state.cluster_counts is not None:
+        reference.reseed_centers(np.array(state.cluster_counts), uploads)
     return reference, column_digest or state.column_digest

@@ -20,7 +20,7 @@ from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import RandomStream
 from coded_kmeans.lloyd.parameters import JobParameters
 
-ShareKind: TypeAlias = Literal["rows", "centers", "totals", "release", "labels"]
+ShareKind: TypeAlias = Literal["rows", "centers", "totals", "release", "counts", "labels"]
 ReleaseKind: TypeAlias = Literal["release", "centers"]
 """The kinds of object that holders may download as centers. One of kind "centers" has no flags."""
 CountRanges: TypeAlias = tuple[tuple[tuple[int, int], ...], ...]
@@ -56,7 +56,8 @@ class ShareLayout:
         """Return the format of an object. Only that of rows and labels depends on `block_count`.
 
         rows[feature + weight, block * lane], centers[center, feature], totals[center, feature + count + holder],
-        release[center, feature + flag] and labels[bit, block]. Only the last totals of a job can count by holder.
+        release[center, feature + flag], counts[center, 1] and labels[bit, block]. Only the last totals of a job can
+        count by holder.
         """
         cluster_count, feature_count = self.parameters.cluster_count, self.parameters.feature_count
         match kind:
@@ -68,6 +69,8 @@ class ShareLayout:
                 return ObjectFormat(PRIME_FIELD, (cluster_count, feature_count + 1 + holder_count))
             case "release":
                 return ObjectFormat(PRIME_FIELD, (cluster_count, feature_count + 1))
+            case "counts":
+                return ObjectFormat(PRIME_FIELD, (cluster_count, 1))
             case "labels":
                 return ObjectFormat(BINARY_FIELD, (self.parameters.label_bits, block_count))
 

@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.parameters import JobParameters
-from coded_kmeans.lloyd.seeding.reference import Upload, choose_centers, draw_sample
+from coded_kmeans.lloyd.seeding.reference import Upload, choose_centers, choose_replacements, draw_sample
 
 MAX_THREAD_COUNT = 8
 BLOCK_VALUE_COUNT = 1 << 20
@@ -37,12 +37,14 @@ class Reference:
     that would break exactness; use `check_rows` for an error that names the row and the column.
 
     `is_withheld`, of shape (k,), marks the centers that a job with rows of `holder_count` holders withholds. It does
-    not affect Lloyd; holders see only the `released_` centers.
+    not affect Lloyd; holders see only the `released_` centers. `cluster_counts` are the row counts of the last update.
     """
 
     def __init__(self, parameters: JobParameters, initial_centers: NDArray[Any], *, holder_count: int = 2) -> None:
         self._holder_count, self._release_size = holder_count, parameters.get_release_size(holder_count)
         self.is_withheld: NDArray[np.bool_] = np.zeros(parameters.cluster_count, bool)
+        self.cluster_counts: NDArray[np.int64] = np.zeros(parameters.cluster_count, np.int64)
+        self._parameters = parameters
         self._max_coordinate = (1 << parameters.precision_bits) - 1
         self._lower_bounds = np.array(parameters.lower_bounds, np.float64)
         self._clip_bounds = (parameters.lower_bounds, parameters.upper_bounds) if parameters.clip else None
@@ -75,6 +77,12 @@ class Reference:
         sample = draw_sample(parameters, uploads, reference._quantize_rows)
         reference.quantized_centers = choose_centers(parameters, sample)
         return reference
+
+    def reseed_centers(self, source_counts: NDArray[np.int64], uploads: Sequence[Upload]) -> None:
+        """Replace empty centers by withheld rows, as a warm start from a job with these `cluster_counts`."""
+        sample = draw_sample(self._parameters, uploads, self._quantize_rows, is_reseeding=True)
+        indexes, rows = choose_replacements(self._parameters, sample, self.quantized_centers, source_counts)
+        self.quantized_centers[indexes], self.is_withheld[indexes] = rows, True
 
     @property
     def centers(self) -> NDArray[np.float64]:
@@ -118,6 +126,7 @@ class Reference:
         is_recomputed = counts >= self._minimum_cluster_size
         is_released = self._find_released(counts[:, 0], final_holder_counts)
         self.quantized_centers = np.where(is_recomputed, means, self.quantized_centers)
+        self.cluster_counts = counts[:, 0].copy()
         self.is_withheld = np.where(is_recomputed[:, 0], ~is_released, self.is_withheld)
 
     def run_iteration(self, *holder_chunks: Iterable[NDArray[Any]], is_final: bool = False) -> None:

@@ -15,6 +15,7 @@ from coded_kmeans.api.tasks import (
     PackTask,
     PrepareTask,
     RepairTask,
+    ReseedTask,
     SampleTask,
     SeedTask,
     StartTask,
@@ -48,9 +49,8 @@ from coded_kmeans.mpc.masks.storage import prepare_masks
 from coded_kmeans.mpc.primitives.opening import sample_check_masks, verify_shares
 from coded_kmeans.mpc.primitives.repair import repair_shares, restrict_shares
 from coded_kmeans.mpc.primitives.reshare import transfer
-from coded_kmeans.mpc.primitives.sources import encode_constant
 from coded_kmeans.mpc.runtime.program import Program, Sharing, concatenate, rearrange
-from coded_kmeans.planning.seeding import add_start_task
+from coded_kmeans.planning.seeding import add_start_task, read_flags
 
 Outputs: TypeAlias = dict[ObjectKind, Sharing]
 CHECK_STAGE = "result check"
@@ -88,15 +88,14 @@ def _add_update(program: Program, task: UpdateTask) -> Outputs:
     layout = ShareLayout(program.group, task.parameters)
     totals = _read_sum(program, layout, "totals", task.totals, task.release_rule.holder_count)
     centers = _read_sum(program, layout, "centers", [task.centers])
-    if task.release and not task.flags_all_centers:
-        flags = _read_sum(program, layout, "release", [task.release])[:, -1:]
-    else:
-        flags = encode_constant(program, PRIME_FIELD, int(task.flags_all_centers), len(centers), 1)
+    flags = read_flags(program, task)
     centers, flags = update_centers(totals, centers, flags, task.parameters, task.row_count, task.release_rule)
-    release = build_release(centers, flags)
+    outputs: Outputs = {"centers": centers, "release": build_release(centers, flags)}
+    if task.stores_counts:
+        outputs["counts"] = totals[:, task.parameters.feature_count, None]
     program.stage = CHECK_STAGE
-    verify_shares([centers, release])
-    return {"centers": centers, "release": release}
+    verify_shares(list(outputs.values()))
+    return outputs
 
 
 def _read_part(program: Program, layout: ShareLayout, part: TransferPart) -> Sharing:
@@ -176,7 +175,7 @@ def build_program(group: GroupParameters, task: Task, format_name: Callable[[Obj
             outputs = _add_update(program, task)
         case TransferTask():
             outputs = _add_transfer(program, task)
-        case SampleTask() | PackTask() | SeedTask() | CopyTask():
+        case SampleTask() | PackTask() | SeedTask() | ReseedTask() | CopyTask():
             outputs = _add_start(program, task)
         case PrepareTask():
             masks = prepare_masks(program, task.mask_format, task.object_count)

@@ -3,10 +3,12 @@
 import numpy as np
 
 from coded_kmeans.api.objects import ObjectKind
-from coded_kmeans.api.tasks import CopyTask, PackTask, SampleTask, SeedTask, StartTask
+from coded_kmeans.api.tasks import CopyTask, PackTask, ReseedTask, SampleTask, SeedTask, StartTask, UpdateTask
 from coded_kmeans.fields.prime import PRIME_FIELD
-from coded_kmeans.lloyd.layout import ShareLayout
+from coded_kmeans.lloyd.layout import ShareKind, ShareLayout
+from coded_kmeans.lloyd.release import build_release
 from coded_kmeans.lloyd.seeding.plan import SeedingPlan
+from coded_kmeans.lloyd.seeding.reseeding import reseed_centers
 from coded_kmeans.lloyd.seeding.rounds import (
     SeedingState,
     choose_center,
@@ -17,6 +19,7 @@ from coded_kmeans.lloyd.seeding.rounds import (
 )
 from coded_kmeans.lloyd.seeding.sample import extract_rows, order_sample, pack_sample
 from coded_kmeans.mpc.primitives.reshare import reshare
+from coded_kmeans.mpc.primitives.sources import encode_constant
 from coded_kmeans.mpc.runtime.program import Program, Sharing, concatenate, rearrange
 
 MAXIMUM_ROUND_COUNT = 8
@@ -35,7 +38,7 @@ def _add_packing(program: Program, task: PackTask) -> Sharing:
     plan = SeedingPlan(task.parameters, sum(end - start for start, end in task.ranges))
     values = program.read_objects(task.inputs, PRIME_FIELD, (task.parameters.feature_count, plan.row_count))
     rows = rearrange(lambda shares: np.concatenate([shares.T[start:end] for start, end in task.ranges]), values)
-    return pack_sample(order_sample(rows, task.upload_row_counts, task.parameters), plan)
+    return pack_sample(order_sample(rows, task.upload_row_counts, task.parameters, task.is_reseeding), plan)
 
 
 def _add_rounds(program: Program, task: SeedTask) -> dict[ObjectKind, Sharing]:
@@ -54,15 +57,30 @@ def _add_rounds(program: Program, task: SeedTask) -> dict[ObjectKind, Sharing]:
     return {"centers": state.centers * (1 << plan.dropped_bits)}
 
 
+def read_flags(program: Program, task: UpdateTask | ReseedTask) -> Sharing:
+    """Return the flags[center, 1] of `task.centers`."""
+    if task.release and not task.flags_all_centers:
+        release_format = ShareLayout(program.group, task.parameters).get_format("release")
+        return program.read_objects([task.release], *release_format)[:, -1:]
+    return encode_constant(program, PRIME_FIELD, int(task.flags_all_centers), task.parameters.cluster_count, 1)
+
+
+def _add_reseeding(program: Program, task: ReseedTask) -> dict[ObjectKind, Sharing]:
+    plan, layout = SeedingPlan(task.parameters, task.sample_row_count), ShareLayout(program.group, task.parameters)
+    sample = program.read_objects([task.sample], *get_sample_format(program.group, plan))
+    centers = program.read_objects([task.centers], *layout.get_format("centers"))
+    counts = program.read_objects([task.counts], *layout.get_format("counts"))[:, 0]
+    centers, flags = reseed_centers(sample, centers, read_flags(program, task), counts, plan)
+    return {"centers": centers, "release": build_release(centers, flags)}
+
+
 def _add_copy(program: Program, task: CopyTask) -> dict[ObjectKind, Sharing]:
     """A source with fewer surplus answers has a higher degree, at most the product degree. A reshare lowers it."""
     layout, program.stage = ShareLayout(program.group, task.parameters), "copy"
-    outputs: dict[ObjectKind, Sharing] = {
-        "centers": reshare(program.read_objects([task.centers], *layout.get_format("centers")))
+    names: dict[ShareKind, str | None] = {"centers": task.centers, "release": task.release, "counts": task.counts}
+    return {
+        kind: reshare(program.read_objects([name], *layout.get_format(kind))) for kind, name in names.items() if name
     }
-    if task.release:
-        outputs["release"] = reshare(program.read_objects([task.release], *layout.get_format("release")))
-    return outputs
 
 
 def add_start_task(program: Program, task: StartTask) -> dict[ObjectKind, Sharing]:
@@ -75,5 +93,7 @@ def add_start_task(program: Program, task: StartTask) -> dict[ObjectKind, Sharin
             return {"sample": _add_packing(program, task)}
         case SeedTask():
             return _add_rounds(program, task)
+        case ReseedTask():
+            return _add_reseeding(program, task)
         case CopyTask():
             return _add_copy(program, task)

@@ -76,7 +76,7 @@ def compute_reference(
 ) -> None:
     """Run a job with centralized Lloyd on the plaintext rows."""
     from coded_kmeans.cli.output.progress import show_progress
-    from coded_kmeans.evaluation.comparison import create_reference, read_chunks
+    from coded_kmeans.evaluation.comparison import create_reference, list_uploads, read_chunks
     from coded_kmeans.evaluation.local_files import (
         compute_column_digest,
         create_output_directory,
@@ -91,7 +91,8 @@ def compute_reference(
     holders = [holder_input.labels_path.stem for holder_input in inputs]
     column_digest = compute_column_digest(job, inputs)
     if source_file:
-        reference, column_digest = load_state(source_file, job.parameters, holders, column_digest)
+        uploads = list_uploads(job, inputs)
+        reference, column_digest = load_state(source_file, job.parameters, holders, uploads, column_digest)
     else:
         reference = create_reference(job, inputs)
     create_output_directory(output_directory)

@@ -42,7 +42,8 @@ class JobIterations:
             return None
         results = [records.find_batch_result(iteration, batch) for batch in records.batches]
         label_groups = tuple(each.group_index for each in results if each)
-        return Commit(iteration, centers, labels, releases, label_groups, records.release_size)
+        counts = self._get_update_output(HOME_GROUP_INDEX, "counts") if records.stores_counts(iteration - 1) else None
+        return Commit(iteration, centers, labels, releases, label_groups, records.release_size, counts=counts)
 
     def _get_output(self, pass_index: int, kind: TaskKind, number: int, object_kind: ObjectKind) -> str | None:
         result = self._records.results.get(TaskKey(self._job.job_id, pass_index, kind, number))
@@ -137,9 +138,11 @@ class JobIterations:
                 scatter = TransferTask(job.parameters, parts, group_index)
                 yield create_task("scatter", group_index, HOME_GROUP_INDEX, scatter)
         if (inputs := _require_all(home_totals)) and (centers := self._get_centers(pass_index, HOME_GROUP_INDEX)):
-            release = commits[-1].find_flags(HOME_GROUP_INDEX) if commits else self._start.get_release()
-            flags_all_centers = not commits and self._start.flags_all_centers(self._records.release_size)
-            update = UpdateTask(job.parameters, job.row_count, inputs, centers, release, rule, flags_all_centers)
+            release, flags_all = (
+                (commits[-1].find_flags(HOME_GROUP_INDEX), False) if commits else self._start.get_flags()
+            )
+            stores_counts = self._records.stores_counts(pass_index)
+            update = UpdateTask(job.parameters, job.row_count, inputs, centers, release, rule, flags_all, stores_counts)
             yield create_task("update", HOME_GROUP_INDEX, HOME_GROUP_INDEX, update)
 
 

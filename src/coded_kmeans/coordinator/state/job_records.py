@@ -112,6 +112,10 @@ class JobRecords:
     def release_size(self) -> int:
         return self.job.parameters.get_release_size(len(self.holders))
 
+    def stores_counts(self, pass_index: int) -> bool:
+        """Return whether the update after pass `pass_index` keeps its cluster counts for a warm start."""
+        return pass_index + 1 == self.job.parameters.iteration_count
+
     def get_release_rule(self, pass_index: int) -> ReleaseRule:
         """Return the rule of the update that reads the totals of the pass."""
         return choose_release_rule(self.job.parameters, len(self.holders), pass_index + 1)

@@ -43,6 +43,7 @@ def _iterate_committed_objects(records: JobRecords) -> _Objects:
     for commit in records.commits:
         yield from ((name, index, get_format("centers")) for index, name in enumerate(commit.centers))
         yield from ((name, index, get_format(commit.release_kind)) for index, name in enumerate(commit.releases))
+        yield commit.counts, HOME_GROUP_INDEX, get_format("counts")
         for name, group_index, batch in zip(commit.labels, commit.label_groups, records.batches, strict=True):
             yield name, group_index, get_format("labels", batch.block_count)
 
@@ -67,6 +68,8 @@ def _iterate_task_outputs(records: JobRecords) -> _Objects:
         if kind in ("update", "scatter"):
             yield format_name("centers"), number, get_format("centers")
             yield format_name("release"), number, get_format("release")
+        if kind == "update" and records.stores_counts(pass_index):
+            yield format_name("counts"), number, get_format("counts")
         if kind in ("assign", "gather") and pass_index < job.parameters.iteration_count:
             totals_format = get_format("totals", holder_count=records.get_release_rule(pass_index).holder_count)
             yield format_name("totals"), HOME_GROUP_INDEX if kind == "gather" else result.group_index, totals_format

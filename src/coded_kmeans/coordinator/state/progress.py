@@ -29,7 +29,15 @@ __all__ = ["JobProgress", "LiveObject", "ReadyTask", "can_copy_batches"]
 class JobProgress(JobRecords):
     @functools.cached_property
     def start(self) -> JobStart:
-        return JobStart(self.job, self.layout, self.cluster.group_count, self.manifests, self.batches, self.results)
+        return JobStart(
+            self.job,
+            self.layout,
+            self.cluster.group_count,
+            self.manifests,
+            self.batches,
+            self.results,
+            self.release_size,
+        )
 
     @functools.cached_property
     def validation_tasks(self) -> ValidationTasks:

@@ -5,6 +5,8 @@ job's while the job is open, or runs k-means++ after the seal. A `start` transfe
 
 k-means++ has one `sample` task per batch. Each `seed` task has the number of centers that exist after it: task 0 packs
 the sample, and the others continue from the latest stored state. All have pass index 0, and can be recomputed.
+
+A warm start whose source has stored its counts samples and packs likewise, and then runs one `reseed` task.
 """
 
 import functools
@@ -17,10 +19,19 @@ import numpy as np
 from coded_kmeans.api.objects import ObjectKind, format_object_name
 from coded_kmeans.api.records import Batch, JobRecord, Manifest
 from coded_kmeans.api.requests import TaskKind
-from coded_kmeans.api.tasks import CopyTask, JobTask, PackTask, SampleTask, SeedTask, TransferPart, TransferTask
+from coded_kmeans.api.tasks import (
+    CopyTask,
+    JobTask,
+    PackTask,
+    ReseedTask,
+    SampleTask,
+    SeedTask,
+    TransferPart,
+    TransferTask,
+)
 from coded_kmeans.coordinator.state.catalog import TaskKey, TaskResult
 from coded_kmeans.fields.prime import PRIME_FIELD
-from coded_kmeans.lloyd.layout import ObjectFormat, ShareLayout
+from coded_kmeans.lloyd.layout import ObjectFormat, ShareKind, ShareLayout
 from coded_kmeans.lloyd.release import keeps_source_flags
 from coded_kmeans.lloyd.seeding.plan import SeedingPlan, choose_sampled_rows
 from coded_kmeans.lloyd.seeding.rounds import get_sample_format, get_state_format
@@ -51,14 +62,15 @@ class JobStart:
     manifests: Sequence[Manifest]
     batches: Sequence[Batch]
     results: Mapping[TaskKey, TaskResult]
+    release_size: int
+
+    @property
+    def _is_reseeding(self) -> bool:
+        return bool(self.job.warm_start and self.job.warm_start.counts)
 
     def _get_output(self, kind: TaskKind, number: int, object_kind: ObjectKind) -> str | None:
         result = self.results.get(TaskKey(self.job.job_id, 0, kind, number))
         return format_object_name(self.job.job_id, object_kind, result.attempt_id) if result else None
-
-    def _get_copy(self, kind: ObjectKind) -> str | None:
-        copy_id = self.job.warm_start and self.job.warm_start.copy_id
-        return format_object_name(self.job.job_id, kind, copy_id) if copy_id else None
 
     def get_centers(self, group_index: int) -> str | None:
         """Return the group's object of the initial centers, once it exists."""
@@ -66,18 +78,35 @@ class JobStart:
             return self.job.initial_centers[group_index]
         if group_index != HOME_GROUP_INDEX:
             return self._get_output("start", group_index, "centers")
-        return self._get_copy("centers") or self._get_output("seed", self.job.parameters.cluster_count, "centers")
+        if self._is_reseeding:
+            return self._get_output("reseed", 0, "centers")
+        return self._list_copies().get("centers") or self._get_output(
+            "seed", self.job.parameters.cluster_count, "centers"
+        )
 
-    def get_release(self) -> str | None:
-        """Return the home group's object with the flags that the initial centers have inherited."""
-        return self._get_copy("release") if self.job.warm_start and self.job.warm_start.release else None
+    def _list_copies(self) -> dict[ShareKind, str]:
+        """Return the objects that the job has copied from its source."""
+        if not (source := self.job.warm_start) or not source.copy_id:
+            return {}
+        names: dict[ShareKind, str | None] = {
+            "centers": source.centers,
+            "release": source.release,
+            "counts": source.counts,
+        }
+        return {kind: format_object_name(self.job.job_id, kind, source.copy_id) for kind in names if names[kind]}
 
-    def flags_all_centers(self, release_size: int) -> bool:
+    def get_flags(self) -> tuple[str | None, bool]:
+        """Return `UpdateTask.release` and `flags_all_centers` for the initial centers, once they exist."""
+        if self._is_reseeding:
+            return self._get_output("reseed", 0, "release"), False
+        return self._list_copies().get("release"), self._flags_all_centers()
+
+    def _flags_all_centers(self) -> bool:
         """The centers of k-means++ are records (leak), and those of a file are not."""
         if not (source := self.job.warm_start):
             return not self.job.initial_centers
         holders = (manifest.holder for manifest in self.manifests)
-        return not keeps_source_flags(release_size, source.release_size, holders, source.holders)
+        return not keeps_source_flags(self.release_size, source.release_size, holders, source.holders)
 
     def _count_chosen_centers(self) -> int:
         return max((key.number for key in self.results if key.kind == "seed"), default=0)
@@ -89,7 +118,7 @@ class JobStart:
         return self._count_chosen_centers() if is_seeding and not self.get_centers(HOME_GROUP_INDEX) else None
 
     def list_irreplaceable_inputs(self) -> tuple[str, ...]:
-        return self.job.initial_centers or tuple(filter(None, [self._get_copy("centers"), self.get_release()]))
+        return self.job.initial_centers or tuple(self._list_copies().values())
 
     @functools.cached_property
     def _uploads(self) -> list[Manifest]:
@@ -99,7 +128,7 @@ class JobStart:
     def _sample(self) -> _Sample:
         job, segment_rows = self.job, {}
         for upload in self._uploads:
-            indexes = choose_sampled_rows(job.parameters, upload.row_count, job.row_count)
+            indexes = choose_sampled_rows(job.parameters, upload.row_count, job.row_count, self._is_reseeding)
             starts = np.cumsum([0, *(segment.row_count for segment in upload.segments)])
             parts = np.split(indexes, np.searchsorted(indexes, starts[1:-1]))
             for segment, start, part in zip(upload.segments, starts, parts, strict=False):
@@ -124,29 +153,36 @@ class JobStart:
     ) -> PlacedTask:
         return PlacedTask(TaskKey(self.job.job_id, 0, kind, number), group_index, task)
 
+    def _create_seed_task(self, packed: str) -> PlacedTask:
+        job, plan, first = self.job, self._sample.plan, self._count_chosen_centers()
+        end = min(first + choose_round_count(self.layout, plan, job.batch_block_limit), job.parameters.cluster_count)
+        state = self._get_output("seed", first, "seeding") if first else None
+        return self._create_task("seed", end, SeedTask(job.parameters, plan.row_count, packed, state, first, end))
+
+    def _create_reseed_task(self, packed: str) -> PlacedTask:
+        copies, row_count = self._list_copies(), self._sample.plan.row_count
+        flags = copies.get("release"), self._flags_all_centers()
+        task = ReseedTask(self.job.parameters, row_count, packed, copies["centers"], copies["counts"], *flags)
+        return self._create_task("reseed", 0, task)
+
     def _iterate_seeding_tasks(self) -> Iterator[PlacedTask]:
         job, sample = self.job, self._sample
         if packed := self._get_output("seed", 0, "sample"):
-            first = self._count_chosen_centers()
-            round_count = choose_round_count(self.layout, sample.plan, job.batch_block_limit)
-            end = min(first + round_count, job.parameters.cluster_count)
-            state = self._get_output("seed", first, "seeding") if first else None
-            yield self._create_task(
-                "seed", end, SeedTask(job.parameters, sample.plan.row_count, packed, state, first, end)
-            )
+            yield self._create_reseed_task(packed) if self._is_reseeding else self._create_seed_task(packed)
             return
         for index, task in sample.tasks.items():
             yield self._create_task("sample", index, task, self.batches[index].group_index)
         names = tuple(filter(None, (self._get_output("sample", index, "sample") for index in sample.tasks)))
         if len(names) == len(sample.tasks):
             row_counts = tuple(upload.row_count for upload in self._uploads)
-            yield self._create_task("seed", 0, PackTask(job.parameters, names, sample.ranges, row_counts))
+            packing = PackTask(job.parameters, names, sample.ranges, row_counts, self._is_reseeding)
+            yield self._create_task("seed", 0, packing)
 
     def iterate_tasks(self) -> Iterator[PlacedTask]:
         """Yield the tasks whose inputs exist. Some may have a result already."""
         job, source = self.job, self.job.warm_start
         if source and job.is_copying_centers:
-            yield self._create_task("copy", 0, CopyTask(job.parameters, source.centers, source.release))
+            yield self._create_task("copy", 0, CopyTask(job.parameters, source.centers, source.release, source.counts))
         elif job.state != "running" or job.committed_iteration or job.initial_centers:
             return
         elif centers := self.get_centers(HOME_GROUP_INDEX):
@@ -161,7 +197,10 @@ class JobStart:
         job, group = self.job, self.layout.group
         for index in range(self.group_count):
             yield self.get_centers(index), index, self.layout.get_format("centers")
-        yield self.get_release(), HOME_GROUP_INDEX, self.layout.get_format("release")
+        yield from (
+            (name, HOME_GROUP_INDEX, self.layout.get_format(kind)) for kind, name in self._list_copies().items()
+        )
+        yield self._get_output("reseed", 0, "release"), HOME_GROUP_INDEX, self.layout.get_format("release")
         for _, _, kind, number in () if self.get_centers(HOME_GROUP_INDEX) else self.results:
             if kind == "sample":
                 shape = job.parameters.feature_count, len(self._sample.tasks[number].row_indexes)

@@ -50,6 +50,7 @@ async def plan_warm_start(context: Context, request: CreateJob) -> WarmStart | N
         release_size=commit.release_size,
         holders=tuple(holders),
         column_digest=source.column_digest,
+        counts=commit.counts,
     )
 
 
@@ -75,6 +76,6 @@ def describe_missing_source(context: Context, progress: JobProgress) -> str | No
         return None
     if source.source_job_id in context.view.tombstones:
         return f"job {source.source_job_id} was deleted before its centers were copied; create a new job"
-    if not context.lost_objects.isdisjoint([source.centers, source.release]):
+    if not context.lost_objects.isdisjoint([source.centers, source.release, source.counts]):
         return f"the final centers of job {source.source_job_id} are lost; create a job with another start"
     return None

@@ -5,6 +5,7 @@
 | `plan` | Everything public: sizes, bit widths, and the values that follow from the seed |
 | `sample` | On shares: the extraction of the sampled rows, their order, and their packing into slots |
 | `rounds` | On shares: the choice of one center after the other |
+| `reseeding` | On shares: further rounds, which replace the empty centers of a warm start |
 | `comparison` | On shares: comparisons and bit decompositions in few hops |
 | `reference` | The same result from plaintext rows |
 

@@ -14,6 +14,11 @@ from coded_kmeans.lloyd.parameters import JobParameters
 SAMPLE_ROW_COUNT = 2**15
 SAMPLE_VALUE_COUNT = 2**21
 """Limits the sample of a job with many features. It still has 32 rows per cluster."""
+RESEEDING_ROW_COUNT = 2**12
+RESEEDING_DISTANCE_COUNT = 2**19
+"""Limits the sample of a reseeding with many clusters, because one task compares all its distances."""
+RESEEDING_ROUND_COUNT = 4
+"""The most centers that one warm start replaces. Every round runs, because the number of empty centers is secret."""
 COMPARABLE_BITS = 53
 """A difference takes one more bit, and the highest privacy threshold 7 guard bits of the field's 61."""
 DRAW_BITS = 20
@@ -26,15 +31,21 @@ def _expand_seed(seed: int, label: str, number: int, count: int) -> NDArray[np.u
     return np.frombuffer(hashlib.shake_128(f"k-means++ {seed} {label} {number}".encode()).digest(8 * count), "<u8")
 
 
-def count_sampled_rows(parameters: JobParameters, upload_row_count: int, row_count: int) -> int:
+def count_sampled_rows(
+    parameters: JobParameters, upload_row_count: int, row_count: int, is_reseeding: bool = False
+) -> int:
     """Return an upload's proportional part of the sample, rounded up, in a job of `row_count` rows."""
     limit = min(SAMPLE_ROW_COUNT, SAMPLE_VALUE_COUNT // parameters.feature_count, row_count)
+    if is_reseeding:
+        limit = min(limit, RESEEDING_ROW_COUNT, RESEEDING_DISTANCE_COUNT // parameters.cluster_count)
     return -(-upload_row_count * limit // row_count)
 
 
-def choose_sampled_rows(parameters: JobParameters, upload_row_count: int, row_count: int) -> NDArray[np.int64]:
+def choose_sampled_rows(
+    parameters: JobParameters, upload_row_count: int, row_count: int, is_reseeding: bool = False
+) -> NDArray[np.int64]:
     """Return the ascending indexes of an upload's sampled rows: one from each of equally long intervals."""
-    count = count_sampled_rows(parameters, upload_row_count, row_count)
+    count = count_sampled_rows(parameters, upload_row_count, row_count, is_reseeding)
     starts = np.arange(count + 1) * upload_row_count // count
     words = _expand_seed(parameters.seed, "rows", upload_row_count, count)
     return starts[:-1] + (words >> np.uint64(1)).astype(np.int64) % np.diff(starts)
@@ -66,6 +77,10 @@ class SeedingPlan:
     def trial_count(self) -> int:
         """The candidates for each center: twice scikit-learn's number, because they cost no further hop."""
         return 2 * (2 + int(math.log(self.parameters.cluster_count)))
+
+    @property
+    def reseeding_rounds(self) -> range:
+        return range(min(RESEEDING_ROUND_COUNT, self.parameters.cluster_count))
 
     @property
     def dropped_bits(self) -> int:

@@ -29,14 +29,18 @@ def _select_rows(chunks: Iterable[NDArray[Any]], indexes: NDArray[np.int64]) -> 
 
 
 def draw_sample(
-    parameters: JobParameters, uploads: Sequence[Upload], quantize: Callable[[NDArray[Any]], NDArray[Any]]
+    parameters: JobParameters,
+    uploads: Sequence[Upload],
+    quantize: Callable[[NDArray[Any]], NDArray[Any]],
+    is_reseeding: bool = False,
 ) -> NDArray[np.int64]:
     """Return the quantized sample[row, feature], with the uploads ordered by row count and then by content."""
     uploads = sorted(uploads, key=lambda upload: upload[0])
     row_counts = [row_count for row_count, _ in uploads]
+    indexes = [choose_sampled_rows(parameters, count, sum(row_counts), is_reseeding) for count in row_counts]
     samples = [
-        quantize(_select_rows(chunks, choose_sampled_rows(parameters, count, sum(row_counts)))).astype(np.int64)
-        for count, chunks in uploads
+        quantize(_select_rows(chunks, each)).astype(np.int64)
+        for (_, chunks), each in zip(uploads, indexes, strict=True)
     ]
 
     def compute_key(sample: NDArray[np.int64]) -> int:
@@ -47,14 +51,15 @@ def draw_sample(
     return np.concatenate(samples)
 
 
-def choose_centers(parameters: JobParameters, sample: NDArray[np.int64]) -> NDArray[np.int64]:
-    """Return the quantized centers[center, feature]. Once all rows coincide with centers, the others are zero."""
-    plan = SeedingPlan(parameters, len(sample))
+def _run_rounds(
+    plan: SeedingPlan, sample: NDArray[np.int64], distances: NDArray[np.int64], round_count: int
+) -> NDArray[np.int64]:
+    """Return one quantized center per round. Once all rows coincide with centers, the others are zero."""
     rows = sample >> plan.dropped_bits
     key_bits = np.append(1, rows.sum() >> np.arange(plan.potential_bits) & 1)
-    norms, distances = (rows**2).sum(axis=1), np.full(len(rows), plan.initial_distance)
-    centers = np.zeros((parameters.cluster_count, parameters.feature_count), np.int64)
-    for index in range(parameters.cluster_count):
+    norms = (rows**2).sum(axis=1)
+    centers = np.zeros((round_count, plan.parameters.feature_count), np.int64)
+    for index in range(round_count):
         if not (potential := distances.sum()):
             break
         draws = (plan.generate_draw_matrix(range(index, index + 1)) @ key_bits & 1).reshape(-1, DRAW_BITS)
@@ -64,3 +69,20 @@ def choose_centers(parameters: JobParameters, sample: NDArray[np.int64]) -> NDAr
         best = trials.sum(axis=1).argmin()
         centers[index], distances = rows[chosen[best]], trials[best]
     return centers << plan.dropped_bits
+
+
+def choose_centers(parameters: JobParameters, sample: NDArray[np.int64]) -> NDArray[np.int64]:
+    """Return the quantized centers[center, feature] of k-means++."""
+    plan = SeedingPlan(parameters, len(sample))
+    return _run_rounds(plan, sample, np.full(len(sample), plan.initial_distance), parameters.cluster_count)
+
+
+def choose_replacements(
+    parameters: JobParameters, sample: NDArray[np.int64], centers: NDArray[np.int64], source_counts: NDArray[np.int64]
+) -> tuple[NDArray[np.intp], NDArray[np.int64]]:
+    """Return the indexes of the empty `centers` that a warm start replaces, and their quantized replacements."""
+    plan = SeedingPlan(parameters, len(sample))
+    rows = sample >> plan.dropped_bits
+    distances = np.stack([((rows - center) ** 2).sum(axis=1) for center in centers >> plan.dropped_bits])
+    indexes = np.setdiff1d(np.flatnonzero(source_counts == 0), distances.argmin(axis=0))[: len(plan.reseeding_rounds)]
+    return indexes, _run_rounds(plan, sample, distances.min(axis=0), len(indexes))

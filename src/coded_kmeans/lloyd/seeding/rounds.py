@@ -57,13 +57,18 @@ def get_state_format(group: GroupParameters, plan: SeedingPlan, center_count: in
     return ObjectFormat(PRIME_FIELD, (1, column_count + DRAW_BITS + center_count * plan.parameters.feature_count))
 
 
-def create_initial_state(program: Program, plan: SeedingPlan) -> SeedingState:
-    """All rows have the same distance, so the first round's trials are uniform."""
+def encode_row_weights(program: Program, plan: SeedingPlan) -> Sharing:
+    """Return weights[column] of the packed sample: 1 for a row, and 0 for padding."""
     slot_count, column_count = program.group.slot_count, get_sample_format(program.group, plan).shape[1]
     is_row = np.arange(slot_count * column_count).reshape(slot_count, -1) < plan.row_count
+    return encode_public(program, PRIME_FIELD, is_row.astype(np.uint64))
+
+
+def create_initial_state(program: Program, plan: SeedingPlan) -> SeedingState:
+    """All rows have the same distance, so the first round's trials are uniform."""
     potential = plan.row_count * plan.initial_distance
     return SeedingState(
-        encode_public(program, PRIME_FIELD, is_row.astype(np.uint64)) * plan.initial_distance,
+        encode_row_weights(program, plan) * plan.initial_distance,
         generate_constants(program, PRIME_FIELD, lambda: potential >> np.arange(1, DRAW_BITS + 1)),
         encode_constant(program, PRIME_FIELD, 0, 0),
     )
@@ -86,13 +91,18 @@ def _accumulate_columns(values: Array) -> Array:
     return PRIME_FIELD.add(PRIME_FIELD.multiply(high, 1 << 31), low)
 
 
+def accumulate_values(values: Sharing) -> Sharing:
+    """Return the running sums of the flat `values` in each slot, from the empty sum to the total."""
+    return compute(_accumulate_columns, values, shape=(len(values) + 1,))
+
+
 def _add_earlier_slots(slots: Array) -> Array:
     return PRIME_FIELD.matmul(np.tri(len(slots), k=-1, dtype=np.uint64), slots)
 
 
 def _draw_candidates(sample: Sharing, state: SeedingState, draws: Sharing, plan: SeedingPlan) -> Sharing:
     """Return candidates[trial, feature + squared norm], each a row with a probability proportional to its distance."""
-    sums = compute(_accumulate_columns, state.distances, shape=(len(state.distances) + 1,))
+    sums = accumulate_values(state.distances)
     sums += reshare(sums[-1:], _add_earlier_slots)
     exceeds = find_positive(sums[None] - draws @ state.fractions[:, None], plan.potential_bits)
     sample.program.stage = "trials"
@@ -119,6 +129,12 @@ def _list_shifted_powers(bit_count: int) -> Array:
     return (1 << np.arange(bit_count))[:, None] >> np.arange(1, DRAW_BITS + 1)
 
 
+def compute_fractions(bits: Sharing) -> Sharing:
+    """Return fractions[potential, shift], as in SeedingState, from bits[bit, potential]."""
+    powers = generate_constants(bits.program, PRIME_FIELD, functools.partial(_list_shifted_powers, len(bits)))
+    return bits.swap_axes(0, 1) @ powers
+
+
 def choose_center(sample: Sharing, state: SeedingState, draws: Sharing, plan: SeedingPlan) -> SeedingState:
     """Run one round with draws[trial, bit], and return the state with one more center."""
     program, bit_count = sample.program, plan.potential_bits
@@ -131,7 +147,6 @@ def choose_center(sample: Sharing, state: SeedingState, draws: Sharing, plan: Se
     bits = decompose_values(concatenate([differences, potentials[:, None]], axis=1), bit_count + 1)
     program.stage = "trials"
     is_winner = _multiply_rows(1 - bits[-1, :, :-1].swap_axes(0, 1))
-    powers = generate_constants(program, PRIME_FIELD, functools.partial(_list_shifted_powers, bit_count))
-    outcomes = concatenate([distances, bits[:-1, :, -1].swap_axes(0, 1) @ powers, candidates[:, :-1]], axis=1)
+    outcomes = concatenate([distances, compute_fractions(bits[:-1, :, -1]), candidates[:, :-1]], axis=1)
     winner = SeedingState.split(reshare(is_winner @ outcomes)[0], len(state.distances))
     return winner._replace(centers=concatenate([state.centers, winner.centers]))

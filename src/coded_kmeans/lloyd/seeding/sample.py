@@ -65,13 +65,15 @@ def _sort_samples(runs: Sequence[Sharing], parameters: JobParameters) -> list[Sh
     return _split_arrays(reshare(_join_arrays(products)), runs)
 
 
-def order_sample(rows: Sharing, upload_row_counts: Sequence[int], parameters: JobParameters) -> Sharing:
+def order_sample(
+    rows: Sharing, upload_row_counts: Sequence[int], parameters: JobParameters, is_reseeding: bool
+) -> Sharing:
     """Return rows[row, feature], which are those of uploads of ascending `upload_row_counts`, in canonical order.
 
     Uploads of equal row count are sorted by content, so the result depends neither on names nor on arrival times.
     """
     row_count = sum(upload_row_counts)
-    counts = [count_sampled_rows(parameters, count, row_count) for count in upload_row_counts]
+    counts = [count_sampled_rows(parameters, count, row_count, is_reseeding) for count in upload_row_counts]
     starts, ties = list(itertools.accumulate(counts, initial=0)), list_tied_uploads(upload_row_counts)
     if not ties:
         return rows
@@ -83,6 +85,14 @@ def order_sample(rows: Sharing, upload_row_counts: Sequence[int], parameters: Jo
     return concatenate([*parts, rows[end:]])
 
 
+def drop_low_bits(values: Sharing, plan: SeedingPlan) -> Sharing:
+    """Return the quantized `values` shifted right by `plan.dropped_bits`."""
+    if not plan.dropped_bits:
+        return values
+    bits = decompose_values(values, plan.parameters.precision_bits + 1, plan.dropped_bits)
+    return recompose_bits(bits[:-1].reshape(len(bits) - 1, -1)).reshape(*values.shape)
+
+
 def pack_sample(rows: Sharing, plan: SeedingPlan) -> Sharing:
     """Return the degree-D sample[feature + squared norm, column] of rows[row, feature], without the dropped bits.
 
@@ -92,9 +102,6 @@ def pack_sample(rows: Sharing, plan: SeedingPlan) -> Sharing:
     program.stage = "pack"
     slots = pad_rows(rows, -(-row_count // program.group.slot_count) * feature_count)
     sample = reshare(_encode_slot_indicators(program)[None, : len(slots)] @ slots)
-    sample = sample.reshape(-1, feature_count).swap_axes(0, 1)
-    if plan.dropped_bits:
-        bits = decompose_values(sample, plan.parameters.precision_bits + 1, plan.dropped_bits)
-        sample = recompose_bits(bits[:-1].reshape(len(bits) - 1, -1)).reshape(*sample.shape)
+    sample = drop_low_bits(sample.reshape(-1, feature_count).swap_axes(0, 1), plan)
     program.stage = "pack"
     return concatenate([sample, reshare((sample * sample).sum(axis=0))[None]])

@@ -1,0 +1,78 @@
+"""A warm start reveals neither which centers it replaces, nor how many, nor the rows that replace them."""
+
+import numpy as np
+import pytest
+
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.lloyd.seeding import plan, reseeding
+from coded_kmeans.mpc.primitives.opening import _broadcast
+from coded_kmeans.planning import seeding
+from tests.privacy.test_distribution import find_distinguishable_stages
+from tests.privacy.test_seeding import SMALLEST_GROUP, small_rounds  # noqa: F401
+from tests.starts.support import create_job, run_reseeding
+from tests.support import scenarios
+from tests.support.audit import Recorder
+from tests.support.protocol import ALL_FAULTS, NO_FAULTS
+from tests.support.randomness import IdealRandomness
+
+DATA_SETS = [([[0], [1]], [[0], [1]], [1, 1]), ([[1], [1]], [[0], [0]], [2, 0])]
+"""The rows, the centers and the source's counts. Only the second has an empty center, which the row 1 replaces."""
+
+
+@pytest.fixture(autouse=True)
+def small_reseeding(request, monkeypatch):
+    request.getfixturevalue("small_rounds")
+    monkeypatch.setattr(plan, "RESEEDING_ROUND_COUNT", 1)
+    monkeypatch.setattr(reseeding, "COMPARABLE_BITS", plan.COMPARABLE_BITS)
+
+
+def record_reseeding(data_set_index, key, group=SMALLEST_GROUP, faults=NO_FAULTS):
+    """Return the recorder, the networks and the decoded release."""
+    recorder = Recorder(IdealRandomness((data_set_index, key)))
+    runner = scenarios.create_task_runner(recorder, group, faults, create_job(2, 1, 1).parameters)
+    rows, centers, counts = map(np.array, DATA_SETS[data_set_index])
+    _, outputs = run_reseeding(runner, [rows], centers, counts, np.zeros(2, int), recorder.upload_shares)[-1]
+    for name in outputs.values():
+        recorder.record_shares(runner.objects[name])
+    return recorder, runner.networks, runner.layout.decode_release(runner.objects[outputs["release"]])
+
+
+def record_samples(sample_count):
+    return [record_reseeding(index, key)[0] for index in range(2) for key in range(sample_count)]
+
+
+def test_only_more_than_t_workers_learn_whether_a_center_was_replaced():
+    executions = record_samples(60)
+    for worker in range(SMALLEST_GROUP.size):
+        assert find_distinguishable_stages(executions, (worker,), SMALLEST_GROUP) == set()
+    assert "stored" in find_distinguishable_stages(executions, (0, 1), SMALLEST_GROUP)
+
+
+def test_opening_the_number_of_empty_centers_is_a_leak(monkeypatch):
+    select_first = reseeding._select_first
+
+    def open_and_select(is_empty, round_count):
+        is_empty.program.stage = "opened"
+        _broadcast(is_empty[:, None].sum(axis=0), lambda *_: None)
+        return select_first(is_empty, round_count)
+
+    monkeypatch.setattr(reseeding, "_select_first", open_and_select)
+    assert find_distinguishable_stages(record_samples(45), (0,), SMALLEST_GROUP) == {"opened"}
+
+
+def test_traffic_and_the_coordinators_view_do_not_depend_on_the_empty_centers():
+    def record_metadata(data_set_index):
+        recorder, networks, _ = record_reseeding(data_set_index, 0, GroupParameters(6, 1, 1, 2), ALL_FAULTS)
+        traffic = [(key, message.stage, len(message.payload)) for key, message in recorder.messages.items()]
+        return traffic, [(network.reports, network.decisions) for network in networks]
+
+    assert record_metadata(0) == record_metadata(1)
+
+
+def test_new_center_is_released_only_without_its_flag(monkeypatch):
+    def reseed_without_flags(sample, centers, flags, *arguments):
+        return reseeding.reseed_centers(sample, centers, flags, *arguments)[0], flags
+
+    assert record_reseeding(1, 0)[2].tolist() == [[0], [-1]]
+    monkeypatch.setattr(seeding, "reseed_centers", reseed_without_flags)
+    assert record_reseeding(1, 0)[2].tolist() == [[0], [1]]
