@@ -1,0 +1,104 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their figures, and what failed. It describes the code of its time.
+`docs/` describes the current product.
+
+## Protocol
+
+- [alternatives.md](alternatives.md): What simpler designs would save, and what they would reveal
+- [fixed-point-encoding.md](fixed-point-encoding.md): How rows and centers become integers
+- [distance-computation.md](distance-computation.md): Scores that order the centers as exact distances do
+- [degree-reduction.md](degree-reduction.md): Resharing products without waiting for every worker
+- [nearest-center-selection.md](nearest-center-selection.md): Finding the lowest score on shares
+- [tournament.md](tournament.md): Gates against depth in the tournament
+- [triple-products.md](triple-products.md): Cluster sums without a full one-hot vector
+- [conversion-code.md](conversion-code.md): A code with fewer additions for the conversion to binary
+- [rotation-code.md](rotation-code.md): A conversion code whose coefficients are rotations
+- [stored-masks.md](stored-masks.md): Running the conversions' adders before the cutoff
+- [slices.md](slices.md): Passes as independent slices: design, measurements and what failed
+- [program-model.md](program-model.md): Declaring each operation once, on typed sharings
+- [program-model-review.md](program-model-review.md): A second model's review of the program model
+
+## Initial and released centers
+
+- [k-means-plus-plus.md](k-means-plus-plus.md): Greedy k-means++ on a shared sample
+- [warm-start.md](warm-start.md): Starting from another job's centers
+- [reseeding.md](reseeding.md): Replacing a warm start's empty centers on shares
+- [release-rule.md](release-rule.md): Which centers holders may download
+- [withheld-centers-in-clients.md](withheld-centers-in-clients.md): Verifying a result whose centers are partly withheld
+- [withheld-initial-centers.md](withheld-initial-centers.md): Initial centers that must not be a record
+
+## Checks and validation
+
+- [answer-checks.md](answer-checks.md): Checking every element of every answer
+- [download-checks.md](download-checks.md): How many shares a client decodes and checks
+- [fault-location.md](fault-location.md): Finding a faulty worker without excluding a healthy one
+- [upload-validation.md](upload-validation.md): Validation in the service, limits per holder, and lost shares
+- [range-check.md](range-check.md): Checking on shares that uploaded values are in range
+- [upload-commitment.md](upload-commitment.md): Preventing a change of rows after the cutoff
+- [checks-cost.md](checks-cost.md): What the checks and the validation cost
+- [client-trust.md](client-trust.md): What a client accepts from the network
+
+## Speed
+
+- [baseline.md](baseline.md): The plain protocol, against which speed is measured
+- [speed-levers.md](speed-levers.md): Speed changes, measured one at a time
+- [final-against-baseline.md](final-against-baseline.md): Their total gain over the baseline
+- [pass-steps.md](pass-steps.md): Three reductions of a pass's traffic
+- [field-kernels.md](field-kernels.md): Matrix products over both fields
+- [local-work.md](local-work.md): One worker's computation and memory in a batch
+- [memory.md](memory.md): Page faults and the batch size
+- [admission.md](admission.md): How many batches run at once, and how large they are
+- [stragglers.md](stragglers.md): What a paused worker needs in order to catch up
+- [catching-up.md](catching-up.md): The stall after each rotation of paused workers
+- [group-balance.md](group-balance.md): Copying batches to the faster group
+- [small-jobs.md](small-jobs.md): Idle waits and start-up in small jobs
+- [separate-machines.md](separate-machines.md): The assignment pass on separate machines
+- [cost-model.md](cost-model.md): How `plan` predicts a job's cost
+
+## Network
+
+- [transport.md](transport.md): The first transport, with TLS on memory BIOs
+- [native-transport.md](native-transport.md): Moving large hops to native I/O threads
+- [tls-key-limit.md](tls-key-limit.md): Replacing connections before the AES-GCM key limit
+- [proxy.md](proxy.md): Clients that connect through `HTTPS_PROXY`
+
+## Operation
+
+- [metadata-store.md](metadata-store.md): Conditional transactions whose responses may be lost
+- [metadata-restore.md](metadata-restore.md): Recovering from a loss of the metadata
+- [etcd-recovery.md](etcd-recovery.md): Two lost etcd members of five, and releases without TLS 1.3
+- [agreed-time.md](agreed-time.md): No single clock decides a seal or a deletion
+- [operations.md](operations.md): Keys, revocation and monitoring
+- [audit-log.md](audit-log.md): Recording who did what
+- [missed-cutoff.md](missed-cutoff.md): A missed cutoff, unique names and alerts
+- [holder-minimums.md](holder-minimums.md): Minimum holder counts, and a holder's own minimums
+- [job-names.md](job-names.md): Which job a name refers to
+
+## Holders
+
+- [upload.md](upload.md): The pipeline that encodes and sends rows
+- [withdrawal.md](withdrawal.md): Withdrawing or replacing an upload
+- [participate.md](participate.md): One command for a holder's night
+- [table-readers.md](table-readers.md): Reading CSV and Parquet quickly
+- [input-validation.md](input-validation.md): Inputs that changed the rows silently
+- [csv-format.md](csv-format.md): Decimal separators and lines of totals in CSV
+- [feature-transforms.md](feature-transforms.md): One scaling of the features for all holders
+- [holder-report.md](holder-report.md): A holder's view of the result's quality
+- [fraud-scores.md](fraud-scores.md): Which score finds which kind of fraud
+
+## Testing
+
+- [reference.md](reference.md): The centralized Lloyd that every result must equal
+- [privacy-audit.md](privacy-audit.md): Testing for leaks that change no result
+- [privacy-audit-of-slices.md](privacy-audit-of-slices.md): The privacy audit of slices
+- [simulation.md](simulation.md): Deterministic simulation of the cluster
+- [fault-testing.md](fault-testing.md): Fault injection into real processes
+- [separate-machine-faults.md](separate-machine-faults.md): Faults that need separate machines
+- [mixed-faults.md](mixed-faults.md): The guarantees under mixed faults
+- [corruption-testing.md](corruption-testing.md): Testing the checks against corruption
+- [slice-corruption.md](slice-corruption.md): Slices under faulty memory and CPUs
+- [slice-histories.md](slice-histories.md): Checking slices with recorded histories
+- [final-check.md](final-check.md): Checking the guarantees again after the speed changes
+- [upgrade-test.md](upgrade-test.md): Opening an archive that an earlier release wrote
+- [test-scheduling.md](test-scheduling.md): The wall time of the test suite
