@@ -29,8 +29,11 @@ so the methods that read rows need no new parameter.
 
 Labels are searched in every row of every column that is not a feature. A merchant named `Total` is therefore refused
 too, and needs `--allow-total-labels`. Checking only the first column would avoid that, but would miss `North,Total,...`.
-`Average` and `Trailer` are ordinary categories, so they count only in the first column. `Total North` is missed, because
-it has the form of a company's name.
+`Average` and `Trailer` are ordinary categories, so they count only in the first column.
+
+`Total North` has the form of a company's name, and was at first read as a record. Both are now refused in a row's first non-empty
+text; a name after an id is still read. Comparing the values with the sum of the preceding rows would tell many of them apart, but
+would miss totals above their rows, or below unsorted ones. It was not built.
 
 ## Speed
 

@@ -46,7 +46,8 @@ def read_upload(directory, *contents, suffix="csv", **options):
         (["Accounts as of January 7, 2027\nid,x,y\na,1,2\n"], [[1, 2]]),
         (["x,y\n1,2\n\x1a", "x,y\n3,4\x1a"], [[1, 2], [3, 4]]),
         (["id,x,y\n--,-,-\na,1,2\n"], [[1, 2]]),
-        (["id,class,x,y\na,Average,1,2\nb,Trailer,3,4\nTotal Energies,c,5,6\n"], [[1, 2], [3, 4], [5, 6]]),
+        (["id,class,x,y\na,Average,1,2\nb,Trailer,3,4\nc,Total Energies,5,6\n"], [[1, 2], [3, 4], [5, 6]]),
+        (["id,x,y\nTotalEnergies,1,2\nSummers Ltd,3,4\nSUM-001,5,6\n"], [[1, 2], [3, 4], [5, 6]]),
     ],
 )
 def test_unambiguous_upload_is_read(directory, contents, expected):
@@ -71,6 +72,12 @@ def test_unambiguous_upload_is_read(directory, contents, expected):
         (['id,x,y\na,77,2\n"Total","77","2"\n"","",""\n'], "row 1 .* totals"),
         (["id,x,y\na,77,2\nTRAILER,77,2\n"], "row 1 .* totals"),
         (["id,x,y\na,77,2\nNorth Total,77,2\nb,3,4\n"], "row 1 .* totals"),
+        (["id,x,y\na,77,2\nTotal North,77,2\nb,3,4\n"], "row 1 .* totals .*--allow-total-labels"),
+        (["id,x,y\nSumme Nord,77,2\na,77,2\n"], "row 0 .* totals"),
+        (["id,x,y\na,77,2\nNorth subtotal (EUR),77,2\n"], "row 1 .* totals"),
+        (["id,name,x,y\n1,a,77,2\n,Total North,77,2\n"], "row 1 .* totals in column 'name'"),
+        ([",id,x,y\n0,a,77,2\n1,Total North,77,2\n"], "row 1 .* totals in column 'id'"),
+        (["x,y,id\n77,2,a\n77,2,Total North\n"], "row 1 .* totals"),
         (["id,x,y\na,77,2\nTOTAL GÉNÉRAL,77,2\n"], "row 1 .* totals"),
         (["branch,id,x,y\n,Total,77,2\nn,a,77,2\n"], "row 0 .* totals in column 'id'"),
         (["x,y,id\n77,2,a\n77,2,Subtotal\n3,4,b\n"], "row 1 .* totals"),

@@ -28,10 +28,9 @@ _TOTAL_LABELS = (
     r"(grand |sub[- ]?)?(totals?|totale|totaal|sum|suma|summe|somme)|(gesamt|zwischen|end)(summe|ergebnis)|(ins)?gesamt"
     r"|eindtotaal|totale? (g[eé]n[eé]rale?|geral|complessivo)"
 )
-_FIRST_COLUMN_LABELS = (
-    rf"({_TOTAL_LABELS})( for .*| ?[:(].*| \d.*)?|(.* )?(total|ergebnis)|trailer|footer|average|mean|mittelwert|count"
-)
-"""In other columns, words such as `Average` and `Trailer` are ordinary categories."""
+_LEADING_LABELS = rf"(.* )?({_TOTAL_LABELS}|ergebnis)([ :(].*)?"
+_FIRST_COLUMN_LABELS = f"{_LEADING_LABELS}|trailer|footer|average|mean|mittelwert|count"
+"""In other columns, `Average` and `Trailer` are ordinary categories. So is `Total loss` after another text."""
 
 
 class ParsedBlock(NamedTuple):
@@ -70,10 +69,12 @@ class BlockParser:
             raise RecordError(str(error) + (advice if b'\\"' in block.data else ""), error.row_index) from None
         if block.may_have_multiline_fields:
             self._check_enclosed_records(table)
-        has_label = np.zeros((len(self.text_indexes), table.num_rows), bool)
+        has_label, is_leading = np.zeros((len(self.text_indexes), len(table)), bool), np.ones(len(table), bool)
         for position, index in enumerate([] if self._context.allow_total_labels else self.text_indexes):
-            pattern = rf"(?i)^[\s*]*({_TOTAL_LABELS if index else _FIRST_COLUMN_LABELS})[\s*:]*$"
-            has_label[position] = pc.match_substring_regex(table[index].combine_chunks().view(pa.string()), pattern)
+            texts = table[index].combine_chunks().view(pa.string())
+            if (is_label := _match_labels(texts, _LEADING_LABELS if index else _FIRST_COLUMN_LABELS)).any():
+                has_label[position] = is_label & (is_leading | _match_labels(texts, _TOTAL_LABELS))
+            is_leading &= np.asarray(pc.equal(texts, "")) | (not self._header.names[index])
         return ParsedBlock(values, [table[index].combine_chunks() for index in id_indexes], has_label)
 
     def _read_table(self, data: bytes, types: dict[int, pa.DataType], decimal_point: str = ".") -> pa.Table:
@@ -99,7 +100,7 @@ class BlockParser:
         types = dict.fromkeys(self.feature_indexes, pa.float64()) | dict.fromkeys(id_indexes, pa.string())
         types |= {self.feature_indexes[index]: pa.bool_() for index in upload_format.get_boolean_indexes()}
         with suppress(pa.ArrowException):
-            if not len(_find_blank_records(table := self._read_table(data, types, decimal_point or "."))):
+            if not _find_blank_records(table := self._read_table(data, types, decimal_point or ".")).any():
                 return table
         self._needs_text = upload_format.has_values  # The file's later blocks would probably fail too.
         return None
@@ -123,11 +124,10 @@ class BlockParser:
             return self._parse_records(remaining, id_indexes)
         if table.num_columns == 1:
             self._check_blank_records(pc.min(pc.binary_length(table[0])).as_py() == 0 and b"" in data.splitlines())
-            return table
-        if not len(blank_indexes := _find_blank_records(table)):
-            return table
-        self._check_blank_records(True)
-        return table.take(np.delete(np.arange(table.num_rows), blank_indexes))
+        elif (is_blank := _find_blank_records(table)).any():
+            self._check_blank_records(True)
+            return table.filter(~is_blank)
+        return table
 
     def _check_blank_records(self, has_blank_record: bool) -> None:
         """Refuse a blank record if every column is a nullable feature, because it may then be a row of nulls."""
@@ -188,12 +188,16 @@ class BlockParser:
         return RecordError("or a later row is not valid CSV")
 
 
-def _find_blank_records(table: pa.Table) -> NDArray[np.intp]:
-    """Return the indexes of the rows that have only nulls and whitespace."""
+def _match_labels(texts: pa.Array, labels: str) -> NDArray[np.bool_]:
+    return np.asarray(pc.match_substring_regex(texts, rf"(?i)^[\s*]*({labels})[\s*:]*$"))
+
+
+def _find_blank_records(table: pa.Table) -> NDArray[np.bool_]:
+    """Return which rows have only nulls and whitespace."""
     is_blank = np.ones(table.num_rows, bool)
     for column in table.itercolumns():
         is_text = column.type in (pa.binary(), pa.string())
         is_blank &= np.asarray(pc.equal(concatenate_fields([column]), "") if is_text else column.is_null())
         if not is_blank.any():
             break
-    return np.flatnonzero(is_blank)
+    return is_blank
