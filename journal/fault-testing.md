@@ -153,6 +153,7 @@ The 37 earlier scenarios with seed 0, before the fixes below, violated no promis
 After the fixes below, the two new scenarios passed with seed 0: 2,054 slices were selected, and 51 taken over.
 With seeds 301 and 302 and `--participate`, 15 further runs violated no promise. They had 25 jobs, 102 iterations, 3,474 downloads,
 23 results of `participate`, and 4,310 slices with 84 takeovers. In all these runs, only 2 slices had two finished runs.
+With seed 303, 10 more passed. `mix_faults` and `fill_disks` were stopped unfinished after 400 s, at a load average above 300.
 
 A cut costs more than a pause. The cut-off workers still send heartbeats, so attempts stall until their timeout, and the job reported
 `paused` for up to 6 s at a time. Every job continued while the cut lasted.
