@@ -116,13 +116,20 @@ paused, where its bytes suggest 15 s. The prediction therefore assumes 40% more 
 
 | Figure | Measured | Error of that prediction | With the refitted pause factor |
 |---|---|---|---|
-| Pass with masks | 85 s | -8% | |
+| Pass with masks | 85.7 s | -9% | |
 | With 8 paused | 110 s | -14% | 100 s, -9% |
 | With 15 paused | 168 s | -35% | 156 s, -7% |
+| Pass without masks, 8 paused | 300 s | -29% | 224 s, -25% |
+| Last pass without masks | 202 s | -23% | |
 | Update; 8 paused; 15 paused | 6.5; 10; 5.4 s | -3%; -37%; +17% | |
-| Preparation for 252 million row-passes, 8 paused | 330 s | -21% | 277 s, -16% |
-| Upload and validation | 170 s | -58% | |
+| Preparation for 245 million row-passes, 8 paused | 333 s | -24% | 269 s, -19% |
+| Upload and validation | 165 s | -57% | |
+| Peak memory | 11,265 MiB | -2% | |
 
-The linear pause factor was wrong. The passes took 1.29 and 1.98 times as long as without pauses, so the factor is now 1 + (paused / S)².
+The linear pause factor was wrong. The passes took 1.28 and 1.96 times as long as without pauses, so the factor is now 1 + (paused / S)².
 Its coefficient and its exponent were both fitted to these two passes, which therefore do not validate it. It gives 1.36 for B's pass, where about 1.23 was measured.
 No other constant changed. Two preparations ran during the upload, which the model does not consider.
+
+The passes without masks are the largest miss, and no fitted run had one. The last sent 40.6 kB per row where its programs count 34.5, which is more than
+half of its error. The count assumes one run per slice and no spare epoch; I did not verify that these explain the difference. The pause factor was fixed before
+these two passes were known. They have nearly the same error with and without pauses, which supports it. I did not refit to them, so that they remain a test.

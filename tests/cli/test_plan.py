@@ -35,11 +35,14 @@ def test_plan_matches_a_later_run_of_150_machines():
     """Only the pause factor was fitted to this run, from the ratios of its passes with stored masks."""
     job = f"--rows 100000000 --iterations 4 {LARGE_GROUP} --worker-memory 12288"
     eight, fifteen = (predict(f"{job} --paused-workers {count}") for count in (8, 15))
-    measurements = {"masked_pass_seconds": [85], "paused_masked_pass_seconds": [110], "update_seconds": [6.5]}
+    measurements = {"masked_pass_seconds": [85.7], "paused_masked_pass_seconds": [110], "update_seconds": [6.5]}
     assert_predictions(eight, measurements, tolerance=0.1)
     assert_predictions(fifteen, {"paused_masked_pass_seconds": [168]}, tolerance=0.1)
-    # The run prepared masks for 252 million of the job's 500 million row-passes.
-    assert_predictions(eight, {"paused_preparation_seconds": [330 * 500 / 252]})
+    # The run prepared masks for 245 million of the job's 500 million row-passes.
+    assert_predictions(eight, {"paused_preparation_seconds": [333 * 500 / 245]})
+    assert_predictions(eight, {"paused_peak_worker_bytes": [11265 * 2**20]}, tolerance=0.1)
+    # Without masks the predictions are about 25% too short, as docs/cost.md states.
+    assert_predictions(eight, {"paused_pass_seconds": [300], "last_pass_seconds": [202]}, tolerance=0.3)
 
 
 def test_plan_matches_the_upload_and_updates_of_a_run_that_it_was_not_fitted_to():
