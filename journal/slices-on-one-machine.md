@@ -72,3 +72,27 @@ its CPU times are given. The *dedicated* one is that of the previous section.
 
 Half the slices saved 17% of the CPU time on the overloaded machine, but gave no higher rate on the dedicated one, for 7% more traffic and a third more memory.
 The gain of the third row is smaller than the range of the first. The price of a round trip made no difference. **All constants stay.** `MAXIMUM_MASK_UNITS` was not varied.
+
+## 300 workers
+
+```sh
+coded-kmeans benchmark --workers 300 --privacy-threshold 15 --fault-threshold 15 --rows 200000 \
+    --paused-workers 15 --worker-memory 1024 --json
+```
+
+This ran once at eecc70c, with 40 holders, 32 features, 64 clusters and one iteration, in two groups of 150. It used 28 cores of the overloaded machine, whose load average was 110
+before the run and up to 410 during it. So it tests correctness under overload, and its times are no benchmark.
+
+It **matched centralized Lloyd**. The coordinator logged no abandoned attempt and no warning, no worker restarted, and nothing was repaired after the seal.
+
+| | |
+|---|---|
+| Start-up | 49 s |
+| Upload and validation | 278 s |
+| From the seal to the last download | 95.4 s |
+| Passes; update; download | 35.8 and 23.6 s; 15.6 s; 22.3 s |
+| Per row-pass | 90.5 kB and 5.4 core-ms |
+| Peak per worker | 195 MiB |
+
+The traffic is 2.5 times that of the lockstep run on 800,000 rows in [checks-cost.md](checks-cost.md).
+Of each row-pass's bytes, the slices' pads take 20.1 kB, and the update and transfers 2.7 kB.
