@@ -20,13 +20,15 @@ BATCHES_IN_FLIGHT = 3
 BATCH_BUDGET_FRACTION = 0.26
 """The part of a worker's memory budget for one batch without stored masks."""
 RESERVED_MEMORY_BYTES = 384 * 2**20
-"""For the interpreter, a leader's steps, spare epochs and gaps in the heap (journal/fault-testing.md)."""
+"""For the interpreter, a leader's steps and gaps in the heap (journal/fault-testing.md)."""
 MINIMUM_BATCH_MEMORY_BYTES = 24 * 2**20
-"""The reserve shrinks no batch below this size."""
+"""The reserve and the extra pads shrink no batch below this size."""
 MAXIMUM_SEGMENT_BLOCKS = 1024
 MAXIMUM_SEGMENT_BYTES = 2**20
 """Of one worker's share."""
 _PROBE_BLOCK_COUNT, _PROBE_COUNT = 2**16, 6
+_MAXIMUM_SHRINK_SCALE = 0.95
+"""Bounds the iteration count where most of a batch's memory does not depend on its size."""
 
 
 def count_disk_bytes(layout: ShareLayout, block_count: int) -> int:
@@ -60,21 +62,36 @@ def _choose_block_limit(predict_cost: Callable[[int], Cost], memory_bytes: float
     return block_count
 
 
+def _compute_peak_memory_limit(budget_bytes: int) -> float:
+    return (budget_bytes - RESERVED_MEMORY_BYTES) / BATCHES_IN_FLIGHT
+
+
 def choose_batch_memory_bytes(budget_bytes: int) -> float:
     """Return the memory for one batch. BATCHES_IN_FLIGHT of them leave at least RESERVED_MEMORY_BYTES."""
-    unreserved_bytes = (budget_bytes - RESERVED_MEMORY_BYTES) / BATCHES_IN_FLIGHT
+    unreserved_bytes = _compute_peak_memory_limit(budget_bytes)
     return min(budget_bytes * BATCH_BUDGET_FRACTION, max(unreserved_bytes, MINIMUM_BATCH_MEMORY_BYTES))
 
 
-def choose_batch_block_limit(cluster: ClusterConfig, parameters: JobParameters) -> int:
-    """Return the most blocks in one batch. They fill the masks of the slices of whole epochs."""
-    layout = ShareLayout(cluster.group, parameters)
-    memory_bytes = choose_batch_memory_bytes(cluster.worker_memory_budget_bytes)
-    block_limit = _choose_block_limit(functools.partial(predict_batch_cost, layout), memory_bytes)
+def _round_block_limit(layout: ShareLayout, block_limit: int) -> int:
+    """Round `block_limit` down to a count that fills the masks of the slices of whole epochs, if there is one."""
+    parameters = layout.parameters
     code = plan_batch(layout.group, parameters, block_limit).mask_format.get_code(layout.group)
     period_unit_count, slice_count = len(code.pivots) * code.period, count_epoch_slices(layout.group)
     period_count = block_limit * parameters.cluster_count // (slice_count * period_unit_count)
     return slice_count * (period_count * period_unit_count // parameters.cluster_count) or block_limit
+
+
+def choose_batch_block_limit(cluster: ClusterConfig, parameters: JobParameters) -> int:
+    """Return the most blocks in one batch. BATCHES_IN_FLIGHT of them leave the reserve, their extra pads included."""
+    layout, budget_bytes = ShareLayout(cluster.group, parameters), cluster.worker_memory_budget_bytes
+    predict_cost, peak_limit = functools.partial(predict_batch_cost, layout), _compute_peak_memory_limit(budget_bytes)
+    block_limit = _round_block_limit(layout, _choose_block_limit(predict_cost, choose_batch_memory_bytes(budget_bytes)))
+    while block_limit > 1:
+        cost = predict_cost(block_limit)
+        if (scale := max(peak_limit / cost.peak_memory_bytes, MINIMUM_BATCH_MEMORY_BYTES / cost.memory_bytes)) >= 1:
+            break
+        block_limit = _round_block_limit(layout, max(int(min(scale, _MAXIMUM_SHRINK_SCALE) * block_limit), 1))
+    return block_limit
 
 
 def choose_validation_block_limit(layout: ShareLayout, batch_block_limit: int) -> int:

@@ -25,10 +25,16 @@ class Cost:
     hop_count: int
     memory_bytes: int = 0
     """An estimate of what the worker holds while the attempt runs."""
+    extra_pad_bytes: int = 0
+    """The pads that it may hold beyond `memory_bytes`, depending on the timing of the runs."""
+
+    @property
+    def peak_memory_bytes(self) -> int:
+        return self.memory_bytes + self.extra_pad_bytes
 
 
-def add_hops(hops: Iterable[Hop], hop_count: int, memory_bytes: int) -> Cost:
+def add_hops(hops: Iterable[Hop], hop_count: int, memory_bytes: int, extra_pad_bytes: int = 0) -> Cost:
     """Return the cost of `hops`, which take `hop_count` consecutive one-way trips."""
     counts, sizes = zip(Hop(0, 0), *hops, strict=True)
     sent_bytes = sum(count * size for count, size in zip(counts, sizes, strict=True))
-    return Cost(round(sent_bytes), round(sum(counts)), max(sizes), hop_count, memory_bytes)
+    return Cost(round(sent_bytes), round(sum(counts)), max(sizes), hop_count, memory_bytes, extra_pad_bytes)

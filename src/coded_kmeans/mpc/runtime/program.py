@@ -122,6 +122,7 @@ class Operation:
     """Its consecutive one-way trips, if they are not one for each of `hops`."""
     memory_bytes: int | None = None
     """What a worker holds for it. By default that is all its messages, as on a worker that has fallen behind."""
+    extra_pad_bytes: int = 0
 
     @property
     def sent_bytes(self) -> float:
@@ -150,10 +151,21 @@ class Program:
         kind: OperationKind = "effect",
         hop_count: int | None = None,
         memory_bytes: int | None = None,
+        extra_pad_bytes: int = 0,
     ) -> None:
         """Append an operation that computes the new sharings `outputs` from `inputs`, and sends `hops`."""
         self.operations.append(
-            Operation(self.stage, kind, run, inputs, outputs, hops, hop_count=hop_count, memory_bytes=memory_bytes)
+            Operation(
+                self.stage,
+                kind,
+                run,
+                inputs,
+                outputs,
+                hops,
+                hop_count=hop_count,
+                memory_bytes=memory_bytes,
+                extra_pad_bytes=extra_pad_bytes,
+            )
         )
 
     def read_objects(self, names: Sequence[str], field: Field, shape: Shape, is_required: bool = True) -> Sharing:
@@ -185,6 +197,7 @@ class Program:
             [hop for operation in operations for hop in operation.hops],
             sum(operation.hop_count or len(operation.hops) for operation in operations),
             round(sum(operation.memory_bytes or operation.sent_bytes for operation in self.operations)),
+            sum(operation.extra_pad_bytes for operation in self.operations),
         )
 
 

@@ -63,11 +63,11 @@ class PadLayout:
     def __init__(self, group: GroupParameters) -> None:
         self.group = group
         self.row_boundaries: dict[SlotMap, list[int]] = {}
+        self._row_bytes = (count_anchor_sets(group) - 1) * LINE_BYTES
 
     def reserve_pads(self, slot_map: SlotMap, element_count: int) -> PadRange:
         boundaries = self.row_boundaries.setdefault(slot_map, [0])
-        row_bytes = (count_anchor_sets(self.group) - 1) * LINE_BYTES
-        boundaries.append(boundaries[-1] + max(-(-element_count * slot_map.field.dtype.itemsize // row_bytes), 1))
+        boundaries.append(boundaries[-1] + max(-(-element_count * slot_map.field.dtype.itemsize // self._row_bytes), 1))
         return PadRange(list(self.row_boundaries).index(slot_map), len(boundaries) - 2, slice(*boundaries[-2:]))
 
     def list_parts(self, slot_map: SlotMap) -> list[Part]:
@@ -75,6 +75,21 @@ class PadLayout:
         element_count = (self.row_boundaries[slot_map][-1] + 1) * LINE_BYTES // slot_map.field.dtype.itemsize
         pads = Part(slot_map.field, element_count, self.group.product_degree)
         return [pads, *slot_map.list_dealings(self.group, element_count)]
+
+    def count_epoch_bytes(self) -> int:
+        """Return the size of one worker's shares of a quorum's deals."""
+        parts = [part for slot_map in self.row_boundaries for part in self.list_parts(slot_map)]
+        return self.group.quorum * sum(part.byte_count for part in parts)
+
+    def count_lookahead_bytes(self) -> int:
+        """Return the maximum size of the pads that are combined in advance for one run."""
+        row_count = 0
+        for slot_map, boundaries in self.row_boundaries.items():
+            windows = [
+                end - boundaries[max(index - LOOKAHEAD_EXCHANGE_COUNT, 0)] for index, end in enumerate(boundaries)
+            ]
+            row_count += len(self.list_parts(slot_map)) * max(windows)
+        return row_count * self._row_bytes
 
 
 def _build_table(field: Field, readers: Iterable[ShareReader], shape: tuple[int, int]) -> Array:

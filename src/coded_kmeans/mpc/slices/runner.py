@@ -328,14 +328,21 @@ def _list_hops(program: SliceProgram) -> list[Hop]:
 
 def _estimate_memory(program: SliceProgram, sharings: Sequence[Sharing]) -> int:
     """Count `sharings`, the pads, and the largest operation's operands for the half of the slices that run at once."""
-    group, layout = program.group, program.pad_layout
-    pad_bytes = sum(part.byte_count for slot_map in layout.row_boundaries for part in layout.list_parts(slot_map))
     run_bytes = max(count_operand_bytes([operation]) for operation in program.operations)
     return (
         sum(each.size * each.field.dtype.itemsize for each in sharings)
-        + count_planned_epochs(group, program.slice_count) * group.quorum * pad_bytes
+        + count_planned_epochs(program.group, program.slice_count) * program.pad_layout.count_epoch_bytes()
         + program.slice_count * run_bytes // 2
     )
+
+
+def _estimate_extra_pad_bytes(program: SliceProgram) -> int:
+    """Count one spare epoch, and the pads that are combined in advance for the half of the slices that run at once.
+
+    While a quorum is timely, a second spare epoch opens only after more than `group.quorum` takeovers in one batch.
+    """
+    layout = program.pad_layout
+    return layout.count_epoch_bytes() + program.slice_count * layout.count_lookahead_bytes() // 2
 
 
 def run_slices(program: SliceProgram, outputs: Sequence[Sharing]) -> list[Sharing]:
@@ -361,6 +368,12 @@ def run_slices(program: SliceProgram, outputs: Sequence[Sharing]) -> list[Sharin
     memory_bytes = _estimate_memory(program, [*inputs.sources, *results])
     hop_count = 2 * (1 + len(program.exchanges))
     batch.add_operation(
-        run, inputs.sources, results, _list_hops(program), hop_count=hop_count, memory_bytes=memory_bytes
+        run,
+        inputs.sources,
+        results,
+        _list_hops(program),
+        hop_count=hop_count,
+        memory_bytes=memory_bytes,
+        extra_pad_bytes=_estimate_extra_pad_bytes(program),
     )
     return list(results)
