@@ -6,7 +6,7 @@ In lockstep, a resumed worker must replay what it missed ([catching-up.md](catch
 of the link under pauses. With slices, each worker leads its own rows and gives absent workers their shares as seeds. A prototype
 with only the gates, on 100 machines, did this much useful work in MB/s per worker:
 
-| Prototype | No pauses | Some paused | S paused |
+| Prototype | No pauses | 6 paused | 10 paused |
 |---|---|---|---|
 | Slices | 304 | 268 | 226 |
 | Lockstep with masks | 143 | 96 | 56 |

@@ -93,7 +93,7 @@ BUGS = {
     ),
     "result check of an update": Bug(
         programs._add_update,
-        {"verify_shares([centers, release])": "pass"},
+        {"verify_shares(list(outputs.values()))": "pass"},
         Injections("update", "receiver", "decode_stripes", stage="release"),
     ),
     "result check of a transfer": Bug(
