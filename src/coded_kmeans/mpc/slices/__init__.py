@@ -21,4 +21,5 @@ that are late, and finally selects one run per slice.
 | `leader`, `follower` | One run from either side, as state machines without I/O |
 | `agreement` | The arbiter's state machine |
 | `runner` | Connects the state machines to a worker's session |
+| `estimates` | Predicted messages and memory |
 """

@@ -8,19 +8,16 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.lagrange import Points
-from coded_kmeans.fields.field import DIGEST_BYTES, Array
-from coded_kmeans.fields.random import SEED_BYTES
-from coded_kmeans.mpc.runtime.cost import Hop
-from coded_kmeans.mpc.runtime.dealing import Part
-from coded_kmeans.mpc.runtime.execution import Execution, compute_checksum, count_operand_bytes
+from coded_kmeans.fields.field import Array
+from coded_kmeans.mpc.runtime.execution import Execution, compute_checksum
 from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
 from coded_kmeans.mpc.runtime.program import Sharing
 from coded_kmeans.mpc.runtime.session import Payload, Session, Step
 from coded_kmeans.mpc.runtime.step_order import StepOrder
-from coded_kmeans.mpc.slices.agreement import SliceReport, count_planned_epochs
+from coded_kmeans.mpc.slices.agreement import SliceReport
 from coded_kmeans.mpc.slices.anchors import Epoch
+from coded_kmeans.mpc.slices.estimates import estimate_extra_pad_bytes, estimate_memory, list_hops
 from coded_kmeans.mpc.slices.follower import Follower
 from coded_kmeans.mpc.slices.leader import Leader, deal_answers
 from coded_kmeans.mpc.slices.messages import HEADER, REPLY, REQUEST, SEEDS, SHARES, Frames, RunSchedule, RunSelection
@@ -300,51 +297,6 @@ class _Runner:
             self._report(is_urgent=not self._missing_slices)
 
 
-def _list_pad_hops(group: GroupParameters, part: Part) -> list[Hop]:
-    """The late positions take all T seeds of a sharing of secrets, so most anchors keep shares instead of a seed."""
-    if not part.has_secrets:
-        return part.list_hops(group)
-    seed_count = group.privacy_threshold * (group.size - 1) / group.size
-    return [Hop(group.size - 1 - seed_count, part.byte_count), Hop(seed_count, SEED_BYTES)]
-
-
-def _list_hops(program: SliceProgram) -> list[Hop]:
-    """Return one worker's mean messages if each slice has one run, and every follower replies to every step."""
-    group, hops = program.group, []
-    for slot_map in program.pad_layout.row_boundaries:
-        epoch_hops = [hop for part in program.pad_layout.list_parts(slot_map) for hop in _list_pad_hops(group, part)]
-        epoch_hops += [Hop(group.size - 1, count * DIGEST_BYTES) for count in (1 + len(slot_map.parts), 2)]
-        hops += [Hop(count * count_planned_epochs(group, program.slice_count), size) for count, size in epoch_hops]
-    run_count, seed_count = program.slice_count / group.size, group.privacy_threshold
-    for exchange in program.exchanges:
-        dealt_bytes = sum(part.byte_count + DIGEST_BYTES for part in exchange.dealings)
-        hops += [
-            Hop(run_count * (group.size - 1), exchange.reply.byte_count),
-            Hop(run_count * (group.size - 1 - seed_count), dealt_bytes),
-            Hop(run_count * seed_count, len(exchange.dealings) * (SEED_BYTES + DIGEST_BYTES)),
-        ]
-    return hops
-
-
-def _estimate_memory(program: SliceProgram, sharings: Sequence[Sharing]) -> int:
-    """Count `sharings`, the pads, and the largest operation's operands for the half of the slices that run at once."""
-    run_bytes = max(count_operand_bytes([operation]) for operation in program.operations)
-    return (
-        sum(each.size * each.field.dtype.itemsize for each in sharings)
-        + count_planned_epochs(program.group, program.slice_count) * program.pad_layout.count_epoch_bytes()
-        + program.slice_count * run_bytes // 2
-    )
-
-
-def _estimate_extra_pad_bytes(program: SliceProgram) -> int:
-    """Count one spare epoch, and the pads that are combined in advance for the half of the slices that run at once.
-
-    While a quorum is timely, a second spare epoch opens only after more than `group.quorum` takeovers in one batch.
-    """
-    layout = program.pad_layout
-    return layout.count_epoch_bytes() + program.slice_count * layout.count_lookahead_bytes() // 2
-
-
 def run_slices(program: SliceProgram, outputs: Sequence[Sharing]) -> list[Sharing]:
     """Complete `program`, and return its `outputs` as sharings[slice, ...] of the batch. The caller must check them.
 
@@ -365,15 +317,15 @@ def run_slices(program: SliceProgram, outputs: Sequence[Sharing]) -> list[Sharin
     batch.stage = PAD_STAGE
     batch.add_operation(inputs.record_checksums, inputs.factor_sources, [], kind="gates")
     results = [each.derive(program=batch, shape=(program.slice_count, *each.shape)) for each in outputs]
-    memory_bytes = _estimate_memory(program, [*inputs.sources, *results])
+    memory_bytes = estimate_memory(program, [*inputs.sources, *results])
     hop_count = 2 * (1 + len(program.exchanges))
     batch.add_operation(
         run,
         inputs.sources,
         results,
-        _list_hops(program),
+        list_hops(program),
         hop_count=hop_count,
         memory_bytes=memory_bytes,
-        extra_pad_bytes=_estimate_extra_pad_bytes(program),
+        extra_pad_bytes=estimate_extra_pad_bytes(program),
     )
     return list(results)

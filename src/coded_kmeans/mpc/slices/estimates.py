@@ -1,0 +1,58 @@
+"""One worker's predicted messages and memory for a batch's slices."""
+
+from collections.abc import Sequence
+
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.fields.field import DIGEST_BYTES
+from coded_kmeans.fields.random import SEED_BYTES
+from coded_kmeans.mpc.runtime.cost import Hop
+from coded_kmeans.mpc.runtime.dealing import Part
+from coded_kmeans.mpc.runtime.execution import count_operand_bytes
+from coded_kmeans.mpc.runtime.program import Sharing
+from coded_kmeans.mpc.slices.agreement import count_planned_epochs
+from coded_kmeans.mpc.slices.program import SliceProgram
+
+
+def _list_pad_hops(group: GroupParameters, part: Part) -> list[Hop]:
+    """The late positions take all T seeds of a sharing of secrets, so most anchors keep shares instead of a seed."""
+    if not part.has_secrets:
+        return part.list_hops(group)
+    seed_count = group.privacy_threshold * (group.size - 1) / group.size
+    return [Hop(group.size - 1 - seed_count, part.byte_count), Hop(seed_count, SEED_BYTES)]
+
+
+def list_hops(program: SliceProgram) -> list[Hop]:
+    """Return one worker's mean messages if each slice has one run, and every follower replies to every step."""
+    group, hops = program.group, []
+    for slot_map in program.pad_layout.row_boundaries:
+        epoch_hops = [hop for part in program.pad_layout.list_parts(slot_map) for hop in _list_pad_hops(group, part)]
+        epoch_hops += [Hop(group.size - 1, count * DIGEST_BYTES) for count in (1 + len(slot_map.parts), 2)]
+        hops += [Hop(count * count_planned_epochs(group, program.slice_count), size) for count, size in epoch_hops]
+    run_count, seed_count = program.slice_count / group.size, group.privacy_threshold
+    for exchange in program.exchanges:
+        dealt_bytes = sum(part.byte_count + DIGEST_BYTES for part in exchange.dealings)
+        hops += [
+            Hop(run_count * (group.size - 1), exchange.reply.byte_count),
+            Hop(run_count * (group.size - 1 - seed_count), dealt_bytes),
+            Hop(run_count * seed_count, len(exchange.dealings) * (SEED_BYTES + DIGEST_BYTES)),
+        ]
+    return hops
+
+
+def estimate_memory(program: SliceProgram, sharings: Sequence[Sharing]) -> int:
+    """Count `sharings`, the pads, and the largest operation's operands for the half of the slices that run at once."""
+    run_bytes = max(count_operand_bytes([operation]) for operation in program.operations)
+    return (
+        sum(each.size * each.field.dtype.itemsize for each in sharings)
+        + count_planned_epochs(program.group, program.slice_count) * program.pad_layout.count_epoch_bytes()
+        + program.slice_count * run_bytes // 2
+    )
+
+
+def estimate_extra_pad_bytes(program: SliceProgram) -> int:
+    """Count one spare epoch, and the pads that are combined in advance for the half of the slices that run at once.
+
+    While a quorum is timely, a second spare epoch opens only after more than `group.quorum` takeovers in one batch.
+    """
+    layout = program.pad_layout
+    return layout.count_epoch_bytes() + program.slice_count * layout.count_lookahead_bytes() // 2
