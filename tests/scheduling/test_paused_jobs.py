@@ -2,6 +2,7 @@
 
 import asyncio
 import resource
+import shutil
 from collections import Counter
 from unittest import mock
 
@@ -11,8 +12,10 @@ import pytest
 from coded_kmeans.coordinator.scheduling.admission import BatchLoad
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure
 from coded_kmeans.coordinator.scheduling.group_driver import INPUT_STALL_SECONDS, GroupDriver
-from tests.coordinator.support import start_cluster
+from tests.cli.support import wait_until
+from tests.coordinator.support import ROWS, start_cluster
 from tests.coordinator.test_losses import wait_for_reason
+from tests.masks.test_processes import list_mask_uses
 from tests.scheduling.admission import count_admitted_batches
 from tests.scheduling.test_validation_slots import GROUP, create_job
 from tests.simulation.scheduler import run_in_virtual_time
@@ -95,3 +98,20 @@ def test_job_is_paused_while_too_many_disks_are_full_and_names_their_workers():
         assert cluster.admin.get_status(job_id).state == "paused"
         limit_file_size(cluster, 1, resource.getrlimit(resource.RLIMIT_FSIZE)[0])
         cluster.finish_job(job_id)
+
+
+def test_masks_are_prepared_while_another_job_waits_for_its_inputs():
+    with start_cluster() as cluster:
+        paused_job_id = cluster.create_job()
+        wait_until(lambda: all(len(cluster.list_objects(index, paused_job_id, "rows")) == 2 for index in range(4)))
+        cluster.kill_processes("coordinators")  # Otherwise a preparation waits for worker 0.
+        cluster.kill_processes("workers")
+        for index in range(cluster.config.group.degree + 1, 4):  # A repair then needs worker 0.
+            shutil.rmtree(cluster.get_data_directory(index) / paused_job_id)
+        cluster.start_processes(except_workers=[0])
+        cluster.admin.seal_job(paused_job_id)
+        wait_for_reason(cluster.admin, paused_job_id, "waiting for workers or repairs")
+        job_id = cluster.create_job(expected_row_count=sum(map(len, ROWS.values())))
+        wait_until(lambda: cluster.admin.get_status(job_id).masks.coverage == 1)
+        assert cluster.admin.get_status(paused_job_id).state == "paused"
+        assert all(list_mask_uses(cluster, cluster.finish_job(job_id)))

@@ -105,9 +105,10 @@ class MaskPool:
                         break
 
     def _list_open_jobs(self) -> list[JobProgress]:
-        """Return the jobs to prepare masks for: none while any job runs."""
+        """Return the jobs to prepare masks for: none while any job runs that is not paused."""
         jobs = self._context.view.jobs.values()
-        if any(each.job.state == "running" for each in jobs):
+        paused_ids = {job_id for record in self._context.view.coordinators.values() for job_id in record.stalls}
+        if any(each.job.state == "running" and each.job.job_id not in paused_ids for each in jobs):
             return []
         return [each for each in jobs if each.job.accepts_uploads and each.job.parameters.expected_row_count]
 

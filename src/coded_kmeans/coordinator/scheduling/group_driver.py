@@ -42,7 +42,7 @@ class GroupDriver:
         self._loop = asyncio.get_running_loop()
         self._faults = FaultHandler(context, group_index, fence)
         self._repairer = GroupRepairer(context, group_index, self._fence_revision, self._faults)
-        self._masks = MaskPool(context, group_index, self._fence_revision, lambda: bool(self._running))
+        self._masks = MaskPool(context, group_index, self._fence_revision, self._has_advancing_tasks)
         self._merger = ValidationMerger(context)
         self._tasks = asyncio.TaskGroup()
         self._running: dict[TaskKey, asyncio.Task[None]] = {}
@@ -59,6 +59,9 @@ class GroupDriver:
             self._tasks.create_task(self._repairer.repair_staged_forever())
             self._tasks.create_task(self._masks.maintain_forever())
             await repeat_forever(self._schedule_tasks, self._context.view.changed, period_seconds=0.25)
+
+    def _has_advancing_tasks(self) -> bool:
+        return any(key not in self._waiting and key not in self._context.stalls for key in self._running)
 
     async def _fail_jobs_without_source(self) -> None:
         for progress in list(self._context.view.jobs.values()):
