@@ -160,7 +160,7 @@ class Result:
                 label_table.replace(directory / LABEL_TABLE_NAME)
             else:
                 (directory / LABEL_TABLE_NAME).unlink(missing_ok=True)
-            _save_array(directory / "labels.npy", self.labels_)
+            save_array(directory / "labels.npy", self.labels_)
 
 
 def split_labels(labels: NDArray[np.int32], row_counts: list[int]) -> list[NDArray[np.int32]]:
@@ -241,16 +241,16 @@ def replace_result_files(
         directory.mkdir(parents=True, exist_ok=True)
         (directory / "result.json").unlink(missing_ok=True)
         yield
-        _save_array(directory / "centers.npy", centers)
-        _save_array(directory / "quantized_centers.npy", quantized_centers)
+        save_array(directory / "centers.npy", centers)
+        save_array(directory / "quantized_centers.npy", quantized_centers)
         if parameters.transforms:
-            _save_array(directory / INPUT_UNIT_CENTERS_NAME, invert_transforms(centers, parameters.transforms))
+            save_array(directory / INPUT_UNIT_CENTERS_NAME, invert_transforms(centers, parameters.transforms))
         else:
             (directory / INPUT_UNIT_CENTERS_NAME).unlink(missing_ok=True)
         with open_atomic_file(directory / "result.json") as file:
             file.write(f"{json.dumps(summary | details, indent=2)}\n".encode())
 
 
-def _save_array(path: Path, array: NDArray[Any]) -> None:
+def save_array(path: Path, array: NDArray[Any]) -> None:
     with open_atomic_file(path) as file:
         np.save(file, array, allow_pickle=False)

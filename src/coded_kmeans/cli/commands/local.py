@@ -122,11 +122,9 @@ def fit_centers(
     minimum_row_count: Annotated[int, typer.Option("--minimum-rows", min=2, help="Rows per mean.")] = 20,
 ) -> None:
     """Compute initial centers from one member's local rows. They are means, never single rows."""
-    import numpy as np
-
     from coded_kmeans.client.initial_centers import fit_initial_centers
     from coded_kmeans.client.job_file import open_job_file
-    from coded_kmeans.storage.files import open_atomic_file
+    from coded_kmeans.client.result import save_array
 
     if output_file.suffix != ".npy" or output_file.resolve() in map(Path.resolve, data_paths):
         raise InvalidInputError(f"--output must be a .npy file that is not an input, got {output_file}")
@@ -142,8 +140,7 @@ def fit_centers(
         transforms=job.transforms,
         minimum_row_count=max(minimum_row_count, job.minimum_cluster_size, job.minimum_release_size or 1),
     )
-    with open_atomic_file(output_file) as file:
-        np.save(file, centers, allow_pickle=False)
+    save_array(output_file, centers)
     print(f"Saved {len(centers)} centers to {format_value(output_file)}")
 
 
