@@ -8,6 +8,8 @@ import pytest
 from coded_kmeans import InvalidInputError, JobSpec, fit_initial_centers, load_job
 from coded_kmeans.lloyd.quantization import dequantize_centers, quantize_rows
 from coded_kmeans.lloyd.reference import Reference
+from tests.cli.support import CommandRunner
+from tests.coordinator.support import start_cluster
 from tests.support.inputs import NAMES, create_parameters
 
 
@@ -72,3 +74,40 @@ def test_fitted_centers_do_not_reveal_an_outlier(noise, copy_count):
     rows = np.concatenate([*blocks, np.tile([5000, 7000, 9000], (copy_count, 1))])
     for cluster_count in (1, 2, 6):
         assert np.abs(fit_initial_centers(rows, cluster_count=cluster_count)[:, 1:]).max() < 3
+
+
+def write_job_files(directory, first_keys="", next_keys=""):
+    """Write a job, one that starts from its result in `result`, and the same rows in two column orders."""
+    keys = "cluster_count = 2\nfeature_count = 2\niteration_count = 1\nlower_bounds = 0\nupper_bounds = 10\n"
+    (directory / "first.toml").write_text(f"{keys}minimum_release_size = 1\n{first_keys}")
+    (directory / "next.toml").write_text(f"{keys}initial_centers = 'result'\n{next_keys}")
+    (directory / "a.csv").write_text("income,debt\n9,1\n9,2\n1,8\n1,9\n")
+    (directory / "swapped.csv").write_text("debt,income\n1,9\n2,9\n8,1\n9,1\n")
+
+
+def test_job_that_starts_from_a_download_refuses_other_columns(tmp_path):
+    write_job_files(tmp_path)
+    with start_cluster() as cluster:
+        admin, holder = cluster.admin, cluster.clients["a"]
+        holder.upload(job_id := admin.create_job(tmp_path / "first.toml"), tmp_path / "a.csv")
+        admin.seal_job(job_id)
+        admin.wait_for_job(job_id, timeout_seconds=120)
+        holder.download(job_id).save(tmp_path / "result")
+        job_id = admin.create_job(tmp_path / "next.toml")
+        with pytest.raises(InvalidInputError, match="order of the columns differ"):
+            holder.upload(job_id, tmp_path / "swapped.csv")
+        assert holder.upload(job_id, tmp_path / "a.csv").row_count == 4
+
+
+@pytest.mark.parametrize("first_keys", ["", "feature_names = ['Income', 'debt']"])
+def test_reference_compares_columns_with_the_result_that_it_starts_from(tmp_path, first_keys):
+    write_job_files(tmp_path, first_keys)
+    runner, command = CommandRunner(tmp_path), ("reference", "next.toml", "--output-directory", "next")
+    runner.run_command("reference", "first.toml", "a.csv", "--output-directory", "result")
+    assert "order of the columns differ" in runner.read_error(*command, "swapped.csv")
+    runner.run_command(*command, "a.csv")
+    write_job_files(tmp_path, next_keys="feature_names = ['debt', 'Income']")
+    with pytest.raises(InvalidInputError, match=r"initial_centers: .* feature_names"):
+        load_job(tmp_path / "next.toml")
+    write_job_files(tmp_path, next_keys="feature_names = ['Income', 'debt']")
+    assert load_job(tmp_path / "next.toml").column_digest is None

@@ -105,6 +105,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The holders that a seal request has allowed the job to start without."""
     minimum_holder_count: int = 1
     warm_start: WarmStart | None = None
+    column_digest: str | None = None
+    """As `CreateJob.column_digest`."""
 
     @property
     def start(self) -> StartKind:
@@ -220,7 +222,8 @@ def check_column_digest(source_name: str, column_digest: str | None, expected_di
     if column_digest and expected_digest and column_digest != expected_digest:
         raise InvalidInputError(
             f"{source_name}: the names or order of the columns differ from an earlier upload to this job or to the job "
-            "in initial_centers_from_job, and the job has no feature_names to match them by; use that upload's header"
+            "that its initial centers come from, and the job has no feature_names to match them by; "
+            "use that upload's header"
         )
 
 

@@ -12,7 +12,7 @@ from coded_kmeans.api.cluster_requests import AddRevocations, GetClusterStatus, 
 from coded_kmeans.api.holder_minimums import MAXIMUM_HOLDER_COUNT, HolderCount
 from coded_kmeans.api.job_references import IDENTIFIER_PATTERN, JobAction, JobName
 from coded_kmeans.api.messages import Encoding, Groups, Message
-from coded_kmeans.api.objects import JobId
+from coded_kmeans.api.objects import JobId, Token
 from coded_kmeans.api.upload_requests import UnfinishedUpload, UploadReceipt, UploadRequest
 from coded_kmeans.lloyd.layout import ReleaseKind
 from coded_kmeans.lloyd.parameters import JobParameters
@@ -179,6 +179,8 @@ class CreateJob(Message, frozen=True):
     requires_source_job: bool = True
     """Otherwise the job uses k-means++ if no such job has succeeded."""
     minimum_holder_count: HolderCount = 1
+    column_digest: Token | None = None
+    """The `BeginUpload.column_digest` that `initial_centers` require, if they come from a download."""
 
 
 INITIAL_CENTERS_KEY = "0" * 32

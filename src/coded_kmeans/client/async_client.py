@@ -152,6 +152,7 @@ class AsyncClient:
             job.initial_centers_from_job,
             job.requires_source_job,
             job.minimum_holder_count,
+            job.column_digest,
         )
         status = await self._coordinators.call(request, JobStatus, fail_fast=False)
         if job.initial_centers_from_job is not None:

@@ -4,7 +4,7 @@ import os
 import tomllib
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from datetime import datetime
 from pathlib import Path
 from typing import Any, Self
@@ -22,6 +22,7 @@ from coded_kmeans.api.requests import (
 )
 from coded_kmeans.client.saved_result import read_summary
 from coded_kmeans.client.sources.row_source import open_source
+from coded_kmeans.client.sources.source_files import hash_column_names
 from coded_kmeans.client.withheld_centers import replace_withheld_centers
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import MAX_CLUSTER_COUNT, MAX_FEATURE_COUNT, check_parameters
@@ -47,6 +48,8 @@ class JobSpec:
     requires_source_job: bool = True
     """If False, the job starts with k-means++ when no job named `initial_centers_from_job` has succeeded."""
     minimum_holder_count: int = 1
+    column_digest: str | None = field(default=None, repr=False)
+    """Of the columns of the download that `initial_centers` come from. Tables matched by position must have it."""
 
     @classmethod
     def create(
@@ -185,14 +188,11 @@ def load_job(path: str | os.PathLike[str]) -> JobSpec:
         if job_file.initial_centers is None or job_file.initial_centers == K_MEANS_PLUS_PLUS:
             return JobSpec.create(**arguments)
         centers_path = Path(path).parent / job_file.initial_centers
-        arguments["initial_centers"] = centers = _read_centers(centers_path, job_file.feature_names)
-        if centers_path.is_dir():
-            transforms = parse_transforms(job_file.transforms, job_file.feature_names, centers.shape[1])
-            if not have_same_units(read_summary(centers_path).transforms, transforms):
-                raise InvalidInputError(
-                    f"initial_centers: {centers_path} is from a job with other transforms, and thus other units"
-                )
-        return JobSpec.create(**arguments)
+        arguments["initial_centers"] = _read_centers(centers_path, job_file.feature_names)
+        if not centers_path.is_dir():
+            return JobSpec.create(**arguments)
+        column_digest = _check_download(centers_path, job_file, feature_count=arguments["initial_centers"].shape[1])
+        return replace(JobSpec.create(**arguments), column_digest=column_digest)
 
 
 @contextmanager
@@ -208,17 +208,27 @@ def open_job_file(path: Path) -> Iterator[JobFile]:
         raise InvalidInputError(f"{path}: not a valid UTF-8 TOML file: {error}") from error
 
 
-def _find_downloaded_centers(directory: Path, feature_names: tuple[str, ...]) -> Path:
-    summary = read_summary(directory)
-    if feature_names and summary.feature_names and feature_names != summary.feature_names:
-        raise InvalidInputError(f"{directory} has feature_names {list(summary.feature_names)}, unlike this job")
-    return directory / "centers.npy"
+def _check_download(directory: Path, job_file: JobFile, feature_count: int) -> str | None:
+    """Refuse a download with other units or features. Return its column digest, if the job matches by position."""
+    summary, names = read_summary(directory), job_file.feature_names
+    if names and summary.feature_names and names != summary.feature_names:
+        cause = f"has feature_names {list(summary.feature_names)}, unlike this job"
+    elif names and summary.column_digest not in (None, hash_column_names(names)):
+        cause = "is from a job whose tables differ from this job's feature_names in the names or order of the columns"
+    elif not have_same_units(summary.transforms, parse_transforms(job_file.transforms, names, feature_count)):
+        cause = "is from a job with other transforms, and thus other units"
+    elif names:
+        return None
+    else:
+        return hash_column_names(summary.feature_names) if summary.feature_names else summary.column_digest
+    raise InvalidInputError(f"initial_centers: {directory} {cause}")
 
 
 def _read_centers(path: Path, feature_names: tuple[str, ...]) -> NDArray[np.generic]:
     try:
         if path.is_dir():
-            path = _find_downloaded_centers(path, feature_names)
+            read_summary(path)  # It names an incomplete download as such.
+            path /= "centers.npy"
         centers = next(open_source(path, feature_names).read_chunks(MAX_CLUSTER_COUNT + 1))
     except InvalidInputError as error:
         raise InvalidInputError(f"initial_centers: {error}") from error

@@ -64,7 +64,7 @@ def load_inputs(
     inputs: list[HolderInput] = []
     with show_progress("Validating the input files") as progress:
         for labels_path, path in data_paths_by_labels_path.items():
-            sources = open_job_sources(describe_files([path]), job.parameters)
+            sources = open_job_sources(describe_files([path]), job.parameters, job.column_digest)
             inputs.append(HolderInput(str(path), sources, _count_valid_rows(job, sources), labels_path))
             progress.update(len(inputs), len(data_paths))
     compute_column_digest(job, inputs)
@@ -73,7 +73,8 @@ def load_inputs(
 
 def compute_column_digest(job: JobSpec, inputs: Sequence[HolderInput]) -> str | None:
     """Refuse holders whose tables are matched by position and have different columns."""
-    return check_column_names([source for each in inputs for source in each.sources], job.parameters.feature_names)
+    sources = [source for each in inputs for source in each.sources]
+    return check_column_names(sources, job.parameters.feature_names) or job.column_digest
 
 
 def create_output_directory(output_directory: Path) -> None:
@@ -92,8 +93,15 @@ def save_results(
     label_chunks: Iterable[Iterable[NDArray[Any]]],
 ) -> None:
     """Save the final iteration. `label_chunks` has one stream of labels per input."""
-    parameters = job.parameters
-    with replace_result_files(output_directory, parameters, parameters.iteration_count, centers, quantized_centers):
+    parameters, column_digest = job.parameters, compute_column_digest(job, inputs)
+    with replace_result_files(
+        output_directory,
+        parameters,
+        parameters.iteration_count,
+        centers,
+        quantized_centers,
+        column_digest=column_digest,
+    ):
         for holder_input, chunks in zip(inputs, label_chunks, strict=True):
             _save_labels(holder_input, chunks)
 

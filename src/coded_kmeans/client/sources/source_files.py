@@ -84,10 +84,14 @@ def _open_files(
     return sources
 
 
+def hash_column_names(column_names: Sequence[str]) -> str:
+    return compute_token(*map(str.casefold, column_names))
+
+
 def check_column_names(sources: Sequence[RowSource], feature_names: Sequence[str]) -> str | None:
     """Refuse tables that are matched by position and have different columns. Return the digest of their names."""
     source_names_by_digest = {
-        compute_token(*map(str.casefold, column_names)): source.name
+        hash_column_names(column_names): source.name
         for source in sources
         if not feature_names and (column_names := getattr(source, "column_names", None))
         if not getattr(source, "has_vector_column", False)

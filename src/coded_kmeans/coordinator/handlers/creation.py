@@ -85,6 +85,7 @@ async def _build_record(context: Context, creator: Identity, request: CreateJob)
         parameters=parameters,
         initial_centers=names,
         warm_start=warm_start,
+        column_digest=request.column_digest,
         segment_row_count=segment_block_count * cluster.group.block_row_count,
         batch_block_limit=batch_block_limit,
         cutoff=request.cutoff,

@@ -63,7 +63,7 @@ class JobRecords:
     @property
     def column_digest(self) -> str | None:
         """That of the uploads or, before the first table, of the job that the centers come from."""
-        return self.index.column_digest or (self.job.warm_start.column_digest if self.job.warm_start else None)
+        return self.index.column_digest or (self.job.warm_start or self.job).column_digest
 
     def find_manifest(self, holder: str, name: str) -> Manifest | None:
         return self.index.by_name.get((holder, name))
