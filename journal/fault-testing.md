@@ -180,9 +180,9 @@ With stored masks, their preparation included, `benchmark` reached 77% of 512 Mi
   I had expected the queues for the paused workers to be the cause when S > T. They held 108 MiB at the peak with a budget of 1,024.
 - **Frames for a restarted worker (fixed).** Its peers keep sending it the frames of attempts that it has left, and it kept them for a plan that
   never comes. Workers held up to 159 MiB of such frames, and the limit is half the budget. The coordinator now ends those attempts on the new connection.
-- **Spare epochs in large groups (partly fixed, predicted).** A batch's estimate omitted its two spare epochs. At n = 100, T = S = 10 and 5,120 MiB, the
+- **Spare epochs in large groups (fixed, predicted).** A batch's estimate omitted its two spare epochs. At n = 100, T = S = 10 and 5,120 MiB, the
   planner gave 1,327 MiB per batch and 392 per epoch, so three batches with one spare epoch each would exceed the budget. At n = 150 it gave 628 and 214,
   which fits.
   Sizing now counts one spare epoch per batch, and the pads that are combined in advance. At n = 100 and 5,120 MiB a batch shrinks from 53,360 to 40,320 blocks.
-  At n = 150 and 12,288 MiB it keeps 151,680. A second spare epoch needs more than a quorum of takeovers in one batch, or fewer timely workers than a quorum, and is not counted.
-  Open: admission assumes that stored masks reduce a batch's memory to 0.6, and admits five. At n = 24 and 5,120 MiB the ratio is 0.88, and five need 5,145 MiB without extra pads.
+  At n = 150 and 12,288 MiB it keeps 151,680.
+  [Admission](memory-admission.md) now counts bytes, which covers second spare epochs and batches with stored masks.

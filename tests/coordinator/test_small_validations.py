@@ -7,7 +7,7 @@ import pytest
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.tasks import ValidateTask
-from coded_kmeans.coordinator.scheduling import validation_merger
+from coded_kmeans.coordinator.scheduling import admission, validation_merger
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from tests.simulation.network import SimulatedConnection
 from tests.simulation.runner import run_scenario
@@ -66,6 +66,7 @@ def test_small_validations_share_slots(monkeypatch):
     monkeypatch.setattr(validation_merger, "MAXIMUM_MERGED_COUNT", 1)
     seconds = measure_acknowledgement_seconds()
     monkeypatch.setattr(validation_merger, "MINIMUM_SLOT_FRACTION", 1.0)
+    monkeypatch.setattr(admission, "MAXIMUM_BATCH_COUNT", 3)  # The memory budget admits this many full validations.
     assert seconds < 0.7 * measure_acknowledgement_seconds()
 
 

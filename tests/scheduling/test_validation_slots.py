@@ -35,6 +35,7 @@ def test_each_kind_gets_slots_and_a_validation_without_its_inputs_gets_none(monk
     async def schedule_tasks():
         context = mock.Mock(stalls={}, **{"view.jobs": {}, "list_usable_workers.return_value": range(GROUP.size)})
         context.registry.location_masks = {"rows": 0b111111, "staged": 0b11111, "missing": 0b1111}
+        context.cluster.worker_memory_budget_bytes = 2**30
         driver = GroupDriver(context, 0, {"lease": 1})
         driver._tasks = asyncio.get_running_loop()
         for name in arrival_order:
@@ -45,7 +46,5 @@ def test_each_kind_gets_slots_and_a_validation_without_its_inputs_gets_none(monk
         return sorted(key.job_id for key in driver._running)
 
     monkeypatch.setattr(GroupDriver, "_run_task", run_forever)
-    validation_count = 1 if arrival_order[0] == "rows" else count_admitted_batches(load)
-    batch_count = max(count_admitted_batches(load, [BatchLoad(0.0, False)] * (validation_count - 1)), 1)
-    assert count_admitted_batches(load) >= 2
-    assert run_in_virtual_time(schedule_tasks()) == ["rows"] * batch_count + ["staged"] * validation_count
+    assert (slot_count := count_admitted_batches(load)) >= 2
+    assert run_in_virtual_time(schedule_tasks()) == ["rows"] * slot_count + ["staged"] * slot_count

@@ -20,6 +20,7 @@ from tests.simulation.corruption import CorruptionInjector
 from tests.simulation.defects import encode_with_defect
 from tests.simulation.scenario import draw_scenario
 from tests.simulation.scheduler import Scheduler
+from tests.simulation.slicing import use_batch_block_limit
 from tests.simulation.workload import Workload
 
 LIVENESS_TIMEOUT_SECONDS = 120.0
@@ -98,9 +99,7 @@ def _patch_environment(cluster, scenario, seed, mask_monitor):
     with (
         mock.patch("os.urandom", read_random_bytes),
         mock.patch("secrets.token_bytes", read_random_bytes),
-        mock.patch(
-            "coded_kmeans.coordinator.handlers.creation.choose_batch_block_limit", lambda *_: scenario.batch_block_limit
-        ),
+        use_batch_block_limit(scenario.batch_block_limit),
         mock.patch.multiple(WorkerAttempt, enter_stage=enter_and_observe, send=send_and_observe),
         mock.patch("coded_kmeans.client.transfer.upload.encode_rows", encode_with_defect),
         mask_monitor.patch_workers(),

@@ -1,8 +1,13 @@
-"""A simulated batch is so small that it would have only one slice."""
+"""Batches and slices that suit the few rows of a simulated job."""
 
 import contextlib
+import dataclasses
 from unittest import mock
 
+from coded_kmeans.api.config import DEFAULT_MEMORY_BUDGET_BYTES
+from coded_kmeans.api.tasks import AssignTask
+from coded_kmeans.coordinator.handlers import creation
+from coded_kmeans.coordinator.scheduling import attempt, group_driver
 from coded_kmeans.mpc.masks import slicing
 from coded_kmeans.planning import masks, sizing
 
@@ -23,3 +28,22 @@ def use_smallest_slices():
             yield
     finally:
         _clear_planning_caches()
+
+
+@contextlib.contextmanager
+def use_batch_block_limit(block_limit):
+    """Shrink the batches to `block_limit`. Each still reserves the part of the budget that a real one would."""
+
+    def predict_task_cost(group, task):
+        cost = sizing.predict_task_cost(group, task)
+        if not isinstance(task, AssignTask):
+            return cost
+        fraction = sizing.BATCH_BUDGET_FRACTION * task.block_count / block_limit * (0.6 if task.masks else 1)
+        return dataclasses.replace(cost, fixed_bytes=int(fraction * DEFAULT_MEMORY_BUDGET_BYTES))
+
+    with (
+        mock.patch.object(creation, "choose_batch_block_limit", lambda *_: block_limit),
+        mock.patch.object(attempt, "predict_task_cost", predict_task_cost),
+        mock.patch.object(group_driver, "predict_task_cost", predict_task_cost),
+    ):
+        yield

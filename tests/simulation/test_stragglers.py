@@ -174,13 +174,13 @@ def test_further_batches_start_beside_blocked_ones_up_to_the_memory_limit(monkey
         ([BatchLoad(1.0, False), BatchLoad(0.1, False)], False),
         ([BatchLoad(1.0, False), BatchLoad(1.0, True)], True),
         ([BatchLoad(1.0, False, 0.5)] * 2, True),
-        ([BatchLoad(0.0, False)] * 3, False),
-        ([BatchLoad(0.0, True)] * 3, False),
+        ([BatchLoad(0.0, False)] * 4, True),
+        ([BatchLoad(1.0, True)] * 5, False),
         ([BatchLoad(0.0, False, 0.01)] * 5, False),
     ],
 )
-def test_admission_follows_the_unstarted_slices_and_the_memory(monkeypatch, loads, is_expected):
-    for name, value in {"MAXIMUM_BATCH_COUNT": 5, "UNSTARTED_LIMIT": 1.0, "SIZE_LIMIT": 2.5}.items():
+def test_admission_follows_the_unstarted_slices(monkeypatch, loads, is_expected):
+    for name, value in {"MAXIMUM_BATCH_COUNT": 5, "UNSTARTED_LIMIT": 1.0}.items():
         monkeypatch.setattr(admission, name, value)
     assert admits_batch(loads) == is_expected
 
@@ -192,9 +192,12 @@ def test_tasks_that_wait_for_their_inputs_do_not_delay_the_next_batch(monkeypatc
         context = mock.Mock(
             stalls={}, **{"view.jobs": {"0": mock.Mock(ready_tasks=ready_tasks, job=mock.Mock(warm_start=None))}}
         )
+        context.cluster.worker_memory_budget_bytes = 2**30
         driver = group_driver.GroupDriver(context, 0, {"lease": 1})
         driver._tasks = asyncio.get_running_loop()
-        for expected_count in (INITIAL_BATCH_COUNT, BLOCKED_BATCH_LIMIT, BLOCKED_BATCH_LIMIT):
+        for expected_count in (
+            min(index * INITIAL_BATCH_COUNT, admission.MAXIMUM_BATCH_COUNT) for index in range(1, 6)
+        ):
             await driver._schedule_tasks()
             assert len(driver._running) == expected_count
             await asyncio.sleep(0.1)

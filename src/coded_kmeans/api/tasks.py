@@ -161,6 +161,7 @@ class RepairTask(Message, frozen=True, tag="repair"):
     surplus_count: int
 
 
+SlicedTask: TypeAlias = AssignTask | ValidateTask | PrepareTask
 StartTask: TypeAlias = SampleTask | PackTask | SeedTask | ReseedTask | CopyTask
 JobTask: TypeAlias = AssignTask | UpdateTask | TransferTask | ValidateTask | StartTask
 Task: TypeAlias = JobTask | PrepareTask | RepairTask

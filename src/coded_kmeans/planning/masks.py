@@ -8,12 +8,10 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from coded_kmeans.api.config import ClusterConfig
-from coded_kmeans.api.tasks import PrepareTask
 from coded_kmeans.lloyd.assignment import plan_batch
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.mpc.masks.format import MaskFormat, fits_mask
 from coded_kmeans.mpc.slices.agreement import count_epoch_slices
-from coded_kmeans.planning.programs import build_program
 from coded_kmeans.planning.sizing import choose_batch_sizes, count_batches
 
 OBJECTS_PER_BATCH = 30
@@ -71,13 +69,6 @@ def _bound_pass_objects(plan: MaskPlan, block_count: int) -> int:
     counts = {size: plan.count_batch_objects(size) for size in _list_batch_sizes(block_count, *limits)}
     discarded_units = batch_count * max(count * object_units - size * block_units for size, count in counts.items())
     return min(batch_count * max(counts.values()), (block_count * block_units + discarded_units) // object_units)
-
-
-@functools.lru_cache(64)
-def predict_preparation_memory(plan: MaskPlan) -> int:
-    """Return one worker's bytes for the largest attempt."""
-    task = PrepareTask(plan.mask_format, plan.count_attempt_objects())
-    return build_program(plan.layout.group, task).predict_cost().memory_bytes
 
 
 @functools.lru_cache(64)

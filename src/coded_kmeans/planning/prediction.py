@@ -63,15 +63,6 @@ class Prediction:
     ten_gigabit_paused_masked_job_seconds: float
 
 
-class Concurrency(NamedTuple):
-    """The most attempts that the coordinator runs together in one group."""
-
-    batch_count: int
-    masked_batch_count: int
-    preparation_counts: tuple[int, int]
-    """The range of the limit for preparations. Within it, as many run as fit the memory budget."""
-
-
 class _Totals(NamedTuple):
     """Seconds or bytes."""
 
@@ -112,18 +103,13 @@ class _Job:
         update_seconds, factor = sum(map(machine.predict_lockstep_seconds, self.update)), pauses.predict_factor()
         return self.add_attempts(lambda attempts: factor * machine.predict_seconds(attempts), update_seconds)
 
-    def predict_memory_bytes(self, concurrency: Concurrency, budget_bytes: int) -> int:
-        """Return the peak of the passes with and without masks, and of the preparations."""
-        phases = [(self.passes[0], concurrency.batch_count)]
-        if self._preparation:
-            phases.append((self._masked_passes[0], concurrency.masked_batch_count))
-            minimum_count, maximum_count = concurrency.preparation_counts
-            fitting_count = budget_bytes // max(cost.memory_bytes for cost in self._preparation)
-            phases.append((self._preparation, min(max(fitting_count, minimum_count), maximum_count)))
-        return BASE_MEMORY_BYTES + max(
-            min(sum(attempts.values()), limit) * max(cost.memory_bytes for cost in attempts)
-            for attempts, limit in phases
-        )
+    def predict_memory_bytes(self, budget_bytes: int) -> int:
+        """Return the peak of the passes and of the preparations. Attempts start while they fit, and one always does."""
+        limit, byte_counts = sizing.compute_attempt_memory_limit(budget_bytes), []
+        for attempts in (self.passes[0], self._masked_passes[0], self._preparation):
+            byte_counts.append(min(sum(count * cost.peak_memory_bytes for cost, count in attempts.items()), limit))
+            byte_counts += [cost.memory_bytes for cost in attempts]
+        return BASE_MEMORY_BYTES + max(byte_counts)
 
 
 def _create_pauses(cluster: ClusterConfig, paused_count: int | None) -> Pauses:
@@ -172,7 +158,6 @@ def _predict_upload_seconds(workload: Workload, machine: Machine) -> tuple[float
 def predict_job(
     workload: Workload,
     machine: Machine,
-    concurrency: Concurrency,
     paused_count: int | None = None,
     operator_count: int | None = None,
 ) -> Prediction:
@@ -200,7 +185,7 @@ def predict_job(
         for byte_count in (traffic.job, traffic.preparation + traffic.masked_job)
     )
 
-    memory_bytes = job.predict_memory_bytes(concurrency, cluster.worker_memory_budget_bytes)
+    memory_bytes = job.predict_memory_bytes(cluster.worker_memory_budget_bytes)
     return Prediction(
         group_size=cluster.group_size,
         group_count=cluster.group_count,

@@ -6,7 +6,8 @@ from collections import Counter
 from collections.abc import Callable
 
 from coded_kmeans.api.config import ClusterConfig
-from coded_kmeans.api.tasks import AssignTask, ValidateTask
+from coded_kmeans.api.tasks import AssignTask, SlicedTask, ValidateTask
+from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.lloyd.assignment import plan_batch
 from coded_kmeans.lloyd.layout import ShareKind, ShareLayout
 from coded_kmeans.lloyd.parameters import JobParameters
@@ -21,6 +22,8 @@ BATCH_BUDGET_FRACTION = 0.26
 """The part of a worker's memory budget for one batch without stored masks."""
 RESERVED_MEMORY_BYTES = 384 * 2**20
 """For the interpreter, a leader's steps and gaps in the heap (journal/fault-testing.md)."""
+MINIMUM_ATTEMPT_MEMORY_BYTES = 128 * 2**20
+"""The reserve takes nothing from this part of a budget, so a worker may exceed a budget below their sum."""
 MINIMUM_BATCH_MEMORY_BYTES = 24 * 2**20
 """The reserve and the extra pads shrink no batch below this size."""
 MAXIMUM_SEGMENT_BLOCKS = 1024
@@ -36,6 +39,11 @@ def count_disk_bytes(layout: ShareLayout, block_count: int) -> int:
     result_kinds: tuple[ShareKind, ...] = ("labels", "centers", "release", "totals")
     result_bytes = sum(layout.get_format(kind, block_count).byte_count for kind in result_kinds)
     return layout.get_format("rows", block_count).byte_count + layout.parameters.iteration_count * result_bytes
+
+
+@functools.lru_cache(64)
+def predict_task_cost(group: GroupParameters, task: SlicedTask) -> Cost:
+    return build_program(group, task).predict_cost()
 
 
 @functools.lru_cache(64)
@@ -60,6 +68,11 @@ def _choose_block_limit(predict_cost: Callable[[int], Cost], memory_bytes: float
             break
         block_count = max(int(scale * block_count), 1)
     return block_count
+
+
+def compute_attempt_memory_limit(budget_bytes: int) -> int:
+    """Return the bytes of one worker that the attempts of a group may reserve together."""
+    return max(budget_bytes - RESERVED_MEMORY_BYTES, min(budget_bytes, MINIMUM_ATTEMPT_MEMORY_BYTES))
 
 
 def _compute_peak_memory_limit(budget_bytes: int) -> float:

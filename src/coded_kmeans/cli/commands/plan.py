@@ -1,7 +1,6 @@
 """The `plan` command."""
 
 import dataclasses
-import itertools
 import math
 from typing import TYPE_CHECKING, Annotated
 
@@ -18,7 +17,6 @@ from coded_kmeans.cli.output.formatting import format_value, print_json, print_t
 from coded_kmeans.errors import InvalidInputError
 
 if TYPE_CHECKING:
-    from coded_kmeans.planning.prediction import Concurrency
     from coded_kmeans.planning.timing import Machine
 
 MAXIMUM_HOLDER_COUNT = 4096
@@ -129,26 +127,12 @@ def plan_job(
         upper_bounds=(1.0,) * shape.feature_count,
     )
     workload = Workload(cluster, parameters, data.holder_row_counts)
-    prediction = dataclasses.asdict(predict_job(workload, machine, _get_concurrency(), paused_count, operator_count))
+    prediction = dataclasses.asdict(predict_job(workload, machine, paused_count, operator_count))
     if as_json:
         print_json(prediction)
     else:
         rows = [(key, value, _format_with_unit(key, value)) for key, value in prediction.items()]
         print_table([("PREDICTION", "VALUE", ""), *rows])
-
-
-def _get_concurrency() -> "Concurrency":
-    """Return the coordinator's limits, which the planning layer cannot import."""
-    from coded_kmeans.coordinator.masks.pool import MAXIMUM_ATTEMPT_LIMIT, MINIMUM_ATTEMPT_LIMIT
-    from coded_kmeans.coordinator.scheduling.admission import STORED_MASKS_SIZE, BatchLoad, admits_batch
-    from coded_kmeans.planning.prediction import Concurrency
-
-    def count_batches(size: float) -> int:
-        load = BatchLoad(unstarted_fraction=0.0, is_blocked=False, size=size)
-        return next(count for count in itertools.count(1) if not admits_batch([load] * count))
-
-    preparation_counts = MINIMUM_ATTEMPT_LIMIT, MAXIMUM_ATTEMPT_LIMIT
-    return Concurrency(count_batches(1.0), count_batches(STORED_MASKS_SIZE), preparation_counts)
 
 
 def _format_with_unit(key: str, value: float) -> str:

@@ -24,17 +24,17 @@ from coded_kmeans.coordinator.masks.inventory import (
 from coded_kmeans.coordinator.scheduling.admission import admits_batch
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure
+from coded_kmeans.coordinator.scheduling.group_memory import GroupMemory
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.waiting import POLL_SECONDS
 from coded_kmeans.mpc.runtime.leader_load import LeaderPool
 from coded_kmeans.mpc.runtime.messages import build_mask
-from coded_kmeans.planning.masks import predict_preparation_memory
-from coded_kmeans.planning.sizing import BATCH_BUDGET_FRACTION
+from coded_kmeans.planning.sizing import predict_task_cost
 
 PERIOD_SECONDS = 0.25
 COLLECTION_SECONDS = 2.0
-MINIMUM_ATTEMPT_LIMIT, MAXIMUM_ATTEMPT_LIMIT = 4, 16
-"""They include the attempts that wait for paused workers. A worker that resumes runs all of them at once."""
+MAXIMUM_ATTEMPT_COUNT = 16
+"""It includes the attempts that wait for paused workers. A worker that resumes runs all of them at once."""
 UPLOAD_IDLE_SECONDS = 1.0
 DISCARD_SECONDS = 20.0
 """An object of an open job is deleted once it has been unusable for this long, while the group had a quorum."""
@@ -48,8 +48,6 @@ logger = logging.getLogger(__name__)
 class _Preparation:
     attempt: Attempt
     names: list[str]
-    size: float
-    """Its memory, relative to the part of the budget that one batch may use."""
     has_succeeded: bool = False
 
 
@@ -61,11 +59,13 @@ def _may_be_sealed(context: Context, job: JobRecord) -> bool:
 
 
 class MaskPool:
-    def __init__(self, context: Context, group_index: int, fence: int, has_tasks: Callable[[], bool]) -> None:
+    def __init__(
+        self, context: Context, group_index: int, fence: int, memory: GroupMemory, has_tasks: Callable[[], bool]
+    ) -> None:
         self._context, self._group_index, self._fence, self._has_tasks = context, group_index, fence, has_tasks
-        self._loop = asyncio.get_running_loop()
+        self._memory, self._loop = memory, asyncio.get_running_loop()
         self._preparations: dict[_Preparation, asyncio.Task[None]] = {}
-        self._attempt_ids: deque[bytes] = deque(maxlen=4 * MAXIMUM_ATTEMPT_LIMIT)
+        self._attempt_ids: deque[bytes] = deque(maxlen=4 * MAXIMUM_ATTEMPT_COUNT)
         self._spent_names: set[str] = set()
         """Given to a batch, or made by a failed attempt."""
         self._unusable_since: dict[str, float] = {}
@@ -86,10 +86,13 @@ class MaskPool:
                 names.append(name)
                 holders = common_holders
                 if len(names) == object_count:
-                    self._spent_names.update(names)
                     others = {index for index in context.get_members(self._group_index) if not holders >> index & 1}
                     return replace(task, masks=tuple(names), mask_format=plan.mask_format), others
         return task, set()
+
+    def spend_masks(self, names: Sequence[str]) -> None:
+        """Record that an attempt uses `names`, so that `add_masks` gives them to no other."""
+        self._spent_names.update(names)
 
     async def maintain_forever(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -132,14 +135,13 @@ class MaskPool:
             self._next_start_time = max(self._next_start_time, now + UPLOAD_IDLE_SECONDS)
         self._staged_count = staged_count
         links = [context.registry.links[index] for index in context.list_usable_workers(self._group_index)]
-        loads = [
-            each.attempt.get_load()._replace(size=each.size) for each in self._preparations if not each.has_succeeded
-        ]
+        loads = [each.attempt.get_load() for each in self._preparations if not each.has_succeeded]
         return (
             now >= self._next_start_time
             and context.has_quorum(self._group_index)
             and not self._has_tasks()
             and not {each for link in links for each in link.heartbeat.progress}.difference(self._attempt_ids)
+            and len(self._preparations) < MAXIMUM_ATTEMPT_COUNT
             and admits_batch(loads)
         )
 
@@ -152,14 +154,13 @@ class MaskPool:
         missing_count = supply.needed_count - len(supply.usable_names | {name for name in pending if job_id in name})
         if (count := min(missing_count, supply.free_count - len(pending), plan.count_attempt_objects())) <= 0:
             return None
-        attempt_limit = context.cluster.worker_memory_budget_bytes / predict_preparation_memory(plan)
-        attempt_limit = min(max(attempt_limit, MINIMUM_ATTEMPT_LIMIT), MAXIMUM_ATTEMPT_LIMIT)
-        if len(self._preparations) + 1 > attempt_limit:
+        task = PrepareTask(plan.mask_format, count)
+        if not self._memory.admits_attempt(predict_task_cost(plan.layout.group, task)):
             return None
         attempt = Attempt(
             context.registry,
             plan.layout.group,
-            task=PrepareTask(plan.mask_format, count),
+            task=task,
             group_index=self._group_index,
             fence=self._fence,
             workers=context.get_members(self._group_index),
@@ -168,11 +169,12 @@ class MaskPool:
             timeout_factor=1 + min(self._delay_seconds, 7),
             follows_failure=self._delay_seconds > 0,
             leaders=self._leaders,
+            memory=self._memory,
         )
         self._attempt_ids.append(attempt.plan.attempt_id)
         prefix = format_object_name(job_id, "mask", attempt.plan.attempt_id.hex())
         names = [f"{prefix}-{index}" for index in range(count)]
-        return _Preparation(attempt, names, 1 / (attempt_limit * BATCH_BUDGET_FRACTION))
+        return _Preparation(attempt, names)
 
     async def _run_preparation(self, preparation: _Preparation) -> None:
         attempt, context = preparation.attempt, self._context

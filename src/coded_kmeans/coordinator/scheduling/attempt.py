@@ -18,14 +18,17 @@ from coded_kmeans.api.control import (
     Reported,
 )
 from coded_kmeans.api.frames import ATTEMPT_ID_BYTES
-from coded_kmeans.api.tasks import AssignTask, Task
+from coded_kmeans.api.tasks import SlicedTask, Task
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.coordinator.scheduling.admission import STORED_MASKS_SIZE, BatchLoad
+from coded_kmeans.coordinator.scheduling.admission import BatchLoad
 from coded_kmeans.coordinator.scheduling.attempt_state import AttemptState, Disconnect, Failure, Received, Success, Tick
+from coded_kmeans.coordinator.scheduling.group_memory import GroupMemory, Reservation
 from coded_kmeans.coordinator.state.cluster.registry import RESPONSIVE_SECONDS, WorkerLink, WorkerRegistry
 from coded_kmeans.coordinator.waiting import ChangeSignal
+from coded_kmeans.mpc.runtime.cost import Cost
 from coded_kmeans.mpc.runtime.leader_load import LeaderLoad, LeaderPool
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
+from coded_kmeans.planning.sizing import predict_task_cost
 
 TICK_SECONDS = 0.05
 MAXIMUM_EAGER_LEADER_COUNT = 16
@@ -34,6 +37,8 @@ BLOCKED_SECONDS = 1.25
 """Without progress for this long, an attempt is not using the links."""
 MISSED_HEARTBEAT_SECONDS = 1.2 * HEARTBEAT_SECONDS
 LINGER_SECONDS = 1.0
+PREEMPTION_SECONDS = 2.0
+"""The slower members of a finished attempt keep its memory this long. The next attempt allocates its own gradually."""
 
 
 class Attempt:
@@ -54,6 +59,7 @@ class Attempt:
         follows_failure: bool = False,
         leaders: LeaderPool | None = None,
         first_leader: int | None = None,
+        memory: GroupMemory | None = None,
     ) -> None:
         self._registry, self._group, self._loop = registry, group, asyncio.get_running_loop()
         self._links = {
@@ -87,15 +93,19 @@ class Attempt:
         offset = workers.index(first_leader) if first_leader in workers else int.from_bytes(self.plan.attempt_id)
         self._load = LeaderLoad(leaders, offset % group.size)
         self.state = AttemptState(self.plan, group, timeout_factor, self._started_at, self._load)
+        if memory and isinstance(task, SlicedTask):
+            self._memory, self._reservation = memory, Reservation(predict_task_cost(group, task), self._load)
+        else:
+            self._memory, self._reservation = GroupMemory(0), Reservation(Cost(0, 0, 0, 0), self._load)
+        self._memory.reservations.add(self._reservation)
 
     def get_load(self) -> BatchLoad:
         """Follow the median worker. One that catches up advances even while the others wait for it."""
-        attempt_id, task, now = self.plan.attempt_id, self.plan.task, self._loop.time()
+        attempt_id, now = self.plan.attempt_id, self._loop.time()
         counters = [link.heartbeat.progress.get(attempt_id, 0) for link in self._links.values()]
         if (progress := statistics.median_low(counters or [0])) > self._progress or self._load.is_queued:
             self._progress, self._advanced_at = progress, now
-        size = STORED_MASKS_SIZE if isinstance(task, AssignTask) and task.masks else 1.0
-        return BatchLoad(self._load.unstarted_fraction, now > self._advanced_at + BLOCKED_SECONDS, size)
+        return BatchLoad(self._load.unstarted_fraction, now > self._advanced_at + BLOCKED_SECONDS)
 
     def _find_late_positions(self) -> tuple[int, ...]:
         """Return the members that have missed a heartbeat, and then those that have received the least."""
@@ -150,6 +160,7 @@ class Attempt:
         self._broadcast(self.plan)
         while True:
             self._end_on_new_links()
+            self._load.has_spare_epoch_memory = self._memory.admits_spare_epoch(self._reservation)
             for instruction in self.state.handle_event(self._create_tick()):
                 match instruction:
                     case Decided():
@@ -158,6 +169,7 @@ class Attempt:
                     case Disconnect(position):
                         self._links[position].connection.close()
                     case _:
+                        self._reservation.has_succeeded = isinstance(instruction, Success)
                         return instruction
             if len(self._load.run_weights) > MAXIMUM_EAGER_LEADER_COUNT or self._load.awaited_leaders:
                 await asyncio.sleep(2 * TICK_SECONDS)
@@ -167,13 +179,17 @@ class Attempt:
     async def wait_for_stragglers(self) -> None:
         """Give the slower members time to finish, which is cheaper than repairing their outputs."""
         deadline = self._loop.time() + LINGER_SECONDS + (self._loop.time() - self._started_at) / 4
+        self._reservation.is_preemptible, preemption_time = True, self._loop.time() + PREEMPTION_SECONDS
         while (tick := self._create_tick()).now < deadline:
+            if tick.now > preemption_time and self._memory.is_overcommitted:
+                return
             if not tick.connected & tick.responsive & ~self.state.failed & ~self.state.finished:
                 return
             await asyncio.sleep(TICK_SECONDS)
 
     def end(self) -> None:
         self._load.close()
+        self._memory.reservations.discard(self._reservation)
         self._registry.attempt_handlers.pop(self.plan.attempt_id, None)
         for link in self._links.values():
             link.connection.discard(self.plan.attempt_id)

@@ -5,13 +5,14 @@ import logging
 
 from msgspec.structs import replace
 
-from coded_kmeans.api.tasks import AssignTask, JobTask, SampleTask, TransferTask
+from coded_kmeans.api.tasks import AssignTask, JobTask, SampleTask, SlicedTask, TransferTask
 from coded_kmeans.coordinator.context import Context, Stall
 from coded_kmeans.coordinator.masks.pool import MaskPool
 from coded_kmeans.coordinator.scheduling.admission import BatchLoad, admits_batch
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure, Success
 from coded_kmeans.coordinator.scheduling.fault_handler import FaultHandler
+from coded_kmeans.coordinator.scheduling.group_memory import GroupMemory
 from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
 from coded_kmeans.coordinator.scheduling.retry_policy import FULL_SWEEP_COUNT, GiveUp, Restore, RetryPolicy, Slack
 from coded_kmeans.coordinator.scheduling.validation_merger import ValidationMerger
@@ -27,7 +28,9 @@ from coded_kmeans.coordinator.waiting import (
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.mpc.runtime.leader_load import LeaderPool
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
+from coded_kmeans.planning.sizing import predict_task_cost
 
+PERIOD_SECONDS = 0.25
 INPUT_STALL_SECONDS = 10.0
 RESTORATION_TIMEOUT_SECONDS = 10.0
 """How long a task waits for the repair of a suspect's inputs. Without them the suspect is not tested."""
@@ -42,7 +45,10 @@ class GroupDriver:
         self._loop = asyncio.get_running_loop()
         self._faults = FaultHandler(context, group_index, fence)
         self._repairer = GroupRepairer(context, group_index, self._fence_revision, self._faults)
-        self._masks = MaskPool(context, group_index, self._fence_revision, self._has_advancing_tasks)
+        self._memory = GroupMemory(context.cluster.worker_memory_budget_bytes)
+        self._memory_queue: dict[TaskKey, None] = {}
+        """The running tasks whose next attempt waits for memory, in the order of their arrival."""
+        self._masks = MaskPool(context, group_index, self._fence_revision, self._memory, self._has_advancing_tasks)
         self._merger = ValidationMerger(context)
         self._tasks = asyncio.TaskGroup()
         self._running: dict[TaskKey, asyncio.Task[None]] = {}
@@ -58,7 +64,7 @@ class GroupDriver:
             self._tasks.create_task(self._repairer.repair_background_forever())
             self._tasks.create_task(self._repairer.repair_staged_forever())
             self._tasks.create_task(self._masks.maintain_forever())
-            await repeat_forever(self._schedule_tasks, self._context.view.changed, period_seconds=0.25)
+            await repeat_forever(self._schedule_tasks, self._context.view.changed, PERIOD_SECONDS)
 
     def _has_advancing_tasks(self) -> bool:
         return any(key not in self._waiting and key not in self._context.stalls for key in self._running)
@@ -95,7 +101,7 @@ class GroupDriver:
     def _get_load(self, ready: ReadyTask) -> BatchLoad:
         attempt = self._attempts.get(ready.key)
         load = attempt.get_load() if attempt else BatchLoad(1.0, is_blocked=ready.key in self._waiting)
-        return load._replace(size=load.size * ready.slot_fraction)
+        return load._replace(size=ready.slot_fraction)
 
     def _has_capacity(self, candidate: TaskKey, ready: dict[TaskKey, ReadyTask]) -> bool:
         """Each kind has its own slots, so validations and a running job cannot starve each other.
@@ -106,13 +112,18 @@ class GroupDriver:
         kind, is_new = candidate.kind, candidate not in self._running
         released = {key for key in self._waiting if not is_new or key.job_id != candidate.job_id}
         peers = [key for key in self._running if key.kind == kind and key not in released]
-        if kind == "validate" and peers:  # The second one must also fit the memory that the batches leave.
-            peers += [key for key in self._attempts if key.kind == "assign" and key in ready]
-        loads = [self._get_load(ready[key]) for key in peers]
-        if kind == "assign" and peers:  # Further validations have started before the job, and only occupy memory.
-            validations = [ready[key] for key in self._attempts if key.kind == "validate" and key in ready]
-            loads += [self._get_load(each)._replace(is_blocked=True) for each in validations[1:]]
-        return kind in ("scatter", "start") or admits_batch(loads)
+        return kind in ("scatter", "start") or admits_batch([self._get_load(ready[key]) for key in peers])
+
+    def _request_memory(self, ready: ReadyTask, task: JobTask) -> bool:
+        """Return whether an attempt of `task` may start now. The queue keeps one kind from starving another."""
+        if not isinstance(task, SlicedTask):
+            return True
+        self._memory_queue.setdefault(ready.key)
+        first_key = next(key for key in self._memory_queue if key not in self._waiting)
+        if first_key != ready.key or not self._memory.admits_attempt(predict_task_cost(ready.group, task)):
+            return False
+        del self._memory_queue[ready.key]
+        return True
 
     def _list_groups(self, ready: ReadyTask) -> list[int]:
         receiver = ready.task.receiving_group_index if isinstance(ready.task, TransferTask | SampleTask) else None
@@ -192,6 +203,11 @@ class GroupDriver:
                 task = ready.task
                 if isinstance(task, AssignTask) and not policy.failure_count:  # A retry computes its own masks.
                     task, omitted = self._masks.add_masks(key.job_id, task, slacks[0].workers)
+                if not self._request_memory(ready, task):
+                    await context.view.changed.wait(PERIOD_SECONDS)
+                    continue
+                if isinstance(task, AssignTask):
+                    self._masks.spend_masks(task.masks)
                 attempt = self._create_attempt(ready, task, policy, omitted)
                 if isinstance(outcome := await self._run_attempt(ready, attempt, policy), Success):
                     self._faults.record_success(policy, chosen)
@@ -231,6 +247,7 @@ class GroupDriver:
             context.stalls.pop(key, None)
             context.view.own_claims.discard((key, self._group_index))
             self._waiting.discard(key)
+            self._memory_queue.pop(key, None)
 
     def _list_omitted_without_inputs(self, policy: RetryPolicy, slack: Slack) -> set[int]:
         """Such a worker deals, and joins when a repair or the holder delivers its inputs. It may be the faulty one."""
@@ -254,6 +271,7 @@ class GroupDriver:
             follows_failure=policy.inconsistent_count > 0,
             leaders=self._leaders,
             first_leader=policy.first_leader,
+            memory=self._memory,
         )
 
     async def _run_attempt(self, ready: ReadyTask, attempt: Attempt, policy: RetryPolicy) -> Success | Failure:

@@ -67,6 +67,11 @@ class LeaderLoad:
         """The positions of which the attempt needs one, as soon as it has capacity."""
         self.unstarted_fraction = 1.0
         """Of the attempt's slices."""
+        self.pending_run_count: int | None = None
+        """The active runs, and the unfinished slices without one. None before the slices begin."""
+        self.spare_epoch_count = 0
+        self.has_spare_epoch_memory = True
+        """Whether another spare epoch fits the workers' memory budget."""
         self.takeover_time = -math.inf
         """When a slice last got a further run, unless any run has completed a step since."""
         self.silent_senders: dict[int, int] = {}
@@ -91,7 +96,7 @@ class LeaderLoad:
         """Record that the attempt needs no further leader."""
         self.run_weights.clear()
         self.silent_senders.clear()
-        self.is_advancing = False
+        self.is_advancing, self.pending_run_count = False, 0
         self.awaited_leaders, self.unstarted_fraction, self.takeover_time = 0, 0.0, -math.inf
 
     def close(self) -> None:

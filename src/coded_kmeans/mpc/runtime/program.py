@@ -17,7 +17,7 @@ import numpy as np
 
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.fields.field import Array, Field
-from coded_kmeans.mpc.runtime.cost import Cost, Hop, add_hops
+from coded_kmeans.mpc.runtime.cost import Cost, Hop, SliceMemory, add_hops
 from coded_kmeans.mpc.runtime.deal import Deal
 from coded_kmeans.mpc.runtime.session import Session, Step
 
@@ -122,7 +122,6 @@ class Operation:
     """Its consecutive one-way trips, if they are not one for each of `hops`."""
     memory_bytes: int | None = None
     """What a worker holds for it. By default that is all its messages, as on a worker that has fallen behind."""
-    extra_pad_bytes: int = 0
 
     @property
     def sent_bytes(self) -> float:
@@ -141,6 +140,7 @@ class Program:
         """The results, by the name under which they are stored."""
         self.stage = "read"
         """The label, in metrics and errors, of the operations that are added next."""
+        self.slice_memory = SliceMemory()
 
     def add_operation(
         self,
@@ -151,21 +151,10 @@ class Program:
         kind: OperationKind = "effect",
         hop_count: int | None = None,
         memory_bytes: int | None = None,
-        extra_pad_bytes: int = 0,
     ) -> None:
         """Append an operation that computes the new sharings `outputs` from `inputs`, and sends `hops`."""
         self.operations.append(
-            Operation(
-                self.stage,
-                kind,
-                run,
-                inputs,
-                outputs,
-                hops,
-                hop_count=hop_count,
-                memory_bytes=memory_bytes,
-                extra_pad_bytes=extra_pad_bytes,
-            )
+            Operation(self.stage, kind, run, inputs, outputs, hops, hop_count=hop_count, memory_bytes=memory_bytes)
         )
 
     def read_objects(self, names: Sequence[str], field: Field, shape: Shape, is_required: bool = True) -> Sharing:
@@ -197,7 +186,7 @@ class Program:
             [hop for operation in operations for hop in operation.hops],
             sum(operation.hop_count or len(operation.hops) for operation in operations),
             round(sum(operation.memory_bytes or operation.sent_bytes for operation in self.operations)),
-            sum(operation.extra_pad_bytes for operation in self.operations),
+            self.slice_memory,
         )
 
 

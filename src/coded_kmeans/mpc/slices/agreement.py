@@ -190,6 +190,7 @@ class SliceAgreement:
         load = self._load
         load.run_weights.clear()
         load.is_advancing = False
+        load.pending_run_count = sum(sum(run.is_active for run in runs) if runs else 1 for runs in self._slices)
         missing_deals = {each: ~self._reported_deals[each] for each in self._silent_followers} if self._deals else None
         load.silent_senders = missing_deals or self._silent_followers
         for run in self._runs.values():
@@ -210,10 +211,11 @@ class SliceAgreement:
     def _open_epoch(self, waiting_count: int, leaders: int, running: int) -> dict[int, tuple[int, ...]]:
         group, epoch = self._group, len(self._free_leaders)
         lacks_pads = waiting_count > sum((free & leaders).bit_count() for free in self._free_leaders)
-        if self._deals is not None or epoch >= (
-            count_planned_epochs(group, len(self._slices)) + SPARE_EPOCH_COUNT * lacks_pads
-        ):
+        spare_count = epoch + 1 - count_planned_epochs(group, len(self._slices))
+        spare_limit = SPARE_EPOCH_COUNT if lacks_pads and self._load.has_spare_epoch_memory else 0
+        if self._deals is not None or spare_count > spare_limit:
             return {}
+        self._load.spare_epoch_count = max(spare_count, 0)
         self._deals, self._reported_deals = ReceiptTable(group.quorum), Counter()
         arrivals = [each for each in range(group.size) if each not in self._reported_results]
         latest_first = sorted([*arrivals, *reversed(self._reported_results)], key=lambda each: running >> each & 1)

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.fields.field import DIGEST_BYTES
 from coded_kmeans.fields.random import SEED_BYTES
-from coded_kmeans.mpc.runtime.cost import Hop
+from coded_kmeans.mpc.runtime.cost import Hop, SliceMemory
 from coded_kmeans.mpc.runtime.dealing import Part
 from coded_kmeans.mpc.runtime.execution import count_operand_bytes
 from coded_kmeans.mpc.runtime.program import Sharing
@@ -39,20 +39,12 @@ def list_hops(program: SliceProgram) -> list[Hop]:
     return hops
 
 
-def estimate_memory(program: SliceProgram, sharings: Sequence[Sharing]) -> int:
-    """Count `sharings`, the pads, and the largest operation's operands for the half of the slices that run at once."""
-    run_bytes = max(count_operand_bytes([operation]) for operation in program.operations)
-    return (
-        sum(each.size * each.field.dtype.itemsize for each in sharings)
-        + count_planned_epochs(program.group, program.slice_count) * program.pad_layout.count_epoch_bytes()
-        + program.slice_count * run_bytes // 2
-    )
+def estimate_fixed_bytes(program: SliceProgram, sharings: Sequence[Sharing]) -> int:
+    """Count `sharings` and the planned epochs."""
+    pad_bytes = count_planned_epochs(program.group, program.slice_count) * program.pad_layout.count_epoch_bytes()
+    return sum(each.size * each.field.dtype.itemsize for each in sharings) + pad_bytes
 
 
-def estimate_extra_pad_bytes(program: SliceProgram) -> int:
-    """Count one spare epoch, and the pads that are combined in advance for the half of the slices that run at once.
-
-    While a quorum is timely, a second spare epoch opens only after more than `group.quorum` takeovers in one batch.
-    """
-    layout = program.pad_layout
-    return layout.count_epoch_bytes() + program.slice_count * layout.count_lookahead_bytes() // 2
+def estimate_slice_memory(program: SliceProgram) -> SliceMemory:
+    layout, run_bytes = program.pad_layout, max(count_operand_bytes([operation]) for operation in program.operations)
+    return SliceMemory(program.slice_count, run_bytes, layout.count_lookahead_bytes(), layout.count_epoch_bytes())

@@ -17,7 +17,7 @@ from coded_kmeans.mpc.runtime.session import Payload, Session, Step
 from coded_kmeans.mpc.runtime.step_order import StepOrder
 from coded_kmeans.mpc.slices.agreement import SliceReport
 from coded_kmeans.mpc.slices.anchors import Epoch
-from coded_kmeans.mpc.slices.estimates import estimate_extra_pad_bytes, estimate_memory, list_hops
+from coded_kmeans.mpc.slices.estimates import estimate_fixed_bytes, estimate_slice_memory, list_hops
 from coded_kmeans.mpc.slices.follower import Follower
 from coded_kmeans.mpc.slices.leader import Leader, deal_answers
 from coded_kmeans.mpc.slices.messages import HEADER, REPLY, REQUEST, SEEDS, SHARES, Frames, RunSchedule, RunSelection
@@ -317,15 +317,8 @@ def run_slices(program: SliceProgram, outputs: Sequence[Sharing]) -> list[Sharin
     batch.stage = PAD_STAGE
     batch.add_operation(inputs.record_checksums, inputs.factor_sources, [], kind="gates")
     results = [each.derive(program=batch, shape=(program.slice_count, *each.shape)) for each in outputs]
-    memory_bytes = estimate_memory(program, [*inputs.sources, *results])
+    memory_bytes = estimate_fixed_bytes(program, [*inputs.sources, *results])
     hop_count = 2 * (1 + len(program.exchanges))
-    batch.add_operation(
-        run,
-        inputs.sources,
-        results,
-        list_hops(program),
-        hop_count=hop_count,
-        memory_bytes=memory_bytes,
-        extra_pad_bytes=estimate_extra_pad_bytes(program),
-    )
+    batch.add_operation(run, inputs.sources, results, list_hops(program), "effect", hop_count, memory_bytes)
+    batch.slice_memory = estimate_slice_memory(program)
     return list(results)

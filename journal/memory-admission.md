@@ -1,0 +1,42 @@
+# Admission by predicted bytes
+
+## Problem
+
+Admission counted batches: 2.5 full ones and one more, where stored masks counted as 0.6. Preparations and validations had rules of their own.
+By the programs' own estimates, that exceeded the budget in four ways:
+
+- At n = 24 and 5,120 MiB the ratio is 0.88, and five batches with masks need 5,145 MiB.
+- A retry computes its masks, and was not admitted again. At n = 150 and 12,288 MiB, five failed batches would restart with 12,425 MiB.
+- Preparations filled the whole budget without their spare epochs.
+- No second spare epoch was counted.
+
+## Estimates against measurements
+
+One batch of 31.5 million rows at n = 150, in MiB, at commit 4c11ff4. `benchmarks/local_work.py` advances all 120 runs together, which is the worst case for their shares.
+
+| Attempt | Fixed | Per run | Epoch | Measured live peak | Runs for half of the slices | Runs for all |
+|---|--:|--:|--:|--:|--:|--:|
+| With stored masks | 1,078 | 8.9 | 328 | 1,860 | 1,612 | 2,146 |
+| Without | 1,873 | 10.2 | 847 | 3,022 | 2,485 | 3,097 |
+| Preparation | 1,573 | 10.2 | 518 | 2,095 | 2,185 | 2,797 |
+
+The sizing's estimate, with half of the runs, is up to 18% too low. Admission therefore counts a run for every unfinished slice. Batch sizes are unchanged.
+
+## Options
+
+All counts are predicted, for n = 150 and 12,288 MiB.
+
+| Option | Result |
+|---|---|
+| Reserve both spare epochs for every attempt | Without masks, a third batch fits only when the other two have no run left. |
+| Reserve no spare epoch, and open one only if it fits | A measured pass under pauses had 1.27 runs per slice, so the first spare epoch is common. Takeovers would wait for memory. |
+| One per attempt, and one more per group (chosen) | Four new batches with masks fit, and up to eight as their slices finish. Without masks the third starts when 164 runs remain. |
+| Count a finished attempt until its slowest member has finished | A wiped worker would keep the next batch out for a quarter of a batch's time. |
+| End such an attempt after 2 s if its memory is needed (chosen) | That member's outputs are repaired. A finished preparation is never ended for this, because masks are not repaired. |
+
+Each kind had one slot whatever the others held, so that none starved. A first-come queue for memory now does that within the budget.
+
+## Not counted
+
+Updates, transfers, repairs and k-means++ must fit the reserve. A takeover's run counts once it has started, but does not wait for memory.
+With S > T, a resumed worker may receive dealings faster than it applies them.
