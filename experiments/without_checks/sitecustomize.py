@@ -22,7 +22,7 @@ if any("coded" in argument or "local_work" in argument for argument in sys.orig_
     def build_unchecked_layer(scheduler, *arguments):
         gates, no_rows = np.array(scheduler.gates, np.int32).reshape(-1, 4), np.empty(0, np.intp)
         layer = build_layer(scheduler, *arguments)
-        return schedule.Layer(gates, layer.destinations, *[no_rows] * 4, layer.product_start)
+        return schedule.Layer(gates, layer.product_count, *[no_rows] * 4, layer.row_count)
 
     def deal_unchecked_translation(deal_round, part, secrets, translate, _verify_secrets):
         return deal_round.deal(part, translate(secrets))

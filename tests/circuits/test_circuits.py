@@ -7,28 +7,21 @@ import pytest
 from hypothesis import given, settings, strategies
 
 from coded_kmeans.circuits.arithmetic import compare_words, subtract_words
-from coded_kmeans.circuits.builder import FIRST_INPUT, ONE, ZERO, CircuitBuilder
+from coded_kmeans.circuits.builder import ONE, ZERO, CircuitBuilder
 from coded_kmeans.circuits.library import build_conversion_circuit, build_division_circuit, build_one_or_two_circuit
 from coded_kmeans.circuits.schedule import compile_circuit
 from coded_kmeans.circuits.tournament import build_argmin_circuit, plan_tournament
 from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.fields.binary import BINARY_FIELD
+from tests.support.circuits import evaluate_bits
 from tests.support.sharing import SEEDS
 
 
 def evaluate_circuit(circuit, words, input_bits, output_bits):
-    """Return outputs[word, sample] for words[word, sample]. Rows start with noise, to expose reads of stale rows."""
+    """Return outputs[word, sample] for words[word, sample]."""
     words = np.array(words, np.int64)
-    wires = np.random.default_rng(0).integers(256, size=(circuit.row_count, words.shape[1]), dtype=np.uint8)
-    wires[ZERO], wires[ONE] = 0, 1
-    inputs = words[:, None] >> np.arange(input_bits)[:, None] & 1
-    wires[FIRST_INPUT:][: circuit.input_count] = inputs.reshape(circuit.input_count, -1)
-    for layer in circuit.layers:
-        wires = wires[: layer.row_count]
-        BINARY_FIELD.run_gates(wires, layer.gates)
-        wires[layer.destinations] = wires[layer.product_start :][: len(layer.destinations)].copy()
-    outputs = wires[circuit.outputs].astype(np.int64).reshape(-1, output_bits, words.shape[1])
+    outputs = evaluate_bits(circuit, words[:, None] >> np.arange(input_bits)[:, None] & 1)
+    outputs = outputs.astype(np.int64).reshape(-1, output_bits, words.shape[1])
     return (outputs << np.arange(output_bits)[:, None]).sum(axis=1)
 
 

@@ -14,7 +14,7 @@ import numpy as np
 
 from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.fields import _kernels
-from coded_kmeans.fields.binary import BINARY_FIELD, MULTIPLY_GATE, XOR_GATE
+from coded_kmeans.fields.binary import ACCUMULATE_GATE, BINARY_FIELD, MULTIPLY_GATE, XOR_GATE
 from coded_kmeans.fields.field import Field
 from coded_kmeans.mpc.runtime.execution import Execution
 from coded_kmeans.mpc.slices.follower import Follower
@@ -34,7 +34,7 @@ def insert_operand_copies(gate_bytes, row_count):
     """Return gates that also copy each product's operands to the rows above `row_count`, and the new row count."""
     gates, last_row = [], row_count
     for gate in np.frombuffer(gate_bytes, np.int32).reshape(-1, 4).tolist():
-        for operand in gate[2:] if gate[0] == MULTIPLY_GATE else ():
+        for operand in gate[2:] if gate[0] in (MULTIPLY_GATE, ACCUMULATE_GATE) else ():
             gates.append([XOR_GATE, last_row := last_row + 1, operand, row_count])
         gates.append(gate)
     return np.array(gates, np.int32), last_row + 1
@@ -91,14 +91,16 @@ class FactorMonitor:
             yield
         self._factors_by_follower.clear()
 
-    def _record_gates(self, wires, row_count, width, gates, checksums):
+    def _record_gates(self, wires, row_count, width, gates, checksums, products, reshared):
         initial_wires = wires.copy()
-        run_native_gates(wires, row_count, width, gates, checksums)
+        run_native_gates(wires, row_count, width, gates, checksums, products, reshared)
         if self._current_factors is not None and len(gates):
             gates, total_count = insert_operand_copies(gates.tobytes(), row_count)
             rows = np.zeros((total_count, width), np.uint8)
             rows[:row_count] = initial_wires
-            run_native_gates(rows, total_count, width, gates, np.zeros(len(gates), np.uint64))
+            run_native_gates(
+                rows, total_count, width, gates, np.zeros(len(gates), np.uint64), products.copy(), reshared
+            )
             self._current_factors.append(Factor(BINARY_FIELD, self._group.degree, rows[row_count + 1 :].tobytes()))
 
     def has_wrong_factor(self, messages):

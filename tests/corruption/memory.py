@@ -164,8 +164,8 @@ def list_variables(frame, result=None):
 
 
 def list_names(path):
-    """Return the variable and the last attribute of an attribute path."""
-    return path.partition(".")[0], path.rpartition(".")[2]
+    """Return the variable, the last attribute and the last two attributes of an attribute path."""
+    return path.partition(".")[0], path.rpartition(".")[2], ".".join(path.split(".")[-2:])
 
 
 def choose_error(data, pattern, generator):

@@ -125,13 +125,13 @@ BUGS = {
     "weights of the pads": Bug(
         _PadCode.take_pad,
         {"if _compute_weight_checksums(": "if False and _compute_weight_checksums("},
-        Injections(KIND, WAITING_ROLE, variable="_weights", stage="subtraction"),
+        Injections(KIND, WAITING_ROLE, variable="_weights", stage="argmin"),
         has_sent_wrong_message,
     ),
     "pads that were combined ahead": Bug(
         _PadCode.take_pad,
-        {"self._compute_digests([pad]) == [digest]": "True"},
-        Injections(KIND, WAITING_ROLE, variable="_combined", stage="argmin"),
+        {"self._field.compute_digests((pad,)) == [digest]": "True"},
+        Injections("assign", WAITING_ROLE, variable="_pads._combined", stage="argmin"),
         has_sent_wrong_message,
     ),
     "waiting wires": Bug(
@@ -143,7 +143,7 @@ BUGS = {
     "cached circuit": Bug(
         Wires.run_layer,
         skip_self_check("a circuit"),
-        Injections("prepare", WAITING_ROLE, variable="destinations", stage="adders"),
+        Injections("prepare", WAITING_ROLE, variable="gates", stage="adders"),
         has_wrong_factor,
     ),
     "inputs of a circuit": Bug(

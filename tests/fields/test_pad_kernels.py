@@ -32,7 +32,8 @@ def compute_line_sums(field, table, weights, skipped_set, set_size):
 
 
 def check_combined_lines(field, table, weights, skipped_sets, set_size):
-    results = field.combine_lines(table, weights, skipped_sets, set_size)
+    results, digests = field.combine_lines(table, weights, skipped_sets, set_size)
+    assert digests == [compute_digest(field, each.tobytes()) for each in results]
     for result, *arguments in zip(results, weights, skipped_sets, strict=True):
         np.testing.assert_array_equal(result, compute_line_sums(field, table, *arguments, set_size), strict=True)
     return results
@@ -70,8 +71,9 @@ def test_combine_lines(field, row_count, set_count, set_size, skipped_sets, offs
     results = check_combined_lines(field, table, weights, skipped_sets, set_size)
 
     outputs = tuple(embed_in_buffer((~each).tobytes(), offset) for each in results)
+    totals = bytearray(len(outputs) * LINE_BYTES)
     inputs = (embed_in_buffer(each.tobytes(), offset) for each in (table, weights))
-    _kernels.combine_lines(field._kernel_field, outputs, *inputs, skipped_sets, set_count, set_size)
+    _kernels.combine_lines(field._kernel_field, outputs, *inputs, skipped_sets, set_count, set_size, totals)
     assert [each.obj for each in outputs] == [embed_in_buffer(each.tobytes(), offset).obj for each in results]
 
 
@@ -89,7 +91,7 @@ def test_combine_lines_with_the_largest_prime_limbs_and_set(value):
 
 def test_combined_prime_lines_are_canonical_if_they_sum_to_the_modulus():
     table = np.tile(np.array([[1], [PRIME - 1]], np.uint64), (1, 2, 8))
-    (result,) = PRIME_FIELD.combine_lines(table, np.ones((1, 4), np.uint64), bytes(1), 2)
+    (result,), _ = PRIME_FIELD.combine_lines(table, np.ones((1, 4), np.uint64), bytes(1), 2)
     assert result.tolist() == [0] * 8
 
 

@@ -10,31 +10,25 @@ from coded_kmeans.fields.random import SEED_BYTES, RandomStream
 SEED = bytes(range(SEED_BYTES))
 
 
-def compute_counter(block_index):
-    return (block_index // 2048 << 32) + block_index % 2048 + 2
-
-
 def test_stream_is_the_encrypted_counter_sequence_for_any_read_sizes():
     stream = RandomStream(SEED)
     chunks = [stream.read(byte_count) for byte_count in (0, 1, 15, 17, 9_000_001, 14)]
     counters = np.zeros((sum(map(len, chunks)) // 16, 2), ">u8")
-    counters[:, 1] = compute_counter(np.arange(len(counters)))
+    counters[:, 1] = np.arange(len(counters)) + 2
     assert b"".join(chunks) == Cipher(algorithms.AES(SEED), modes.ECB()).encryptor().update(counters.tobytes())
     assert all(chunk.flags.writeable and chunk.dtype == np.uint8 for chunk in chunks)
 
 
 @settings(deadline=None)
 @given(
-    boundary=strategies.sampled_from([0, 2**12, 2**15, 2**20, 2**32, 2**36, 2**63]),
+    boundary=strategies.sampled_from([0, 2**12, 2**20, 2**32, 2**36, 2**63]),
     distance=strategies.integers(-200, 200),
     byte_counts=strategies.lists(strategies.integers(0, 300), min_size=1, max_size=3),
 )
 def test_offset_selects_a_part_of_the_encrypted_counter_sequence(boundary, distance, byte_counts):
     """The counter carries into a further byte at the boundaries."""
     offset, byte_count = abs(boundary + distance), sum(byte_counts)
-    counters = b"".join(
-        compute_counter(index).to_bytes(16) for index in range(offset // 16, (offset + byte_count) // 16 + 1)
-    )
+    counters = b"".join((index + 2).to_bytes(16) for index in range(offset // 16, (offset + byte_count) // 16 + 1))
     expected = Cipher(algorithms.AES(SEED), modes.ECB()).encryptor().update(counters)[offset % 16 :][:byte_count]
     assert b"".join(map(RandomStream(SEED, offset).read, byte_counts)) == expected
 

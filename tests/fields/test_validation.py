@@ -23,7 +23,16 @@ def combine_lines(
 ):
     """The defaults are valid: 2 outputs for 2 rows of 3 sets."""
     outputs = (bytearray(256), bytearray(256)) if outputs is None else outputs
-    _kernels.combine_lines(field, outputs, bytes(table_bytes), bytes(weight_bytes), skipped_sets, set_count, set_size)
+    _kernels.combine_lines(
+        field,
+        outputs,
+        bytes(table_bytes),
+        bytes(weight_bytes),
+        skipped_sets,
+        set_count,
+        set_size,
+        bytearray(64 * len(outputs)),
+    )
 
 
 def multiply_with_gap(output_bytes, gap, row_size=16):
@@ -103,7 +112,19 @@ def test_invalid_arguments(message, function):
         function()
 
 
-@pytest.mark.parametrize("gate", [(4, 0, 0, 0), (2, 0, 0, 0), (-1, 0, 0, 0), (0, 2, 0, 0), (0, 0, -1, 0), (1, 0, 0, 2)])
+@pytest.mark.parametrize(
+    "gate",
+    [
+        (5, 0, 0, 0),
+        (0, 2**28, 0, 0),
+        (0, 0, 2**29, 0),
+        (2, 0, 0, 0),
+        (-1, 0, 0, 0),
+        (0, 2, 0, 0),
+        (0, 0, -1, 0),
+        (1, 0, 0, 2),
+    ],
+)
 def test_invalid_gate_leaves_wires_unchanged(gate):
     wires = BYTES.copy()
     with pytest.raises(ValueError, match="gate 1 "):

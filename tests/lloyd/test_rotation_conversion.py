@@ -5,13 +5,13 @@ from functools import partial
 import numpy as np
 import pytest
 
-from coded_kmeans.circuits.builder import FIRST_INPUT, ONE, ZERO
 from coded_kmeans.circuits.library import build_conversion_circuit
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.coding.rotation_code import MAXIMUM_BIT_COUNT, RotationCode, rotate_units
 from coded_kmeans.fields.binary import BINARY_FIELD, ROTATE_GATE, ROTATION_PERIOD
 from coded_kmeans.fields.prime import PRIME, PRIME_BITS, PRIME_FIELD
 from coded_kmeans.mpc.conversion.to_binary import choose_code, compute_offsets, convert_to_binary
+from tests.support.circuits import evaluate_bits
 from tests.support.protocol import Faults, Input, Network
 from tests.support.sharing import extract_bits, open_shares, share_secrets
 
@@ -74,15 +74,10 @@ def test_plain_coordinates(kind, bit_count):
     )
 
     circuit = build_conversion_circuit(CODE, bit_count)
-    wires = np.empty((circuit.row_count, SIZE), np.uint8)
-    wires[ZERO], wires[ONE] = 0, 1
     by_lane = coordinates.reshape(CODE.length, 1, -1, LANE_COUNT).swapaxes(2, 3)
     bits = by_lane >> np.arange(dropped_bits, PRIME_BITS, dtype=np.uint64)[:, None, None] & 1
-    wires[FIRST_INPUT:][: circuit.input_count] = bits.reshape(-1, SIZE)
-    for layer in circuit.layers:
-        BINARY_FIELD.run_gates(wires, layer.gates)
-        wires[layer.destinations] = wires[layer.product_start :][: len(layer.destinations)].copy()
-    outputs = wires[circuit.outputs].reshape(-1, bit_count, LANE_COUNT, ROTATION_PERIOD).astype(np.uint64)
+    outputs = evaluate_bits(circuit, bits.reshape(-1, SIZE))
+    outputs = outputs.reshape(-1, bit_count, LANE_COUNT, ROTATION_PERIOD).astype(np.uint64)
     results = sum(outputs[:, index] << index for index in range(bit_count))
     np.testing.assert_array_equal(results.swapaxes(1, 2).reshape(-1, SIZE), values)
 

@@ -4,9 +4,8 @@ import numpy as np
 import pytest
 from hypothesis import given, settings, strategies
 
-from coded_kmeans.circuits.builder import FIRST_INPUT, ONE, ZERO
-from coded_kmeans.circuits.tournament import Round, build_argmin_circuit, plan_tournament
-from coded_kmeans.fields.binary import BINARY_FIELD
+from coded_kmeans.circuits.tournament import Round, build_argmin_circuit, build_masked_argmin_circuit, plan_tournament
+from tests.support.circuits import evaluate_bits
 from tests.support.sharing import SEEDS
 
 
@@ -15,16 +14,9 @@ def check_tournament(score_count, score_bits, rounds, seed):
     generator, circuit = np.random.default_rng(seed), build_argmin_circuit(score_count, score_bits, rounds)
     prefixes, suffixes = (generator.integers(2**score_bits, size=(count, 500)) for count in (1, score_count))
     scores = prefixes ^ suffixes >> generator.integers(score_bits + 1, size=500)
-    wires = generator.integers(256, size=(circuit.row_count, 500), dtype=np.uint8)
-    wires[ZERO], wires[ONE] = 0, 1
-    wires[FIRST_INPUT:][: circuit.input_count] = (scores[:, None] >> np.arange(score_bits)[:, None] & 1).reshape(
-        -1, 500
-    )
-    for layer in circuit.layers:
-        BINARY_FIELD.run_gates(wires, layer.gates)
-        wires[layer.destinations] = wires[layer.product_start :][: len(layer.destinations)].copy()
-    np.testing.assert_array_equal((1 << np.arange(len(rounds))) @ wires[circuit.outputs], scores.argmin(axis=0))
-    return sum(len(layer.destinations) for layer in circuit.layers), circuit.depth
+    labels = evaluate_bits(circuit, scores[:, None] >> np.arange(score_bits)[:, None] & 1)
+    np.testing.assert_array_equal((1 << np.arange(len(rounds))) @ labels, scores.argmin(axis=0))
+    return sum(layer.product_count for layer in circuit.layers), circuit.depth
 
 
 @settings(max_examples=150, deadline=None)
@@ -35,6 +27,22 @@ def test_any_rounds_find_the_first_minimum(data, score_count, score_bits, seed):
     round_ = strategies.builds(Round, strategies.booleans(), strategies.integers(1, score_bits))
     rounds = data.draw(strategies.tuples(*[round_] * (score_count - 1).bit_length()))
     check_tournament(score_count, score_bits, rounds, seed)
+
+
+@settings(max_examples=60, deadline=None)
+@given(score_count=strategies.integers(2, 20), score_bits=strategies.integers(1, 12), seed=SEEDS)
+def test_masked_scores_give_the_first_minimum_whatever_their_guard_bits(score_count, score_bits, seed):
+    generator, rounds, word_bits = (
+        np.random.default_rng(seed),
+        plan_tournament(score_count, score_bits, 8),
+        score_bits + 2,
+    )
+    values, masks = generator.integers(2**word_bits, size=(2, score_count, 500))
+    values = values[0] ^ values >> generator.integers(word_bits + 1, size=500)
+    words = np.concatenate([values + masks, masks])
+    circuit = build_masked_argmin_circuit(score_count, score_bits, 2, rounds)
+    labels = evaluate_bits(circuit, words[:, None] >> np.arange(word_bits)[:, None] & 1)
+    np.testing.assert_array_equal((1 << np.arange(len(rounds))) @ labels, (values >> 2).argmin(axis=0))
 
 
 @pytest.mark.parametrize("score_count", [37, 64, 256])

@@ -135,7 +135,7 @@ def restart_with_old_masks(worker_count):
                 machine.start()
 
         cluster.scheduler.call_later(29.0, save_masks, None)
-        call_at_stage(restart_workers, "subtraction")(cluster, injector)
+        call_at_stage(restart_workers, "argmin")(cluster, injector)
 
     return prepare_cluster
 

@@ -93,7 +93,7 @@ def test_flipped_wire_leaks_only_without_checksums(monkeypatch):
     first, second, third = builder.inputs
     circuit = compile_circuit(builder, [builder.add_and(builder.add_and(first, second), third)])
 
-    def run_layer_after_a_fault(wires, reshared=None):
+    def run_layer_after_a_fault(wires, reshared):
         if CURRENT_POSITION.get() == FAULTY_POSITION and wires._layer_index == 1:
             wires._rows ^= 1
         return run_layer(wires, reshared)

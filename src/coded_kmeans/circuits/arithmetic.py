@@ -12,16 +12,26 @@ Candidates: TypeAlias = Sequence[tuple[Wire, Word]]
 
 
 def add_words(builder: CircuitBuilder, left: Word, right: Word) -> Word:
-    """Return the sum, without its last carry, by a ripple adder: one AND per bit.
+    """Return the sum, without its last carry, by a ripple adder: one product gate per bit.
 
     Sum bit `i` has depth `i` when operand bit `i` has at most that depth, so chained adders add no depth.
     """
     total, carry = [], ZERO
     for left_bit, right_bit in zip(left, right, strict=True):
-        left_term = builder.add_xor(left_bit, carry)
-        total.append(builder.add_xor(left_term, right_bit))
-        carry = builder.add_xor(carry, builder.add_and(left_term, builder.add_xor(right_bit, carry)))
+        differs = builder.add_xor(left_bit, right_bit)
+        total.append(builder.add_xor(differs, carry))
+        carry = builder.add_products([(left_bit, right_bit), (differs, carry)])
     return total
+
+
+def subtract_serially(builder: CircuitBuilder, left: Word, right: Word) -> tuple[Word, Wire]:
+    """Return the difference and whether `left < right`, at the cost and the depth of `add_words`."""
+    difference, borrow = [], ZERO
+    for left_bit, right_bit in zip(left, right, strict=True):
+        differs = builder.add_xor(left_bit, right_bit)
+        difference.append(builder.add_xor(differs, borrow))
+        borrow = builder.add_products([(differs, right_bit), (builder.add_not(differs), borrow)])
+    return difference, borrow
 
 
 def subtract_words(builder: CircuitBuilder, left: Word, right: Word) -> tuple[Word, Wire]:

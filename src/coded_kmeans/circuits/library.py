@@ -2,7 +2,14 @@
 
 import functools
 
-from coded_kmeans.circuits.arithmetic import add_words, compare_words, is_word_zero, select_word, subtract_words
+from coded_kmeans.circuits.arithmetic import (
+    add_words,
+    compare_words,
+    is_word_zero,
+    select_word,
+    subtract_serially,
+    subtract_words,
+)
 from coded_kmeans.circuits.builder import ONE, ZERO, CircuitBuilder, Wire, Word
 from coded_kmeans.circuits.schedule import Circuit, compile_circuit
 from coded_kmeans.coding.conversion_code import ConversionCode
@@ -26,9 +33,8 @@ def build_conversion_circuit(code: ConversionCode, bit_count: int, guard_bits: i
 def build_unmasking_circuit(bit_count: int, guard_bits: int) -> Circuit:
     """Subtract the second word of `bit_count + guard_bits` bits from the first, and drop the guard bits."""
     builder = CircuitBuilder(2 * (bit_count + guard_bits))
-    masked, mask = builder.split_inputs(bit_count + guard_bits)
-    inverted = add_words(builder, list(map(builder.add_not, masked)), mask)
-    return compile_circuit(builder, list(map(builder.add_not, inverted[guard_bits:])))
+    difference, _ = subtract_serially(builder, *builder.split_inputs(bit_count + guard_bits))
+    return compile_circuit(builder, difference[guard_bits:])
 
 
 @functools.lru_cache(8)

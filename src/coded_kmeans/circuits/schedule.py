@@ -1,5 +1,6 @@
 """Compilation of a circuit into layers of row instructions, one layer per AND depth."""
 
+import functools
 import heapq
 from collections import Counter
 from dataclasses import dataclass, replace
@@ -7,19 +8,30 @@ from dataclasses import dataclass, replace
 import numpy as np
 import xxhash
 
-from coded_kmeans.circuits.builder import FIRST_INPUT, ONE, CircuitBuilder, Wire, Word
-from coded_kmeans.fields.binary import CHECKSUM_GATE, MULTIPLY_GATE, ROTATE_GATE, XOR_GATE
+from coded_kmeans.circuits.builder import FIRST_INPUT, ONE, ZERO, CircuitBuilder, Wire, Word
+from coded_kmeans.fields.binary import (
+    ACCUMULATE_GATE,
+    CHECKSUM_GATE,
+    FIRST_PRODUCT_ROW,
+    FIRST_RESHARED_ROW,
+    MULTIPLY_GATE,
+    ROTATE_GATE,
+    XOR_GATE,
+)
 from coded_kmeans.fields.field import Array
 
 Gate = tuple[int, int, int, int]
 
 
+def _list_read_rows(opcode: int, left: int, right: int) -> tuple[int, int]:
+    return left, ONE if opcode == ROTATE_GATE else left if opcode == CHECKSUM_GATE else right
+
+
 @dataclass(frozen=True)
 class Layer:
     gates: Array
-    """(opcode, destination, left, right) rows. They leave product `i` of the layer in row `product_start + i`."""
-    destinations: Array
-    """The rows that receive the products after their degree is reduced. Empty in the last layer."""
+    """(opcode, destination, left, right) rows. They read the previous layer's reshared products in place."""
+    product_count: int
     verified_rows: Array
     """The rows that the layer reads from earlier layers."""
     verifying_gates: Array
@@ -28,16 +40,37 @@ class Layer:
     """The rows that are new in this layer and outlive it."""
     saving_gates: Array
     """The index of the gate that takes the checksum of each, as soon as it is in the cache."""
-    product_start: int
-    """Neither this layer nor a later one has a wire in this row or above."""
-    row_count: int = 0
+    row_count: int
     """The rows that this layer and the later ones need."""
     checksum: int = 0
     """`compute_checksum()` of the finished layer."""
 
     def compute_checksum(self) -> int:
-        """Cover the arrays that select the factors. An error in the others fails the check of a wire."""
-        return xxhash.xxh3_64_intdigest(self.gates.data) ^ xxhash.xxh3_64_intdigest(self.destinations.data)
+        """Cover the gates, which select the factors. An error in the other arrays fails the check of a wire."""
+        return xxhash.xxh3_64_intdigest(self.gates.data)
+
+    @functools.cached_property
+    def without_products(self) -> "Layer":
+        """The part of the layer that later layers depend on. Whoever runs it must check this layer's checksum too."""
+        gates, saving_gates = self.gates.tolist(), set(self.saving_gates.tolist())
+        is_kept, needed_rows = np.zeros(len(gates), bool), set[int]()
+        for index, (opcode, destination, left, right) in reversed(list(enumerate(gates))):
+            if index in saving_gates or (opcode != CHECKSUM_GATE and destination in needed_rows):
+                is_kept[index] = True
+                if opcode != CHECKSUM_GATE:
+                    needed_rows.remove(destination)
+                needed_rows.update(_list_read_rows(opcode, left, right))
+        is_kept[self.verifying_gates] = is_verified = np.isin(self.verified_rows, list(needed_rows))
+        indexes = np.cumsum(is_kept) - 1
+        layer = replace(
+            self,
+            gates=self.gates[is_kept],
+            product_count=0,
+            verified_rows=self.verified_rows[is_verified],
+            verifying_gates=indexes[self.verifying_gates[is_verified]],
+            saving_gates=indexes[self.saving_gates],
+        )
+        return replace(layer, checksum=layer.compute_checksum())
 
 
 @dataclass(frozen=True)
@@ -110,7 +143,7 @@ class _Scheduler:
 
     def consume_wire(self, wire: Wire) -> int:
         self.use_counts[wire] -= 1
-        if not self.use_counts[wire]:
+        if not self.use_counts[wire] and self.rows[wire] < FIRST_RESHARED_ROW:
             heapq.heappush(self.free_rows, self.rows[wire])
         return self.rows[wire]
 
@@ -119,38 +152,39 @@ class _Scheduler:
             self.compute_wire(left)
             self.compute_wire(right)
             operands = self.consume_wire(left), self.consume_wire(right)
-            row = self.allocate_row() if index else destination
-            self.gates.append((MULTIPLY_GATE, row, *operands))
-            if index:
-                self.gates.append((XOR_GATE, destination, destination, row))
-                heapq.heappush(self.free_rows, row)
+            self.gates.append((ACCUMULATE_GATE if index else MULTIPLY_GATE, destination, *operands))
+
+    def copy_reshared_wires(self, wires: Word) -> None:
+        """Give a row of their own to those of the previous layer's products that outlive this layer."""
+        for wire in filter(self.use_counts.__getitem__, wires):
+            source, self.rows[wire] = self.rows[wire], self.allocate_row()
+            self.gates.append((XOR_GATE, self.rows[wire], source, ZERO))
 
     def build_layer(self, new_rows: set[int], result_rows: set[int], products: Word) -> Layer:
         """End a layer that began with fresh values in `new_rows`, and after which `result_rows` are read."""
         last_reads: dict[int, int] = {}
         first_uses: dict[int, int] = {}
         for index, (opcode, destination, left, right) in enumerate(self.gates):
-            for row in left, ONE if opcode == ROTATE_GATE else right:
+            for row in _list_read_rows(opcode, left, right):
                 if row in new_rows:
                     first_uses.setdefault(row, index)
-                else:
+                elif row < FIRST_RESHARED_ROW:
                     last_reads[row] = index
             new_rows.add(destination)
             first_uses[destination] = index + 1
         last_reads |= dict.fromkeys(result_rows - new_rows, len(self.gates))
-        saved = {row: first_uses.get(row, 0) for row in new_rows.difference(self.free_rows) if row >= 0}
+        saved = {row: first_uses.get(row, 0) for row in new_rows.difference(self.free_rows) if row < FIRST_PRODUCT_ROW}
         gates, (verifying_gates, saving_gates) = _insert_checksums(self.gates, [last_reads, saved])
         self.gates = []
-        self.rows |= {wire: self.allocate_row() for wire in products}
-        destinations = [self.rows[wire] for wire in products]
+        self.rows |= {wire: row for row, wire in enumerate(products, FIRST_RESHARED_ROW)}
         return Layer(
             gates,
-            np.array(destinations, np.intp),
+            len(products),
             np.array(list(last_reads), np.intp),
             verifying_gates,
             np.array(list(saved), np.intp),
             saving_gates,
-            product_start=max([*new_rows, *last_reads, *destinations, ONE]) + 1,
+            row_count=max(row for row in (*new_rows, *last_reads, ONE) if row < FIRST_PRODUCT_ROW) + 1,
         )
 
 
@@ -171,18 +205,14 @@ def compile_circuit(builder: CircuitBuilder, outputs: Word) -> Circuit:
         for wire in layer_outputs:
             scheduler.compute_wire(wire)
         for index, wire in enumerate(layer_products):
-            scheduler.compute_product(wire, ~index)  # Negative until `product_start` is known.
-        new_rows = set(layers[-1].destinations.tolist() if layers else range(builder.inputs.stop))
+            scheduler.compute_product(wire, FIRST_PRODUCT_ROW + index)
+        scheduler.copy_reshared_wires(products[len(layers) - 1] if layers else ())
+        new_rows = set(() if layers else range(builder.inputs.stop))
         result_rows = {scheduler.rows[wire] for wire in outputs} if len(layers) == depth else set()
         layers.append(scheduler.build_layer(new_rows, result_rows, layer_products))
-    product_start = row_count = 0
+    row_count = 0
     for index, layer in reversed(list(enumerate(layers))):
-        product_start = max(product_start, layer.product_start)
-        row_count = max(row_count, product_start + len(layer.destinations))
-        is_product = layer.gates < 0
-        layer.gates[is_product] = product_start + ~layer.gates[is_product]
-        layers[index] = replace(
-            layer, product_start=product_start, row_count=row_count, checksum=layer.compute_checksum()
-        )
+        row_count = max(row_count, layer.row_count)
+        layers[index] = replace(layer, row_count=row_count, checksum=layer.compute_checksum())
     output_rows = [scheduler.rows[wire] for wire in outputs]
     return Circuit(len(builder.inputs), tuple(layers), np.array(output_rows, np.intp), sum(output_rows))

@@ -14,7 +14,7 @@ import math
 from collections.abc import Sequence
 from typing import NamedTuple, TypeAlias
 
-from coded_kmeans.circuits.arithmetic import compare_candidates, list_run_lengths
+from coded_kmeans.circuits.arithmetic import compare_candidates, list_run_lengths, subtract_serially
 from coded_kmeans.circuits.builder import ONE, ZERO, CircuitBuilder, Wire, Word
 from coded_kmeans.circuits.schedule import Circuit, compile_circuit
 
@@ -24,6 +24,10 @@ MAXIMUM_ENTRY_COUNT = 16
 class Round(NamedTuple):
     selects_winners: bool
     first_run_length: int
+
+
+SERIAL_ROUND = Round(selects_winners=False, first_run_length=0)
+"""A first round that compares from the lowest bit. It adds one level to a subtraction that yields the scores."""
 
 
 class _Entry(NamedTuple):
@@ -63,23 +67,41 @@ def _play_match(builder: CircuitBuilder, left: _Subtree, right: _Subtree, round_
     if round_.selects_winners:
         left, right = [_select_winner(builder, left)], [_select_winner(builder, right)]
     left_words, right_words = ([(entry.flag, entry.score) for entry in subtree] for subtree in (left, right))
-    is_right_lower = compare_candidates(builder, left_words, right_words, round_.first_run_length)
+    if round_ == SERIAL_ROUND:
+        _, is_right_lower = subtract_serially(builder, *(word for _, word in right_words + left_words))
+    else:
+        is_right_lower = compare_candidates(builder, left_words, right_words, round_.first_run_length)
     return _scale_flags(builder, left, builder.add_not(is_right_lower)) + _scale_flags(builder, right, is_right_lower)
 
 
-@functools.lru_cache(8)
-def build_argmin_circuit(score_count: int, score_bits: int, rounds: tuple[Round, ...]) -> Circuit:
-    """Return the index of the lowest of `score_count` words. Ties go to the lowest index."""
-    builder = CircuitBuilder(score_count * score_bits)
+def _compile_tournament(builder: CircuitBuilder, scores: Sequence[Word], rounds: tuple[Round, ...]) -> Circuit:
     subtrees = [
         [_Entry(ONE, score, [ONE if index >> bit & 1 else ZERO for bit in range(len(rounds))])]
-        for index, score in enumerate(builder.split_inputs(score_bits))
+        for index, score in enumerate(scores)
     ]
     for round_ in rounds:
         pairs = zip(subtrees[::2], subtrees[1::2], strict=False)
         subtrees = [_play_match(builder, *pair, round_) for pair in pairs] + subtrees[len(subtrees) // 2 * 2 :]
     (final,) = subtrees
     return compile_circuit(builder, _select_winner(builder, final).label)
+
+
+@functools.lru_cache(8)
+def build_argmin_circuit(score_count: int, score_bits: int, rounds: tuple[Round, ...]) -> Circuit:
+    """Return the index of the lowest of `score_count` words. Ties go to the lowest index."""
+    builder = CircuitBuilder(score_count * score_bits)
+    return _compile_tournament(builder, builder.split_inputs(score_bits), rounds)
+
+
+@functools.lru_cache(8)
+def build_masked_argmin_circuit(
+    score_count: int, score_bits: int, guard_bits: int, rounds: tuple[Round, ...]
+) -> Circuit:
+    """As `build_argmin_circuit`, for `score_count` masked words and then their masks, with `guard_bits` more bits."""
+    builder = CircuitBuilder(2 * score_count * (score_bits + guard_bits))
+    words = builder.split_inputs(score_bits + guard_bits)
+    scores = [subtract_serially(builder, *words[index::score_count])[0][guard_bits:] for index in range(score_count)]
+    return _compile_tournament(builder, scores, (SERIAL_ROUND, *rounds[1:]))
 
 
 def _estimate_match(score_bits: int, entry_count: int, round_: Round) -> tuple[int, int]:

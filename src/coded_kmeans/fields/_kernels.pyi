@@ -19,6 +19,8 @@ XOR_GATE: Final[int]
 MULTIPLY_GATE: Final[int]
 ROTATE_GATE: Final[int]
 CHECKSUM_GATE: Final[int]
+ACCUMULATE_GATE: Final[int]
+MATRIX_STRIDE: Final[int]
 ROTATION_PERIOD: Final[int]
 LINE_BYTES: Final[int]
 
@@ -53,7 +55,15 @@ def matmul(
     """
 
 def combine_lines(
-    field: int, outputs: _Rows, table: _Buffer, weights: _Buffer, skipped_sets: bytes, set_count: int, set_size: int, /
+    field: int,
+    outputs: _Rows,
+    table: _Buffer,
+    weights: _Buffer,
+    skipped_sets: bytes,
+    set_count: int,
+    set_size: int,
+    totals: _Buffer,
+    /,
 ) -> None: ...
 def compute_digests(field: int, rows: _Rows, /) -> list[int]: ...
 def multiply_transposed(output: _Buffer, left: _Rows, right: _Rows, /) -> None: ...
@@ -63,7 +73,16 @@ def reduce_random_words(output: _Buffer, values: _Buffer, /) -> None:
 
 def transpose_bits(output: _Buffer, values: _Buffer, /) -> None: ...
 def apply_linear_map(output: _Buffer, table: _Buffer, values: _Buffer, /) -> None: ...
-def run_gates(wires: _Buffer, row_count: int, width: int, gates: _Buffer, checksums: _Buffer, /) -> None: ...
+def run_gates(
+    wires: _Buffer,
+    row_count: int,
+    width: int,
+    gates: _Buffer,
+    checksums: _Buffer,
+    products: _Buffer = ...,
+    reshared: _Buffer = ...,
+    /,
+) -> None: ...
 def add_rotations(output: _Buffer, inputs: _Rows, sums: _Buffer, output_rows: _Buffer, row_count: int, /) -> None: ...
 def pack_lanes(
     output: _Buffer, values: _Buffer, block_count: int, width: int, first_bit: int, bit_count: int, /

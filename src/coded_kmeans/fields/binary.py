@@ -13,7 +13,10 @@ XOR_GATE = _kernels.XOR_GATE
 MULTIPLY_GATE = _kernels.MULTIPLY_GATE
 ROTATE_GATE = _kernels.ROTATE_GATE
 CHECKSUM_GATE = _kernels.CHECKSUM_GATE
+ACCUMULATE_GATE = _kernels.ACCUMULATE_GATE
 ROTATION_PERIOD = _kernels.ROTATION_PERIOD
+FIRST_PRODUCT_ROW, FIRST_RESHARED_ROW = _kernels.MATRIX_STRIDE, 2 * _kernels.MATRIX_STRIDE
+NO_ROWS = np.empty(0, np.uint8)
 
 
 class BinaryField(Field):
@@ -47,9 +50,11 @@ class BinaryField(Field):
         _kernels.apply_linear_map(output, self._convert_operand(table), values)
         return output
 
-    def run_gates(self, wires: Array, gates: Array) -> Array:
+    def run_gates(self, wires: Array, gates: Array, products: Array = NO_ROWS, reshared: Array = NO_ROWS) -> Array:
         """Execute the int32 instructions (opcode, destination, left, right) in order, in place, on rows of `wires`.
 
+        The rows from FIRST_PRODUCT_ROW on are those of `products`, and from FIRST_RESHARED_ROW on those of `reshared`,
+        which is only read. ACCUMULATE_GATE adds a product to its destination.
         `destination` may equal an operand. An invalid gate raises ValueError before any gate runs.
         ROTATE_GATE rotates each ROTATION_PERIOD columns by `right`, which is below twice the period, and adds row 1 to
         an element each time it wraps. It needs a whole number of periods.
@@ -60,7 +65,9 @@ class BinaryField(Field):
         if gates.dtype != np.int32 or gates.shape[1:] != (4,):
             raise ValueError(f"gates is {gates.dtype} {gates.shape}, expected int32 (count, 4)")
         checksums = np.zeros(len(gates), np.uint64)
-        _kernels.run_gates(wires, wires.shape[0], wires.shape[1], np.ascontiguousarray(gates), checksums)
+        _kernels.run_gates(
+            wires, len(wires), wires.shape[1], np.ascontiguousarray(gates), checksums, products, reshared
+        )
         return checksums
 
     @cached_property

@@ -1,5 +1,6 @@
 """The array operations that F_p and GF(2**8) share."""
 
+import ctypes
 import math
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
@@ -93,16 +94,25 @@ class Field(ABC):
         first = values[: memoryview(addend).nbytes // values.itemsize]  # type: ignore[arg-type]
         _kernels.apply_elementwise(self._kernel_field, _kernels.ADD, first, first, addend)
 
-    def combine_lines(self, table: Array, weights: Array, skipped_sets: bytes, set_size: int) -> tuple[Array, ...]:
+    def combine_lines(
+        self, table: Array, weights: Array, skipped_sets: bytes, set_size: int
+    ) -> tuple[tuple[Array, ...], list[int]]:
         """Return for each weights[output, i] the flat sums[row, set, :] of its products with table[row, i, :].
 
         A line has LINE_BYTES, and `set_size` consecutive ones form a set. An output has no sums of its skipped set.
-        `transpose_bits` is applied to the sums.
+        `transpose_bits` is applied to the sums. Also return their digests. Only the first output stays in the cache.
         """
         set_count = table.shape[1] // set_size
-        outputs = tuple(np.empty(len(table) * (set_count - 1) * table.shape[2], self.dtype) for _ in skipped_sets)
-        _kernels.combine_lines(self._kernel_field, outputs, table, weights, skipped_sets, set_count, set_size)
-        return outputs
+        outputs = tuple(self.allocate_lines(len(table) * (set_count - 1)) for _ in skipped_sets)
+        totals = np.zeros((len(outputs), LINE_BYTES), np.uint8)
+        _kernels.combine_lines(self._kernel_field, outputs, table, weights, skipped_sets, set_count, set_size, totals)
+        return outputs, self.compute_digests(tuple(totals))
+
+    def allocate_lines(self, line_count: int) -> Array:
+        """Return a flat array that is not initialized, and is aligned to LINE_BYTES."""
+        memory = np.empty((line_count + 1) * LINE_BYTES, np.uint8)
+        offset = -ctypes.addressof(ctypes.c_char.from_buffer(memory.data)) % LINE_BYTES
+        return np.ndarray(line_count * LINE_BYTES // self.dtype.itemsize, self.dtype, memory, offset)
 
     def compute_digests(self, rows: tuple[Buffer, ...]) -> list[int]:
         """Return the field's sum of the words of DIGEST_BYTES in each row. It is linear, and detects any wrong word."""

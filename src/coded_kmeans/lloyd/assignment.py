@@ -3,18 +3,18 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from coded_kmeans.circuits.tournament import build_argmin_circuit, plan_tournament
+from coded_kmeans.circuits.tournament import build_argmin_circuit, build_masked_argmin_circuit, plan_tournament
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.products import multiply_matrices
 from coded_kmeans.lloyd.sums import sum_clusters
 from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
-from coded_kmeans.mpc.masks.format import MaskFormat, fits_mask
+from coded_kmeans.mpc.masks.format import STORED_GUARD_BITS, MaskFormat, fits_mask
 from coded_kmeans.mpc.masks.labels import compute_label_masks, convert_with_label_masks
 from coded_kmeans.mpc.masks.slicing import Slicing, plan_slices, plan_stored_slices
 from coded_kmeans.mpc.masks.storage import load_stored_masks
-from coded_kmeans.mpc.masks.values import compute_value_masks, convert_with_value_masks, get_scale
+from coded_kmeans.mpc.masks.values import ValueMasks, compute_value_masks, get_scale, open_masked_values
 from coded_kmeans.mpc.primitives.opening import verify_shares
 from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum
 from coded_kmeans.mpc.primitives.sources import encode_constant
@@ -59,6 +59,15 @@ def _select_nearest(bits: Sharing) -> Sharing:
     return evaluate_circuit(build_argmin_circuit(cluster_count, bit_count, rounds), bits.swap_axes(0, 1))
 
 
+def _select_nearest_with_masks(scores: Sharing, masks: ValueMasks) -> Sharing:
+    """As `_select_nearest`, for the scaled F_p scores[center, block * lane]."""
+    bit_count, cluster_count, block_count = masks.format.bit_count, len(scores), scores.shape[1] // LANE_COUNT
+    words = [each.reshape(-1, cluster_count, block_count).swap_axes(0, 1) for each in open_masked_values(scores, masks)]
+    scores.program.stage = "argmin"
+    rounds = plan_tournament(cluster_count, bit_count, get_depth_price(block_count))
+    return evaluate_circuit(build_masked_argmin_circuit(cluster_count, bit_count, STORED_GUARD_BITS, rounds), *words)
+
+
 def assign_rows(
     rows: Sharing,
     centers: Sharing,
@@ -89,11 +98,11 @@ def assign_rows(
             masks = compute_value_masks(program, slicing.mask_format)
         program.stage = "scores"
         scores = multiply_matrices(program.load_whole(weights * get_scale(bit_count)), own_rows[:column_count])
-        bits = convert_with_value_masks(scores, masks).reshape(bit_count, len(centers), -1)
+        labels = _select_nearest_with_masks(scores, masks)
     else:  # The widest scores leave a mask no guard bit, so the whole group converts them together.
         bits = convert_to_binary(multiply_matrices(weights, rows[:column_count]).reshape(-1, LANE_COUNT), bit_count)
         bits = program.load_columns(bits.reshape(bit_count, len(centers), -1), slicing.item_count)
-    labels = _select_nearest(bits)
+        labels = _select_nearest(bits)
     outputs = [reshare_bits(labels)] if needs_labels else []
     if needs_totals:
         label_bits = convert_with_label_masks(labels, label_masks or compute_label_masks(program, labels.size))

@@ -13,8 +13,8 @@ from coded_kmeans.fields.prime import PRIME, PRIME_FIELD
 from coded_kmeans.mpc.runtime.program import Sharing, compute
 
 CHECK_BASE = 0x1E3779B97F4A7C15
-TRIPLE_COLUMN_COUNT = 2**14
-"""The one-hot vectors of this many rows exist at a time."""
+TRIPLE_COLUMN_COUNT = 2**10
+"""The one-hot vectors of this many rows exist at a time. They stay in the L2 cache."""
 
 
 def _compute_powers(count: int) -> Array:

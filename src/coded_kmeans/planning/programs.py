@@ -32,7 +32,7 @@ from coded_kmeans.circuits.library import (
     build_unmasking_circuit,
 )
 from coded_kmeans.circuits.shallow_conversion import build_shallow_conversion_circuit
-from coded_kmeans.circuits.tournament import build_argmin_circuit
+from coded_kmeans.circuits.tournament import build_argmin_circuit, build_masked_argmin_circuit
 from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.lagrange import get_code
@@ -157,6 +157,7 @@ def clear_caches() -> None:
         build_conversion_circuit,
         build_shallow_conversion_circuit,
         build_argmin_circuit,
+        build_masked_argmin_circuit,
         build_division_circuit,
         build_one_or_two_circuit,
         build_unmasking_circuit,

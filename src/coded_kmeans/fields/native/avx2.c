@@ -11,6 +11,8 @@
 
 static bool is_supported(void) { return __builtin_cpu_supports("avx2"); }
 
+INLINE void stream_vector(uint8_t *destination, vector value) { _mm256_stream_si256((void *)destination, (__m256i)value); }
+
 INLINE vector multiply_low_halves(vector left, vector right) {
     return (vector)_mm256_mul_epu32((__m256i)left, (__m256i)right);
 }

@@ -20,6 +20,8 @@ INLINE void store_partial(uint8_t *destination, vector value, size_t size) {
     _mm512_mask_storeu_epi8(destination, (UINT64_C(1) << size) - 1, (__m512i)value);
 }
 
+INLINE void stream_vector(uint8_t *destination, vector value) { _mm512_stream_si512((void *)destination, (__m512i)value); }
+
 INLINE vector multiply_low_halves(vector left, vector right) {
     return (vector)_mm512_mul_epu32((__m512i)left, (__m512i)right);
 }

@@ -23,8 +23,11 @@ typedef unsigned __int128 wide_word;
 
 enum field { BINARY_FIELD, PRIME_FIELD, FIELD_COUNT };
 enum operation { ADD, SUBTRACT, MULTIPLY, OPERATION_COUNT };
-enum opcode { XOR_GATE, MULTIPLY_GATE, ROTATE_GATE, CHECKSUM_GATE, OPCODE_COUNT };
+enum opcode { XOR_GATE, MULTIPLY_GATE, ROTATE_GATE, CHECKSUM_GATE, ACCUMULATE_GATE, OPCODE_COUNT };
 enum { ROTATION_PERIOD = 256, COMPLEMENT_ROW = 1 };
+
+/* A gate's row `r` is row `r % MATRIX_STRIDE` of matrix `r / MATRIX_STRIDE`. */
+enum { WIRE_MATRIX, PRODUCT_MATRIX, RESHARED_MATRIX, MATRIX_COUNT, MATRIX_STRIDE = 1 << 28 };
 
 struct gate {
     uint32_t opcode, destination, left, right;
@@ -52,6 +55,7 @@ struct line_task {
     uint8_t *const *outputs;
     const uint8_t *table, *weights, *skipped_sets;
     size_t output_count, row_count, set_count, set_size;
+    uint8_t *totals; /* One line per output, initially zero. It gets the same digest as the output. */
 };
 enum { LINE_BYTES = 64 };
 
@@ -70,7 +74,7 @@ struct instruction_set {
     void (*reduce_random_words)(uint8_t *output, const uint8_t *values, size_t size);
     void (*transpose_bits)(uint8_t *output, const uint8_t *values, size_t size);
     void (*apply_linear_map)(uint8_t *output, const uint8_t *table, const uint8_t *values, size_t size);
-    void (*run_gates)(uint8_t *wires, size_t width, const struct gate *gates, size_t gate_count, uint64_t *checksums);
+    void (*run_gates)(uint8_t *const *matrices, size_t width, const struct gate *gates, size_t count, uint64_t *sums);
     void (*pack_lanes)(uint8_t *output, const uint8_t *values, size_t width, size_t first_bit, size_t bit_count);
 };
 

@@ -195,9 +195,9 @@ static bool are_writable(const struct rows *rows) {
 
 METHOD(combine_lines) {
     unsigned char field, set_count, set_size;
-    ROWS(outputs); BUFFER(table); BUFFER(weights); BUFFER(skipped_sets);
-    if (!PyArg_ParseTuple(arguments, "bO&y*y*y*bb", &field, acquire_rows, &outputs, &table, &weights, &skipped_sets,
-                          &set_count, &set_size))
+    ROWS(outputs); BUFFER(table); BUFFER(weights); BUFFER(skipped_sets); BUFFER(totals);
+    if (!PyArg_ParseTuple(arguments, "bO&y*y*y*bbw*", &field, acquire_rows, &outputs, &table, &weights, &skipped_sets,
+                          &set_count, &set_size, &totals))
         return NULL;
     REQUIRE(field < FIELD_COUNT && set_count && set_size, "unknown field %d, or set_count or set_size is 0", field);
     Py_ssize_t row_count = table.len / (set_count * set_size * LINE_BYTES);
@@ -208,9 +208,10 @@ METHOD(combine_lines) {
             "weights and the bytes skipped_sets must match %zd outputs", outputs.count);
     for (Py_ssize_t index = 0; index < outputs.count; index++)
         REQUIRE(((uint8_t *)skipped_sets.buf)[index] < set_count, "a skipped set is not one of %d sets", set_count);
+    REQUIRE(totals.len == outputs.count * LINE_BYTES, "totals must have one line per output");
     struct line_task task = {(uint8_t *const *)outputs.starts, table.buf, weights.buf, skipped_sets.buf, outputs.count,
-                             row_count, set_count, set_size};
-    RUN_KERNEL(table.len / 4.0 * outputs.count, kernels->combine_lines[field](task));
+                             row_count, set_count, set_size, totals.buf};
+    RUN_KERNEL(table.len / PRODUCTS_PER_WORK_UNIT * outputs.count, kernels->combine_lines[field](task));
     Py_RETURN_NONE;
 }
 
@@ -260,10 +261,17 @@ METHOD(apply_linear_map) {
     Py_RETURN_NONE;
 }
 
+static bool has_row(const Py_ssize_t sizes[MATRIX_COUNT], wide_word width, uint32_t row) {
+    uint32_t matrix = row / MATRIX_STRIDE;
+    return matrix < MATRIX_COUNT && (row % MATRIX_STRIDE + 1) * width <= (wide_word)sizes[matrix];
+}
+
 METHOD(run_gates) {
     Py_ssize_t row_count, width;
-    BUFFER(wires); BUFFER(encoded); BUFFER(checksums);
-    if (!PyArg_ParseTuple(arguments, "w*nny*w*", &wires, &row_count, &width, &encoded, &checksums)) return NULL;
+    BUFFER(wires); BUFFER(encoded); BUFFER(checksums); BUFFER(products); BUFFER(reshared);
+    if (!PyArg_ParseTuple(arguments, "w*nny*w*|w*y*", &wires, &row_count, &width, &encoded, &checksums, &products,
+                          &reshared))
+        return NULL;
     REQUIRE(is_product(wires.len, row_count, width, 1), "wires of %zd bytes do not match shape (%zd, %zd)", wires.len,
             row_count, width);
     REQUIRE(encoded.len % sizeof(struct gate) == 0, "gates has %zd bytes, expected a multiple of 16", encoded.len);
@@ -274,18 +282,21 @@ METHOD(run_gates) {
     if (!gates) return PyErr_NoMemory();
     memcpy(gates, encoded.buf, encoded.len);
     size_t gate_count = encoded.len / sizeof(struct gate), valid_count = 0;
+    uint8_t *matrices[MATRIX_COUNT] = {wires.buf, products.buf, reshared.buf};
+    Py_ssize_t sizes[MATRIX_COUNT] = {wires.len, products.len, reshared.len};
     for (const struct gate *gate = gates; valid_count < gate_count; gate++, valid_count++) {
         int is_rotation = gate->opcode == ROTATE_GATE;
         uint32_t right_row = is_rotation ? COMPLEMENT_ROW : gate->right;
-        if (gate->opcode >= OPCODE_COUNT || MAX(gate->destination, MAX(gate->left, right_row)) >= row_count) break;
+        if (gate->opcode >= OPCODE_COUNT || gate->destination / MATRIX_STRIDE >= RESHARED_MATRIX) break;
+        if (!has_row(sizes, width, gate->destination) || !has_row(sizes, width, gate->left)) break;
+        if (!has_row(sizes, width, right_row)) break;
         if (is_rotation && (width % ROTATION_PERIOD || gate->right >= 2 * ROTATION_PERIOD)) break;
     }
     if (valid_count == gate_count)
-        RUN_KERNEL((double)gate_count * width, kernels->run_gates(wires.buf, width, gates, gate_count, checksums.buf));
+        RUN_KERNEL((double)gate_count * width, kernels->run_gates(matrices, width, gates, gate_count, checksums.buf));
     PyMem_Free(gates);
     REQUIRE(valid_count == gate_count,
-            "gate %zu has an unknown opcode, an invalid rotation or a row index outside [0, %zd)", valid_count,
-            row_count);
+            "gate %zu has an unknown opcode, an invalid rotation or a row outside its matrix", valid_count);
     Py_RETURN_NONE;
 }
 
@@ -388,6 +399,7 @@ PyMODINIT_FUNC PyInit__kernels(void) {
                    PyModule_AddIntMacro(module, MULTIPLY) || PyModule_AddIntMacro(module, XOR_GATE) ||
                    PyModule_AddIntMacro(module, MULTIPLY_GATE) || PyModule_AddIntMacro(module, ROTATE_GATE) ||
                    PyModule_AddIntMacro(module, CHECKSUM_GATE) || PyModule_AddIntMacro(module, ROTATION_PERIOD) ||
+                   PyModule_AddIntMacro(module, ACCUMULATE_GATE) || PyModule_AddIntMacro(module, MATRIX_STRIDE) ||
                    PyModule_AddIntMacro(module, LINE_BYTES)))
         Py_CLEAR(module);
     return module;

@@ -6,6 +6,8 @@
 
 static bool is_supported(void) { return true; }
 
+INLINE void stream_vector(uint8_t *destination, vector value) { store_vector(destination, value, VECTOR_SIZE); }
+
 INLINE vector multiply_low_halves(vector left, vector right) {
     return (vector){(left[0] & UINT32_MAX) * (right[0] & UINT32_MAX), (left[1] & UINT32_MAX) * (right[1] & UINT32_MAX)};
 }

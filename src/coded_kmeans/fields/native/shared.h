@@ -31,44 +31,68 @@ DEFINE_ELEMENTWISE(add_prime)
 DEFINE_ELEMENTWISE(subtract_prime)
 DEFINE_ELEMENTWISE(multiply_prime)
 
-INLINE vector combine_binary_vectors(const uint8_t *values, const uint8_t *weights, size_t count) {
-    vector sum = {0};
-    UNROLL for (size_t index = 0; index < count; index++)
-        sum ^= scale_binary(load_vector(values + index * LINE_BYTES, VECTOR_SIZE), weights[index]);
-    return transpose_words(sum);
+/* A weight serves this many rows. They serve all outputs while they are in the L1 cache. */
+enum { PAD_TILE_ROWS = 4 };
+
+INLINE void combine_binary_vectors(vector *sums, const uint8_t **rows, const uint8_t *weights, size_t count) {
+    UNROLL for (size_t row = 0; row < PAD_TILE_ROWS; row++) sums[row] = (vector){0};
+    for (size_t index = 0; index < count; index++)
+        UNROLL for (size_t row = 0; row < PAD_TILE_ROWS; row++)
+            sums[row] ^= scale_binary(load_vector(rows[row] + index * LINE_BYTES, VECTOR_SIZE), weights[index]);
+    UNROLL for (size_t row = 0; row < PAD_TILE_ROWS; row++) sums[row] = transpose_words(sums[row]);
 }
 
 /* A product of a 21-bit and a 32-bit limb leaves room for 2**11 terms. */
-INLINE vector combine_prime_vectors(const uint8_t *values, const uint8_t *weights, size_t count) {
-    vector sums[3][2] = {0};
-    for (size_t index = 0; index < count; index++) {
-        vector value = load_vector(values + index * LINE_BYTES, VECTOR_SIZE);
-        vector weight = broadcast_word(load_word(weights + 8 * index));
-        UNROLL for (int limb = 0; limb < 3; limb++)
-            UNROLL for (int half = 0; half < 2; half++)
-                sums[limb][half] += multiply_low_halves(value >> 21 * limb & 0x1FFFFF, weight >> 32 * half);
-    }
-    return reduce_prime(SHIFT_PRIME(sums[0][0], 0) + SHIFT_PRIME(sums[1][0], 21) + SHIFT_PRIME(sums[2][0], 42) +
-                        SHIFT_PRIME(sums[0][1], 32) + SHIFT_PRIME(sums[1][1], 53) + SHIFT_PRIME(sums[2][1], 13));
+INLINE void combine_prime_vectors(vector *results, const uint8_t **rows, const uint8_t *weights, size_t count) {
+    vector sums[PAD_TILE_ROWS][3][2] = {0};
+    for (size_t index = 0; index < count; index++)
+        UNROLL for (size_t row = 0; row < PAD_TILE_ROWS; row++) {
+            vector value = load_vector(rows[row] + index * LINE_BYTES, VECTOR_SIZE);
+            vector weight = broadcast_word(load_word(weights + 8 * index));
+            UNROLL for (int limb = 0; limb < 3; limb++)
+                UNROLL for (int half = 0; half < 2; half++)
+                    sums[row][limb][half] += multiply_low_halves(weight >> 21 * limb & 0x1FFFFF, value >> 32 * half);
+        }
+    UNROLL for (size_t row = 0; row < PAD_TILE_ROWS; row++)
+        results[row] = reduce_prime(SHIFT_PRIME(sums[row][0][0], 0) + SHIFT_PRIME(sums[row][0][1], 32) +
+                                    SHIFT_PRIME(sums[row][1][0], 21) + SHIFT_PRIME(sums[row][1][1], 53) +
+                                    SHIFT_PRIME(sums[row][2][0], 42) + SHIFT_PRIME(sums[row][2][1], 13));
 }
 
-/* One set's lines serve all outputs while they are in the L1 cache. */
+/* A tile that extends past the last row repeats that row. */
 INLINE void combine_field_lines(struct line_task task, size_t element_size,
-                                vector (*combine)(const uint8_t *, const uint8_t *, size_t)) {
-    size_t set_bytes = task.set_size * LINE_BYTES;
-    for (size_t row = 0; row < task.row_count; row++, task.table += task.set_count * set_bytes)
+                                void (*combine)(vector *, const uint8_t **, const uint8_t *, size_t)) {
+    size_t set_bytes = task.set_size * LINE_BYTES, row_bytes = task.set_count * set_bytes;
+    size_t prefetch_count = PAD_TILE_ROWS * task.set_size / MAX(task.output_count, 1) + 1;
+    for (size_t first = 0; first < task.row_count; first += PAD_TILE_ROWS) {
+        const uint8_t *weights = task.weights, *next_line = task.table + (first + PAD_TILE_ROWS) * row_bytes;
+        size_t last = MIN(task.row_count - first, PAD_TILE_ROWS) - 1, stride = (task.set_count - 1) * LINE_BYTES;
         for (size_t index = 0; index < task.output_count; index++) {
-            uint8_t *output = task.outputs[index] + row * (task.set_count - 1) * LINE_BYTES;
-            for (size_t set = 0; set < task.set_count; set++) {
-                const uint8_t *weights = task.weights + (index * task.set_count + set) * task.set_size * element_size;
-                for (size_t line = index; line < task.set_size; line += task.output_count)
-                    __builtin_prefetch(task.table + (task.set_count + set) * set_bytes + line * LINE_BYTES);
+            uint8_t *output = task.outputs[index] + first * stride;
+            bool is_streamed = index && (uintptr_t)output % LINE_BYTES == 0;
+            vector total = load_vector(task.totals + index * LINE_BYTES, VECTOR_SIZE);
+            for (size_t set = 0; set < task.set_count; set++, weights += task.set_size * element_size) {
+                for (size_t line = 0; line < prefetch_count; line++, next_line += LINE_BYTES)
+                    __builtin_prefetch(next_line, 0, 2);
                 if (set == task.skipped_sets[index]) continue;
-                __builtin_prefetch(output + task.set_count * LINE_BYTES, 1);
-                for (size_t offset = 0; offset < LINE_BYTES; offset += VECTOR_SIZE, output += VECTOR_SIZE)
-                    store_vector(output, combine(task.table + set * set_bytes + offset, weights, task.set_size), VECTOR_SIZE);
+                for (size_t offset = 0; offset < LINE_BYTES; offset += VECTOR_SIZE, output += VECTOR_SIZE) {
+                    const uint8_t *rows[PAD_TILE_ROWS];
+                    vector sums[PAD_TILE_ROWS];
+                    UNROLL for (size_t row = 0; row < PAD_TILE_ROWS; row++)
+                        rows[row] = task.table + (first + MIN(row, last)) * row_bytes + set * set_bytes + offset;
+                    combine(sums, rows, weights, task.set_size);
+                    UNROLL for (size_t row = 0; row < PAD_TILE_ROWS; row++) {
+                        if (row > last) break;
+                        total = element_size == 1 ? add_binary(total, sums[row]) : add_prime(total, sums[row]);
+                        if (is_streamed) stream_vector(output + row * stride, sums[row]);
+                        else store_vector(output + row * stride, sums[row], VECTOR_SIZE);
+                    }
+                }
             }
+            store_vector(task.totals + index * LINE_BYTES, total, VECTOR_SIZE);
         }
+    }
+    __sync_synchronize(); /* Orders the streaming stores. */
 }
 
 KERNEL void combine_binary_lines(struct line_task task) { combine_field_lines(task, 1, combine_binary_vectors); }
@@ -130,35 +154,49 @@ KERNEL uint64_t add_row_words(const uint8_t *values, size_t size) {
     return total;
 }
 
-/* The wires of a suspended slice have left the cache, and the hardware prefetcher cannot follow short rows. */
-enum { PREFETCH_GATE_COUNT = 8, PREFETCH_LINE_COUNT = 2 };
-
-INLINE void prefetch_operands(const uint8_t *wires, size_t width, const struct gate *gate) {
-    UNROLL for (size_t line = 0; line < PREFETCH_LINE_COUNT; line++) {
-        __builtin_prefetch(wires + gate->left * width + line * CACHE_LINE_SIZE);
-        if (gate->opcode < ROTATE_GATE) __builtin_prefetch(wires + gate->right * width + line * CACHE_LINE_SIZE);
-    }
+INLINE uint8_t *locate_row(uint8_t *const *matrices, size_t width, uint32_t row) {
+    return matrices[row / MATRIX_STRIDE] + row % MATRIX_STRIDE * width;
 }
 
-KERNEL void run_gates(uint8_t *wires, size_t width, const struct gate *gates, size_t gate_count, uint64_t *checksums) {
+INLINE void run_gate_vector(uint32_t opcode, uint8_t *output, const uint8_t *left, const uint8_t *right, size_t size) {
+    vector first = load_vector(left, size), second = load_vector(right, size);
+    vector value = first ^ second;
+    if (opcode != XOR_GATE) value = multiply_binary(first, second);
+    if (opcode == ACCUMULATE_GATE) value ^= load_vector(output, size);
+    store_vector(output, value, size);
+}
+
+/* The wires of a suspended slice have left the cache, and the hardware prefetcher cannot follow short rows. */
+enum { PREFETCH_GATE_COUNT = 8 };
+
+KERNEL void run_gates(uint8_t *const *matrices, size_t width, const struct gate *gates, size_t count, uint64_t *sums) {
     for (size_t offset = 0; offset < width; offset += GATE_BLOCK_SIZE) {
-        size_t size = MIN(width - offset, GATE_BLOCK_SIZE);
-        for (const struct gate *gate = gates; gate < gates + gate_count; gate++) {
-            if (gate + PREFETCH_GATE_COUNT < gates + gate_count)
-                prefetch_operands(wires + offset, width, gate + PREFETCH_GATE_COUNT);
-            uint8_t *destination = wires + gate->destination * width + offset;
-            const uint8_t *left = wires + gate->left * width + offset;
-            if (gate->opcode == CHECKSUM_GATE) {
-                checksums[gate - gates] += add_row_words(left, size);
+        size_t size = MIN(width - offset, GATE_BLOCK_SIZE), later_index = PREFETCH_GATE_COUNT;
+        for (const struct gate *gate = gates; gate < gates + count; gate++) {
+            uint32_t opcode = gate->opcode;
+            uint8_t *output = locate_row(matrices, width, gate->destination) + offset;
+            const uint8_t *left = locate_row(matrices, width, gate->left) + offset;
+            if (opcode == CHECKSUM_GATE) {
+                sums[gate - gates] += add_row_words(left, size);
                 continue;
             }
-            if (gate->opcode == ROTATE_GATE) {
-                rotate_periods(destination, left, wires + COMPLEMENT_ROW * width + offset, gate->right, size);
+            if (opcode == ROTATE_GATE) {
+                rotate_periods(output, left, locate_row(matrices, width, COMPLEMENT_ROW) + offset, gate->right, size);
                 continue;
             }
-            const uint8_t *right = wires + gate->right * width + offset;
-            if (gate->opcode == XOR_GATE) map_vectors(add_binary, destination, left, right, size);
-            else map_vectors(multiply_binary, destination, left, right, size);
+            const struct gate *later = gate;
+            for (; later == gate && later_index < count; later_index++)
+                if (gates[later_index].opcode != CHECKSUM_GATE && gates[later_index].opcode != ROTATE_GATE)
+                    later = gates + later_index;
+            const uint8_t *right = locate_row(matrices, width, gate->right) + offset;
+            const uint8_t *later_left = locate_row(matrices, width, later->left) + offset;
+            const uint8_t *later_right = locate_row(matrices, width, later->right) + offset;
+            size_t column = 0;
+            for (; column + VECTOR_SIZE <= size; column += VECTOR_SIZE) {
+                __builtin_prefetch(later_left + column, 0, 2), __builtin_prefetch(later_right + column, 0, 2);
+                run_gate_vector(opcode, output + column, left + column, right + column, VECTOR_SIZE);
+            }
+            if (column < size) run_gate_vector(opcode, output + column, left + column, right + column, size - column);
         }
     }
 }

@@ -19,6 +19,7 @@ typedef int8_t signed_byte_vector __attribute__((vector_size(VECTOR_SIZE)));
 /* Primitives. Loads and stores access only `size` <= VECTOR_SIZE bytes; a load fills the remainder with zeros. */
 INLINE vector load_partial(const uint8_t *source, size_t size);
 INLINE void store_partial(uint8_t *destination, vector value, size_t size);
+INLINE void stream_vector(uint8_t *destination, vector value); /* Aligned. It may bypass the cache. */
 INLINE vector multiply_low_halves(vector left, vector right); /* 32 x 32 -> 64 bits in each word. */
 INLINE vector multiply_binary(vector left, vector right);
 INLINE vector scale_binary(vector value, uint8_t coefficient);

@@ -69,8 +69,8 @@ def compute_value_masks(program: SliceProgram, mask_format: MaskFormat) -> Value
     return ValueMasks(mask_format, encodings, bits.reshape(bit_count, -1))
 
 
-def convert_with_value_masks(scaled: Sharing, masks: ValueMasks) -> Sharing:
-    """Return the degree-D bits[bit, unit], lowest first, of values below `2**bit_count - 1`.
+def open_masked_values(scaled: Sharing, masks: ValueMasks) -> tuple[Sharing, Sharing]:
+    """Return the degree-D bits[bit, unit] of the masked values and of their masks, lowest first.
 
     `scaled` has them times `get_scale`, in whole units and at most the product degree. It must be the same polynomials
     in all runs of a slice (leak), and `masks` serve nothing else (leak).
@@ -98,5 +98,11 @@ def convert_with_value_masks(scaled: Sharing, masks: ValueMasks) -> Sharing:
         shape=template.shape,
     )
     words = open_and_translate(masked, create_binary_direction(group, masks.format.stored_bit_count))
-    program.stage = "subtraction"
-    return evaluate_circuit(build_unmasking_circuit(bit_count, STORED_GUARD_BITS), words, masks.bits[:, :unit_count])
+    return words, masks.bits[:, :unit_count]
+
+
+def convert_with_value_masks(scaled: Sharing, masks: ValueMasks) -> Sharing:
+    """As `open_masked_values`, but return the bits of the values, which must be below `2**bit_count - 1`."""
+    words = open_masked_values(scaled, masks)
+    scaled.program.stage = "subtraction"
+    return evaluate_circuit(build_unmasking_circuit(masks.format.bit_count, STORED_GUARD_BITS), *words)

@@ -16,12 +16,15 @@ from coded_kmeans.circuits.builder import FIRST_INPUT, ONE, ZERO
 from coded_kmeans.circuits.schedule import Circuit
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.rmfe import ONES, REEMBED
-from coded_kmeans.fields.binary import BINARY_FIELD
+from coded_kmeans.fields.binary import BINARY_FIELD, NO_ROWS
 from coded_kmeans.fields.field import Array
 from coded_kmeans.mpc.primitives.reshare import reshare
 from coded_kmeans.mpc.runtime.cost import HOP_PRICE_BYTES
 from coded_kmeans.mpc.runtime.program import Sharing
 from coded_kmeans.mpc.runtime.session import Session, Step
+
+SHRINK_FACTOR = 1.8
+"""The wires are copied to a smaller matrix once theirs has this many times the rows that they need."""
 
 reembed_slots = functools.partial(BINARY_FIELD.apply_linear_map, REEMBED)
 
@@ -54,24 +57,27 @@ class Wires:
         for shares in inputs:
             self._rows[start : (start := start + shares.size // width)].reshape(shares.shape)[...] = shares
 
-    def run_layer(self, reshared: Array | None = None) -> Array:
-        """Store the previous layer's `reshared` products. Return this layer's products, or finally the outputs."""
+    def run_layer(self, reshared: Array = NO_ROWS, needs_products: bool = True) -> Array:
+        """Return the next layer's products, or finally the outputs. The caller guards the `reshared` previous ones."""
         circuit, index = self._circuit, self._layer_index
-        layer, self._layer_index = circuit.layers[index], index + 1
-        if reshared is not None:
-            if 2 * layer.row_count <= len(self._rows):
-                self._rows = self._rows[: layer.row_count].copy()
-            self._rows[circuit.layers[index - 1].destinations] = reshared
-        checksums = BINARY_FIELD.run_gates(self._rows, layer.gates)
+        whole_layer, self._layer_index, is_last = circuit.layers[index], index + 1, index == circuit.depth
+        layer = whole_layer if needs_products or is_last else whole_layer.without_products
+        if SHRINK_FACTOR * layer.row_count <= len(self._rows):
+            self._rows = self._rows[: layer.row_count].copy()
+        results = np.empty((layer.product_count, self._rows.shape[1]), np.uint8)
+        checksums = BINARY_FIELD.run_gates(self._rows, layer.gates, results, reshared)
         if checksums[layer.verifying_gates].tobytes() != self._checksums[layer.verified_rows].tobytes():
             raise self._session.create_self_check_error("a wire")
         self._checksums[layer.saved_rows] = checksums[layer.saving_gates]
-        if is_last := index == circuit.depth:
+        if is_last:
             results = np.take(self._rows, circuit.outputs, axis=0)
-        else:
-            results = self._rows[layer.product_start : layer.product_start + len(layer.destinations)]
         # A circuit is cached for hours, and an error in it would select a wrong factor (leak).
-        if layer.compute_checksum() != layer.checksum or (is_last and circuit.outputs.sum() != circuit.output_checksum):
+        is_intact = layer is whole_layer or whole_layer.compute_checksum() == whole_layer.checksum
+        if (
+            not is_intact
+            or layer.compute_checksum() != layer.checksum
+            or (is_last and circuit.outputs.sum() != circuit.output_checksum)
+        ):
             raise self._session.create_self_check_error("a circuit")
         return results
 
@@ -90,7 +96,7 @@ def evaluate_circuit(circuit: Circuit, inputs: Sharing) -> Sharing:
             wires = live_wires.pop() if index else Wires(session, circuit, [shares])
             if index < circuit.depth:
                 live_wires.append(wires)
-            return wires.run_layer(shares if index else None)
+            return wires.run_layer(np.ascontiguousarray(shares) if index else NO_ROWS)
 
         byte_count = shares.nbytes + len(circuit.layers[index].gates) * width // 8
         return [await session.channel.compute(run_layer, byte_count)]
@@ -98,7 +104,7 @@ def evaluate_circuit(circuit: Circuit, inputs: Sharing) -> Sharing:
     values = inputs
     for index, layer in enumerate(circuit.layers):
         is_last = index == circuit.depth
-        row_count = len(circuit.outputs if is_last else layer.destinations)
+        row_count = len(circuit.outputs) if is_last else layer.product_count
         output = inputs.derive(degree=degree if is_last else 2 * degree, shape=(row_count, width))
         program.add_operation(functools.partial(run, index), [values], [output], kind="effect" if index else "gates")
         values = output if is_last else reshare(output, reembed_slots)

@@ -17,7 +17,7 @@ from coded_kmeans.mpc.runtime.execution import Execution
 from coded_kmeans.mpc.runtime.session import Payload, ProtocolError, Session
 from coded_kmeans.mpc.slices.messages import REPLY, REQUEST, SEEDS, SHARES, Frames, decode_digest
 from coded_kmeans.mpc.slices.pads import PadTable
-from coded_kmeans.mpc.slices.program import Exchange, Interaction, SliceProgram, Transcript
+from coded_kmeans.mpc.slices.program import Dealt, Exchange, Interaction, SliceProgram, Transcript
 
 
 def _execute_slice(program: SliceProgram, session: Session, load_inputs: Callable[[Execution], None]) -> Transcript:
@@ -73,7 +73,8 @@ class Follower:
             self._requested_step = max(self._requested_step, step + bool(flags & (SHARES | SEEDS)))
 
     def _can_reply(self) -> bool:
-        return self._shares is not None and self._replied_step < self._requested_step <= self.step
+        is_current = self._shares is not None and self._dealt_count <= self.step
+        return is_current and self._replied_step < self._requested_step <= self.step
 
     def _can_skip_to_result(self) -> bool:
         steps = self._program.result_steps
@@ -100,7 +101,7 @@ class Follower:
             return None
         if self.step < 0 or self.step in dealings:
             self._apply_step()
-        if self._shares is None or not self._can_reply() or self.step in dealings:
+        if self._shares is None or not self._can_reply():
             return None
         shares, self._shares, self._replied_step = self._shares, None, self.step
         reply = self._add_pads(program.exchanges[self.step], shares)
@@ -111,7 +112,11 @@ class Follower:
         self._shares = None  # It may be a view of wires that the next layer frees.
         dealt = self._read_dealings(self.step) if self.step >= 0 else []
         try:
-            self._shares = self._transcript.send(dealt) if dealt else next(self._transcript)
+            self._shares = (
+                self._transcript.send(Dealt(dealt, self._dealt_count - self.step - 1))
+                if dealt
+                else next(self._transcript)
+            )
         except StopIteration as end:
             self.result = end.value
         while self._digest_checks:

@@ -10,7 +10,7 @@ A table is pads[row, dealer, byte]. A leader's pad is one line per row and set, 
 That is T times the pad's size, so one pass also combines the pads of the leaders that will need them next.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -22,8 +22,8 @@ from coded_kmeans.fields.field import DIGEST_BYTES, LINE_BYTES, Array, Buffer, F
 from coded_kmeans.mpc.runtime.dealing import Part, ShareReader
 from coded_kmeans.mpc.runtime.execution import compute_checksum
 
-LOOKAHEAD_EXCHANGE_COUNT = 6
-MAXIMUM_COMBINED_COUNT = 16
+LOOKAHEAD_EXCHANGE_COUNT = 8
+MAXIMUM_COMBINED_COUNT = 32
 """A pass over a table serves up to this many leaders, whose runs are at most LOOKAHEAD_EXCHANGE_COUNT behind."""
 
 
@@ -93,7 +93,7 @@ class PadLayout:
 
 
 def _build_table(field: Field, readers: Iterable[ShareReader], shape: tuple[int, int]) -> Array:
-    table = np.empty((*shape, LINE_BYTES // field.dtype.itemsize), field.dtype)
+    table = field.allocate_lines(shape[0] * shape[1]).reshape(*shape, -1)
     lines = table.view(f"V{LINE_BYTES}")[..., 0]
     for index, reader in enumerate(readers):
         lines[:, index] = field.transpose_bits(reader.read()).view(lines.dtype)
@@ -102,7 +102,7 @@ def _build_table(field: Field, readers: Iterable[ShareReader], shape: tuple[int,
 
 def _compute_weight_checksums(weights: Array, skipped_sets: Iterable[int]) -> list[int]:
     """Include each leader's skipped set. Its weights are zeros, so skipping another would zero a part of the pad."""
-    return [compute_checksum(row) ^ skipped_set for row, skipped_set in zip(weights, skipped_sets, strict=True)]
+    return [compute_checksum(row.data) ^ skipped_set for row, skipped_set in zip(weights, skipped_sets, strict=True)]
 
 
 class _PadCode:
@@ -119,9 +119,6 @@ class _PadCode:
         self._combined: dict[int, dict[int, tuple[Array, int]]] = {}
         """Pads and their digests, by leader and exchange index."""
 
-    def _compute_digests(self, pads: Sequence[Array]) -> list[int]:
-        return self._field.compute_digests(tuple(pads)) if self._has_digests else [0] * len(pads)
-
     def take_pad(self, leader: int, pads: PadRange) -> Array | None:
         """Return the pad in whole rows, as an array that the caller owns, or None if it or a weight has changed.
 
@@ -133,19 +130,20 @@ class _PadCode:
         self._next_indexes[leader] = index + 1
         if index in combined:
             pad, digest = combined.pop(index)
-            return pad if self._compute_digests([pad]) == [digest] else None
-        followers = sorted(
-            (index - next_index, each)
-            for each, next_index in self._next_indexes.items()
-            if 0 <= index - next_index < LOOKAHEAD_EXCHANGE_COUNT and index not in self._combined[each]
-        )
-        leaders = [leader, *(each for _, each in followers[: MAXIMUM_COMBINED_COUNT - 1])]
+            return pad if not self._has_digests or self._field.compute_digests((pad,)) == [digest] else None
+        window, all_combined = range(index - LOOKAHEAD_EXCHANGE_COUNT + 1, index + 1), self._combined
+        later = [
+            each for each, start in self._next_indexes.items() if start in window and index not in all_combined[each]
+        ]
+        later.sort(key=self._next_indexes.__getitem__, reverse=True)
+        leaders = [leader, *later[: MAXIMUM_COMBINED_COUNT - 1]]
         weights, skipped_sets = self._weights[leaders], bytes(self._skipped_sets[each] for each in leaders)
-        pad, *others = self._field.combine_lines(self.table[pads.rows], weights, skipped_sets, self._anchor_count)
-        digests = self._compute_digests(others)
+        (pad, *others), digests = self._field.combine_lines(
+            self.table[pads.rows], weights, skipped_sets, self._anchor_count
+        )
         if _compute_weight_checksums(weights, skipped_sets) != [self._weight_checksums[each] for each in leaders]:
             return None
-        for each, other, digest in zip(leaders[1:], others, digests, strict=True):
+        for each, other, digest in zip(leaders[1:], others, digests[1:], strict=True):
             self._combined[each][index] = other, digest
         return pad
 

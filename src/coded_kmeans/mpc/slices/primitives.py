@@ -1,7 +1,7 @@
 """Reshares, openings and Boolean circuits within a slice. Each takes one round trip per hop of limited size."""
 
 import itertools
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Generator, Sequence
 
 import numpy as np
 
@@ -18,7 +18,7 @@ from coded_kmeans.mpc.runtime.execution import compute_checksum
 from coded_kmeans.mpc.runtime.program import Sharing
 from coded_kmeans.mpc.runtime.session import Session
 from coded_kmeans.mpc.slices.pads import SlotMap
-from coded_kmeans.mpc.slices.program import Exchange, SliceProgram, Transcript
+from coded_kmeans.mpc.slices.program import Dealt, Exchange, SliceProgram, Transcript
 
 MAXIMUM_HOP_BYTES = 2**25
 """Of all replies to a leader in one step. It bounds the leader's memory, and the delay of its link's other frames."""
@@ -61,7 +61,9 @@ def _plan_reshare(program: SliceProgram, slot_map: SlotMap, size: int) -> tuple[
     ]
 
 
-def _exchange_ranges(session: Session, shares: Array, ranges: list[slice], row_count: int = 1) -> Transcript:
+def _exchange_ranges(
+    session: Session, shares: Array, ranges: list[slice], row_count: int = 1
+) -> Generator[Array, Dealt, Dealt]:
     """Exchange each range of the flat `shares`. Return each dealing's results, joined within their `row_count` rows.
 
     A result waits for the later hops and then becomes a factor, so it keeps a checksum until it is copied (leak).
@@ -70,12 +72,13 @@ def _exchange_ranges(session: Session, shares: Array, ranges: list[slice], row_c
         return (yield shares.reshape(-1))
     flat, dealt, checksums = shares.reshape(-1), [], list[int]()
     for each in ranges:
-        dealt.append((yield flat[each]))
+        hop = yield flat[each]
+        dealt.append(hop.shares)
         checksums += map(compute_checksum, dealt[-1])
     results = [np.hstack([each.reshape(row_count, -1) for each in part]) for part in zip(*dealt, strict=True)]
-    if checksums != [compute_checksum(each) for hop in dealt for each in hop]:
+    if checksums != [compute_checksum(each) for parts in dealt for each in parts]:
         raise session.create_self_check_error("a waiting share")
-    return results
+    return hop._replace(shares=results)
 
 
 def _add_reshare(values: Sharing, slot_map: SlotMap) -> tuple[list[Sharing], range]:
@@ -83,7 +86,7 @@ def _add_reshare(values: Sharing, slot_map: SlotMap) -> tuple[list[Sharing], ran
     ranges, exchanges = _plan_reshare(program, slot_map, values.size)
 
     def start(session: Session, shares: Array) -> Transcript:
-        parts = yield from _exchange_ranges(session, np.ascontiguousarray(shares), ranges)
+        parts, _ = yield from _exchange_ranges(session, np.ascontiguousarray(shares), ranges)
         return [part.reshape(values.shape) for part in parts]
 
     outputs = [values.derive(degree=part.degree) for part in exchanges[0].dealings]
@@ -136,7 +139,7 @@ def open_and_translate(masked: Sharing, direction: Direction) -> Sharing:
 
     def start(session: Session, shares: Array) -> Transcript:
         element_ranges = [slice(each.start * unit_size, each.stop * unit_size) for each in ranges]
-        (dealt,) = yield from _exchange_ranges(session, np.ascontiguousarray(shares), element_ranges, row_count)
+        (dealt,), _ = yield from _exchange_ranges(session, np.ascontiguousarray(shares), element_ranges, row_count)
         return [dealt.reshape(row_count, -1)]
 
     exchanges = [
@@ -159,12 +162,12 @@ def evaluate_circuit(circuit: Circuit, *inputs: Sharing) -> Sharing:
     """As `primitives.evaluator.evaluate_circuit`, for input wires that are those of all `inputs` in turn."""
     program, width = get_slice_program(inputs[0]), check_circuit_inputs(circuit, inputs)
     slot_map = _create_slot_map(inputs[0], reembed_slots)
-    layers = [_plan_reshare(program, slot_map, len(layer.destinations) * width) for layer in circuit.layers[:-1]]
+    layers = [_plan_reshare(program, slot_map, layer.product_count * width) for layer in circuit.layers[:-1]]
 
     def exchange_layers(session: Session, wires: Wires, values: Array) -> Transcript:
-        for ranges, _ in layers:
-            (products,) = yield from _exchange_ranges(session, values, ranges)
-            values = wires.run_layer(products.reshape(-1, width))
+        for (ranges, _), (next_ranges, _) in itertools.pairwise([*layers, ([], [])]):
+            (products,), missed_step_count = yield from _exchange_ranges(session, values, ranges)
+            values = wires.run_layer(products, needs_products=missed_step_count < len(next_ranges))
         return [values]
 
     def start(session: Session, *shares: Array) -> Transcript:

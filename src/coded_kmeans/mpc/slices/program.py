@@ -17,8 +17,17 @@ from coded_kmeans.mpc.runtime.execution import Lifetimes
 from coded_kmeans.mpc.runtime.program import Operation, OperationKind, Program, Sharing
 from coded_kmeans.mpc.slices.pads import PadLayout, PadRange
 
-Transcript: TypeAlias = Generator[Array, Sequence[Array], Sequence[Array]]
-"""Yields the flat shares that enter each exchange, and is sent those of its dealings. Returns the outputs."""
+
+class Dealt(NamedTuple):
+    """This worker's flat shares of each dealing of an exchange."""
+
+    shares: Sequence[Array]
+    missed_step_count: int
+    """So many following steps are dealt already. Their replies are never sent, so they need not be computed."""
+
+
+Transcript: TypeAlias = Generator[Array, Dealt, Sequence[Array]]
+"""Yields the flat shares that enter each exchange, and is sent its dealings. Returns the outputs."""
 
 
 @dataclass(frozen=True)
@@ -50,10 +59,10 @@ class Load(NamedTuple):
 
 
 def _select_columns(width: int, slice_index: int, shares: Array) -> Array:
-    columns = np.zeros((*shares.shape[:-1], width), shares.dtype)
     selected = shares[..., slice_index * width :][..., :width]
-    columns[..., : selected.shape[-1]] = selected
-    return columns
+    if missing_count := width - selected.shape[-1]:
+        return np.concatenate([selected, np.zeros((*shares.shape[:-1], missing_count), shares.dtype)], axis=-1)
+    return selected
 
 
 class SliceProgram(Program):
