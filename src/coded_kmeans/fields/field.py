@@ -1,6 +1,5 @@
 """The array operations that F_p and GF(2**8) share."""
 
-import ctypes
 import math
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
@@ -111,7 +110,7 @@ class Field(ABC):
     def allocate_lines(self, line_count: int) -> Array:
         """Return a flat array that is not initialized, and is aligned to LINE_BYTES."""
         memory = np.empty((line_count + 1) * LINE_BYTES, np.uint8)
-        offset = -ctypes.addressof(ctypes.c_char.from_buffer(memory.data)) % LINE_BYTES
+        offset = _kernels.find_line_offset(memory)
         return np.ndarray(line_count * LINE_BYTES // self.dtype.itemsize, self.dtype, memory, offset)
 
     def compute_digests(self, rows: tuple[Buffer, ...]) -> list[int]:

@@ -215,6 +215,11 @@ METHOD(combine_lines) {
     Py_RETURN_NONE;
 }
 
+METHOD(find_line_offset) {
+    BUFFER(values);
+    return PyArg_ParseTuple(arguments, "y*", &values) ? PyLong_FromSize_t(-(uintptr_t)values.buf % LINE_BYTES) : NULL;
+}
+
 METHOD(compute_digests) {
     unsigned char field;
     ROWS(rows);
@@ -385,7 +390,7 @@ METHOD(select_instruction_set) {
 static PyMethodDef methods[] = {
     EXPORT(apply_elementwise), EXPORT(reduce_axis), EXPORT(matmul), EXPORT(multiply_transposed), EXPORT(invert_words),
     EXPORT(transpose_bits), EXPORT(apply_linear_map), EXPORT(run_gates), EXPORT(add_rotations), EXPORT(pack_lanes),
-    EXPORT(combine_lines), EXPORT(compute_digests), EXPORT(reduce_random_words),
+    EXPORT(combine_lines), EXPORT(compute_digests), EXPORT(reduce_random_words), EXPORT(find_line_offset),
     EXPORT(list_instruction_sets), EXPORT(select_instruction_set), {0},
 };
 
