@@ -23,35 +23,18 @@ def assert_predictions(prediction, measurements, tolerance=0.2):
             assert prediction[key] == pytest.approx(value, rel=tolerance), key
 
 
-def test_plan_reproduces_the_run_that_its_constants_were_fitted_to():
-    """journal/cost-model.md describes the runs. This one validates nothing, but detects a changed model."""
-    # The run had batches of up to 151,680 blocks in 11,264 MiB. With their extra pads, they need a larger budget.
-    prediction = predict(f"--rows 120000000 --iterations 4 {LARGE_GROUP} --worker-memory 12288")
-    assert prediction["batches_per_group"] == 4
-    assert_predictions(prediction, {"masked_pass_seconds": [101], "update_seconds": [5.8]}, tolerance=0.15)
-    assert prediction["preparation_seconds"] / 5 == pytest.approx(105, rel=0.15)  # The run prepared one of 5 passes.
-
-
-def test_plan_matches_a_later_run_of_150_machines():
-    """Only the pause factor was fitted to this run, from the ratios of its passes with stored masks."""
-    job = f"--rows 100000000 --iterations 4 {LARGE_GROUP} --worker-memory 12288"
-    eight, fifteen = (predict(f"{job} --paused-workers {count}") for count in (8, 15))
-    measurements = {"masked_pass_seconds": [85.7], "paused_masked_pass_seconds": [110], "update_seconds": [6.5]}
-    assert_predictions(eight, measurements, tolerance=0.1)
-    assert_predictions(fifteen, {"paused_masked_pass_seconds": [168]}, tolerance=0.1)
-    # The run prepared masks for 245 million of the job's 500 million row-passes.
-    assert_predictions(eight, {"paused_preparation_seconds": [333 * 500 / 245]})
-    assert_predictions(eight, {"paused_peak_worker_bytes": [11265 * 2**20]}, tolerance=0.1)
-    # Without masks the predictions are about 25% too short, as docs/cost.md states.
-    assert_predictions(eight, {"paused_pass_seconds": [300], "last_pass_seconds": [202]}, tolerance=0.3)
-
-
 def test_plan_matches_the_upload_and_updates_of_a_run_that_it_was_not_fitted_to():
     """The run is of release 0.1.0. Neither part uses slices."""
     report = json.loads(REPORT_PATH.read_text())
     network = "--worker-megabytes-per-second 193 --hop-milliseconds 17.5"
     prediction = predict(f"--rows 42000000 --iterations 5 {LARGE_GROUP} {network}")
     assert_predictions(prediction, {"upload_seconds": [14.8], "update_seconds": report["update_seconds"]})
+
+
+def test_reseeding_is_shorter_than_seeding_and_its_sample_is_bounded():
+    small, large = (predict(f"--rows {count} --privacy-threshold 3") for count in (10**6, 10**8))
+    assert 0 < large["reseeding_seconds"] < large["seeding_seconds"] / 8
+    assert large["reseeding_seconds"] == pytest.approx(small["reseeding_seconds"], rel=0.02)
 
 
 def test_a_larger_memory_budget_is_used_and_shortens_the_job():

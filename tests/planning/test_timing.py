@@ -1,4 +1,4 @@
-"""Properties of the time model that hold whatever its constants."""
+"""Properties of the time model, and its error for recorded passes that none of its constants was fitted to."""
 
 from dataclasses import replace
 
@@ -11,7 +11,7 @@ from coded_kmeans.mpc.runtime.cost import Cost
 from coded_kmeans.planning.timing import Machine, Pauses
 
 GROUP = GroupParameters(150, 15, 15).add_surplus()
-MACHINE = Machine(2e8, 0.02, 4, 7e-9, 9e-9, 2e-9, 1e-4)
+MACHINE = Machine(2e8, 0.02, 4, 7e-9, 5e-9, 2e-9, 1e-4)
 BATCH = Cost(2_000_000_000, 40_000, 0, 270)
 PASS = {BATCH: 25}
 
@@ -46,6 +46,31 @@ def test_time_is_between_the_rooflines_and_one_attempt_after_another(machine, at
 )
 def test_bottleneck_follows_the_machine(changes, expected):
     assert replace(MACHINE, **changes).find_bottleneck(PASS) == expected
+
+
+@pytest.mark.parametrize(
+    ("network", "batch", "measured_seconds"),
+    [
+        pytest.param((217, 20, 6.75), Cost(3_027_915_733, 37_727, 0, 304), 101, id="150 machines, masks"),
+        pytest.param((312, 5.65, 4.53), Cost(1_184_713_032, 8_697, 0, 254), 30.3, id="40 machines, masks"),
+        pytest.param((312, 5.65, 4.53), Cost(2_857_740_301, 22_027, 0, 321), 69.1, id="40 machines, no masks"),
+    ],
+)
+def test_model_predicts_recorded_passes_of_four_batches(network, batch, measured_seconds):
+    """The costs and the CPU times are those of the code that ran (journal/cost-model.md)."""
+    megabytes_per_second, hop_milliseconds, seconds_per_gigabyte = network
+    machine = Machine(
+        megabytes_per_second * 1e6, hop_milliseconds / 1e3, 4, 6e-9, seconds_per_gigabyte / 1e9, 2.25e-9, 140e-6
+    )
+    assert machine.predict_seconds({batch: 4}) == pytest.approx(measured_seconds, rel=0.15)
+
+
+def test_frames_cost_cpu_time_in_the_worker_and_in_the_network():
+    machine, small_frames = replace(MACHINE, core_count=1), {replace(BATCH, message_count=400_000): 25}
+    for changes in ({"loop_seconds_per_frame": 0}, {"network_core_seconds_per_byte": 0, "core_count": 0.5}):
+        changed = replace(machine, **changes)
+        assert changed.find_bottleneck(small_frames) == "cpu"
+        assert changed.predict_seconds(small_frames) > 2 * changed.predict_seconds(PASS)
 
 
 def test_the_idle_time_occurs_once_per_pass():

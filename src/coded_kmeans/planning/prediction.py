@@ -30,6 +30,7 @@ class Prediction:
     upload_seconds: float
     validation_seconds: float
     seeding_seconds: float
+    reseeding_seconds: float
     pass_seconds: float
     last_pass_seconds: float
     update_seconds: float
@@ -61,6 +62,7 @@ class Prediction:
     ten_gigabit_bottleneck: Resource
     ten_gigabit_paused_job_seconds: float
     ten_gigabit_paused_masked_job_seconds: float
+    ten_gigabit_paused_preparation_seconds: float
 
 
 class _Totals(NamedTuple):
@@ -197,6 +199,7 @@ def predict_job(
         upload_seconds=upload_seconds,
         validation_seconds=validation_seconds,
         seeding_seconds=seeding_task_count * machine.predict_lockstep_seconds(seeding_cost),
+        reseeding_seconds=machine.predict_lockstep_seconds(workload.predict_reseeding()),
         pass_seconds=seconds.full_pass,
         last_pass_seconds=seconds.last_pass,
         update_seconds=seconds.update,
@@ -228,4 +231,5 @@ def predict_job(
         ten_gigabit_bottleneck=machine.replace_link().find_bottleneck(job.passes[0]),
         ten_gigabit_paused_job_seconds=fast.job,
         ten_gigabit_paused_masked_job_seconds=fast.masked_job,
+        ten_gigabit_paused_preparation_seconds=fast.preparation,
     )

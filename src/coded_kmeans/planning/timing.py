@@ -1,7 +1,7 @@
 """The time of one group's attempts, from their traffic and hops and from what a machine can do (journal/cost-model.md).
 
-The slices of concurrent attempts keep one resource busy: the link, the cores, or the thread of the event loop. That
-resource is idle at both ends, during the local work before the first slice and after the last.
+The slices of concurrent attempts queue for the link, the cores and the thread of the event loop. All three are idle
+for a part of both ends, during the local work before the first slice and after the last.
 """
 
 import math
@@ -13,9 +13,11 @@ from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.mpc.runtime.cost import Cost
 from coded_kmeans.planning import sizing
 
-UTILIZATION = 0.9
-"""Of the link or the cores, if they are the limit."""
-IDLE_CPU_FRACTION = 0.35
+OVERLAP_EXPONENT = 3
+"""The time is this norm of the resources' times: near the longest, and more if several resources are equally busy."""
+NETWORK_FRAME_BYTES = 2**15
+"""Outside the worker's process, a frame costs as much CPU time as this many further bytes."""
+IDLE_CPU_FRACTION = 0.45
 """The local work at both ends together, relative to a worker's CPU time for one attempt."""
 PAUSE_SLOWDOWN = 1.0
 """The relative extra time while S members of a group are paused. It is proportional to the square of their number."""
@@ -36,18 +38,20 @@ def count_bytes(attempts: Attempts) -> int:
 
 @dataclass(frozen=True)
 class Machine:
-    """One of a group's slower machines. Times are per byte or frame sent, and include the receipt of another."""
+    """One of a group's machines. CPU times are per byte or frame sent, and include the receipt of another."""
 
     bytes_per_second: float
     """What it sends, and receives, while all do."""
     hop_seconds: float
     core_count: float
     worker_core_seconds_per_byte: float
+    """Of all threads."""
     network_core_seconds_per_byte: float
     """Outside the worker's process, such as in interrupts or a tunnel."""
     loop_seconds_per_byte: float
+    """The part of `worker_core_seconds_per_byte` that is on the event loop's thread."""
     loop_seconds_per_frame: float
-    """Both are elapsed times of the event loop's thread, including its waits for a core and the interpreter lock."""
+    """Further time of that thread."""
 
     def replace_link(self) -> "Machine":
         """Return this machine on a 10 Gbit/s link."""
@@ -57,15 +61,19 @@ class Machine:
             network_core_seconds_per_byte=min(self.network_core_seconds_per_byte, TEN_GIGABIT_CORE_SECONDS_PER_BYTE),
         )
 
+    def predict_worker_core_seconds(self, cost: Cost) -> float:
+        return cost.sent_bytes * self.worker_core_seconds_per_byte + cost.message_count * self.loop_seconds_per_frame
+
     def _predict_limits(self, attempts: Attempts) -> dict[Resource, float]:
         """Return the shortest time for `attempts` that each resource allows."""
         byte_count = count_bytes(attempts)
         frame_count = sum(cost.message_count * count for cost, count in attempts.items())
         hop_count = sum(cost.hop_count * count for cost, count in attempts.items())
-        core_seconds = byte_count * (self.worker_core_seconds_per_byte + self.network_core_seconds_per_byte)
+        worker_seconds = sum(self.predict_worker_core_seconds(cost) * count for cost, count in attempts.items())
+        network_seconds = (byte_count + frame_count * NETWORK_FRAME_BYTES) * self.network_core_seconds_per_byte
         return {
-            "link": byte_count / (UTILIZATION * self.bytes_per_second),
-            "cpu": core_seconds / (UTILIZATION * self.core_count),
+            "link": byte_count / self.bytes_per_second,
+            "cpu": (worker_seconds + network_seconds) / self.core_count,
             "event_loop": byte_count * self.loop_seconds_per_byte + frame_count * self.loop_seconds_per_frame,
             "latency": hop_count * self.hop_seconds / sizing.BATCHES_IN_FLIGHT,
         }
@@ -78,14 +86,15 @@ class Machine:
     def predict_seconds(self, attempts: Attempts) -> float:
         """Return the time for `attempts`, which run as slices, without pauses."""
         idle_seconds = max(
-            cost.hop_count * self.hop_seconds + IDLE_CPU_FRACTION * cost.sent_bytes * self.worker_core_seconds_per_byte
+            cost.hop_count * self.hop_seconds + IDLE_CPU_FRACTION * self.predict_worker_core_seconds(cost)
             for cost in attempts
         )
-        return max(self._predict_limits(attempts).values()) + idle_seconds
+        power_sum = sum(seconds**OVERLAP_EXPONENT for seconds in self._predict_limits(attempts).values())
+        return math.pow(power_sum, 1 / OVERLAP_EXPONENT) + idle_seconds
 
     def predict_lockstep_seconds(self, cost: Cost) -> float:
         """Return the time for one attempt without slices, whose hops, traffic and local work do not overlap."""
-        byte_seconds = 1 / (UTILIZATION * self.bytes_per_second) + self.worker_core_seconds_per_byte
+        byte_seconds = 1 / self.bytes_per_second + self.worker_core_seconds_per_byte
         return cost.hop_count * self.hop_seconds + cost.sent_bytes * byte_seconds
 
 

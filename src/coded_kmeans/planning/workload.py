@@ -13,6 +13,7 @@ from coded_kmeans.api.tasks import (
     AssignTask,
     JobTask,
     PrepareTask,
+    ReseedTask,
     SeedTask,
     Task,
     TransferPart,
@@ -103,12 +104,19 @@ class Workload:
             tasks += [TransferTask(parameters, parts, 0) for parts in (gather, scatter)]
         return list(map(self._predict_cost, tasks))
 
+    def _count_sampled_rows(self, is_reseeding: bool) -> int:
+        counts, row_count = self.holder_row_counts, sum(self.holder_row_counts)
+        return sum(count_sampled_rows(self.parameters, each, row_count, is_reseeding) for each in counts)
+
+    def predict_reseeding(self) -> Cost:
+        """Return the task that replaces the empty centers of a warm start."""
+        sample_row_count = self._count_sampled_rows(is_reseeding=True)
+        return self._predict_cost(ReseedTask(self.parameters, sample_row_count, "", "", "", None, False))
+
     def predict_seeding(self) -> tuple[Cost, float]:
         """Return the first task of k-means++, and the number of such tasks. They run in sequence, in one group."""
-        parameters, row_count = self.parameters, sum(self.holder_row_counts)
-        plan = SeedingPlan(
-            parameters, sum(count_sampled_rows(parameters, each, row_count) for each in self.holder_row_counts)
-        )
+        parameters = self.parameters
+        plan = SeedingPlan(parameters, self._count_sampled_rows(is_reseeding=False))
         round_count = min(choose_round_count(self.layout, plan, self._block_limit), parameters.cluster_count)
         task = SeedTask(parameters, plan.row_count, "", None, 0, round_count)
         return self._predict_cost(task), parameters.cluster_count / round_count

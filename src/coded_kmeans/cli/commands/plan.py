@@ -42,16 +42,16 @@ class MachineOptions:
     worker_cores: Annotated[float, typer.Option(min=0.001, max=1e6, help="The cores of one worker.")] = 4.0
     worker_core_seconds_per_gigabyte: Annotated[
         float, typer.Option(min=0, max=1e6, help="The worker's CPU time per GB that it sends.")
-    ] = 7.5
+    ] = 6.0
     network_core_seconds_per_gigabyte: Annotated[
         float, typer.Option(min=0, max=1e6, help="The host's further CPU time per GB, such as that of a tunnel.")
-    ] = 7.8
+    ] = 6.75
     loop_seconds_per_gigabyte: Annotated[
-        float, typer.Option(min=0, max=1e6, help="The time of the worker's event loop per GB that it sends.")
-    ] = 4.4
+        float, typer.Option(min=0, max=1e6, help="The part of the worker's time per GB that its event loop uses.")
+    ] = 2.25
     loop_microseconds_per_frame: Annotated[
-        float, typer.Option(min=0, max=1e6, help="The event loop's further time per frame that it sends.")
-    ] = 160.0
+        float, typer.Option(min=0, max=1e6, help="The event loop's further CPU time per frame that it sends.")
+    ] = 140.0
 
     def create_machine(self) -> "Machine":
         from coded_kmeans.planning.timing import Machine
