@@ -19,17 +19,19 @@ class ChangeSignal:
 
     def __init__(self) -> None:
         self.count = 0
-        self._event = asyncio.Event()
+        self._event: asyncio.Event | None = None
+        """Created by the first waiter. Most of the workers' messages have none."""
 
     def notify(self) -> None:
         self.count += 1
-        self._event.set()
-        self._event = asyncio.Event()
+        if self._event:
+            self._event.set()
+            self._event = None
 
     async def wait(self, timeout_seconds: float, seen_count: int | None = None) -> None:
         """Return at the next change, at once if there has been one since `seen_count`, or at the timeout."""
         if seen_count in (None, self.count):
-            event = self._event
+            event = self._event = self._event or asyncio.Event()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(timeout_seconds):
                     await event.wait()

@@ -69,7 +69,8 @@ class Attempt:
         }
         self._positions = {link: position for position, link in self._links.items()}
         self._latest_links = {link.index: link for link in self._links.values()}
-        self._workers, self._omitted_workers = workers, omitted_workers
+        self._workers = workers
+        self._linked_positions, self._omitted_positions = build_mask(self._links), self._get_positions(omitted_workers)
         incarnations = [b""] * len(workers)
         for position, link in self._links.items():
             incarnations[position] = link.heartbeat.incarnation
@@ -134,25 +135,25 @@ class Attempt:
             self.state.handle_event(Received(position, message))
             self._changed.notify()
 
-    def _get_responsive_positions(self, timeout_seconds: float) -> int:
-        return self._get_positions(set(self._registry.get_responsive_workers(self.plan.workers, timeout_seconds)))
-
     def _get_positions(self, workers: Collection[int]) -> int:
         return build_mask(position for position, index in enumerate(self._workers) if index in workers)
 
     def _create_tick(self) -> Tick:
-        attempt_id, links = self.plan.attempt_id, self._links.items()
-        return Tick(
-            now=self._loop.time(),
-            connected=build_mask(position for position, link in links if not link.connection.is_closed),
-            responsive=self._get_responsive_positions(RESPONSIVE_SECONDS) & ~self._get_positions(self._omitted_workers),
-            timely=self._get_responsive_positions(MISSED_HEARTBEAT_SECONDS),
-            progress={
-                position: link.heartbeat.progress[attempt_id]
-                for position, link in links
-                if attempt_id in link.heartbeat.progress
-            },
-        )
+        now, attempt_id = self._loop.time(), self.plan.attempt_id
+        responsive_since, timely_since = now - RESPONSIVE_SECONDS, now - MISSED_HEARTBEAT_SECONDS
+        responsive = timely = (1 << len(self._workers)) - 1
+        for position, link in enumerate(map(self._registry.links.get, self._workers)):
+            if link is None or link.connection.is_closed or link.last_seen <= responsive_since:
+                responsive ^= 1 << position
+            elif link.last_seen <= timely_since:
+                timely ^= 1 << position
+        connected, progress = self._linked_positions, {}
+        for position, link in self._links.items():
+            if link.connection.is_closed:
+                connected ^= 1 << position
+            if (counter := link.heartbeat.progress.get(attempt_id)) is not None:
+                progress[position] = counter
+        return Tick(now, connected, responsive & ~self._omitted_positions, timely & responsive, progress)
 
     async def run(self, on_agreement: Callable[[], object] = lambda: None) -> Success | Failure:
         """Return a Success once the outputs are durable on a quorum. Call `end` whatever the outcome."""

@@ -29,6 +29,8 @@ from coded_kmeans.lloyd.commitment import get_staged_format
 from coded_kmeans.mpc.runtime.messages import build_mask
 
 NEEDED_SCAN_SECONDS = 0.05
+IDLE_SCAN_SECONDS = 0.25
+"""Replaces NEEDED_SCAN_SECONDS while no task lacks its quorum and no input is known to be missing."""
 NEEDED_DELAY_SECONDS = 0.5
 STAGED_SCAN_SECONDS = 0.25
 BACKGROUND_SCAN_SECONDS = 1.0
@@ -85,8 +87,9 @@ class GroupRepairer:
         members = context.get_members(self._group_index)
         responsive = build_mask(context.list_usable_workers(self._group_index))
         eligible = responsive & ~build_mask(index for index, time in self._retry_times.items() if time > now)
-        locations = {name: context.registry.location_masks.get(name, 0) & responsive for name in names}
-        missing = {name: missing_since.get(name, now) for name, mask in locations.items() if eligible & ~mask}
+        masks = context.registry.location_masks
+        locations = {name: mask & responsive for name in names if (mask := masks.get(name, 0)) & eligible != eligible}
+        missing = {name: missing_since.get(name, now) for name in locations}
         missing_since.clear()
         missing_since.update(missing)
         due = [name for name, since in missing.items() if name in self._blocking or now - since >= delay]
@@ -207,8 +210,12 @@ class GroupRepairer:
 
     async def repair_needed_forever(self) -> None:
         missing_since: dict[str, float] = {}
-        policy = None
+        policy, scanned_at = None, -math.inf
         while True:
+            if not (self._blocking or missing_since) and self._loop.time() < scanned_at + IDLE_SCAN_SECONDS:
+                await asyncio.sleep(NEEDED_SCAN_SECONDS)
+                continue
+            scanned_at = self._loop.time()
             if task := self._choose_task([*self._blocking, *self._needed], missing_since, NEEDED_DELAY_SECONDS):
                 policy = await self._run_task(task, policy)
             else:

@@ -25,6 +25,7 @@ class WorkerSynchronizer:
     def __init__(self, context: Context, publisher: RecordPublisher) -> None:
         self._context, self._publisher = context, publisher
         self._sent_peers: weakref.WeakKeyDictionary[WorkerLink, tuple[int, ...]] = weakref.WeakKeyDictionary()
+        self._synchronized_state: object = None
         self._loop = asyncio.get_running_loop()
         self._next_collection_time = self._next_manifest_time = 0.0
 
@@ -33,6 +34,9 @@ class WorkerSynchronizer:
         if context.view.changed.count == 0:
             return
         groups = context.view.placement.groups
+        if self._synchronized_state == (state := (context.registry.link_added.count, groups)):
+            return
+        self._synchronized_state = state
         for group_index, members in enumerate(groups):
             # Totals and centers move between the home group and each other group.
             peers = sum(groups, ()) if group_index == HOME_GROUP_INDEX else members + groups[HOME_GROUP_INDEX]
