@@ -25,6 +25,7 @@ from coded_kmeans.fields.random import SEED_BYTES, RandomStream
 from coded_kmeans.lloyd.assignment import plan_batch
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.mpc.conversion.pivot_agreement import PivotAssignment, PivotDecision, PivotReport
 from coded_kmeans.mpc.runtime.execution import run_program
 from coded_kmeans.mpc.runtime.messages import DEAL_STEP, DealDecision, Report, decode_mask
 from coded_kmeans.mpc.runtime.session import PREFIX_BYTES, TAG_BYTES, Payload, Result, Session
@@ -51,6 +52,8 @@ class EchoChannel:
         self.group, self.objects = group, objects
         self._epoch_runs: dict[int, dict[int, int]] = {}
         """For each epoch, the slice index of each run id."""
+        self._pivot_counts: Counter[int] = Counter()
+        """By owner."""
         self._agreed_epochs: set[int] = set()
         self._replies: dict[tuple[int, int], dict[int, Payload]] = {}
         """By epoch and step, and then by leader."""
@@ -66,11 +69,20 @@ class EchoChannel:
         elif stage in ("deal", PAD_STAGE, CHECKSUM_STAGE):
             # Seeds go to a dealer's successors, so the mirror image has the right sizes.
             answers = [(dealer, tag, bytes(sent[-dealer % size])) for dealer in range(size)]
+        elif stage == "open to binary" and SEED_BYTES in map(len, sent.values()):
+            answers = self._echo_pivot_deals(tag, bytes(max(sent.values(), key=len)))
         else:
             answers = [(sender, tag, bytes(sent[POSITION])) for sender in range(size) if POSITION in sent]
         self._start_time += time.thread_time() - start_time
         if answers:
             asyncio.get_running_loop().call_soon(self._deliver_answers, answers)
+
+    def _echo_pivot_deals(self, tag: bytes, shares: bytes) -> list[Answer]:
+        group, share = self.group, bytearray(shares[: len(shares) // self._pivot_counts[POSITION]])
+        return [
+            (owner, tag, os.urandom(SEED_BYTES) if -owner % group.size < group.privacy_threshold else share * count)
+            for owner, count in self._pivot_counts.items()
+        ]
 
     def _echo_frames(self, prefix: bytes, run_id: int, step: int, flags: int, sent: dict[int, Payload]) -> list[Answer]:
         """The worker's own run advances once the worker has replied to all leaders, so it skips no reply."""
@@ -96,8 +108,18 @@ class EchoChannel:
     def report(self, report: Report, is_urgent: bool) -> None:
         if isinstance(report, SliceReport):
             self._schedule_runs(report)
+        elif isinstance(report, PivotReport):
+            self._assign_pivots(report)
         elif decode_mask(report.dealers).bit_count() == self.group.size:
             self.session.add_decision(DealDecision(DEAL_STEP, tuple(range(self.group.quorum))))
+
+    def _assign_pivots(self, report: PivotReport) -> None:
+        owners = tuple(each % self.group.size for each in range(report.roles.instance_count * report.roles.pivot_count))
+        if not report.owners:
+            self._pivot_counts = Counter(owners)
+            self.session.add_decision(PivotAssignment(report.step, owners))
+        elif decode_mask(report.owners[0]).bit_count() == len(self._pivot_counts):
+            self.session.add_decision(PivotDecision(report.step, (0,) * len(owners)))
 
     def _schedule_runs(self, report: SliceReport) -> None:
         group, add_decision = self.group, self.session.add_decision

@@ -64,7 +64,13 @@ BUGS = {
     "check of the scores": Bug(
         Execution._run_kernel,
         {"if not operation.check(output, *inputs):": "if False:"},
-        Injections("assign", "computing follower", "Field.matmul", stage="scores"),
+        Injections("stored-mask assign", "computing follower", "Field.matmul", stage="scores"),
+        has_sent_wrong_message,
+    ),
+    "check of the scores without stored masks": Bug(
+        Execution._run_kernel,
+        {"if not operation.check(output, *inputs):": "if False:"},
+        Injections("assign", "local", "Field.matmul", stage="scores"),
         has_sent_wrong_message,
     ),
     "check of the triple products": Bug(

@@ -183,7 +183,7 @@ BUGS = {
     "norms of the centers": Bug(
         compute_score_weights,
         {"verify_shares([norms])": "pass"},
-        Injections("assign", "receiver", "decode_stripes", stage="scores"),
+        Injections("stored-mask assign", "receiver", "decode_stripes", stage="scores"),
         has_wrong_factor,
     ),
     "dealt coordinates": Bug(

@@ -166,7 +166,7 @@ def test_predicted_cost_of_the_main_job():
         np.average([predict_main_job_cost(surplus_count, count, plan)[0] for count in counts], weights=counts)
         for surplus_count, plan in [(0, None), (2, None), (2, mask_plan)]
     )
-    assert checked_bytes <= min(1.05 * unchecked_bytes, 39_400)
+    assert checked_bytes <= min(1.05 * unchecked_bytes, 33_500)
     assert masked_bytes <= 15_900
     assert predict_main_job_cost(2, block_count=10**6 // 208)[1] <= 332
 

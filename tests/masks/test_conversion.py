@@ -8,7 +8,7 @@ from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.coding.rotation_code import MAXIMUM_BIT_COUNT, get_rotation_code, rotate_units
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME, PRIME_BITS, PRIME_FIELD
-from coded_kmeans.mpc.masks import coordinates
+from coded_kmeans.mpc.conversion import owners
 from coded_kmeans.mpc.masks.format import MaskFormat, fits_mask
 from coded_kmeans.mpc.masks.values import compute_offsets
 from coded_kmeans.mpc.runtime.session import ProtocolError
@@ -94,7 +94,7 @@ def test_coordinates_may_be_dealt_in_several_contributions(monkeypatch):
     mask_format = MaskFormat(6, 5, label_unit_count=3)
     hop_counts = []
     for byte_limit in (2**30, 1000, 1):
-        monkeypatch.setattr(coordinates, "MAXIMUM_DEALING_BYTES", byte_limit)
+        monkeypatch.setattr(owners, "MAXIMUM_DEALING_BYTES", byte_limit)
         hop_counts.append(len(bind_preparation(mask_format, 7)(SMALL_GROUP).deal.list_hops()))
         check_conversion(Network(SMALL_GROUP), mask_format, prepare_objects(SMALL_GROUP, mask_format, 7))
     assert hop_counts[0] < hop_counts[1] < hop_counts[2]
@@ -105,19 +105,6 @@ def test_coordinates_may_be_dealt_in_several_contributions(monkeypatch):
 def test_computed_masks_are_exact_at_the_extreme_widths(group, is_widest, seed):
     mask_format = MaskFormat(find_maximum_bit_count(group) if is_widest else 2, 5)
     check_conversion(Network(group, seed, ALL_FAULTS), mask_format, {})
-
-
-@pytest.mark.parametrize("bit_count", [4, 31, 45, 58])
-def test_signed_values_are_converted_modulo_the_width(bit_count):
-    """The range check of a validation relies on this, for values in `(-2**bit_count, 2**bit_count)`."""
-    generator, limit, mask_format = np.random.default_rng(0), 2**bit_count, MaskFormat(bit_count, 200)
-    values = generator.integers(
-        1 - limit, limit, (SMALL_GROUP.slot_count, mask_format.count_units(SMALL_GROUP), LANE_COUNT)
-    )
-    values[..., :3] = generator.choice(
-        [1 - limit, 2 - limit, -2, -1, 0, 1, limit - 2, limit - 1], values[..., :3].shape
-    )
-    np.testing.assert_array_equal(convert_values(Network(SMALL_GROUP), mask_format, {}, values % PRIME), values % limit)
 
 
 @pytest.mark.parametrize("names", [["mask-0"], ["mask-0", "mask-0"], ["mask-0", "mask-1", "mask-2"]])

@@ -15,9 +15,10 @@ from coded_kmeans.coding.rmfe import EMBED, EXTRACT, ONES
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import RandomStream
+from coded_kmeans.mpc.conversion import owners
 from coded_kmeans.mpc.conversion.owners import CoordinateDealer
 from coded_kmeans.mpc.conversion.to_prime import create_prime_direction
-from coded_kmeans.mpc.masks import coordinates, encoding, labels, packing, storage, values
+from coded_kmeans.mpc.masks import encoding, labels, packing, storage, values
 from coded_kmeans.mpc.masks.coordinates import MaskCoordinates
 from coded_kmeans.mpc.masks.format import MaskFormat
 from coded_kmeans.mpc.primitives import opening
@@ -157,11 +158,11 @@ def test_masks_of_several_dealings_leak_only_if_they_repeat_a_dealing(monkeypatc
     def repeat_source_shares(contribution, part_index):
         shares = take_shares(contribution, part_index)
         if len(contribution.parts) == 2 and not part_index:
-            return vars(contribution.generate.__self__).setdefault("first_shares", shares)
+            return vars(contribution.generate.func.__self__).setdefault("first_shares", shares)
         return shares
 
     take_shares = Contribution.take_shares
-    monkeypatch.setattr(coordinates, "MAXIMUM_DEALING_BYTES", 1)
+    monkeypatch.setattr(owners, "MAXIMUM_DEALING_BYTES", 1)
     assert measure_opening_leak(SEEDED_GROUP, (1,), list_runs(0, 1, 2)) == 0
     monkeypatch.setattr(Contribution, "take_shares", repeat_source_shares)
     assert measure_opening_leak(SEEDED_GROUP, (1,), list_runs(0, 1, 2)) > 0
@@ -179,13 +180,11 @@ def test_mask_with_two_coordinates_of_one_dealer_leaks(monkeypatch):
 
 
 def test_mask_of_the_stored_degree_leaks(monkeypatch):
-    initialize = CoordinateDealer.__init__
+    def get_lower_part(dealer, coordinate_count):
+        return get_source_part(dealer, coordinate_count)._replace(degree=GROUP.degree)
 
-    def lower_degree(dealer, program, *arguments):
-        initialize(dealer, program, *arguments)
-        dealer._parts[0] = dealer._parts[0]._replace(degree=program.group.degree)
-
-    monkeypatch.setattr(CoordinateDealer, "__init__", lower_degree)
+    get_source_part = CoordinateDealer._get_source_part
+    monkeypatch.setattr(CoordinateDealer, "_get_source_part", get_lower_part)
     assert measure_opening_leak(GROUP, (3,)) > 0
 
 

@@ -9,12 +9,12 @@ from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.products import multiply_matrices
 from coded_kmeans.lloyd.sums import sum_clusters
-from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
-from coded_kmeans.mpc.masks.format import STORED_GUARD_BITS, MaskFormat, fits_mask
+from coded_kmeans.mpc.masks.direct import convert_in_slices
+from coded_kmeans.mpc.masks.format import STORED_GUARD_BITS, MaskFormat
 from coded_kmeans.mpc.masks.labels import compute_label_masks, convert_with_label_masks
 from coded_kmeans.mpc.masks.slicing import Slicing, plan_slices, plan_stored_slices
 from coded_kmeans.mpc.masks.storage import load_stored_masks
-from coded_kmeans.mpc.masks.values import ValueMasks, compute_value_masks, get_scale, open_masked_values
+from coded_kmeans.mpc.masks.values import ValueMasks, get_scale, open_masked_values
 from coded_kmeans.mpc.primitives.opening import verify_shares
 from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum
 from coded_kmeans.mpc.primitives.sources import encode_constant
@@ -91,18 +91,13 @@ def assign_rows(
     slicing = plan_batch(batch.group, parameters, block_count, mask_format)
     weights, program = compute_score_weights(centers, parameters), SliceProgram(batch, slicing.slice_count)
     own_rows, label_masks = program.load_columns(rows, slicing.item_count * LANE_COUNT), None
-    if fits_mask(batch.group, bit_count):
-        if mask_format:
-            masks, label_masks = load_stored_masks(program, mask_format, mask_names, slicing.mask_count, needs_totals)
-        else:
-            masks = compute_value_masks(program, slicing.mask_format)
+    if mask_format:
+        masks, label_masks = load_stored_masks(program, mask_format, mask_names, slicing.mask_count, needs_totals)
         program.stage = "scores"
         scores = multiply_matrices(program.load_whole(weights * get_scale(bit_count)), own_rows[:column_count])
         labels = _select_nearest_with_masks(scores, masks)
-    else:  # The widest scores leave a mask no guard bit, so the whole group converts them together.
-        bits = convert_to_binary(multiply_matrices(weights, rows[:column_count]).reshape(-1, LANE_COUNT), bit_count)
-        bits = program.load_columns(bits.reshape(bit_count, len(centers), -1), slicing.item_count)
-        labels = _select_nearest(bits)
+    else:
+        labels = _select_nearest(convert_in_slices(program, multiply_matrices(weights, rows[:column_count]), slicing))
     outputs = [reshare_bits(labels)] if needs_labels else []
     if needs_totals:
         label_bits = convert_with_label_masks(labels, label_masks or compute_label_masks(program, labels.size))

@@ -28,8 +28,8 @@ from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.update import recompose_bits
 from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
+from coded_kmeans.mpc.masks.direct import convert_in_slices
 from coded_kmeans.mpc.masks.slicing import plan_slices
-from coded_kmeans.mpc.masks.values import compute_value_masks, convert_with_value_masks, get_scale
 from coded_kmeans.mpc.primitives import opening
 from coded_kmeans.mpc.primitives.opening import compress, require_zero, verify_shares
 from coded_kmeans.mpc.primitives.sources import encode_public, sample_challenge
@@ -96,9 +96,7 @@ def _combine_high_bits(values: Sharing, bit_count: int, first_bit: int) -> Shari
     """Convert values[unit, lane] in slices. Return random combinations[slice, :] of their bits from `first_bit` up."""
     batch, slicing = values.program, plan_slices(values.program.group, bit_count, len(values), 1)
     program = SliceProgram(batch, slicing.slice_count)
-    masks = compute_value_masks(program, slicing.mask_format)
-    own_values = program.load_columns(values.reshape(-1), slicing.item_count * LANE_COUNT)
-    bits = convert_with_value_masks(own_values * get_scale(bit_count), masks)
+    bits = convert_in_slices(program, values.reshape(1, -1), slicing)
     program.stage = "range check"
     combinations = compress(bits[first_bit:], lambda _, *shape: program.load_whole(sample_challenge(batch, *shape)))
     return run_slices(program, [reshare(combinations)])[0]

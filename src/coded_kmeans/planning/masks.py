@@ -20,7 +20,7 @@ MINIMUM_OBJECT_UNITS = 4096
 PADDING_FRACTION = 0.005
 """Each upload pads its last block. The masks of a job with one batch leave room for that."""
 MAXIMUM_OBJECTS_PER_BATCH = 128
-"""A batch that needs more is far larger than `expected_row_count` implied, and computes its masks itself."""
+"""A batch that needs more is far larger than `expected_row_count` implied, and uses no stored masks."""
 MAXIMUM_OBJECTS_PER_GROUP = 50_000
 """Of one job. Every coordinator holds every worker's object names in memory."""
 

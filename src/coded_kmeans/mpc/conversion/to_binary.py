@@ -58,6 +58,19 @@ def create_binary_direction(group: GroupParameters, word_bits: int) -> Direction
     return Direction(group.product_degree, BINARY_FIELD, word_bits, word_bits, None, translate)
 
 
+def create_scaling_direction(group: GroupParameters, code: ConversionCode, bit_count: int) -> Direction:
+    """Return the direction that first moves values of `bit_count` bits to the top of the field element."""
+    if bit_count + group.guard_bits > PRIME_BITS:
+        raise ValueError(f"bit_count {bit_count} and {group.guard_bits} guard bits exceed the {PRIME_BITS}-bit field")
+    scale, offsets = 1 << PRIME_BITS - bit_count, compute_offsets(code, bit_count)[:, None]
+
+    def scale_rows(shares: Array) -> Array:
+        periods = PRIME_FIELD.multiply(shares, scale).reshape(len(shares), -1, offsets.shape[-1])
+        return PRIME_FIELD.add(periods, offsets).reshape(shares.shape)
+
+    return replace(create_binary_direction(group, bit_count + group.guard_bits), prepare_rows=scale_rows)
+
+
 def convert_to_binary(
     values: Sharing,
     bit_count: int,
@@ -71,17 +84,8 @@ def convert_to_binary(
     ripple adders, and omit bits.
     """
     program, group = values.program, values.program.group
-    if bit_count + group.guard_bits > PRIME_BITS:
-        raise ValueError(f"bit_count {bit_count} and {group.guard_bits} guard bits exceed the {PRIME_BITS}-bit field")
     code = code or choose_code(group, len(values), bit_count)
-    word_bits, scale = bit_count + group.guard_bits, 1 << PRIME_BITS - bit_count
-    offsets = compute_offsets(code, bit_count)
-
-    def scale_row(index: int, shares: Array) -> Array:
-        return PRIME_FIELD.add(
-            PRIME_FIELD.multiply(shares, scale).reshape(-1, offsets.shape[1]), offsets[index]
-        ).ravel()
-
+    direction = create_scaling_direction(group, code, bit_count)
     circuit = (build_circuit or build_conversion_circuit)(code, bit_count)
     output_bits = len(circuit.outputs) // len(code.pivots)
 
@@ -89,7 +93,6 @@ def convert_to_binary(
         return sums.reshape(output_bits, -1)[:, : len(values)]
 
     program.stage = "open to binary"
-    direction = replace(create_binary_direction(group, word_bits), prepare_row=scale_row)
     coordinates = exchange_coordinates(values, code, direction)
     program.stage = "adders"
     sums = evaluate_circuit(circuit.order_outputs_by_bit(output_bits), coordinates)

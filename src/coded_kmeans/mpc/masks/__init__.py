@@ -1,5 +1,5 @@
 """Masks: random values that are shared in both fields, and let a slice convert between them through its leader.
 
-A slice computes its masks itself, unless its batch has stored ones. `values` and `labels` have the two directions,
+A batch without stored masks converts its values as in `direct`. `values` and `labels` have the two directions,
 `coordinates` their dealing, `slicing` and `format` the sizes, and `storage`, `encoding` and `packing` the objects.
 """

@@ -17,9 +17,6 @@ from coded_kmeans.mpc.runtime.dealing import ShareReader
 from coded_kmeans.mpc.runtime.program import Program, Sharing
 from coded_kmeans.mpc.runtime.session import Session, Step
 
-MAXIMUM_DEALING_BYTES = 2**25
-"""Of all messages of one contribution. More coordinates are dealt in several, which bounds a dealer's memory."""
-
 
 class SourceShares(NamedTuple):
     """A coordinate's shares in the source field: the next that `reader` returns, and its `coordinate_index`-th."""
@@ -42,22 +39,14 @@ class MaskCoordinates(CoordinateDealer):
         unit_size: int,
     ) -> None:
         group, size = program.group, unit_count * direction.target_unit_size
-        count = -(-mask_count * code.length // group.quorum)
-        byte_count = group.size * count * size * direction.target_field.dtype.itemsize
-        contribution_count = min(-(-byte_count // MAXIMUM_DEALING_BYTES), count)
-        self._count = -(-count // contribution_count)
-        super().__init__(program, field, direction, unit_count, unit_size, self._count)
-        self._contributions = [
-            program.deal.reserve_contribution(self._generate_free_coordinate, self._parts)
-            for _ in range(0, count, self._count)
-        ]
+        super().__init__(program, field, direction, unit_count, unit_size, -(-mask_count * code.length // group.quorum))
         self._targets = Sharing(program, direction.target_field, group.degree, (mask_count, code.length, size))
 
     def _iterate_coordinates(self) -> Iterator[tuple[SourceShares, Array]]:
-        for contribution in self._contributions:
+        for size, contribution in zip(self._chunk_sizes, self._contributions, strict=True):
             sources, targets = map(contribution.take_shares, (SOURCE_PART, TARGET_PART))
-            dealt = {dealer: reader.read().reshape(self._count, -1) for dealer, reader in targets.items()}
-            for index in range(self._count):
+            dealt = {dealer: reader.read().reshape(size, -1) for dealer, reader in targets.items()}
+            for index in range(size):
                 for dealer, reader in sources.items():
                     yield SourceShares(reader, index), dealt[dealer][index]
 
