@@ -5,7 +5,7 @@ from hypothesis import given, settings, strategies
 
 from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.mpc.conversion.pivot_agreement import NO_OWNER, PivotAssignment, PivotReport, Roles
+from coded_kmeans.mpc.conversion.pivot_agreement import NO_OWNER, PivotAgreement, PivotAssignment, PivotReport, Roles
 from coded_kmeans.mpc.runtime.arbiter import Arbiter
 from coded_kmeans.mpc.runtime.messages import DEAL_STEP, DealReport, build_mask, encode_mask
 from tests.support.sharing import SEEDS, draw_groups
@@ -73,3 +73,16 @@ def test_at_most_t_positions_are_late_and_unresponsive_ones_come_first(privacy_t
     for position in (0, 2, 3, 4, 5, 6):
         arbiter.record_report(position, PivotReport(PIVOT_STEP, Roles(1, 1, 3), ()))
     assert [assignment.late_positions for assignment in arbiter.decide(0, responsive)] == [expected]
+
+
+def test_replacement_of_an_owner_gets_as_much_time_as_the_first_owners_took():
+    group, roles = GroupParameters(9, 2, 2), Roles(1, 2, 2)
+    agreement, everybody = PivotAgreement(group, PIVOT_STEP, roles, range(group.quorum)), build_mask(range(group.size))
+
+    def report_deals(*owners):
+        for position in range(group.size):
+            agreement.record_report(position, PivotReport(PIVOT_STEP, roles, (encode_mask(build_mask(owners)),)))
+
+    report_deals()
+    report_deals(agreement.decide(0, everybody).owners[0])
+    assert [now for now in range(5, 20) if agreement.decide(now, everybody)] == [10, 16]

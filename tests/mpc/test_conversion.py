@@ -1,3 +1,4 @@
+import asyncio
 from functools import partial
 
 import numpy as np
@@ -11,6 +12,7 @@ from coded_kmeans.fields.random import RandomStream
 from coded_kmeans.mpc.conversion.pivot_agreement import PivotAssignment, PivotDecision
 from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
+from coded_kmeans.mpc.runtime.session import Session
 from tests.support.protocol import ALL_FAULTS, Faults, Input, Network, stop_first_pivot_owners
 from tests.support.sharing import SEEDS, draw_groups, embed_bits, extract_bits, open_shares, share_secrets
 
@@ -83,3 +85,19 @@ def test_pivots_of_crashed_owners_are_reassigned(check_conversion, group, seed):
     assert isinstance(decision, PivotDecision)
     final_owners = {assignments[round_index].owners[pivot] for pivot, round_index in enumerate(decision.rounds)}
     assert final_owners.isdisjoint(crashed_owners)
+
+
+def test_owner_that_resumes_after_the_decision_sends_no_opening_and_no_deal(monkeypatch):
+    network = Network(GroupParameters(9, 2, 2))
+
+    async def receive_late_decision(session, step_number):
+        decision = await receive_decision(session, step_number)
+        if isinstance(decision, PivotAssignment) and session.position == network.decisions[1].owners[0]:
+            await asyncio.sleep(1)
+        return decision
+
+    receive_decision = Session.receive_decision
+    monkeypatch.setattr(Session, "receive_decision", receive_late_decision)
+    check_binary_conversion(network)
+    senders = {each.sender for each in network.messages if each.stage == "open to binary" and not each.conversion_count}
+    assert senders == set(network.positions) - {network.decisions[1].owners[0]}

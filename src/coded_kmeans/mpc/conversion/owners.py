@@ -4,9 +4,10 @@ Syndromes cannot catch an owner that deals a consistent sharing of a wrong value
 checks the coordinate against its source shares, translates it again, and checks that against its outgoing messages.
 """
 
+import asyncio
 import functools
 import math
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
@@ -163,6 +164,8 @@ class PivotExchange(CoordinateDealer):
         rounds: list[dict[int, list[int]]] = []
         deal_rounds: list[DealRound] = []
         received_deals: list[int] = []
+        owner_tasks: dict[int, asyncio.Task[None]] = {}
+        unsent_openings = deque[tuple[int, int]]()
         missing = build_mask(range(pivot_count := len(chunks[0])))
 
         def report_deals(is_urgent: bool) -> None:
@@ -185,12 +188,20 @@ class PivotExchange(CoordinateDealer):
             deal_rounds.append(DealRound(session, step, decision.late_positions, dealing_hops.start))
             received_deals.append(0)
             if session.position in owned:
-                session.start_background_task(self._serve_as_owner(session, step, round_index, deal_rounds[-1]))
+                service = self._serve_as_owner(session, step, round_index, deal_rounds[-1])
+                owner_tasks[round_index] = session.start_background_task(service)
             watch_deals(session, step, dealing_hops, functools.partial(record_deals, round_index))
-            for hop, pivots in zip(self._get_hops(round_index, is_dealing=False), chunks, strict=True):
-                list_openings = functools.partial(_list_openings, pivots, owned)
-                session.send(step, hop, await session.channel.compute(list_openings, pivots.nbytes))
+            unsent_openings += ((round_index, index) for index in range(len(chunks)))
+            while unsent_openings and not session.has_decision(step.number):  # A final one makes them obsolete.
+                round_index, index = unsent_openings.popleft()
+                list_openings = functools.partial(_list_openings, chunks[index], rounds[round_index])
+                openings = await session.channel.compute(list_openings, chunks[index].nbytes)
+                session.send(step, self._get_hops(round_index, is_dealing=False)[index], openings)
         assert isinstance(decision, PivotDecision)
+        for round_index, task in owner_tasks.items():
+            if task.cancel():  # A quorum holds the agreed deals, so an unfinished one is not among them.
+                for hop in self._get_hops(round_index, is_dealing=False):
+                    session.inboxes[step.get_tag(hop)].close()
 
         dealt: dict[tuple[int, int], Array] = {}
         for round_index, owned in enumerate(rounds):

@@ -71,7 +71,7 @@ class PivotAgreement:
         self._receipts = ReceiptTable[tuple[int, int]](group.quorum)
         self._candidates: list[list[tuple[int, int]]] = [[] for _ in range(roles.instance_count * roles.pivot_count)]
         self._round_count = 0
-        self._assigned_at = 0.0
+        self._assigned_at, self._round_seconds = 0.0, MINIMUM_REASSIGNMENT_SECONDS
         self._reassign_at: float | None = None
 
     def record_report(self, position: int, report: PivotReport) -> None:
@@ -126,8 +126,10 @@ class PivotAgreement:
         missing_owners = {best[pivot][1] for pivot in failed}
         if len(missing_owners) > self._group.fault_threshold:
             return None
-        if self._reassign_at is None:  # The timeout is twice the time that the other owners took.
-            self._reassign_at = now + max(now - self._assigned_at, MINIMUM_REASSIGNMENT_SECONDS)
+        if self._reassign_at is None:
+            # The timeout is twice the time that the other owners took. Their replacements need that time too.
+            self._round_seconds = max(now - self._assigned_at, self._round_seconds)
+            self._reassign_at = now + self._round_seconds
         if now < self._reassign_at:
             return None
         return self._assign_pivots(
