@@ -240,6 +240,8 @@ def test_checker_detects_planted_bug(monkeypatch, plant_bug, expected_pattern):
     plant_bug(monkeypatch)
     block_count = 4 if plant_bug is share_pads_between_leaders else 2 * LARGE_GROUP.size
     cluster = RecordedCluster(LARGE_GROUP, block_count, attempt_limit=1)
+    if plant_bug is load_another_slice:  # Only a stored value mask is opened without a pad.
+        cluster.store_masks()
 
     def handle_point(point, position):
         if point == ("step", len(cluster.history.program.exchanges) - 2) and not cluster.history.pauses:
