@@ -100,7 +100,7 @@ def run_job(start_fault, slice_count, down_count=0, first_leader=0, seed=0, grou
 @pytest.mark.parametrize("slice_count", SLICE_COUNTS)
 def test_wrong_stored_shares_are_repaired(slice_count, down_count):
     history = run_job(lambda injector: injector.corrupt_stored_shares(FAULTY), slice_count, down_count)
-    assert len(history.failures[0].reports) == 1
+    assert set(history.failures[0].reports.values()) == {FAULTY}
     assert history.repaired_workers == history.suspect_workers == {FAULTY}
     assert not history.excluded_workers
 
