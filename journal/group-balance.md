@@ -14,6 +14,7 @@ idle for almost half of each pass.
 | Who runs a copied batch | Both groups have the task, after their other batches and from opposite ends. The first result counts. | An owner per pass: it needs a prediction, and a hand-over when the owner stalls |
 | Duplicate work | A coordinator lists the shared tasks in their first attempt in its leased record | A stored claim per batch: it outlives a stalled group and needs its own recovery |
 | When to copy | Once the receiver has finished half of its rows, while it would finish the batch before the source, at their speeds in this pass | When the receiver is idle: it then waits for each transfer, which a slow source sends |
+| The groups' speeds | Their times for the same number of rows | The rows finished at one instant, as at first: concurrent batches of slices finish together, so a lead of a second looked like 6 batches against 3, and caused a copy |
 | Totals | A gather's key is a digest of the batches that it adds | The group's index, as before: a batch whose result was lost may run again in the other group, and would count twice or not at all |
 | Labels | They stay in the group that computed them, which the commit names | Transferring them back: one more attempt at the end of every pass |
 | Failed transfer | One attempt, no suspect, and a delay that doubles up to 5 minutes | The retry policy of tasks: it discards inputs and excludes workers, for optional work |

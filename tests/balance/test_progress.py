@@ -53,8 +53,10 @@ def create_progress(batch_counts, copy_groups=None, surplus_count=2):
     return JobProgress(cluster, job, 1, (manifest,), (), {}, copies=copies)
 
 
-def add_result(progress, key, group_index, attempt_id="0"):
-    return replace(progress, results={**progress.results, key: TaskResult(key, attempt_id, group_index, 1, 0.0, 0.0)})
+def add_result(progress, key, group_index, attempt_id="0", finished_at=0.0):
+    return replace(
+        progress, results={**progress.results, key: TaskResult(key, attempt_id, group_index, 1, 0.0, finished_at)}
+    )
 
 
 @settings(deadline=None, max_examples=300)
@@ -108,9 +110,23 @@ def test_batch_moves_only_if_the_receiver_would_finish_it_earlier(
     progress = create_progress([20, 20], dict.fromkeys(range(40 - copy_count, 40), 0), surplus_count)
     for group_index, count in enumerate(finished_counts):
         for index in range(count):
-            progress = add_result(progress, TaskKey(JOB_ID, 0, "assign", 20 * group_index + index), group_index)
+            key = TaskKey(JOB_ID, 0, "assign", 20 * group_index + index)
+            progress = add_result(progress, key, group_index, finished_at=(index + 1) / count)
     assert [(batch.index, index) for batch, index in list_useful_moves(progress, 1)][:1] == expected_moves
     assert not list(list_useful_moves(progress, 0))
+
+
+@pytest.mark.parametrize(
+    ("source_times", "expected_moves"),
+    [([80, 81, 82], []), ([80, 81, 82, 161], []), ([120, 121, 122], [(19, 0)]), ([], [(19, 0)])],
+)
+def test_batches_that_finish_together_cause_no_move_between_equally_fast_groups(source_times, expected_moves):
+    progress = create_progress([10, 10])
+    for group_index, times in enumerate([[78, 79, 80, 158, 159, 160], source_times]):
+        for index, time in enumerate(times):
+            key = TaskKey(JOB_ID, 0, "assign", 10 * group_index + index)
+            progress = add_result(progress, key, group_index, finished_at=time)
+    assert [(batch.index, index) for batch, index in list_useful_moves(progress, 1)][:1] == expected_moves
 
 
 @pytest.mark.parametrize(("label_groups", "expected_groups"), [((0, 1), [0, 1]), ((0, 0), [0, 0])])

@@ -4,9 +4,11 @@ The source keeps its rows, so a copy is optional: a failed transfer blames no wo
 """
 
 import asyncio
+import bisect
+import itertools
 import logging
-from collections import Counter
-from collections.abc import Iterator
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Sequence
 
 from coded_kmeans.api.objects import format_object_name
 from coded_kmeans.api.records import Batch
@@ -14,7 +16,7 @@ from coded_kmeans.api.tasks import TransferPart, TransferTask
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Success
-from coded_kmeans.coordinator.state.catalog import TOMBSTONE_PREFIX, BatchCopy, format_copy_key
+from coded_kmeans.coordinator.state.catalog import TOMBSTONE_PREFIX, BatchCopy, TaskResult, format_copy_key
 from coded_kmeans.coordinator.state.progress import JobProgress, can_copy_batches
 from coded_kmeans.coordinator.state.start import HOME_GROUP_INDEX
 from coded_kmeans.coordinator.state.uploads.storage_checks import check_free_disk
@@ -30,35 +32,54 @@ RETRY_DELAY_SECONDS = (1.0, 300.0)
 logger = logging.getLogger(__name__)
 
 
-def list_useful_moves(progress: JobProgress, source_index: int) -> Iterator[tuple[Batch, int]]:
-    """Yield a batch of group `source_index` and the index of a group that would finish it earlier, best first.
+def _list_finish_seconds(results: Sequence[TaskResult]) -> list[float]:
+    start_time = min((each.started_at for each in results), default=0.0)
+    return [each.finished_at - start_time for each in results]
 
-    The groups start a pass together, so the rows that each has finished are proportional to its speed.
+
+def _estimate_slowdown(source: Sequence[TaskResult], receiver: Sequence[TaskResult], batch_row_count: int) -> float:
+    """Return the source's time for its finished rows, or for one more batch, relative to the receiver's for as many.
+
+    The results are sorted by `finished_at`. Concurrent batches finish together, so at one instant the finished rows
+    of two equally fast groups can differ by several batches.
     """
+    source_seconds, receiver_seconds = max(_list_finish_seconds(source), default=0.0), _list_finish_seconds(receiver)
+    receiver_rows = list(itertools.accumulate(each.row_count for each in receiver))
+    row_count, ratios = sum(each.row_count for each in source), [0.0]
+    for added_count, seconds in ((0, source_seconds), (batch_row_count, max([source_seconds, *receiver_seconds]))):
+        index = bisect.bisect_left(receiver_rows, row_count + added_count - batch_row_count / 2)
+        ratios += [seconds / each for each in receiver_seconds[index : index + 1] if each > 0]
+    return max(ratios)
+
+
+def list_useful_moves(progress: JobProgress, source_index: int) -> Iterator[tuple[Batch, int]]:
+    """Yield a batch of group `source_index` and the index of a group that would finish it earlier, best first."""
     job = progress.job
     if job.state != "running" or not can_copy_batches(progress.cluster, job):
         return
     pass_index = job.committed_iteration
     if all(progress.find_batch_result(pass_index, batch) for batch in progress.batches):
         pass_index += 1
-    finished_rows: Counter[int] = Counter()
+    results: defaultdict[int, list[TaskResult]] = defaultdict(list)
     remaining_rows: Counter[int] = Counter()
     candidates = []
     for batch in progress.batches:
         if result := progress.find_batch_result(pass_index, batch):
-            finished_rows[result.group_index] += batch.row_count
+            bisect.insort(results[result.group_index], result, key=lambda each: each.finished_at)
             continue
         group_indexes = progress.get_batch_groups(batch)
         remaining_rows.update(dict.fromkeys(group_indexes, batch.row_count))
         if group_indexes == (source_index,):
             candidates.append(batch)
-    source_rows = sum(batch.row_count for batch in candidates)
+    source_rows = sum(batch.row_count for batch in candidates) + sum(each.row_count for each in results[source_index])
     # Only the home group is connected to all others.
     receivers = range(progress.cluster.group_count) if source_index == HOME_GROUP_INDEX else [HOME_GROUP_INDEX]
     for index in sorted(set(receivers) - {source_index}, key=remaining_rows.__getitem__):
-        finished, remaining = finished_rows[index], remaining_rows[index]
+        finished, remaining = sum(each.row_count for each in results[index]), remaining_rows[index]
+        batch_row_count = max((batch.row_count for batch in candidates), default=0)
+        slowdown = _estimate_slowdown(results[source_index], results[index], batch_row_count)
         for batch in reversed(candidates[BATCHES_IN_FLIGHT:]):
-            is_earlier = (remaining + batch.row_count) * finished_rows[source_index] < source_rows * finished
+            is_earlier = finished + remaining + batch.row_count < source_rows * slowdown
             if not remaining or (is_earlier and finished >= remaining):  # Earlier in the pass, the speeds are noise.
                 yield batch, index
 
