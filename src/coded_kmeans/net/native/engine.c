@@ -11,6 +11,7 @@
 #include <string.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/param.h>
 #include <unistd.h>
 
 #include "transport.h"
@@ -23,6 +24,8 @@
 #define EVENT_OVERHEAD_BYTES 256
 /* A thread posts its events after each batch of epoll results, or earlier at this size. */
 #define POST_THRESHOLD_BYTES (1024 * 1024)
+#define POLL_DELAY_MICROSECONDS_PER_STREAM 10
+#define MAX_POLL_DELAY_MICROSECONDS 1500
 
 static size_t count_event_bytes(const struct event_queue *events) {
     size_t byte_count = 0;
@@ -164,13 +167,25 @@ static bool handle_wakeup(struct io_thread *thread, struct event_queue *events) 
     return is_running;
 }
 
+/* After its work, a thread sleeps briefly before it blocks in epoll. Meanwhile neither a socket nor the caller has to
+ * wake it, which costs more than a small frame in a virtual machine. The result is -1 after SIGCONT. */
+static int poll_streams(struct io_thread *thread, struct epoll_event *results) {
+    int result_count = epoll_wait(thread->epoll, results, EPOLL_BATCH_SIZE, 0);
+    if (result_count) return result_count;
+    usleep(MIN(thread->engine->open_stream_count * POLL_DELAY_MICROSECONDS_PER_STREAM, MAX_POLL_DELAY_MICROSECONDS));
+    thread->is_polling = false;
+    result_count = epoll_wait(thread->epoll, results, EPOLL_BATCH_SIZE, -1);
+    thread->is_polling = true;
+    return result_count;
+}
+
 static void *run_thread(void *argument) {
     struct io_thread *thread = argument;
     struct event_queue events = STAILQ_HEAD_INITIALIZER(events);
     struct epoll_event results[EPOLL_BATCH_SIZE];
     for (bool is_running = true; is_running;) {
         wait_for_capacity(thread->engine);
-        int result_count = epoll_wait(thread->epoll, results, EPOLL_BATCH_SIZE, -1); /* -1 after SIGCONT. */
+        int result_count = poll_streams(thread, results);
         bool is_woken = false;
         size_t byte_count = 0;
         for (int index = 0; index < result_count; index++) {

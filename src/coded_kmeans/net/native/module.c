@@ -211,7 +211,8 @@ static PyObject *send_engine_hop(EngineObject *self, PyObject *arguments) {
     for (struct message *each = messages; each < messages + count; each++) {
         if (!is_valid || each->receiver->engine != self)
             free(each->frame);
-        else if (byte_count / count * self->engine->open_stream_count < SMALL_HOP_BYTES)
+        else if (byte_count / count * self->engine->open_stream_count < SMALL_HOP_BYTES &&
+                 !each->receiver->stream->thread->is_polling)
             send_frame(each->receiver->stream, each->frame); /* A failure becomes an event. */
         else
             schedule_frame(each->receiver->stream, each->frame);

@@ -97,6 +97,7 @@ struct io_thread {
     pthread_t handle;
     int epoll, wakeup;
     struct scratch *scratch;
+    atomic_bool is_polling; /* A hint that the thread will take a scheduled stream without being woken. */
     /* Guarded by `engine.lock`. A closed stream is freed by its thread, whose epoll results may still point to it. */
     struct stream_list scheduled_streams, closed_streams;
     bool is_notified;
