@@ -1,9 +1,13 @@
-"""Each case runs in its own process, because the allocator's settings are global."""
+"""A case that changes the allocator's settings runs in its own process, because they are global."""
 
+import asyncio
 import subprocess
 import sys
+import time
 
 import pytest
+
+from coded_kmeans.worker import heap
 
 SCRIPT = """
 import asyncio, itertools, sys
@@ -68,3 +72,24 @@ def test_most_memory_is_released_without_the_arena_lock_and_live_arrays_are_inta
     initial_mebibytes, mebibytes_before_trim, final_mebibytes = map(int, output.split())
     assert initial_mebibytes - final_mebibytes > 350
     assert mebibytes_before_trim - final_mebibytes < 40
+
+
+def test_pause_of_the_process_does_not_count_as_idle_time(monkeypatch):
+    polls = []
+
+    def get_sent_bytes():
+        polls.append(None)
+        if len(polls) == 2:
+            time.sleep(2 * heap.IDLE_SECONDS)
+        return 0
+
+    async def release_free_memory():
+        raise InterruptedError
+
+    monkeypatch.setattr(heap, "retain_heap", lambda: True)
+    monkeypatch.setattr(heap, "release_free_memory", release_free_memory)
+    monkeypatch.setattr(heap, "POLL_SECONDS", 0.001)
+    monkeypatch.setattr(heap, "IDLE_SECONDS", 0.05)
+    with pytest.raises(InterruptedError):
+        asyncio.run(heap.manage_heap(get_sent_bytes, 2**50))
+    assert len(polls) > 50

@@ -78,19 +78,20 @@ async def release_free_memory() -> None:
 
 
 async def manage_heap(get_sent_bytes: Callable[[], int], budget_bytes: int) -> None:
-    """Release free memory near `budget_bytes`, and once the worker has sent nothing for IDLE_SECONDS."""
+    """Release free memory near `budget_bytes`, and once the worker has sent nothing for IDLE_SECONDS.
+
+    Idle time is counted in polls, so it excludes a pause of the process: a resumed worker needs its pages at once.
+    """
     if not retain_heap():
         return
-    sent_bytes, released_bytes = get_sent_bytes(), 0
-    busy_at = released_at = time.monotonic()
+    sent_bytes, released_bytes, released_at, idle_seconds = get_sent_bytes(), 0, time.monotonic(), 0.0
     while True:
         await asyncio.sleep(POLL_SECONDS)
         now, resident_bytes = time.monotonic(), read_resident_bytes()
-        if sent_bytes != (sent_bytes := get_sent_bytes()):
-            busy_at = now
+        idle_seconds = 0.0 if sent_bytes != (sent_bytes := get_sent_bytes()) else idle_seconds + POLL_SECONDS
         has_grown = resident_bytes > released_bytes + GROWTH_BUDGET_FRACTION * budget_bytes
         is_near_budget = resident_bytes > RELEASE_BUDGET_FRACTION * budget_bytes
-        is_idle = now > max(busy_at, released_at) + IDLE_SECONDS
+        is_idle = idle_seconds > IDLE_SECONDS
         if is_idle or (is_near_budget and (has_grown or now > released_at + RELEASE_PERIOD_SECONDS)):
             await release_free_memory()
-            released_at, released_bytes = time.monotonic(), read_resident_bytes()
+            released_at, released_bytes, idle_seconds = time.monotonic(), read_resident_bytes(), 0.0
