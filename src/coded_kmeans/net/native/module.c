@@ -92,7 +92,9 @@ static PyObject *create_context_object(PyTypeObject *type, PyObject *arguments, 
     }
     SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, NULL);
     SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-    SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
+    /* ChaCha20 is slow on a host that prefers AES, so both sides must prefer it. */
+    bool prefers_aes = !strcmp(choose_cipher_suites(context), AES_SUITE ":" CHACHA_SUITE);
+    SSL_CTX_set_options(context, SSL_OP_NO_TICKET | (prefers_aes ? SSL_OP_CIPHER_SERVER_PREFERENCE : 0));
     return (PyObject *)self;
 }
 
