@@ -2,7 +2,7 @@
 
     python benchmarks/slice_frames.py
 
-The worker has the first `--cores` allowed cores, and a few processes on the others play all of its peers. In each period,
+The worker has the first `--cores` allowed cores, and processes on the others emulate its peers. In each period,
 it sends a burst as a leader and receives the replies, and it replies once to every peer after a synthetic step.
 The load is fixed, so compare CPU time and latency. `overhead` is the event loop's CPU time outside those steps.
 """
@@ -149,7 +149,7 @@ async def measure_worker(directory, addresses, arguments, barrier):
     return result
 
 
-async def play_peers(directory, addresses, arguments, barrier, indexes):
+async def emulate_peers(directory, addresses, arguments, barrier, indexes):
     loop, generator, data = asyncio.get_running_loop(), random.Random(indexes[0]), memoryview(bytes(max(FRAME_SIZES)))
     latencies, prefix = {"burst_milliseconds": [], "reply_milliseconds": []}, ATTEMPT_ID + STEP.prefix
 
@@ -207,7 +207,7 @@ def main():
         roles = [(cores[: arguments.cores], worker_results, measure_worker, *common)]
         for first_index in range(1, 1 + PEER_PROCESS_COUNT):
             indexes = range(first_index, WORKER_COUNT, PEER_PROCESS_COUNT)
-            roles.append((cores[arguments.cores :], peer_results, play_peers, *common, indexes))
+            roles.append((cores[arguments.cores :], peer_results, emulate_peers, *common, indexes))
         for role in roles:
             context.Process(target=run_process, args=role, daemon=True).start()
         result = worker_results.get(timeout=arguments.seconds + 60)
