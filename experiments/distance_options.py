@@ -18,9 +18,9 @@ from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import RandomStream
 from coded_kmeans.lloyd.assignment import plan_batch
 from coded_kmeans.lloyd.sums import sum_clusters
+from coded_kmeans.mpc.masks.direct import convert_in_slices
 from coded_kmeans.mpc.masks.labels import compute_label_masks, convert_with_label_masks
 from coded_kmeans.mpc.masks.slicing import plan_slices
-from coded_kmeans.mpc.masks.values import compute_value_masks, convert_with_value_masks
 from coded_kmeans.mpc.primitives.reshare import reshare
 from coded_kmeans.mpc.runtime.program import Program
 from coded_kmeans.mpc.slices import primitives
@@ -45,8 +45,8 @@ SLICING = plan_batch(GROUP, PARAMETERS, BLOCK_COUNT)
 def _add_conversion(batch: Program, value_count: int, bit_count: int = PARAMETERS.score_bits) -> None:
     slicing = plan_slices(GROUP, bit_count, BLOCK_COUNT, value_count)
     program = SliceProgram(batch, slicing.slice_count)
-    values = declare_input(program, value_count * slicing.item_count, LANE_COUNT)
-    run_slices(program, [convert_with_value_masks(values, compute_value_masks(program, slicing.mask_format))])
+    values = declare_input(batch, value_count, BLOCK_COUNT * LANE_COUNT)
+    run_slices(program, [convert_in_slices(program, values, slicing)])
 
 
 def _add_argmin(batch: Program, bit_count: int) -> None:

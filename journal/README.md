@@ -16,6 +16,7 @@ Each file records one design decision: the problem, the options with their figur
 - [rotation-code.md](rotation-code.md): A conversion code whose coefficients are rotations
 - [stored-masks.md](stored-masks.md): Running the conversions' adders before the cutoff
 - [slices.md](slices.md): Passes as independent slices: design, measurements and what failed
+- [direct-conversion.md](direct-conversion.md): Converting the scores of slices that have no stored masks
 - [slices-on-one-machine.md](slices-on-one-machine.md): The CPU time of slices on one machine, against both releases
 - [program-model.md](program-model.md): Declaring each operation once, on typed sharings
 - [program-model-review.md](program-model-review.md): A second model's review of the program model

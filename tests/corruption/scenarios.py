@@ -13,7 +13,6 @@ from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.assignment import plan_batch
 from coded_kmeans.mpc.masks.labels import convert_with_label_masks
 from coded_kmeans.mpc.masks.storage import load_stored_masks
-from coded_kmeans.mpc.masks.values import convert_with_value_masks
 from coded_kmeans.mpc.primitives.sources import encode_constant
 from coded_kmeans.mpc.runtime.program import Program
 from coded_kmeans.mpc.runtime.session import ProtocolError
@@ -21,6 +20,7 @@ from coded_kmeans.mpc.slices.program import SliceProgram
 from coded_kmeans.mpc.slices.runner import run_slices
 from coded_kmeans.planning.programs import build_program
 from tests.corruption.attempts import CLUSTER_COUNT, Scenario
+from tests.masks.support import convert_with_value_masks
 from tests.support.protocol import Faults, Network
 
 SINGLE_WORKER_KINDS = ("triple-product assign", "stored-mask assign", "prepare")

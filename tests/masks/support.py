@@ -4,11 +4,16 @@ import collections
 import functools
 
 from coded_kmeans.api.tasks import PrepareTask
+from coded_kmeans.circuits.arithmetic import subtract_serially
+from coded_kmeans.circuits.builder import CircuitBuilder
+from coded_kmeans.circuits.schedule import compile_circuit
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
+from coded_kmeans.mpc.masks.format import STORED_GUARD_BITS
 from coded_kmeans.mpc.masks.labels import compute_label_masks, convert_with_label_masks
 from coded_kmeans.mpc.masks.storage import load_stored_masks
-from coded_kmeans.mpc.masks.values import compute_value_masks, convert_with_value_masks, get_scale
+from coded_kmeans.mpc.masks.values import compute_value_masks, get_scale, open_masked_values
 from coded_kmeans.mpc.runtime.session import ProtocolError
+from coded_kmeans.mpc.slices.primitives import evaluate_circuit
 from coded_kmeans.mpc.slices.program import SliceProgram
 from coded_kmeans.mpc.slices.runner import run_slices
 from coded_kmeans.planning.programs import build_program
@@ -59,6 +64,20 @@ def check_corrupted_preparations(mask_format, check_objects):
         else:
             check_objects(Network(group), collect_objects(outputs))
     assert detected_stages == {stage for _, stage in first_indexes}
+
+
+@functools.cache
+def build_unmasking_circuit(word_bits):
+    builder = CircuitBuilder(2 * word_bits)
+    difference, _ = subtract_serially(builder, *builder.split_inputs(word_bits))
+    return compile_circuit(builder, difference[STORED_GUARD_BITS:])
+
+
+def convert_with_value_masks(scaled, masks):
+    """Return the bits[bit, unit] of the values. In a pass, this subtraction is part of the tournament's circuit."""
+    words = open_masked_values(scaled, masks)
+    scaled.program.stage = "subtraction"
+    return evaluate_circuit(build_unmasking_circuit(masks.format.stored_bit_count), *words)
 
 
 def bind_conversion(group, shares, mask_format, names, mask_count=1):

@@ -29,6 +29,7 @@ from coded_kmeans.mpc.slices.follower import Follower
 from coded_kmeans.mpc.slices.primitives import open_and_translate, reshare
 from coded_kmeans.mpc.slices.program import SliceProgram
 from coded_kmeans.planning.programs import build_program
+from tests.masks import support
 from tests.masks.support import collect_objects
 from tests.privacy.slice_support import (
     Script,
@@ -91,7 +92,7 @@ def measure_opening_leak(
                 masks, _ = storage.load_stored_masks(inputs.program, mask_format, list(objects), mask_count, False)
             else:
                 masks = values.compute_value_masks(inputs.program, mask_format)
-            return values.convert_with_value_masks(compute_scaled(inputs) if compute_scaled else inputs, masks)
+            return support.convert_with_value_masks(compute_scaled(inputs) if compute_scaled else inputs, masks)
 
         objects = prepare_objects(recorder, group, mask_format, script.slice_count * mask_count) if is_stored else {}
         for index in range(use_count * variant, use_count * (variant + 1)):
@@ -128,8 +129,8 @@ def test_mask_that_serves_two_slices_leaks(monkeypatch, is_stored):
     def convert_with_the_first_mask(scaled, masks):
         return convert(scaled, masks._replace(encodings=[masks.encodings[0]] * len(masks.encodings)))
 
-    convert = values.convert_with_value_masks
-    monkeypatch.setattr(values, "convert_with_value_masks", convert_with_the_first_mask)
+    convert = support.convert_with_value_masks
+    monkeypatch.setattr(support, "convert_with_value_masks", convert_with_the_first_mask)
     assert measure_opening_leak(GROUP, (0,), list_runs(0, 2), is_stored) > 0
 
 

@@ -154,5 +154,6 @@ def skip_mask_circuits(monkeypatch):
         return words.reshape(-1, words.shape[-1])[: len(circuit.outputs)]
 
     monkeypatch.setattr("coded_kmeans.mpc.masks.values.evaluate_circuit", select_wires)
+    monkeypatch.setattr("tests.masks.support.evaluate_circuit", select_wires)
     monkeypatch.setattr("coded_kmeans.mpc.masks.labels.add_coordinate_bits", lambda code, bits, _: bits)
     monkeypatch.setattr("coded_kmeans.mpc.masks.labels.reshare", lambda products: products)

@@ -19,13 +19,14 @@ from coded_kmeans.fields.random import SEED_BYTES
 from coded_kmeans.lloyd.sums import list_slot_parts
 from coded_kmeans.mpc.masks.format import MaskFormat
 from coded_kmeans.mpc.masks.labels import compute_label_masks, convert_with_label_masks
-from coded_kmeans.mpc.masks.values import compute_value_masks, convert_with_value_masks
+from coded_kmeans.mpc.masks.values import compute_value_masks
 from coded_kmeans.mpc.primitives.reshare import keep_slots
 from coded_kmeans.mpc.runtime.dealing import ShareReader
 from coded_kmeans.mpc.slices.messages import SEEDS, SHARES
 from coded_kmeans.mpc.slices.pads import PadLayout, PadTable, SlotMap, count_anchor_sets
 from coded_kmeans.mpc.slices.primitives import reshare_in_parts, reshare_slot_sum
 from coded_kmeans.mpc.slices.runner import PAD_STAGE
+from tests.masks.support import convert_with_value_masks
 from tests.privacy.slice_support import (
     Script,
     bind_slices,

@@ -7,7 +7,6 @@ from coded_kmeans.circuits.arithmetic import (
     compare_words,
     is_word_zero,
     select_word,
-    subtract_serially,
     subtract_words,
 )
 from coded_kmeans.circuits.builder import ONE, ZERO, CircuitBuilder, Wire, Word
@@ -27,14 +26,6 @@ def build_conversion_circuit(code: ConversionCode, bit_count: int, guard_bits: i
 
     sums = code.apply(builder.split_inputs(total_bits), functools.partial(add_words, builder), rotate_word)
     return compile_circuit(builder, [bit for word in sums for bit in word[guard_bits:]])
-
-
-@functools.lru_cache(8)
-def build_unmasking_circuit(bit_count: int, guard_bits: int) -> Circuit:
-    """Subtract the second word of `bit_count + guard_bits` bits from the first, and drop the guard bits."""
-    builder = CircuitBuilder(2 * (bit_count + guard_bits))
-    difference, _ = subtract_serially(builder, *builder.split_inputs(bit_count + guard_bits))
-    return compile_circuit(builder, difference[guard_bits:])
 
 
 @functools.lru_cache(8)

@@ -29,7 +29,6 @@ from coded_kmeans.circuits.library import (
     build_conversion_circuit,
     build_division_circuit,
     build_one_or_two_circuit,
-    build_unmasking_circuit,
 )
 from coded_kmeans.circuits.shallow_conversion import build_shallow_conversion_circuit
 from coded_kmeans.circuits.tournament import build_argmin_circuit, build_masked_argmin_circuit
@@ -160,7 +159,6 @@ def clear_caches() -> None:
         build_masked_argmin_circuit,
         build_division_circuit,
         build_one_or_two_circuit,
-        build_unmasking_circuit,
     ):
         cached.cache_clear()
 

@@ -45,7 +45,7 @@ def _cut_items(group: GroupParameters, mask_format: MaskFormat, mask_count: int,
 
 
 def plan_slices(group: GroupParameters, bit_count: int, item_count: int, item_unit_count: int) -> Slicing:
-    """Return the cheapest slices that compute one mask each, for `item_count` items of `item_unit_count` units."""
+    """Return the cheapest slices of one mask or tile each, for `item_count` items of `item_unit_count` units."""
     slice_count = _choose_slice_count(group, item_count * item_unit_count, MAXIMUM_MASK_UNITS)
     unit_count = -(-item_count // slice_count) * item_unit_count
 

@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from coded_kmeans.circuits.library import build_conversion_circuit, build_unmasking_circuit
+from coded_kmeans.circuits.library import build_conversion_circuit
 from coded_kmeans.coding.conversion_code import ConversionCode
 from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.fields.binary import BINARY_FIELD
@@ -99,10 +99,3 @@ def open_masked_values(scaled: Sharing, masks: ValueMasks) -> tuple[Sharing, Sha
     )
     words = open_and_translate(masked, create_binary_direction(group, masks.format.stored_bit_count))
     return words, masks.bits[:, :unit_count]
-
-
-def convert_with_value_masks(scaled: Sharing, masks: ValueMasks) -> Sharing:
-    """As `open_masked_values`, but return the bits of the values, which must be below `2**bit_count - 1`."""
-    words = open_masked_values(scaled, masks)
-    scaled.program.stage = "subtraction"
-    return evaluate_circuit(build_unmasking_circuit(masks.format.bit_count, STORED_GUARD_BITS), *words)
