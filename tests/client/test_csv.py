@@ -1,6 +1,7 @@
 """CSV dialects and malformed CSV files."""
 
 import os
+import re
 
 import numpy as np
 import pyarrow as pa
@@ -102,6 +103,10 @@ def test_csv_rows_do_not_depend_on_block_boundaries(tmp_path, monkeypatch, line_
         assert pa.chunked_array(id_blocks).to_pylist() == [value.strip('"') for value in ids]
 
 
+ENCLOSED_RECORD_PATTERNS = [r"^[^,]*,1+,1+[\r\n]", r"^[^,]*,1+[\r\n][\r\n,]*1+,", r"^[^,]*[\r\n][\r\n,]*1+,1+,"]
+"""By column index, the memos that read as the end of one record and the start of another."""
+
+
 def format_field(text, dialect):
     if dialect == "spark":
         escaped = text.replace("\\", "\\\\").replace('"', '\\"')
@@ -118,8 +123,9 @@ def format_field(text, dialect):
 )
 @example(memos=["", '"', ",\\\r"], dialect="spark", memo_index=1, block_bytes=16)
 @example(memos=["", ',"', ",\r"], dialect="spark", memo_index=1, block_bytes=16)
+@example(memos=[",1,1\r"], dialect="minimal", memo_index=0, block_bytes=16)
 def test_no_writer_loses_rows(tmp_path_factory, memos, dialect, memo_index, block_bytes):
-    """RFC 4180 is read exactly. Spark's quoting, and a writer that escapes nothing, give all rows or a refusal."""
+    """Unambiguous RFC 4180 is read exactly. Spark's quoting, and no escaping at all, give all rows or a refusal."""
     if dialect == "unescaped":
         memos = [memo.translate(str.maketrans("", "", ",\r\n")) for memo in memos]
     records = [["x", "y"], *([str(index), "0.5"] for index in range(len(memos)))]
@@ -133,7 +139,9 @@ def test_no_writer_loses_rows(tmp_path_factory, memos, dialect, memo_index, bloc
             blocks, ids = zip(*open_source(path, NAMES).read_blocks("memo"), strict=True)
         except InvalidInputError as error:
             assert "quoting" in str(error)
-            assert dialect in ("spark", "unescaped")
+            if dialect in ("minimal", "quoted"):
+                assert "enclose lines" in str(error)
+                assert any(re.search(ENCLOSED_RECORD_PATTERNS[memo_index], memo.replace(" ", "")) for memo in memos)
             return
     assert np.concatenate(blocks).tolist() == [[index, 0.5] for index in range(len(memos))]
     assert dialect in ("spark", "unescaped") or pa.chunked_array(ids).to_pylist() == memos

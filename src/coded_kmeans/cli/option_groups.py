@@ -52,14 +52,14 @@ class CsvOptions:
         Literal["point", "comma"] | None,
         typer.Option(help="Of CSV files, which may then have thousands separators. Default: the one that they show."),
     ] = None
-    allow_total_labels: Annotated[
-        bool, typer.Option("--allow-total-labels", help="Read CSV lines with a label such as `Total` as records.")
+    allow_totals: Annotated[
+        bool, typer.Option("--allow-totals", help="Read CSV lines that look like totals as records.")
     ] = False
 
     def describe_files(self, paths: Sequence[Path]) -> "CsvFiles":
         from coded_kmeans.client.sources.source_files import CsvFiles
 
-        return CsvFiles(paths, decimal_separator=self.decimal_separator, allow_total_labels=self.allow_total_labels)
+        return CsvFiles(paths, decimal_separator=self.decimal_separator, allow_totals=self.allow_totals)
 
 
 @dataclass(kw_only=True)

@@ -13,7 +13,13 @@ from coded_kmeans.client.sources.source_files import UploadData, open_sources
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import MAX_FEATURE_COUNT
 from coded_kmeans.lloyd.parameters import FeatureTransform
-from coded_kmeans.lloyd.transforms import RowTransformer, TransformTable, find_nullable_indexes, parse_transforms
+from coded_kmeans.lloyd.transforms import (
+    RowTransformer,
+    TransformTable,
+    find_nullable_indexes,
+    invert_transforms,
+    parse_transforms,
+)
 
 DEFAULT_MINIMUM_ROW_COUNT = 20
 SAMPLE_ROW_COUNT = 100_000
@@ -50,7 +56,10 @@ def fit_initial_centers(
     if transforms:
         feature_count = len(feature_names) or _count_columns(data)
         feature_transforms = parse_transforms(transforms, feature_names, feature_count)
-    sources = open_sources(data, feature_names, nullable_indexes=find_nullable_indexes(feature_transforms))
+    widest_bounds = np.array([[np.min(lower_bounds, initial=0)], [np.max(upper_bounds, initial=0)]], np.float64)
+    input_bounds = invert_transforms(np.tile(widest_bounds, len(feature_transforms) or 1), feature_transforms)
+    nullable_indexes = find_nullable_indexes(feature_transforms)
+    sources = open_sources(data, feature_names, nullable_indexes=nullable_indexes, input_bounds=input_bounds)
     sample = _sample_rows(sources, feature_transforms, feature_names, sample_row_count)
     if not {np.shape(lower_bounds), np.shape(upper_bounds)} <= {(), sample.shape[1:]}:
         raise InvalidInputError(f"each bound must be a number or {sample.shape[1]} numbers, one per column of the rows")

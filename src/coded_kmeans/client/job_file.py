@@ -21,7 +21,7 @@ from coded_kmeans.api.requests import (
     HolderNames,
 )
 from coded_kmeans.client.saved_result import read_summary
-from coded_kmeans.client.sources.row_source import open_source
+from coded_kmeans.client.sources.row_source import CsvContext, open_source
 from coded_kmeans.client.sources.source_files import hash_column_names
 from coded_kmeans.client.withheld_centers import replace_withheld_centers
 from coded_kmeans.errors import InvalidInputError
@@ -188,7 +188,7 @@ def load_job(path: str | os.PathLike[str]) -> JobSpec:
         if job_file.initial_centers is None or job_file.initial_centers == K_MEANS_PLUS_PLUS:
             return JobSpec.create(**arguments)
         centers_path = Path(path).parent / job_file.initial_centers
-        arguments["initial_centers"] = _read_centers(centers_path, job_file.feature_names)
+        arguments["initial_centers"] = _read_centers(centers_path, job_file)
         if not centers_path.is_dir():
             return JobSpec.create(**arguments)
         column_digest = _check_download(centers_path, job_file, feature_count=arguments["initial_centers"].shape[1])
@@ -224,12 +224,15 @@ def _check_download(directory: Path, job_file: JobFile, feature_count: int) -> s
     raise InvalidInputError(f"initial_centers: {directory} {cause}")
 
 
-def _read_centers(path: Path, feature_names: tuple[str, ...]) -> NDArray[np.generic]:
+def _read_centers(path: Path, job_file: JobFile) -> NDArray[np.generic]:
+    bounds = np.min(job_file.lower_bounds, initial=0), np.max(job_file.upper_bounds, initial=0)
+    csv_context = CsvContext(input_bounds=bounds, has_options=False)
     try:
         if path.is_dir():
             read_summary(path)  # It names an incomplete download as such.
             path /= "centers.npy"
-        centers = next(open_source(path, feature_names).read_chunks(MAX_CLUSTER_COUNT + 1))
+        source = open_source(path, job_file.feature_names, csv_context=csv_context)
+        centers = next(source.read_chunks(MAX_CLUSTER_COUNT + 1))
     except InvalidInputError as error:
         raise InvalidInputError(f"initial_centers: {error}") from error
     if len(centers) > MAX_CLUSTER_COUNT:

@@ -22,11 +22,14 @@ BitMask = NDArray[np.uint64]
 
 
 class RecordError(Exception):
-    """The message describes a record. `row_index` counts from the start of the block that has it."""
+    """`row_index` counts from the start of the current block."""
 
-    def __init__(self, description: str, row_index: int = 0) -> None:
-        super().__init__(description)
-        self.row_index = row_index
+    def __init__(self, description: str, row_index: int = 0, column_name: str | None = None) -> None:
+        self.description, self.row_index, self.column_name = description, row_index, column_name
+
+    def format_message(self, source_name: str, first_row_index: int) -> str:
+        column = "" if self.column_name is None else f", column {self.column_name!r}"
+        return f"{source_name}: row {first_row_index + self.row_index} (0-based index){column} {self.description}"
 
 
 class Block(NamedTuple):
@@ -53,8 +56,8 @@ class RecordSplitter:
         )
         self._delimiter = delimiter.encode()
 
-    def read_blocks(self, file: BinaryIO) -> Iterator[Block]:
-        """Raise RecordError if the record after the last yielded block is malformed."""
+    def read_blocks(self, file: BinaryIO) -> Iterator[Block | RecordError]:
+        """End with a RecordError if the record after the last yielded block is malformed."""
         pending = b""
         while len(pending) <= MAXIMUM_RECORD_BYTES:
             # If `data` ends with a line, the slices below copy nothing.
@@ -72,7 +75,7 @@ class RecordSplitter:
             elif is_at_end:
                 break
         if pending:
-            raise RecordError(
+            yield RecordError(
                 "has malformed quoting: an unclosed quote, text after a closing quote, or a mix of doubled and "
                 'backslash-escaped quotes; write a quote inside a quoted field as ""'
                 if b'"' in pending
@@ -85,9 +88,7 @@ class RecordSplitter:
 
     def may_have_backslash_escapes(self, data: bytes) -> bool:
         """Return whether a block is also valid with Spark's quoting, in which its last field may be incomplete."""
-        if b"\\" not in data or b'\\"' not in data:  # The search for one byte is much faster.
-            return False
-        return any(self._backslash_records.fullmatch(data + ending) for ending in (b"", b'"\n'))
+        return b'\\"' in data and any(self._backslash_records.fullmatch(data + ending) for ending in (b"", b'"\n'))
 
     def _match_records(self, lines: bytes) -> tuple[Block, int]:
         """Return the longest valid prefix of `lines`, and its length in `lines`."""

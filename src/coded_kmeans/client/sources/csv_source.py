@@ -11,15 +11,14 @@ from functools import partial
 from pathlib import Path
 from typing import Any, BinaryIO
 
-import numpy as np
 import pyarrow as pa
-from numpy.typing import NDArray
 
 from coded_kmeans.client.sources.csv_blocks import BlockParser, ParsedBlock
 from coded_kmeans.client.sources.csv_header import HEAD_BYTES, check_title_lines, parse_header
-from coded_kmeans.client.sources.csv_records import Block, RecordError
+from coded_kmeans.client.sources.csv_records import RecordError
+from coded_kmeans.client.sources.csv_totals import TotalsCheck
 from coded_kmeans.client.sources.row_source import CsvContext
-from coded_kmeans.client.sources.tables import TableSource
+from coded_kmeans.client.sources.tables import RowBlock, TableSource
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
 
 MAXIMUM_THREAD_COUNT = 16
@@ -68,53 +67,33 @@ class CsvSource(TableSource):
             cause = os.strerror(error.errno) if isinstance(error, OSError) and error.errno else error
             raise InvalidInputError(f"{self.name}: cannot read the file: {cause}") from error
 
-    def _read_batches(self, names: list[str], is_parallel: bool) -> Iterator[pa.RecordBatch]:
-        id_indexes = list(map(self._header.names.index, names[len(self.column_names) :]))
-        row_count, upload_format = 0, self._context.upload_format
-        is_constant = np.array(self._parser.text_indexes) > min(self._parser.feature_indexes)
+    def _read_blocks(self, id_names: list[str], is_parallel: bool) -> Iterator[RowBlock]:
+        header, context, row_count = self._header, self._context, 0
+        totals = TotalsCheck(header.names, self._parser.feature_indexes)
         try:
-            for values, id_columns, has_total_label in filter(None, self._parse_blocks(id_indexes)):
-                is_constant = self._check_total_labels(has_total_label, is_constant)
-                upload_format.add_values(self.name, values, self.column_names, self._header.delimiter, row_count)
-                yield pa.record_batch(values.columns + id_columns, names)
-                row_count += len(values.columns[0])
+            for batch, fields, labels in filter(None, self._parse_blocks(list(map(header.names.index, id_names)))):
+                totals.check_labels(labels)
+                totals.add_rows(rows := self._convert_batch(batch, row_count))
+                context.upload_format.add_block(self.name, row_count, rows, fields, self.column_names, header.delimiter)
+                yield rows, batch.columns[-1] if id_names else None
+                row_count += len(rows)
+            context.upload_format.finish_file(self.name)
+            if context.has_options and not context.allow_totals:
+                totals.check_sums(row_count)
         except RecordError as error:
-            row_index, advice = row_count + error.row_index, ""
-            if not self._has_feature_names and (row_index == 0 or len(self.column_names) == 1):
-                advice = "; text columns, title lines and spaces as delimiters need the job's feature_names"
-            separator = "" if str(error).startswith(",") else " "
-            raise InvalidInputError(f"{self.name}: row {row_index} (0-based index){separator}{error}{advice}") from None
-        upload_format.finish_file(self.name)
-
-    def _check_total_labels(self, has_label: NDArray[np.bool_], is_constant: NDArray[np.bool_]) -> NDArray[np.bool_]:
-        """Update `is_constant`: the columns after a feature that have a label in every row so far, and so are data."""
-        is_data = np.logical_and.accumulate(has_label, axis=1) & is_constant[:, np.newaxis]
-        for row_index, index in np.argwhere((has_label & ~is_data).T):
-            name = self._header.names[self._parser.text_indexes[index]]
-            raise RecordError(
-                f"is labelled as a line of totals in column {name!r}; delete "
-                "such lines, or pass --allow-total-labels (allow_total_labels of CsvFiles) if they are records",
-                int(row_index),
-            )
-        return is_data[:, -1]
+            if not self._has_feature_names and (row_count + error.row_index == 0 or len(self.column_names) == 1):
+                error.description += "; text columns, title lines and spaces as delimiters need the job's feature_names"
+            raise InvalidInputError(error.format_message(self.name, row_count)) from None
 
     def _parse_blocks(self, id_indexes: list[int]) -> Iterator[ParsedBlock | None]:
-        """Yield blocks in file order. A RecordError follows all earlier blocks."""
+        """Yield blocks in file order. The first is parsed alone, because it usually shows the format of the others."""
         thread_count = min(pa.cpu_count(), MAXIMUM_THREAD_COUNT)
         futures: deque[Future[ParsedBlock | None]] = deque()
-        with ThreadPoolExecutor(thread_count) as executor:
-            for block in self._read_record_blocks():
-                futures.append(executor.submit(self._parser.parse_block, block, id_indexes))
-                if len(futures) > 2 * thread_count:
-                    yield futures.popleft().result()
-            while futures:
-                yield futures.popleft().result()
-
-    def _read_record_blocks(self) -> Iterator[Block | RecordError]:
-        with self._open_file() as file:
+        with self._open_file() as file, ThreadPoolExecutor(thread_count) as executor:
             if file.read(len(self._header_bytes)) != self._header_bytes:
                 raise InvalidInputError(f"{self.name}: the header changed while the file was being read")
-            try:
-                yield from self._parser.splitter.read_blocks(file)
-            except RecordError as error:
-                yield error
+            for index, block in enumerate(self._parser.splitter.read_blocks(file)):
+                futures.append(executor.submit(self._parser.parse_block, block, id_indexes))
+                if index == 0 or len(futures) > 2 * thread_count:
+                    yield futures.popleft().result()
+            yield from map(Future.result, futures)

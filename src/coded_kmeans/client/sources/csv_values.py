@@ -2,11 +2,11 @@
 
 A field's value never depends on other fields: its point or comma is the decimal separator, unless the holder states
 another. Blocks are therefore converted independently, and `UploadFormat` only accepts or refuses the result.
+Fields and masks list a block's values feature after feature.
 """
 
 from collections import Counter
 from collections.abc import Sequence
-from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -14,188 +14,150 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from coded_kmeans.client.sources.csv_records import RecordError
+from coded_kmeans.client.sources.row_source import CsvContext
 from coded_kmeans.errors import InvalidInputError
 
 NULL_MARKERS = ["", ".", "NA", "N/A", "n/a", "#N/A", "<NA>", "NULL", "null", "None", "\\N"]
-BOOLEAN_VALUES = dict.fromkeys(["True", "true", "TRUE", "T", "t"], 1.0)
-BOOLEAN_VALUES |= dict.fromkeys(["False", "false", "FALSE", "F", "f"], 0.0)
-WORD_VALUES = BOOLEAN_VALUES | dict.fromkeys(NULL_MARKERS, np.nan)
+TRUE_VALUES, FALSE_VALUES = ["True", "true", "TRUE", "T", "t"], ["False", "false", "FALSE", "F", "f"]
+WORD_VALUES = dict.fromkeys(TRUE_VALUES, 1.0) | dict.fromkeys(FALSE_VALUES, 0.0) | dict.fromkeys(NULL_MARKERS)
 SUFFICIENT_DECISIVE_COUNT = 10
-"""Fewer values with an unambiguous decimal separator may be typing errors among values with thousands separators."""
+"""Fewer values with an unambiguous decimal separator may be typing errors among values with thousands separators.
+For the standard format, a point in a comma-delimited file, one such value is sufficient."""
 _FLOAT_PATTERN = r"(?i)^[-+]?((\d+\.?\d*|\.\d+)(e[-+]?\d+)?|inf|infinity|nan)$"
 _SEPARATOR_NAMES = {".": "point", ",": "comma"}
-_ADVICE = "state the format with --decimal-separator point or comma (decimal_separator of CsvFiles)"
+
+Mask = NDArray[np.bool_]
 
 
-class Values(NamedTuple):
-    """The features of one block."""
-
-    columns: list[pa.Array]
-    first_kind_indexes: NDArray[np.intp]
-    """For each feature, the first row with a boolean, and below it the first with a number other than 0 or 1, or -1."""
-    fields: pa.Array = None
-    """The text of the numbers, column after column."""
-    separators: str = ""
-    """The points and commas in `fields`, each at most once. It may be empty once the separator is known."""
+def match_fields(fields: pa.Array, pattern: str) -> Mask:
+    return np.asarray(pc.match_substring_regex(fields, pattern).fill_null(False))
 
 
-def create_values(numbers: pa.Array, is_boolean: NDArray[np.bool_], feature_count: int) -> Values:
-    """Both arrays have the features one after another."""
-    row_count, array = len(numbers) // feature_count, np.asarray(numbers)
-    kinds = np.reshape([is_boolean, (array < 0) | (array > 0) & (array != 1)], (2, feature_count, row_count))
-    columns = [numbers.slice(start, row_count) for start in range(0, len(numbers), row_count)]
-    return Values(columns, np.where(kinds.any(axis=2), kinds.argmax(axis=2), -1))
-
-
-def concatenate_fields(columns: Sequence[pa.ChunkedArray]) -> pa.Array:
-    """Return the fields of the binary `columns` as strings without padding, column after column."""
-    fields = pa.concat_arrays([chunk for column in columns for chunk in column.chunks]).view(pa.string())
-    return pc.ascii_trim(fields, " \t") if _find_characters(fields, " \t") else fields
-
-
-def convert_fields(fields: pa.Array, names: Sequence[str], decimal_separator: str | None) -> Values:
-    """Convert the result of `concatenate_fields` for the columns `names`."""
-    word_indexes, word_values = _find_words(fields)
-    is_word = np.zeros(len(fields), bool)
-    if len(word_indexes):
-        is_word[word_indexes] = True
-        fields = fields.take(pa.array(np.arange(len(fields)), mask=is_word))  # Unlike if_else, it drops their bytes.
-    if decimal_separator:
-        fields = _remove_thousands_separators(fields, names, decimal_separator)
-    separators = _find_characters(fields, ".,")
-    texts = _replace_commas(fields) if "," in separators else fields
+def convert_features(
+    batch: pa.RecordBatch, names: Sequence[str], context: CsvContext
+) -> tuple[pa.RecordBatch, pa.Array]:
+    """Convert the leading binary columns, `names`. Also return their fields, with null for a boolean or a null."""
+    fields = pc.ascii_trim_whitespace(pa.concat_arrays(batch.columns[: len(names)]).view(pa.string()))
+    word_indexes = pc.index_in(fields, pa.array(list(WORD_VALUES)))
+    texts = fields = pc.if_else(word_indexes.is_null(), fields, None)
+    if context.decimal_separator:
+        decimal, other = ".," if context.decimal_separator == "point" else ",."
+        separator = f"[{other}' \u00a0\u202f\u2019]"
+        is_grouped = match_fields(fields, rf"^[-+]?[1-9]\d{{0,2}}({separator}\d{{3}})+([{decimal}]\d*)?$")
+        ungrouped = pc.replace_substring_regex(fields.filter(is_grouped), separator, "")
+        texts = pc.replace_with_mask(fields, is_grouped, ungrouped)
+        if (is_invalid := _find_character(texts, other)).any():
+            cause = f"has a {other!r} that is not a thousands separator, and the decimal separator is {decimal!r}"
+            raise _locate_error(is_invalid, names, cause)
+    if b"," in bytes(texts.buffers()[2]):
+        texts = pc.replace_substring(texts, ",", ".")
     try:
-        numbers = texts.cast(pa.float64()).to_numpy(zero_copy_only=False, writable=True)
+        values = pc.coalesce(texts.cast(pa.float64()), pa.array(WORD_VALUES.values()).take(word_indexes))
     except pa.ArrowInvalid:  # Its message quotes the value, which is secret.
-        is_invalid = pc.invert(pc.match_substring_regex(texts, _FLOAT_PATTERN))
-        cause = f"is not a number such as -1234.5; remove units, and for thousands separators {_ADVICE}"
-        if pc.any(is_name := pc.and_(is_invalid, pc.equal(fields, names[-1]))).as_py():
+        is_invalid = np.asarray(texts.is_valid()) & ~match_fields(texts, _FLOAT_PATTERN)
+        cause = f"is not a number such as -1234.5; remove units, and for thousands separators {context.format_advice}"
+        if (is_name := is_invalid & np.asarray(pc.is_in(fields, pa.array(names[-1:])))).any():
             is_invalid, cause = is_name, "repeats the header; pass concatenated files separately"
         raise _locate_error(is_invalid, names, cause) from None
-    numbers[word_indexes] = word_values
-    is_null = is_word & np.isnan(numbers)
-    values = create_values(pa.array(numbers, mask=is_null if is_null.any() else None), is_word ^ is_null, len(names))
-    return values._replace(fields=fields, separators="" if decimal_separator else separators)
+    columns = [values.slice(start, len(batch)) for start in range(0, len(values), len(batch))]
+    return pa.record_batch(columns + batch.columns[len(names) :], batch.column_names), fields
 
 
 class UploadFormat:
     """What the values of all CSV files of one upload have shown so far."""
 
-    def __init__(self) -> None:
+    def __init__(self, context: CsvContext) -> None:
+        self._context = context
         self.unread_names: set[str] = set()
-        self._separator = ""
-        self._ambiguous_count = self._decisive_count = 0
-        self._examined_row_counts: Counter[str] = Counter()
-        self._first_ambiguous_position = ""
-        self._has_kinds = np.zeros((2, 1), bool)
+        self._separator = {"point": ".", "comma": ",", None: ""}[context.decimal_separator]
+        self._decisive_count = SUFFICIENT_DECISIVE_COUNT if self._separator else 0
+        self._ambiguous_count, self._ambiguity_message = 0, ""
+        self._out_of_bounds_counts = np.zeros(1, np.int64)
+        """By feature, the ambiguous values that would be outside the bounds with a thousands separator."""
+        self._row_counts: Counter[str] = Counter()
+        self._has_kinds = np.zeros((2, 1, 1), bool)
+        """Whether each feature has had a boolean, and whether it has had a number other than 0 and 1."""
 
-    @property
-    def has_values(self) -> bool:
-        return bool(self._examined_row_counts)
-
-    def get_decimal_point(self, delimiter: str) -> str:
-        """Return the decimal separator of a file with `delimiter`, or "" if its values still have to be counted."""
-        is_standard = (delimiter, self._separator) == (",", ".")
-        return self._separator if is_standard or self._decisive_count >= SUFFICIENT_DECISIVE_COUNT else ""
+    def get_decimal_point(self) -> str:
+        """Return the decimal separator, or "" while the values still have to be counted."""
+        return self._separator if self._decisive_count >= SUFFICIENT_DECISIVE_COUNT else ""
 
     def get_boolean_indexes(self) -> list[int]:
         return list(map(int, np.flatnonzero(self._has_kinds[0])))
 
-    def add_values(
-        self, source_name: str, values: Values, names: Sequence[str], delimiter: str, first_row_index: int
+    def add_block(
+        self,
+        source_name: str,
+        first_row_index: int,
+        rows: NDArray[np.float64],
+        fields: pa.Array | None,
+        names: Sequence[str],
+        delimiter: str,
     ) -> None:
-        """Refuse values that contradict the upload's other values. A block that is read again is not counted again."""
-        if first_row_index < self._examined_row_counts[source_name]:
+        """Refuse values that contradict earlier ones. `fields` is None for a block in the known format."""
+        if first_row_index < self._row_counts[source_name]:  # The block is being read again.
             return
-        self._has_kinds = self._has_kinds | (values.first_kind_indexes >= 0)
-        for index in np.flatnonzero(self._has_kinds.all(axis=0)).tolist():
+        if fields is not None or not self._has_kinds.any(axis=0).all():
+            self._add_kinds(rows.T, fields, names)
+        if fields is not None and not self._context.decimal_separator:
+            self._add_separators(rows.T, fields, names, delimiter, source_name)
+        self._row_counts[source_name] += len(rows)
+
+    def _add_kinds(self, values: NDArray[np.float64], fields: pa.Array | None, names: Sequence[str]) -> None:
+        is_word = np.zeros_like(values, bool) if fields is None else np.reshape(fields.is_null(), values.shape)
+        kinds = np.array([is_word, (values != 0) & (values != 1)]) & ~np.isnan(values)
+        if (has_kinds := self._has_kinds | kinds.any(axis=2, keepdims=True)).all(axis=0).any():
+            has_boolean, has_number = self._has_kinds | np.logical_or.accumulate(kinds, axis=2)
             cause = "is not true or false in every row, nor a number in every row"
-            raise RecordError(f", column {names[index]!r} {cause}", int(values.first_kind_indexes[:, index].max()))
-        if values.separators:
-            self._add_separators(source_name, values, names, delimiter, first_row_index)
-        self._examined_row_counts[source_name] += len(values.columns[0])
+            raise _locate_error(has_boolean & has_number, names, cause)
+        self._has_kinds = has_kinds
 
     def _add_separators(
-        self, source_name: str, values: Values, names: Sequence[str], delimiter: str, first_row_index: int
+        self, values: NDArray[np.float64], fields: pa.Array, names: Sequence[str], delimiter: str, source_name: str
     ) -> None:
-        self._separator = self._separator or min(
-            values.separators, key=lambda each: _find_first_field(pc.match_substring(values.fields, each), names)
-        )
-        if other := values.separators.replace(self._separator, ""):
+        masks = {each: mask for each in ".," if (mask := _find_character(fields, each)).any()}
+        if not masks:
+            return
+        separator = self._separator = self._separator or min(masks, key=lambda each: _find_first(masks[each], names))
+        name, advice = _SEPARATOR_NAMES[separator], self._context.format_advice
+        for other in masks.keys() - {separator}:
             cause = (
-                f"has a {_SEPARATOR_NAMES[other]}, unlike the decimal {_SEPARATOR_NAMES[self._separator]} of the first "
-                f"rows of the upload, so it is ambiguous which is a thousands separator; {_ADVICE}"
+                f"has a {other!r}, unlike the decimal {name} of the first rows, so the format is ambiguous; {advice}"
             )
-            raise _locate_error(pc.match_substring(values.fields, other), names, cause)
-        if not self.get_decimal_point(delimiter):
-            is_ambiguous = pc.match_substring_regex(values.fields, r"^[-+]?[1-9]\d{0,2}[.,]\d{3}$")
-            separator_count = pc.match_substring(values.fields, self._separator).true_count
-            self._ambiguous_count += is_ambiguous.true_count
-            self._decisive_count += separator_count - is_ambiguous.true_count
-            if is_ambiguous.true_count and not self._first_ambiguous_position:
-                row_index, name = _find_first_field(is_ambiguous, names)
-                self._first_ambiguous_position = (
-                    f"{source_name}: row {first_row_index + row_index} (0-based index), column {name!r}"
-                )
+            raise _locate_error(masks[other], names, cause)
+        if self.get_decimal_point():
+            return
+        is_ambiguous = match_fields(fields, r"^[-+]?[1-9]\d{0,2}[.,]\d{3}$")
+        if not self._ambiguous_count:
+            cause = f"has the ambiguous form 1{separator}234, with a thousands separator or a decimal {name}; {advice}"
+            error = _locate_error(is_ambiguous, names, cause)
+            self._ambiguity_message = error.format_message(source_name, self._row_counts[source_name])
+        self._ambiguous_count += int(is_ambiguous.sum())
+        weight = SUFFICIENT_DECISIVE_COUNT if (delimiter, separator) == (",", ".") else 1
+        self._decisive_count += weight * int((masks[separator] & ~is_ambiguous).sum())
+        lower, upper = np.reshape(self._context.input_bounds, (2, -1, 1)) / 1000
+        is_outside = is_ambiguous.reshape(values.shape) & ((values < lower) | (values > upper))
+        self._out_of_bounds_counts = self._out_of_bounds_counts + is_outside.sum(axis=1)
 
     def finish_file(self, source_name: str) -> None:
-        """After the last file, refuse a separator that too few values show to be the decimal separator."""
+        """After the last file, refuse a separator that neither values nor bounds show to be the decimal separator."""
         self.unread_names.discard(source_name)
-        required_count = min(self._ambiguous_count, SUFFICIENT_DECISIVE_COUNT)
-        if not self.unread_names and self._decisive_count < required_count:
-            raise InvalidInputError(
-                f"{self._first_ambiguous_position} has the ambiguous form 1{self._separator}234, with a thousands "
-                f"separator or a decimal {_SEPARATOR_NAMES[self._separator]}; {_ADVICE}"
-            )
+        if not self.unread_names:
+            is_decided = self._decisive_count >= min(self._ambiguous_count, SUFFICIENT_DECISIVE_COUNT)
+            if not is_decided and 2 * self._out_of_bounds_counts.max() <= self._row_counts.total():
+                raise InvalidInputError(self._ambiguity_message)
+            self._decisive_count = SUFFICIENT_DECISIVE_COUNT
 
 
-def _get_buffers(fields: pa.Array) -> tuple[NDArray[np.int32], NDArray[np.uint8]]:
-    """Return the offsets and bytes of a string array that is not a slice."""
-    offsets = np.frombuffer(fields.buffers()[1], np.int32, len(fields) + 1)
-    return offsets, np.frombuffer(fields.buffers()[2], np.uint8, offsets[-1])
+def _find_character(fields: pa.Array, character: str) -> Mask:
+    return np.asarray(pc.match_substring(fields, character).fill_null(False))
 
 
-def _find_characters(fields: pa.Array, characters: str) -> str:
-    data = _get_buffers(fields)[1]
-    return "".join(character for character in characters if (data == ord(character)).any())
+def _find_first(is_selected: Mask, names: Sequence[str]) -> tuple[int, int]:
+    """Return the row index and the feature index of the first selected field."""
+    return divmod(int(is_selected.reshape(len(names), -1).T.argmax()), len(names))
 
 
-def _find_words(fields: pa.Array) -> tuple[NDArray[np.intp], NDArray[np.float64]]:
-    """Return the indexes and values of the fields in WORD_VALUES. No field that ends in a digit needs a lookup."""
-    offsets, data = _get_buffers(fields)
-    is_candidate = offsets[1:] == offsets[:-1]
-    if len(data):
-        is_candidate |= data.take(offsets[1:] - 1) - ord("0") > 9
-    indexes = np.flatnonzero(is_candidate)
-    codes = pc.index_in(fields.take(indexes), pa.array(list(WORD_VALUES))).fill_null(-1).to_numpy()
-    return indexes[codes >= 0], np.array(list(WORD_VALUES.values()))[codes[codes >= 0]]
-
-
-def _replace_commas(fields: pa.Array) -> pa.Array:
-    data = _get_buffers(fields)[1]
-    data = data + (data == ord(",")) * np.uint8(ord(".") - ord(","))
-    return pa.Array.from_buffers(pa.string(), len(fields), [*fields.buffers()[:2], pa.py_buffer(data)])
-
-
-def _remove_thousands_separators(fields: pa.Array, names: Sequence[str], decimal_separator: str) -> pa.Array:
-    decimal, other = (".", ",") if decimal_separator == "point" else (",", ".")
-    separator = f"[{other}' \u00a0\u202f\u2019]"
-    is_grouped = pc.match_substring_regex(fields, rf"^[-+]?[1-9]\d{{0,2}}({separator}\d{{3}})+([{decimal}]\d*)?$")
-    ungrouped = pc.replace_substring_regex(fields.filter(is_grouped), separator, "")
-    fields = pc.replace_with_mask(fields, is_grouped, ungrouped)
-    if _find_characters(fields, other):
-        cause = f"has a {other!r} that is not a thousands separator, and the decimal separator is a {decimal_separator}"
-        raise _locate_error(pc.match_substring(fields, other), names, cause)
-    return fields
-
-
-def _find_first_field(is_selected: pa.Array, names: Sequence[str]) -> tuple[int, str]:
-    """Return the row index and column name of the first selected field in file order."""
-    mask = is_selected.fill_null(False).to_numpy(zero_copy_only=False).reshape(len(names), -1)
-    row_index, column_index = divmod(int(mask.T.argmax()), len(names))
-    return row_index, names[column_index]
-
-
-def _locate_error(is_invalid: pa.Array, names: Sequence[str], cause: str) -> RecordError:
-    row_index, name = _find_first_field(is_invalid, names)
-    return RecordError(f", column {name!r} {cause}", row_index)
+def _locate_error(is_invalid: Mask, names: Sequence[str], cause: str) -> RecordError:
+    row_index, feature_index = _find_first(is_invalid, names)
+    return RecordError(cause, row_index, names[feature_index])

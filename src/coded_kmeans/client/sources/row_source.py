@@ -11,7 +11,7 @@ from tokenize import TokenError
 from typing import TYPE_CHECKING, Any, Protocol, TypeAlias, runtime_checkable
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
 from coded_kmeans.lloyd.quantization import NUMERIC_KINDS
@@ -21,6 +21,7 @@ if TYPE_CHECKING:
 
 DATA_SUFFIXES = frozenset({".npy", ".parquet", ".csv", ".tsv"})
 COMPRESSION_BY_SUFFIX = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
+UNBOUNDED = (-np.inf, np.inf)
 
 
 @runtime_checkable
@@ -46,13 +47,22 @@ class CsvContext:
     """The options and the state that the CSV files of one upload share."""
 
     decimal_separator: str | None = None
-    allow_total_labels: bool = False
+    allow_totals: bool = False
+    input_bounds: ArrayLike = UNBOUNDED
+    """The job's lower and upper bounds in input units. Each is a number, or one number per feature."""
+    has_options: bool = True
+    """False for a file of centers, which takes no options. A center may equal the sum of others."""
+
+    @property
+    def format_advice(self) -> str:
+        advice = "state the format with --decimal-separator point or comma (decimal_separator of CsvFiles)"
+        return advice if self.has_options else "use a .npy or .parquet file"
 
     @cached_property
     def upload_format(self) -> "UploadFormat":
         from coded_kmeans.client.sources.csv_values import UploadFormat  # Importing pyarrow is slow.
 
-        return UploadFormat()
+        return UploadFormat(self)
 
 
 def open_source(

@@ -7,13 +7,16 @@ from dataclasses import KW_ONLY, dataclass
 from pathlib import Path
 from typing import Literal, TypeAlias
 
+import numpy as np
+from numpy.typing import ArrayLike
+
 from coded_kmeans.api.objects import compute_token
 from coded_kmeans.api.records import check_column_digest
-from coded_kmeans.client.sources.row_source import CsvContext, RowSource, SourceData, open_source
+from coded_kmeans.client.sources.row_source import UNBOUNDED, CsvContext, RowSource, SourceData, open_source
 from coded_kmeans.client.sources.table_directories import check_directory, check_enclosing_directories
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
 from coded_kmeans.lloyd.parameters import JobParameters
-from coded_kmeans.lloyd.transforms import find_nullable_indexes
+from coded_kmeans.lloyd.transforms import find_nullable_indexes, invert_transforms
 
 
 @dataclass(frozen=True)
@@ -24,8 +27,8 @@ class CsvFiles:
     _: KW_ONLY
     decimal_separator: Literal["point", "comma"] | None = None
     """If set, numbers may have thousands separators."""
-    allow_total_labels: bool = False
-    """Read a line with a label such as `Total` as a record."""
+    allow_totals: bool = False
+    """Read a line with a label such as `Total`, or with the sums of other lines, as a record."""
 
     def __post_init__(self) -> None:
         if self.decimal_separator not in ("point", "comma", None):
@@ -42,7 +45,10 @@ def open_job_sources(
 ) -> list[RowSource]:
     """Return sources with the job's columns and nullable features. They yield rows in input units."""
     nullable_indexes = find_nullable_indexes(parameters.transforms)
-    return open_sources(data, parameters.feature_names, expected_column_digest, nullable_indexes)
+    bounds = invert_transforms(
+        np.array([parameters.lower_bounds, parameters.upper_bounds], np.float64), parameters.transforms
+    )
+    return open_sources(data, parameters.feature_names, expected_column_digest, nullable_indexes, bounds)
 
 
 def open_sources(
@@ -50,11 +56,12 @@ def open_sources(
     feature_names: Sequence[str] = (),
     expected_column_digest: str | None = None,
     nullable_indexes: Set[int] = frozenset(),
+    input_bounds: ArrayLike = UNBOUNDED,
 ) -> list[RowSource]:
     """Return the sources in row order. Among several files, those with a valid header and no rows are omitted."""
     if paths := list_paths(data):
         files = data if isinstance(data, CsvFiles) else CsvFiles(paths)
-        csv_context = CsvContext(files.decimal_separator, files.allow_total_labels)
+        csv_context = CsvContext(files.decimal_separator, files.allow_totals, input_bounds)
         sources = _open_files(paths, feature_names, nullable_indexes, csv_context)
     else:
         sources = [open_source(data, feature_names, nullable_indexes)]  # type: ignore[arg-type]

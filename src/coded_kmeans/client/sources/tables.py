@@ -7,7 +7,7 @@ from collections.abc import Iterator, Sequence, Set
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeAlias
 
 import numpy as np
 import pyarrow as pa
@@ -25,6 +25,8 @@ NUMERIC_TYPE_PREDICATES = (pa.types.is_floating, pa.types.is_integer, pa.types.i
 LIST_TYPE_PREDICATES = (pa.types.is_list, pa.types.is_large_list, pa.types.is_fixed_size_list)
 VECTOR_BATCH_ROW_COUNT = 2**12
 
+RowBlock: TypeAlias = tuple[NDArray[np.float64], pa.Array | None]
+
 
 class TableSource(ABC):
     """Yields the columns `feature_names` as float64. Without names, it yields all data columns in their order."""
@@ -38,18 +40,10 @@ class TableSource(ABC):
     _nullable_indexes: Set[int]
     """The features whose nulls become NaN."""
 
-    @property
-    def _batch_row_count(self) -> int:
-        if self.has_vector_column:
-            return VECTOR_BATCH_ROW_COUNT
-        return max(1, min(BATCH_VALUE_COUNT // len(self.column_names), MAXIMUM_BATCH_ROW_COUNT))
-
     def read_chunks(self, row_count: int) -> Iterator[NDArray[Any]]:
         return rechunk_rows((rows for rows, _ in self.read_blocks()), row_count)
 
-    def read_blocks(
-        self, id_column: str | None = None, *, is_parallel: bool = True
-    ) -> Iterator[tuple[NDArray[np.float64], pa.Array | None]]:
+    def read_blocks(self, id_column: str | None = None, *, is_parallel: bool = True) -> Iterator[RowBlock]:
         """Yield consecutive blocks of rows, each with its values of `id_column`.
 
         Without `is_parallel`, one thread decodes Parquet. That keeps up with a slow caller, and saves the memory that
@@ -58,19 +52,11 @@ class TableSource(ABC):
         id_names = [] if id_column is None else self._match_names([id_column])
         if id_names and id_names[0] in self.column_names:
             raise InvalidInputError(f"{self.name}: id column {id_column!r} is a feature column of the job")
-        first_row_index, vector_length = 0, None
-        for batch in filter(len, self._read_batches(self.column_names + id_names, is_parallel)):
-            if self.has_vector_column:
-                rows = self._convert_vectors(batch.column(0), first_row_index, vector_length)
-                vector_length = rows.shape[1]
-            else:
-                rows = self._convert_batch(batch, first_row_index)
-            yield rows, batch.column(id_names[0]) if id_names else None
-            first_row_index += batch.num_rows
+        yield from self._read_blocks(id_names, is_parallel)
 
     @abstractmethod
-    def _read_batches(self, names: list[str], is_parallel: bool) -> Iterator[pa.RecordBatch]:
-        """Yield batches with the columns `names`, in that order."""
+    def _read_blocks(self, id_names: list[str], is_parallel: bool) -> Iterator[RowBlock]:
+        """`id_names` has the table's spelling of the id column, if there is one."""
 
     def _match_names(self, names: Sequence[str], advice: str = "") -> list[str]:
         """Return the table's spelling of `names`. Case is ignored for a name that has no exact match."""
@@ -86,6 +72,44 @@ class TableSource(ABC):
                 raise InvalidInputError(f"{self.name}: column name {name!r} is ambiguous: it matches {candidates}")
             matches += candidates
         return matches
+
+    def _convert_batch(self, batch: pa.RecordBatch, first_row_index: int) -> NDArray[np.float64]:
+        block = np.empty((batch.num_rows, len(self.column_names)), order="F")
+        for column_index, name in enumerate(self.column_names):
+            column = batch.column(column_index)
+            if column.null_count and column_index not in self._nullable_indexes:
+                row_index = first_row_index + column.is_null().index(True).as_py()
+                raise InvalidInputError(
+                    f"{self.name}: row {row_index}, column {column_index} (0-based indexes, name {name!r}) is null, "
+                    "and the job's transforms have no null_value for that feature"
+                )
+            block[:, column_index] = _convert_values(column)
+        return block
+
+
+class TypedTableSource(TableSource):
+    """A table with a schema."""
+
+    @property
+    def _batch_row_count(self) -> int:
+        if self.has_vector_column:
+            return VECTOR_BATCH_ROW_COUNT
+        return max(1, min(BATCH_VALUE_COUNT // len(self.column_names), MAXIMUM_BATCH_ROW_COUNT))
+
+    def _read_blocks(self, id_names: list[str], is_parallel: bool) -> Iterator[RowBlock]:
+        first_row_index, vector_length = 0, None
+        for batch in filter(len, self._read_batches(self.column_names + id_names, is_parallel)):
+            if self.has_vector_column:
+                rows = self._convert_vectors(batch.column(0), first_row_index, vector_length)
+                vector_length = rows.shape[1]
+            else:
+                rows = self._convert_batch(batch, first_row_index)
+            yield rows, batch.column(id_names[0]) if id_names else None
+            first_row_index += batch.num_rows
+
+    @abstractmethod
+    def _read_batches(self, names: list[str], is_parallel: bool) -> Iterator[pa.RecordBatch]:
+        """Yield batches with the columns `names`, in that order."""
 
     def _select_columns(self, schema: pa.Schema, row_count: int, feature_names: Sequence[str]) -> None:
         """Set and validate `column_names`. A stored pandas index is not a data column."""
@@ -106,19 +130,6 @@ class TableSource(ABC):
                     f"{self.name}: column {column_index} (0-based index, name {field.name!r}) has the non-numeric "
                     f"type {field.type}" + ("" if feature_names else "; the job's feature_names can exclude it")
                 )
-
-    def _convert_batch(self, batch: pa.RecordBatch, first_row_index: int) -> NDArray[np.float64]:
-        block = np.empty((batch.num_rows, len(self.column_names)), order="F")
-        for column_index, name in enumerate(self.column_names):
-            column = batch.column(column_index)
-            if column.null_count and column_index not in self._nullable_indexes:
-                row_index = first_row_index + column.is_null().index(True).as_py()
-                raise InvalidInputError(
-                    f"{self.name}: row {row_index}, column {column_index} (0-based indexes, name {name!r}) is null, "
-                    "and the job's transforms have no null_value for that feature"
-                )
-            block[:, column_index] = _convert_values(column)
-        return block
 
     def _convert_vectors(self, column: pa.Array, first_row_index: int, length: int | None) -> NDArray[np.float64]:
         """`length` is that of the preceding rows' lists. A null element becomes NaN."""
@@ -159,7 +170,7 @@ def _convert_mixed_columns(frame: Any) -> Any:
     return frame.astype(types) if types else frame
 
 
-class FrameSource(TableSource):
+class FrameSource(TypedTableSource):
     """A pyarrow table, or any data frame that implements the Arrow PyCapsule interface."""
 
     def __init__(self, frame: object, feature_names: Sequence[str], nullable_indexes: Set[int]) -> None:
@@ -175,7 +186,7 @@ class FrameSource(TableSource):
         yield from self._table.select(names).to_batches(self._batch_row_count)
 
 
-class ParquetSource(TableSource):
+class ParquetSource(TypedTableSource):
     def __init__(self, path: Path, feature_names: Sequence[str], nullable_indexes: Set[int]) -> None:
         self.name, self._nullable_indexes = str(path), nullable_indexes
         with self._open_file() as file:
