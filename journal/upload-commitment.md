@@ -38,3 +38,23 @@ alternated. The load average was 81 to 156 on 32 cores, so the rates vary widely
 | The commitment is in the request's header, and the worker appends it (chosen) | 183,000; 210,000; 175,000 | 251,000; 215,000; 386,000 | 969 | 973 |
 
 SHA-256 ran at 1.3 GB/s per core with the SHA extensions, and BLAKE2b at 0.8 GB/s.
+
+## A faster hash
+
+The rates above vary more than the commitment can explain, so `experiments/commitment_hashes.py` times the hash inside the same
+upload. It uses one cluster and one client process, whose connections are already open. The variants alternated, at a load average of about 100.
+
+| Hash | Rows per core-second | CPU seconds in the hash | CPU seconds of the upload |
+|---|---|---|---|
+| **SHA-256** | 288,000; 269,000; 263,000 | 1.18, 1.32, 1.27 | 6.94, 7.42, 7.59 |
+| BLAKE3, from the `blake3` package | 262,000; 288,000; 279,000 | 0.68, 0.66, 0.68 | 7.63, 6.96, 7.16 |
+| None | 333,000; 306,000; 305,000 | 0 | 6.00, 6.53, 6.56 |
+
+SHA-256 takes 17% of the client's time, and the unchanged code meets the target of 200,000 in this series. BLAKE3 would save at most 8%,
+which is within the spread of the runs. That does not justify another compiled dependency at every bank, with a hash that FIPS 140 does not approve.
+
+A profile without the network took 5.9 s: 2.5 s for the encoder's matrix product, 1.3 s for the commitment, 0.8 s for quantizing twice
+and 0.7 s for the encoder's two copies of the rows. Outside the hash, the commitment takes 0.05 s. Two further ideas failed:
+
+- Padding the rows as 32-bit integers halves one of those copies. Three alternating runs showed no gain: 3.5, 3.6 and 3.8 s against 5.6, 3.2 and 4.0 s.
+- A universal hash such as GHASH is much faster, but the holder knows its key and can compute collisions. It was not built.
