@@ -86,7 +86,7 @@ parsed table. Only a blank line with a wrong field count still takes that expres
 |---|---|
 | One path, which reads all features as text | 6.2 to 6.3 CPU seconds against 4.0 to 4.2 |
 | Parsing a block in chunks of 256 KiB | 10% faster in isolation, but no gain in the reader, which must join the chunks |
-| Blocks of 0.5 or 1 MiB | 44% and 9% more CPU time for floats |
+| Blocks of 0.5 or 1 MiB | 44% and 9% more CPU time for floats, measured with the longer list of nulls below |
 | Blocks of 4 MiB | 6% less for floats, but 70 MiB more memory |
 | Runs of up to 64 spaces as null values, so that pyarrow checks unnamed columns | No shorter, and it refuses longer padding |
 | pyarrow's RE2 in place of the splitter's bit masks, which saves about 40 lines | 4.4 ms per block against 2.0 ms, beside 15 ms for parsing |
