@@ -222,7 +222,7 @@ def check_column_digest(source_name: str, column_digest: str | None, expected_di
     if column_digest and expected_digest and column_digest != expected_digest:
         raise InvalidInputError(
             f"{source_name}: the names or order of the columns differ from an earlier upload to this job or to the job "
-            "that its initial centers come from, and the job has no feature_names to match them by; "
+            "in initial_centers_from_job or initial_centers, and the job has no feature_names to match them by; "
             "use that upload's header"
         )
 
