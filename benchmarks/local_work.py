@@ -2,18 +2,19 @@
 
 The worker runs the production program. Its peers are replaced by copies of its own messages: equal answers lie on a
 constant polynomial, so every check runs and passes. It leads one slice per epoch, and follows all others with copies of
-its own dealings. The results are meaningless, and the copies are not timed.
+its own dealings. Every step has another quorum. The results are meaningless, and the copies are not timed.
 """
 
 import argparse
 import asyncio
 import functools
-import os
+import random
 import resource
 import time
 import tracemalloc
 from collections import Counter
 from collections.abc import Callable, Iterable
+from types import SimpleNamespace
 
 import numpy as np
 from msgspec.structs import replace
@@ -21,7 +22,7 @@ from msgspec.structs import replace
 from coded_kmeans.api.tasks import AssignTask, PrepareTask, Task
 from coded_kmeans.coding.group import GroupParameters, choose_groups
 from coded_kmeans.fields.prime import PRIME_FIELD
-from coded_kmeans.fields.random import SEED_BYTES, RandomStream
+from coded_kmeans.fields.random import RandomStream
 from coded_kmeans.lloyd.assignment import plan_batch
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.parameters import JobParameters
@@ -36,6 +37,7 @@ from coded_kmeans.mpc.slices.pads import count_anchor_sets
 from coded_kmeans.mpc.slices.runner import PAD_STAGE
 from coded_kmeans.planning.programs import build_program
 from coded_kmeans.worker.heap import retain_heap
+from coded_kmeans.worker.pair_keys import PairKeys
 
 POSITION = 0
 SEGMENT_BLOCK_COUNT = 948
@@ -50,6 +52,8 @@ class EchoChannel:
 
     def __init__(self, group: GroupParameters, objects: dict[str, bytes]) -> None:
         self.group, self.objects = group, objects
+        self._keys, workers = PairKeys(), range(group.size)
+        self._plan = SimpleNamespace(attempt_id=bytes(16), workers=workers, incarnations=[bytes(16)] * group.size)
         self._epoch_runs: dict[int, dict[int, int]] = {}
         """For each epoch, the slice index of each run id."""
         self._pivot_counts: Counter[int] = Counter()
@@ -99,7 +103,7 @@ class EchoChannel:
             return []
         del self._replies[epoch, step]
         tag = prefix + HEADER.pack(epoch * size + POSITION, step, REPLY)
-        return [(sender, tag, bytearray(replies[POSITION])) for sender in range(size)]
+        return [(sender, tag, bytearray(replies[POSITION])) for sender in random.sample(range(size), size)]
 
     def _deliver_answers(self, answers: list[Answer]) -> None:
         for answer in answers:
@@ -137,7 +141,7 @@ class EchoChannel:
             add_decision(RunSelection(report.step, tuple(each for runs in self._epoch_runs.values() for each in runs)))
 
     def create_seed(self, receiver: int, tag: bytes) -> bytes:
-        return os.urandom(SEED_BYTES)
+        return self._keys.create_seed(self._plan, POSITION, receiver, tag)
 
     def derive_seed(self, dealer: int, tag: bytes) -> bytes | None:
         return None
