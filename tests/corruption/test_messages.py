@@ -3,7 +3,7 @@
 import pytest
 
 from coded_kmeans.mpc.runtime.session import ProtocolError
-from coded_kmeans.mpc.slices.messages import SHARES, decode_digest, encode_digest
+from coded_kmeans.mpc.slices.messages import SHARES, decode_digest, encode_digests
 from tests.corruption.campaign import GROUP
 from tests.corruption.planted_bugs import plant_bug
 from tests.corruption.scenarios import get_scenario
@@ -35,7 +35,7 @@ def test_zeroed_frame_of_a_leader_does_not_match_its_digest(stage):
     attempt = scenario.run_attempt(intercept_message=zero_frame)
     assert not attempt.has_wrong_factor and [each.suspect_position for each in attempt.failures] == [frame.sender]
     with (
-        plant_bug(encode_digest, {"digest, 1": "digest, 0"}),
+        plant_bug(encode_digests, {"np.ones": "np.zeros"}),
         plant_bug(decode_digest, {"field.characteristic - 1": "0"}),
     ):
         assert scenario.run_attempt(intercept_message=zero_frame).has_wrong_factor

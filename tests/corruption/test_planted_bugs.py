@@ -19,7 +19,7 @@ TRANSLATIONS = Injections("update", "pivot owner", "._translate")
 REPAIRED_SHARES = Injections("repair", "repair target", "decode_stripes", down_count=0)
 DEAL_STATEMENT = "dealing = self.deal(part, translate(secrets))"
 BUGS = {
-    "syndromes": Bug(Codeword.decode, {"result[len(decoder) :]).any()": "result[:0]).any()"}, MESSAGES),
+    "syndromes": Bug(Codeword._apply_decoder, {"result[len(decoder) :]).any()": "result[:0]).any()"}, MESSAGES),
     "surplus answers": Bug(receive_codeword, {"max(degree + 1 + SURPLUS_COUNT, answer_count)": "degree + 1"}, MESSAGES),
     "further answers": Bug(
         receive_codeword,
@@ -34,7 +34,7 @@ BUGS = {
     "free coordinate against its source dealing": Bug(
         _CoordinateExchange._generate_free_coordinate,
         {"deal_round.verify(source, secrets)": "None"},
-        Injections("update", "free-coordinate dealer", "decode_slots"),
+        Injections("update", "free-coordinate dealer", "create_dealing", "further_values"),
     ),
     "secrets of the target dealing": Bug(
         DealRound.deal_translation, {"verify(dealing, translate(secrets))": "verify(dealing)"}, TRANSLATIONS

@@ -10,7 +10,7 @@ from coded_kmeans.mpc.primitives.sources import encode_public
 from coded_kmeans.mpc.runtime.execution import Execution
 from coded_kmeans.mpc.slices.anchors import Epoch
 from coded_kmeans.mpc.slices.follower import Follower
-from coded_kmeans.mpc.slices.leader import _append_digests, _decode_replies, deal_answers
+from coded_kmeans.mpc.slices.leader import _decode_replies, _Messages, deal_answers
 from coded_kmeans.mpc.slices.messages import REPLY
 from coded_kmeans.mpc.slices.pads import PadTable, _PadCode
 from coded_kmeans.mpc.slices.primitives import _exchange_ranges
@@ -41,7 +41,7 @@ BUGS = {
     "leader's slots against the replies": Bug(
         deal_answers,
         {"_verify_digests(session, exchange.reply": "(session, exchange.reply"},
-        Injections(KIND, "leader", "_decode_replies", stage="sums"),
+        Injections(KIND, "leader", "_decode_replies", stage="open to binary"),
     ),
     "leader's second translation of a reshare": Bug(
         deal_answers,
@@ -56,25 +56,25 @@ BUGS = {
     "leader's dealing": Bug(
         deal_answers,
         {"_verify_digests(session, part": "(session, part"},
-        Injections(KIND, "leader", "LagrangeCode.evaluate", stage="argmin"),
+        Injections(KIND, "leader", "LagrangeCode.evaluate", "matrix", "argmin"),
         has_wrong_factor,
     ),
     "leader's checked digests in its messages": Bug(
-        _append_digests,
-        {"] = encode_digest(part.field, digest": "] = encode_digest(f := part.field, *f.compute_digests((view[:-8],))"},
-        Injections(KIND, "leader", "_append_digests", "view", "argmin"),
+        _Messages.add_dealing,
+        {"= encoded[has_shares]": "= encode_digests(field, _compute_digests(field, rows[:, : part.byte_count]))"},
+        Injections(KIND, "leader", "add_dealing", "rows", "argmin"),
         has_wrong_factor,
     ),
     "leader's second computation of syndromes": Bug(
         _decode_replies,
         {"replies.code.is_consistent(replies.answers, replies.degree)": "False"},
-        Injections("prepare", "leader", "Codeword.decode", "result", "adders"),
+        Injections("prepare", "leader", "Codeword._apply_decoder", "result", "adders"),
         misses_faulty_worker,
     ),
     "anchor's slots against its pads": Bug(
         Epoch._generate_pads,
         {"deal_round.verify(pads, slots)": "pass"},
-        Injections("prepare", "epoch anchor", "decode_slots"),
+        Injections("prepare", "epoch anchor", "create_dealing", "further_values"),
     ),
     "anchor's second map": Bug(
         Epoch._generate_pads,

@@ -118,8 +118,10 @@ def test_matmul_writes_nothing_to_the_spare_bytes(field, output_count, input_cou
     matrix, rows = generate_elements(field, output_count, input_count), generate_elements(field, input_count, width)
     addends, row_bytes = tuple(generate_elements(field, output_count, width)), width * field.dtype.itemsize
     expected = field.matmul(matrix, rows, addends=addends)
-    result = field.matmul(matrix, rows, addends=addends, spare_bytes=spare_bytes)
-    assert result[0].nbytes == row_bytes + spare_bytes
+    result = np.empty((output_count, row_bytes + spare_bytes), np.uint8).view(field.dtype)
+    digests = np.empty(input_count + output_count, np.uint64)
+    assert field.matmul(matrix, rows, addends=addends, output=result, digests=digests) is result
+    assert digests.tolist() == field.compute_digests((*rows, *expected))
     np.testing.assert_array_equal(result[:, :width], expected)
 
     output = embed_in_buffer(b"\x5a" * result.nbytes, 3)

@@ -87,6 +87,8 @@ def check_leak_and_report(leak, errors):
 
 
 def disable_digests(monkeypatch):
+    matmul = Field.matmul
+    monkeypatch.setattr(Field, "matmul", lambda *arguments, digests=None, **options: matmul(*arguments, **options))
     monkeypatch.setattr(Field, "compute_digests", lambda _, rows: [0] * len(rows))
     monkeypatch.setattr(PrimeField, "add_digests", lambda *_: 0)
 

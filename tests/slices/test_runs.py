@@ -32,7 +32,7 @@ LEADER = 1
 
 def deal_part(group, part, secrets=None):
     seeds = {position: os.urandom(SEED_BYTES) for position in range(part.count_seeds(group))}
-    return create_dealing(group, part, seeds, secrets)
+    return create_dealing(group, part, seeds, secrets, get_code(part.field, group).slot_points)
 
 
 def create_tables(layout):
@@ -41,7 +41,8 @@ def create_tables(layout):
     anchors = tuple(range(count_anchor_sets(group) * group.privacy_threshold))
     for _ in anchors:
         part, mapped_part = layout.list_parts(slot_map)
-        dealings.append((pads := deal_part(group, part), deal_part(group, mapped_part, pads.decode_slots(group))))
+        pads, slots = deal_part(group, part)
+        dealings.append((pads, deal_part(group, mapped_part, slots)[0]))
 
     def open_readers(position, part_index):
         return {anchor: dealings[anchor][part_index].open_readers((position,))[position] for anchor in anchors}
@@ -62,7 +63,8 @@ class Run:
         for _ in range(STEP_COUNT):
             power = reshare(power * base)
         program.outputs = {"0": power}
-        shares = deal_part(group, Part(PRIME_FIELD, 1, group.degree, True), self.secrets).read_shares(range(group.size))
+        dealing, _ = deal_part(group, Part(PRIME_FIELD, 1, group.degree, True), self.secrets)
+        shares = {position: reader.read() for position, reader in dealing.open_readers(range(group.size)).items()}
         self.sessions = [Session(group, position, bytes(32), mock.Mock(), None) for position in range(group.size)]
         self.followers = [Follower(program, session, LEADER) for session in self.sessions]
         for follower, tables, own in zip(

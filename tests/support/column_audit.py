@@ -92,21 +92,21 @@ class ColumnAudit:
 
     def run(self, build_program):
         """Run the production code, with the production seeds. Only the bytes that a seed expands to are chosen."""
-        create_dealing = dealing.create_dealing
+        compute_shares = dealing.compute_shares
 
         def deal_chosen_shares(group, part, seeds, secrets, *options):
             shares = self._choose_shares(CURRENT_POSITION.get(), part, secrets)
             for receiver, seed in seeds.items():
                 assert seed not in self._streams
                 self._streams[seed] = shares[receiver].view(np.uint8).copy()
-            return create_dealing(group, part, seeds, secrets, *options)
+            return compute_shares(group, part, seeds, secrets, *options)
 
         def initialize_stream(stream, seed=None, offset=0):
             stream.seed, stream.offset = seed, offset
 
         with (
-            mock.patch.object(dealing, "create_dealing", deal_chosen_shares),
-            mock.patch.object(leader, "create_dealing", deal_chosen_shares),
+            mock.patch.object(dealing, "compute_shares", deal_chosen_shares),
+            mock.patch.object(leader, "compute_shares", deal_chosen_shares),
             mock.patch.object(RandomStream, "__init__", initialize_stream),
             mock.patch.object(RandomStream, "read", lambda stream, count: self._read_stream(stream, count)),
         ):

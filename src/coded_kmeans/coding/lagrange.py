@@ -10,6 +10,8 @@ from typing import TypeAlias
 import numpy as np
 
 from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.fields.binary import BINARY_FIELD
+from coded_kmeans.fields.cauchy import MINIMUM_POINT_COUNT, compute_transform_constants, encode_cauchy_form
 from coded_kmeans.fields.field import Array, Field, Rows
 from coded_kmeans.fields.random import RandomStream
 
@@ -23,26 +25,44 @@ class LagrangeCode:
         self.worker_points = tuple(range(group.size))
         self.slot_points = tuple(range(group.size, group.size + group.slot_count))
         points = np.arange(group.size + group.slot_count).astype(field.dtype)
-        self._differences = field.subtract(points[:, None], points)
+        self._differences = field.subtract(points, points[:, None])
         np.fill_diagonal(self._differences, 1)
         self._inverse_differences = field.invert(self._differences)
         self.get_interpolation = functools.lru_cache(256)(self._build_interpolation)
+        self.get_cauchy_form = functools.lru_cache(256)(self._build_cauchy_form)
         self.get_parity_checks = functools.lru_cache(256)(self._build_parity_checks)
         self.get_stripe_encoder = functools.lru_cache(32)(self._build_stripe_encoder)
         self.get_stripe_decoder = functools.lru_cache(64)(self._build_stripe_decoder)
 
+    def _compute_factors(self, sources: Array, targets: Array) -> tuple[Array, Array]:
+        """Return the barycentric weights of `sources`, and their vanishing polynomial at `targets`."""
+        products = self.field.product(self._differences[sources], axis=0)
+        weights = self.field.invert(products[sources])
+        products[sources] = 0
+        return weights, products[targets]
+
     def _build_interpolation(self, sources: Points, targets: Points) -> Array:
         """Return the matrix from a polynomial's values at `sources` to its values at `targets` (barycentric form)."""
-        field = self.field
-        source_indexes, target_indexes = np.array(sources, np.intp), np.array(targets, np.intp)
-        inverses = self._inverse_differences[:, source_indexes]
-        weights = field.product(inverses[source_indexes], axis=1)
-        scales = field.product(self._differences[target_indexes][:, source_indexes], axis=1)
-        matrix = field.multiply(field.multiply(inverses[target_indexes], weights), scales[:, None])
-        is_same_point = target_indexes[:, None] == source_indexes
-        is_source = is_same_point.any(axis=1)
-        matrix[is_source] = is_same_point[is_source]
+        field, source_indexes, target_indexes = self.field, np.array(sources, np.intp), np.array(targets, np.intp)
+        weights, scales = self._compute_factors(source_indexes, target_indexes)
+        inverses = self._inverse_differences[source_indexes].take(target_indexes, axis=1)
+        matrix = field.multiply(field.multiply(inverses, scales).T, weights)
+        if not scales.all():
+            matrix[target_indexes[:, None] == source_indexes] = 1
         return matrix
+
+    @functools.cached_property
+    def _transform_constants(self) -> Array:
+        return compute_transform_constants()
+
+    def _build_cauchy_form(self, sources: Points, targets: Points) -> bytes:
+        """Return the `cauchy_form` of an interpolation for `matmul`, or no bytes if it has none that is faster."""
+        is_large = min(len(sources), len(targets)) >= MINIMUM_POINT_COUNT
+        if self.field is not BINARY_FIELD or not is_large or list(sources) != sorted(sources):
+            return b""
+        points = np.array(sources + targets, np.intp)
+        factors = np.concatenate(self._compute_factors(points[: len(sources)], points[len(sources) :]))
+        return encode_cauchy_form(self._transform_constants, points, factors)
 
     def _build_parity_checks(self, points: Points, count: int) -> Array:
         """Return `count` rows that annihilate the values at `points` of all degrees below `len(points) - count`.
@@ -53,12 +73,21 @@ class LagrangeCode:
         field, values = self.field, np.array(points, self.field.dtype)
         checks = np.empty((count, len(points)), field.dtype)
         if count:
-            differences = field.subtract(values, values[:, None])
-            np.fill_diagonal(differences, 1)
-            checks[0] = field.invert(field.product(differences, axis=0))
+            checks[0] = self._compute_check_weights(points, values)
         for power in range(1, count):
             checks[power] = field.multiply(checks[power - 1], values)
         return checks
+
+    def _compute_check_weights(self, points: Points, values: Array) -> Array:
+        """If few points are absent, their factors are removed from the weights of all points."""
+        field, all_points = self.field, self.worker_points + self.slot_points
+        if len(all_points) / 2 < len(points) < len(all_points):
+            absent = np.array(list(set(all_points).difference(points)), field.dtype)
+            products = field.product(field.subtract(values, absent[:, None]), axis=0)
+            return field.multiply(self.get_parity_checks(all_points, 1)[0, values], products)
+        differences = field.subtract(values, values[:, None])
+        np.fill_diagonal(differences, 1)
+        return field.invert(field.product(differences, axis=0))
 
     @functools.cached_property
     def vandermonde(self) -> Array:
@@ -91,9 +120,15 @@ class LagrangeCode:
         low = self._build_interpolation(anchors, targets)
         return np.hstack([low, self.field.subtract(high[list(targets)], self.field.matmul(low, high[list(anchors)]))])
 
-    def evaluate(self, sources: Points, targets: Points, rows: Rows, spare_bytes: int = 0) -> Array:
-        """Return the values at `targets` of the polynomials whose values at `sources` are `rows`."""
-        return self.field.matmul(self.get_interpolation(sources, targets), rows, spare_bytes=spare_bytes)
+    def evaluate(
+        self, sources: Points, targets: Points, rows: Rows, output: Array | None = None, digests: Array | None = None
+    ) -> Array:
+        """Return the values at `targets` of the polynomials whose values at `sources` are `rows`.
+
+        `output` and `digests` are those of `Field.matmul`.
+        """
+        matrix, form = self.get_interpolation(sources, targets), self.get_cauchy_form(sources, targets)
+        return self.field.matmul(matrix, rows, output=output, digests=digests, cauchy_form=form)
 
     def encode(self, secrets: Array, stream: RandomStream) -> Array:
         """Return fresh shares[worker, column] of degree D for secrets[slot, column]."""

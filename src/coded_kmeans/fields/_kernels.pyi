@@ -47,11 +47,13 @@ def matmul(
     bit_transposed: bool,
     addends: _Rows = (),
     gap: int = 0,
+    cauchy_form: bytes = b"",
+    digests: _Buffer = ...,
     /,
 ) -> None:
     """Multiply `matrix` by the `row_size` bytes of each row that start at `first_byte`, and add `addends`.
 
-    Each row of `output` is followed by `gap` unused bytes.
+    Each row of `output` is followed by `gap` unused bytes. `Field.matmul` describes `cauchy_form` and `digests`.
     """
 
 def combine_lines(

@@ -58,13 +58,17 @@ class Field(ABC):
         bit_transposed: bool = False,
         columns: slice | None = None,
         addends: Sequence[Buffer] = (),
-        spare_bytes: int = 0,
+        output: Array | None = None,
+        digests: Array | None = None,
+        cauchy_form: bytes = b"",
     ) -> Array:
         """Return `matrix @ rows[:, columns]`, plus one of the contiguous `addends`, if there are any, in each row.
 
         `rows` is a 2-D array, or a sequence of equally long buffers whose bytes are read in place as `dtype`.
         `columns` must have step 1. With `bit_transposed`, `transpose_bits` is applied to the selected columns and
-        to the product. Each row of the result ends with `spare_bytes` that are not initialized.
+        to the product. The rows of a contiguous `output` may be longer than the product's, and keep their other bytes.
+        `digests` receives the digest of each of `rows`, and then of each row of the product. A `cauchy_form` of
+        `matrix`, from fields/cauchy.py, gives the same result faster.
         """
         matrix = self._convert_operand(matrix)
         if matrix.ndim != 2 or matrix.shape[1] != len(rows):
@@ -80,8 +84,10 @@ class Field(ABC):
         if step != 1:
             raise ValueError(f"columns has step {step}, expected 1")
         size = max(stop - start, 0) * itemsize
-        output = np.empty((len(matrix), (size + spare_bytes) // itemsize), self.dtype)
-        layout = (len(matrix), start * itemsize, size, bit_transposed, tuple(addends), spare_bytes)
+        if output is None:
+            output = np.empty((len(matrix), size // itemsize), self.dtype)
+        options = output.shape[1] * output.itemsize - size, cauchy_form, bytearray() if digests is None else digests
+        layout = (len(matrix), start * itemsize, size, bit_transposed, tuple(addends), *options)
         try:
             _kernels.matmul(self._kernel_field, output, matrix, rows, *layout)
         except BufferError:  # A buffer in the sequence is strided.

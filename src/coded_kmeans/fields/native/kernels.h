@@ -24,7 +24,7 @@ typedef unsigned __int128 wide_word;
 enum field { BINARY_FIELD, PRIME_FIELD, FIELD_COUNT };
 enum operation { ADD, SUBTRACT, MULTIPLY, OPERATION_COUNT };
 enum opcode { XOR_GATE, MULTIPLY_GATE, ROTATE_GATE, CHECKSUM_GATE, ACCUMULATE_GATE, OPCODE_COUNT };
-enum { ROTATION_PERIOD = 256, COMPLEMENT_ROW = 1 };
+enum { ROTATION_PERIOD = 256, COMPLEMENT_ROW = 1, COSET_SIZE = 16 };
 
 /* A gate's row `r` is row `r % MATRIX_STRIDE` of matrix `r / MATRIX_STRIDE`. */
 enum { WIRE_MATRIX, PRODUCT_MATRIX, RESHARED_MATRIX, MATRIX_COUNT, MATRIX_STRIDE = 1 << 28 };
@@ -49,6 +49,8 @@ struct matmul_task {
     const uint8_t *const *addends;
 };
 
+struct cauchy_form { uint8_t constants[COSET_SIZE][COSET_SIZE]; struct { uint8_t point, factor; } rows[]; };
+
 /* Line by line, each output is its weighted sum of one set's lines, bit-transposed in GF(2**8). `table` is
  * lines[row][set][member], and `weights` is [output][set][member]. An output's skipped set yields no line. */
 struct line_task {
@@ -67,6 +69,7 @@ struct instruction_set {
     bool (*is_supported)(void);
     elementwise_kernel *elementwise[FIELD_COUNT][OPERATION_COUNT];
     bool (*matmul[FIELD_COUNT])(const struct matmul_task *task); /* Returns false if allocation fails. */
+    void (*multiply_cauchy)(struct matmul_task task, const struct cauchy_form *form, size_t count, uint8_t *digests);
     void (*multiply_transposed)(uint8_t *output, const uint8_t *const *left, size_t left_count,
                                 const uint8_t *const *right, size_t right_count, size_t row_size);
     void (*combine_lines[FIELD_COUNT])(struct line_task task);

@@ -40,24 +40,16 @@ struct block {
 
 INLINE size_t round_up(size_t value, size_t multiple) { return (value + multiple - 1) / multiple * multiple; }
 
-INLINE void pack_unchanged(vector *packed, size_t stride, vector value) {
-    (void)stride;
-    *packed = value;
-}
+INLINE void pack_unchanged(vector *packed, __attribute__((unused)) size_t stride, vector value) { *packed = value; }
 
 /* Position in the input of the next strip, which is prefetched a few cache lines per tile. */
-struct prefetcher {
-    size_t input, offset, start, end, lines_per_tile;
-};
+struct prefetcher { size_t input, offset, start, end, lines_per_tile; };
 
 INLINE void prefetch_inputs(struct prefetcher *next, struct block block) {
     for (size_t line = 0; line < next->lines_per_tile && next->input < block.input_count; line++) {
         __builtin_prefetch(block.rows[next->input] + next->offset, 0, 2);
         next->offset += CACHE_LINE_SIZE;
-        if (next->offset >= next->end) {
-            next->input++;
-            next->offset = next->start;
-        }
+        if (next->offset >= next->end) next->input++, next->offset = next->start;
     }
 }
 
@@ -141,8 +133,7 @@ INLINE bool multiply_blocks(const struct matmul_task *task, struct tiling tiling
                 size_t count = row < block.output_count ? block.input_count : 0;
                 size_t first = (first_output + row) * task->input_count + first_input;
                 if (count) tiling.prepare(prepared, task->matrix + first * tiling.element_size, count);
-                if (count < block.depth)
-                    memset(prepared + count * tiling.prepared_size, 0, (block.depth - count) * tiling.prepared_size);
+                memset(prepared + count * tiling.prepared_size, 0, (block.depth - count) * tiling.prepared_size);
             }
             multiply_block(block, tiling, strip_panels);
         }

@@ -145,9 +145,9 @@ METHOD(matmul) {
     unsigned char field;
     int bit_transposed;
     Py_ssize_t output_count, first_byte, row_size, gap = 0;
-    BUFFER(output); BUFFER(matrix); ROWS(rows); ROWS(addends);
-    if (!PyArg_ParseTuple(arguments, "bw*y*O&nnnp|O&n", &field, &output, &matrix, acquire_rows, &rows, &output_count,
-                          &first_byte, &row_size, &bit_transposed, acquire_rows, &addends, &gap))
+    BUFFER(output); BUFFER(matrix); ROWS(rows); ROWS(addends); BUFFER(form); BUFFER(digests);
+    if (!PyArg_ParseTuple(arguments, "bw*y*O&nnnp|O&ny*w*", &field, &output, &matrix, acquire_rows, &rows, &output_count,
+                          &first_byte, &row_size, &bit_transposed, acquire_rows, &addends, &gap, &form, &digests))
         return NULL;
     REQUIRE(field < FIELD_COUNT, "unknown field %d", field);
     Py_ssize_t element_size = element_sizes[field], size_multiple = bit_transposed ? 8 : element_size;
@@ -162,15 +162,21 @@ METHOD(matmul) {
             size_multiple);
     REQUIRE(!addends.count || (addends.count == output_count && addends.size == row_size && rows.count),
             "%zd addends of %zd bytes do not match the output, or there are no rows", addends.count, addends.size);
-    if (output.len == 0 || row_size == 0 || rows.count == 0) {
-        memset(output.buf, 0, output.len);
-        Py_RETURN_NONE;
-    }
+    Py_ssize_t point_count = (form.len - (Py_ssize_t)sizeof(struct cauchy_form)) / 2;
+    REQUIRE(!form.len || (field == BINARY_FIELD && !bit_transposed && !addends.count && point_count > rows.count &&
+                          MAX(rows.count, output_count) <= 256), "cauchy_form does not match the other arguments");
+    REQUIRE(!digests.len || digests.len == 8 * (rows.count + output_count), "digests needs a word per input and output");
+    if (rows.count == 0) memset(output.buf, 0, output.len);
     for (Py_ssize_t index = 0; index < rows.count; index++) rows.starts[index] += first_byte;
     struct matmul_task task = {output.buf, matrix.buf, rows.starts, output_count, rows.count, row_size, row_size + gap,
                                bit_transposed, addends.count ? addends.starts : NULL};
-    bool succeeded;
-    RUN_KERNEL(output.len / PRODUCTS_PER_WORK_UNIT * rows.count, succeeded = kernels->matmul[field](&task));
+    bool succeeded = true;
+    RUN_KERNEL(row_size / PRODUCTS_PER_WORK_UNIT * MAX(output_count, 16) * rows.count,
+        if (form.len) kernels->multiply_cauchy(task, form.buf, point_count, digests.len ? digests.buf : NULL);
+        else if (output_count && row_size && rows.count) succeeded = kernels->matmul[field](&task);
+        for (Py_ssize_t row = 0; !form.len && row < digests.len / 8; row++)
+            store_word((uint8_t *)digests.buf + 8 * row, kernels->compute_digest[field](
+                row < rows.count ? rows.starts[row] : task.output + (row - rows.count) * task.output_stride, row_size)));
     return succeeded ? Py_NewRef(Py_None) : PyErr_NoMemory();
 }
 

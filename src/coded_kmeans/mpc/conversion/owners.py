@@ -105,8 +105,7 @@ class CoordinateDealer:
             secrets = sample_secrets(part.element_count, RandomStream())
             source = deal_round.deal(part, secrets)
         else:
-            source = deal_round.deal(part)
-            secrets = source.decode_slots(self._source.group)
+            source, secrets = deal_round.deal_with_slots(part)
         return [source, self._deal_translation(deal_round, secrets, lambda: deal_round.verify(source, secrets))]
 
 

@@ -35,19 +35,24 @@ class Codeword:
     @property
     def points(self) -> Points:
         """The evaluation point of each answer."""
-        return tuple(position % self.code.group.size for position in self.answers)
+        size = self.code.group.size
+        return tuple([position % size for position in self.answers])
 
     def decode(self, get_decoder: Callable[[Points], Array]) -> Array:
         """Return result[row, column]: `get_decoder(points) @ answers` for the first `degree + 1` answers.
 
         If any answer is inconsistent, raise ProtocolError with the position that the syndromes point at.
         """
-        points, field = self.points, self.code.field
-        decoder = get_decoder(points[: self.degree + 1])
+        return self._apply_decoder(get_decoder(self.points[: self.degree + 1]))
+
+    def _apply_decoder(self, decoder: Array, cauchy_form: bytes = b"", digests: Array | None = None) -> Array:
+        points, field, rows = self.points, self.code.field, tuple(self.answers.values())
         checks = self.code.get_parity_checks(points, len(points) - self.degree - 1)
         matrix = np.zeros((len(decoder) + len(checks), len(points)), field.dtype)
-        matrix[: len(decoder), : self.degree + 1], matrix[len(decoder) :] = decoder, checks
-        result = field.matmul(matrix, list(self.answers.values()), bit_transposed=self.bit_transposed)
+        matrix[: len(decoder), : decoder.shape[1]], matrix[len(decoder) :] = decoder, checks
+        result = field.matmul(
+            matrix, rows, bit_transposed=self.bit_transposed, digests=digests, cauchy_form=cauchy_form
+        )
         if (syndromes := result[len(decoder) :]).any():
             point = self.code.locate_syndromes(
                 points, field.transpose_bits(syndromes) if self.bit_transposed else syndromes
@@ -56,9 +61,11 @@ class Codeword:
             raise ProtocolError(f"the answers are inconsistent in stage {self.stage!r}", suspect_position)
         return result[: len(decoder)]
 
-    def evaluate(self, targets: Points | None = None) -> Array:
-        """Return values[target, column] of the polynomials, by default in the slots."""
-        return self.decode(lambda points: self.code.get_interpolation(points, targets or self.code.slot_points))
+    def evaluate(self, targets: Points | None = None, digests: Array | None = None) -> Array:
+        """Return values[target, column] of the polynomials, by default in the slots. `digests` is that of `matmul`."""
+        code, points = self.code, (self.points, targets or self.code.slot_points)
+        cauchy_form = b"" if self.bit_transposed else code.get_cauchy_form(*points)
+        return self._apply_decoder(code.get_interpolation(*points), cauchy_form, digests)
 
     def verify_own_share(self, session: Session, shares: Array) -> None:
         """Raise ProtocolError unless the answers are consistent, and this worker's `shares` agree with them."""

@@ -9,6 +9,7 @@ No receiver can check a dealing by itself, so the dealer does, before it sends.
 """
 
 import bisect
+import math
 from collections.abc import Callable, Sequence
 from typing import NamedTuple, TypeAlias
 
@@ -95,19 +96,6 @@ class Dealing(NamedTuple):
             for position in positions
         }
 
-    def read_shares(self, positions: Points) -> dict[int, Array]:
-        """Return all the shares of `positions`."""
-        return {position: reader.read() for position, reader in self.open_readers(positions).items()}
-
-    def decode_slots(self, group: GroupParameters) -> Array:
-        """Return the slots[slot, column] of uniform polynomials."""
-        code, readers = get_code(self.part.field, group), self.open_readers(self.seeded_positions).values()
-        blocks = [
-            code.evaluate(self.seeded_positions, code.slot_points, [reader.read(count) for reader in readers])
-            for count in self.part.list_block_sizes()
-        ]
-        return np.concatenate(blocks, axis=1)
-
 
 def verify_polynomials(
     session: Session, code: LagrangeCode, degree: int, shares: Shares, secrets: Array | None, slots: slice = ALL_SLOTS
@@ -118,30 +106,48 @@ def verify_polynomials(
         raise session.create_self_check_error("a dealing")
 
 
-def create_dealing(
-    group: GroupParameters, part: Part, seeds: dict[int, bytes], secrets: Array | None, spare_bytes: int = 0
-) -> Dealing:
-    """Return the dealing in which the keys of `seeds` expand theirs. The caller must check it before it sends.
+def compute_shares(
+    group: GroupParameters,
+    part: Part,
+    seeds: dict[int, bytes],
+    secrets: Array | None,
+    output: Array | None = None,
+    digests: Array | None = None,
+    further_points: Points = (),
+) -> Array:
+    """Return values[point, :] for the receivers that are not keys of `seeds`, and then for `further_points`.
 
-    The shares of secrets are followed by `spare_bytes` for the caller to fill.
+    With `secrets`, `output` and `digests` are those of `Field.matmul`.
     """
     code, slots = get_code(part.field, group), part.get_slots(group)
     if len(seeds) != part.count_seeds(group):
         raise ValueError(f"seeds has {len(seeds)} entries, expected {part.count_seeds(group)}")
     readers = [ShareReader(part, seed, is_seed=True) for seed in seeds.values()]
-    targets = tuple(receiver for receiver in code.worker_points if receiver not in seeds)
-    if secrets is None:
-        blocks = [
-            code.evaluate(tuple(seeds), targets, [reader.read(count) for reader in readers])
-            for count in part.list_block_sizes()
-        ]
-        shares = np.concatenate(blocks, axis=1)
-    else:
+    targets = (*(receiver for receiver in code.worker_points if receiver not in seeds), *further_points)
+    if secrets is not None:
         values = [*(reader.read() for reader in readers), *secrets[slots]]
-        shares = code.evaluate((*seeds, *code.slot_points[slots]), targets, values, spare_bytes)
-    messages = dict(zip(targets, shares, strict=True))
-    messages |= {receiver: np.frombuffer(seed, np.uint8) for receiver, seed in seeds.items()}
-    return Dealing(part, [messages[receiver] for receiver in code.worker_points], tuple(seeds))
+        return code.evaluate((*seeds, *code.slot_points[slots]), targets, values, output, digests)
+    # A further row lets the output of each block be contiguous, although it starts in the middle of a row.
+    shape = len(targets), part.element_count
+    flat = remainder = np.empty((len(targets) + 1) * part.element_count, part.field.dtype)
+    for count in part.list_block_sizes():
+        output, remainder = remainder[: math.prod(shape)].reshape(shape), remainder[count:]
+        code.evaluate(tuple(seeds), targets, [reader.read(count) for reader in readers], output)
+    return flat[: math.prod(shape)].reshape(shape)
+
+
+def create_dealing(
+    group: GroupParameters, part: Part, seeds: dict[int, bytes], secrets: Array | None, further_points: Points = ()
+) -> tuple[Dealing, Array]:
+    """Return the dealing in which the keys of `seeds` expand theirs, and its values at `further_points`.
+
+    The caller must check both before it sends.
+    """
+    values = compute_shares(group, part, seeds, secrets, None, None, further_points)
+    computed, further_values = np.split(values, [group.size - len(seeds)])
+    shares = iter(computed.copy() if further_points else computed)  # A queued message must not keep both alive.
+    messages = [np.frombuffer(seeds[each], np.uint8) if each in seeds else next(shares) for each in range(group.size)]
+    return Dealing(part, messages, tuple(seeds)), further_values
 
 
 def verify_dealing(session: Session, dealing: Dealing, secrets: Array | None) -> None:
@@ -171,19 +177,26 @@ class DealRound:
         ring_seed_count = part.count_seeds(self.session.group) - len(self._late_positions)
         return receiver in self._late_positions or distance < ring_seed_count
 
+    def _create_seeds(self, part: Part) -> dict[int, bytes]:
+        session, tag = self.session, self._step.get_tag(self._next_hop)
+        self._next_hop += 1
+        return {
+            receiver: session.channel.create_seed(receiver, tag)
+            for receiver in range(session.group.size)
+            if self._is_seeded(part, session.position, receiver)
+        }
+
     def deal(self, part: Part, secrets: Array | None = None) -> Dealing:
         """Return the next hop's dealing, of secrets[slot, column] if `part` has secrets. Any T shares are uniform.
 
         The caller must pass it to `verify` before it sends the messages.
         """
-        session, tag = self.session, self._step.get_tag(self._next_hop)
-        self._next_hop += 1
-        seeds = {
-            receiver: session.channel.create_seed(receiver, tag)
-            for receiver in range(session.group.size)
-            if self._is_seeded(part, session.position, receiver)
-        }
-        return create_dealing(session.group, part, seeds, secrets)
+        return create_dealing(self.session.group, part, self._create_seeds(part), secrets)[0]
+
+    def deal_with_slots(self, part: Part) -> tuple[Dealing, Array]:
+        """As `deal`, for uniform polynomials. Also return their slots[slot, column]."""
+        group = self.session.group
+        return create_dealing(group, part, self._create_seeds(part), None, get_code(part.field, group).slot_points)
 
     def verify(self, dealing: Dealing, secrets: Array | None = None) -> None:
         """As `verify_dealing`."""

@@ -46,8 +46,7 @@ class Epoch:
     def _generate_pads(self, slot_map: SlotMap) -> tuple[list[Dealing], Array]:
         """Also return checksums[receiver, part]."""
         deal_round, (part, *mapped_parts) = self._deal_round, self._parts[slot_map]
-        pads = deal_round.deal(part)
-        slots = pads.decode_slots(self._session.group)
+        pads, slots = deal_round.deal_with_slots(part)
         secrets = slot_map.function(slots)
         mapped_pads = [deal_round.deal(each, secrets) for each in mapped_parts]
         messages = zip(*(dealing.messages for dealing in (pads, *mapped_pads)), strict=True)

@@ -10,20 +10,20 @@ import numpy as np
 
 from coded_kmeans.coding.group import SURPLUS_COUNT, GroupParameters
 from coded_kmeans.coding.lagrange import Points, Shares, get_code
-from coded_kmeans.fields.field import DIGEST_BYTES, Array, Buffer, Field
+from coded_kmeans.fields.field import DIGEST_BYTES, LINE_BYTES, Array, Buffer, Field
 from coded_kmeans.mpc.runtime.codeword import PENDING_CHECK_COUNT, Codeword
-from coded_kmeans.mpc.runtime.dealing import Dealing, Part, create_dealing, verify_polynomials
+from coded_kmeans.mpc.runtime.dealing import Part, ShareReader, compute_shares, verify_polynomials
 from coded_kmeans.mpc.runtime.session import Payload, ProtocolError, Session
-from coded_kmeans.mpc.slices.messages import REQUEST, SEEDS, SHARES, Frames, encode_digest
+from coded_kmeans.mpc.slices.messages import REQUEST, SEEDS, SHARES, Frames, encode_digests
 from coded_kmeans.mpc.slices.program import Exchange
 
 REQUEST_WINDOW = 2
 """A follower with this many unanswered requests gets the next only after a reply, so a slow link has no backlog."""
 
 
-def _decode_replies(session: Session, replies: Codeword) -> Array:
+def _decode_replies(session: Session, replies: Codeword, digests: Array) -> Array:
     try:
-        return replies.evaluate()
+        return replies.evaluate(digests=digests)
     except ProtocolError:
         if replies.code.is_consistent(replies.answers, replies.degree):
             raise session.create_self_check_error("a decoding") from None
@@ -35,23 +35,42 @@ def _compute_digests(field: Field, rows: Iterable[Buffer]) -> Array:
     return np.array(field.compute_digests(tuple(rows)), np.uint64)[:, None].view(field.dtype)
 
 
-def _append_digests(dealing: Dealing) -> tuple[list[Payload], Array]:
-    """Return each receiver's shares or seed, followed by the shares' digest, and digests[receiver, :].
+def _allocate_digests(field: Field, count: int) -> Array:
+    return np.zeros((count, 1), np.uint64).view(field.dtype)
 
-    The seeds are expanded anew.
-    """
-    part, shares, messages = dealing.part, dealing.read_shares(dealing.seeded_positions), list[Payload]()
-    views = [message.data.cast("B") for message in dealing.messages]
-    digests = _compute_digests(
-        part.field, (shares.get(index, view[: part.byte_count]) for index, view in enumerate(views))
-    )
-    for position, (view, (digest,)) in enumerate(zip(views, digests.view(np.uint64).tolist(), strict=True)):
-        if position in shares:
-            messages.append(bytes(view) + encode_digest(part.field, digest))
-        else:
-            view[part.byte_count :] = encode_digest(part.field, digest)
-            messages.append(view)
-    return messages, digests
+
+class _Messages:
+    """For each dealing, a receiver's shares or seed and then the shares' digest. The shares are computed in place."""
+
+    def __init__(self, group: GroupParameters, parts: Sequence[Part]) -> None:
+        self._group, self._row_count, self._size = group, group.size - group.privacy_threshold, 0
+        # An odd number of cache lines spreads the rows over all cache sets.
+        self._stride = (-(-sum(part.byte_count + DIGEST_BYTES for part in parts) // LINE_BYTES) | 1) * LINE_BYTES
+        self._buffer = np.empty((self._row_count + 1) * self._stride, np.uint8)
+        self._seeded: dict[int, bytes] = {}
+
+    def add_dealing(self, part: Part, seeds: dict[int, bytes], secrets: Array) -> Array:
+        """Return digests[receiver, :], for which the seeds are expanded anew. All `seeds` must have the same keys."""
+        field, seeded_positions = part.field, list(seeds)
+        rows = self._buffer[self._size :][: self._row_count * self._stride].reshape(-1, self._stride)
+        computed = _allocate_digests(field, part.degree + 1 + len(rows))
+        compute_shares(self._group, part, seeds, secrets, rows, computed)
+        digests, has_shares = _allocate_digests(field, self._group.size), np.ones(self._group.size, bool)
+        has_shares[seeded_positions] = False
+        digests[has_shares] = computed[part.degree + 1 :]
+        seeded_shares = [ShareReader(part, seed, is_seed=True).read() for seed in seeds.values()]
+        digests[seeded_positions] = _compute_digests(field, seeded_shares)
+        encoded = encode_digests(field, digests)
+        rows[:, part.byte_count :][:, :DIGEST_BYTES] = encoded[has_shares]
+        for position, seed in seeds.items():
+            self._seeded[position] = (self._seeded[position] if self._size else b"") + seed + bytes(encoded[position])
+        self._size += part.byte_count + DIGEST_BYTES
+        return digests
+
+    def list_payloads(self) -> list[Payload]:
+        view, size, seeded = self._buffer.data, self._size, self._seeded
+        rows = iter([view[start : start + size] for start in range(0, self._row_count * self._stride, self._stride)])
+        return [seeded.get(position) or next(rows) for position in range(self._group.size)]
 
 
 def _verify_digests(session: Session, part: Part, share_digests: Shares, slot_digests: Array) -> None:
@@ -67,23 +86,22 @@ def deal_answers(
     A dealing has no redundancy, so the leader checks itself on digests, which commute with every linear step: those of
     the slots against those of the replies, and those of the outgoing shares against a second translation.
     """
-    slots, field = _decode_replies(session, replies), exchange.reply.field
-    secrets = exchange.translate(slots)
-    dealt = [
-        _append_digests(create_dealing(session.group, part, create_seeds(index), secrets, DIGEST_BYTES))
-        for index, part in enumerate(exchange.dealings)
-    ]
-    slot_digests, reply_digests = _compute_digests(field, slots), _compute_digests(field, replies.answers.values())
-    _verify_digests(session, exchange.reply, dict(zip(replies.answers, reply_digests, strict=True)), slot_digests)
+    group, field, reply_count = session.group, exchange.reply.field, len(replies.answers)
+    syndrome_count = reply_count - replies.degree - 1
+    decoded = _allocate_digests(field, reply_count + group.slot_count + syndrome_count)
+    slots = _decode_replies(session, replies, decoded)
+    secrets, messages = exchange.translate(slots), _Messages(group, exchange.dealings)
+    dealt = [messages.add_dealing(part, create_seeds(index), secrets) for index, part in enumerate(exchange.dealings)]
+    # The second translation of an opening reads the slots again, so their digests must follow the first.
+    slot_digests = _compute_digests(field, slots) if exchange.is_opening else decoded[reply_count:][: len(slots)]
+    _verify_digests(session, exchange.reply, dict(zip(replies.answers, decoded, strict=False)), slot_digests)
     if exchange.is_opening:
         secret_digests = _compute_digests(exchange.dealings[0].field, exchange.translate(slots))
     else:
         secret_digests = exchange.translate(slot_digests)
-    for part, (_, digests) in zip(exchange.dealings, dealt, strict=True):
+    for part, digests in zip(exchange.dealings, dealt, strict=True):
         _verify_digests(session, part, dict(enumerate(digests)), secret_digests)
-    if len(dealt) == 1:
-        return dealt[0][0]
-    return [b"".join(parts) for parts in zip(*(messages for messages, _ in dealt), strict=True)]
+    return messages.list_payloads()
 
 
 class Leader:
@@ -91,6 +109,7 @@ class Leader:
 
     def __init__(self, group: GroupParameters, position: int, exchanges: list[Exchange]) -> None:
         self._group, self._position, self._exchanges = group, position, exchanges
+        self._quorum, self._checked_count = group.quorum, group.product_degree + 1 + SURPLUS_COUNT
         self.step = 0
         self._followers = [(position + offset) % group.size for offset in range(1, group.size + 1)]
         self._replies: dict[int, dict[int, Payload]] = {0: {}}
@@ -100,7 +119,7 @@ class Leader:
 
     @property
     def has_quorum(self) -> bool:
-        return len(self._replies[self.step]) >= self._group.quorum
+        return len(self._replies[self.step]) >= self._quorum
 
     def start(self) -> Frames:
         return Frames(0, REQUEST, [(position, b"") for position in self._followers])
@@ -109,10 +128,10 @@ class Leader:
         """Return a new request if the reply came too late and the sender has no other."""
         self._replied_steps[sender] = max(self._replied_steps[sender], step)
         replies = self._replies.get(step)
-        if replies is not None and len(replies) <= self._group.product_degree + SURPLUS_COUNT:
+        if replies is not None and len(replies) < self._checked_count:
             replies.setdefault(sender, payload)
             # Only SURPLUS_COUNT syndromes locate a wrong reply. `advance` checks fewer, unless the run ends first.
-            can_locate = len(replies) > self._group.product_degree + SURPLUS_COUNT
+            can_locate = len(replies) == self._checked_count
             if can_locate or step + PENDING_CHECK_COUNT >= len(self._exchanges):
                 self._verify_further_replies(step)
         if step < self.step < len(self._exchanges) and self._requested_steps[sender] < self.step:
@@ -121,7 +140,7 @@ class Leader:
         return None
 
     def _verify_further_replies(self, step: int) -> None:
-        if len(self._replies.get(step, ())) > self._group.quorum:
+        if len(self._replies.get(step, ())) > self._quorum:
             self.get_replies(step).evaluate()
 
     def get_replies(self, step: int) -> Codeword:

@@ -7,7 +7,9 @@ import struct
 from collections.abc import Sequence
 from typing import ClassVar, NamedTuple
 
-from coded_kmeans.fields.field import DIGEST_BYTES, Field
+import numpy as np
+
+from coded_kmeans.fields.field import Array, Field
 from coded_kmeans.mpc.runtime.messages import Decision
 from coded_kmeans.mpc.runtime.session import Payload
 
@@ -23,9 +25,9 @@ REQUEST = 8
 """From the leader: send one reply, of the latest step."""
 
 
-def encode_digest(field: Field, digest: int) -> bytes:
-    """Add 1. A digest is linear, so a frame whose memory was zeroed would otherwise match its own."""
-    return field.add_digests(digest, 1).to_bytes(DIGEST_BYTES, "little")
+def encode_digests(field: Field, digests: Array) -> Array:
+    """Return bytes[digest, :] after adding 1. A digest is linear, so a zeroed frame would otherwise match its own."""
+    return field.add(digests, np.ones(1, np.uint64).view(field.dtype)).view(np.uint8)
 
 
 def decode_digest(field: Field, data: Payload) -> int:
