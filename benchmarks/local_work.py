@@ -163,8 +163,8 @@ class EchoChannel:
     async def sleep(self, seconds: float) -> None:
         await asyncio.sleep(seconds)
 
-    async def read_object(self, name: str, is_required: bool) -> Payload | None:
-        return self.objects[name]
+    async def read_objects(self, names: Iterable[str], is_required: bool) -> list[Payload | None]:
+        return [self.objects[name] for name in names]
 
 
 async def run_task(channel: EchoChannel, task: Task) -> EchoChannel:

@@ -89,14 +89,13 @@ class _IndependentNetwork(Network):
         return self._sessions[position]._stage
 
     async def _run_worker(self, session, build_program):
-        async def read_copy(name, is_required):
-            data = self.objects[name].get(session.position)
-            return data and bytearray(data)
+        async def read_copies(names, is_required):
+            return [(data := self.objects[name].get(session.position)) and bytearray(data) for name in names]
 
         store = _MemoryStore()
         try:
             async with asyncio.TaskGroup() as tasks:
-                session.start_background_task, session.channel.read_object = tasks.create_task, read_copy
+                session.start_background_task, session.channel.read_objects = tasks.create_task, read_copies
                 outputs = await run_program(build_program(self.group), session)
                 session.enter_stage("store")
                 for name, output in outputs.items():

@@ -111,3 +111,22 @@ def test_masks_keep_to_the_budget_and_yield_to_other_objects(disk, monkeypatch):
         assert store.mask_bytes == 0
 
     asyncio.run(fill_disk())
+
+
+def test_concurrent_reads_keep_their_order_and_wait_for_a_missing_object(disk):
+    contents = {f"job/rows-{index}": bytes([index]) for index in range(5 * shares.OBJECTS_PER_READ + 1)}
+    names = list(contents)
+
+    async def read_before_and_after_repair():
+        store = await create_store(disk, [])
+        for name, data in contents.items():
+            await store.write(name, data)
+        disk.delete(names[:1])
+        assert await store.read_objects(names, is_required=False) == [None, *list(contents.values())[1:]]
+        assert store.names == set(names[1:])
+        reading = asyncio.create_task(store.read_objects(names, is_required=True))
+        assert not (await asyncio.wait([reading], timeout=0.05))[0]
+        await store.write(names[0], contents[names[0]])
+        return await reading
+
+    assert asyncio.run(read_before_and_after_repair()) == list(contents.values())

@@ -135,8 +135,8 @@ class _MemoryChannel:
     async def sleep(self, seconds):
         await asyncio.sleep(seconds)
 
-    async def read_object(self, name, is_required):
-        return self._network.objects[name].get(self._position)
+    async def read_objects(self, names, is_required):
+        return [self._network.objects[name].get(self._position) for name in names]
 
 
 class Network:

@@ -181,11 +181,20 @@ class ObjectStore:
             self._check_owner()
 
 
-def _read_file(path: Path, byte_count: int = -1) -> bytes:
-    """Return no bytes for a file that is missing or on an unreadable sector."""
+def _read_file(path: Path, byte_count: int | None = None) -> bytes:
+    """Return no bytes for a file that is missing or on an unreadable sector.
+
+    Each system call releases the GIL, and a file object would make more than twice as many.
+    """
     try:
-        with path.open("rb") as file:
-            return file.read(byte_count)
+        descriptor, content = os.open(path, os.O_RDONLY), b""
+        try:
+            size = byte_count or os.fstat(descriptor).st_size
+            while len(content) < size and (part := os.read(descriptor, size - len(content))):
+                content += part
+            return content
+        finally:
+            os.close(descriptor)
     except OSError as error:
         if error.errno not in (errno.ENOENT, errno.EIO):
             raise

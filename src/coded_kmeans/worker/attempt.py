@@ -7,7 +7,7 @@ import hashlib
 import itertools
 import logging
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -156,13 +156,14 @@ class WorkerAttempt:
     async def sleep(self, seconds: float) -> None:
         await asyncio.sleep(seconds)
 
-    async def read_object(self, name: str, is_required: bool) -> Payload | None:
-        if is_mask_name(name):  # Never from the disk, so no repair can copy a mask (leak).
-            return self._masks.pop(name, None)
+    async def read_objects(self, names: Sequence[str], is_required: bool) -> Sequence[Payload | None]:
+        if any(map(is_mask_name, names)):  # Never from the disk, so no repair can copy a mask (leak).
+            return [self._masks.pop(name, None) for name in names]
         if self.session.position in self.plan.ignored_senders:
-            return None
-        data = await (self._store.wait_and_read if is_required else self._store.read)(name)
-        return await self._open_commitment(name, data) if data and isinstance(self.plan.task, ValidateTask) else data
+            return [None] * len(names)
+        objects = zip(names, await self._store.read_objects(names, is_required), strict=True)
+        is_staged = isinstance(self.plan.task, ValidateTask)
+        return [await self._open_commitment(name, data) if data and is_staged else data for name, data in objects]
 
     async def _open_commitment(self, name: str, data: memoryview) -> memoryview:
         group, position = self.session.group, self.session.position

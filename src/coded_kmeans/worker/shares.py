@@ -16,6 +16,8 @@ from coded_kmeans.storage.objects import ObjectStore
 SCAN_SECONDS = 5.0
 SCRUB_BYTES_PER_SCAN = 8 * 2**20
 SCRUB_OBJECTS_PER_SCAN = 64
+READ_THREAD_COUNT, OBJECTS_PER_READ = 4, 16
+"""A batch has hundreds of objects. They share thread switches, and leave threads for the leaders of other batches."""
 
 Result = TypeVar("Result")
 
@@ -50,6 +52,7 @@ class ShareStore:
         self.write_error: str | None = None
         """Of the latest write other than of a mask. `free_bytes` shows no quota and no read-only file system."""
         self._added = asyncio.Event()
+        self._read_threads = asyncio.Semaphore(READ_THREAD_COUNT)
         self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
 
     @property
@@ -117,20 +120,26 @@ class ShareStore:
             raise OSError(errno.EDQUOT, "the disk budget for masks is exhausted")
         await _run_shielded(self._write_and_record(name, data))
 
+    async def _read_concurrently(self, names: Sequence[str]) -> list[memoryview | None]:
+        async def read_range(start: int) -> list[memoryview | None]:
+            async with self._read_threads:
+                return await asyncio.to_thread(list, map(self._objects.read, names[start : start + OBJECTS_PER_READ]))
+
+        ranges = await asyncio.gather(*map(read_range, range(0, len(names), OBJECTS_PER_READ)))
+        return [data for each in ranges for data in each]
+
     async def take_masks(self, names: Sequence[str]) -> dict[str, memoryview] | None:
         """Return the masks once they are durably deleted, or None if one is missing, damaged or listed twice."""
         if len({name for name in names if name in self.names and is_mask_name(name)}) < len(names):
             return None
         self.names.difference_update(names)  # Before any await, so that no other call finds them.
 
-        def read_and_delete() -> dict[str, memoryview] | None:
-            masks = {name: data for name in names if (data := self._objects.read(name)) is not None}
-            self._objects.delete_durably(names)
-            return masks if len(masks) == len(names) else None
-
         async def take_and_record() -> dict[str, memoryview] | None:
             try:
-                return await asyncio.to_thread(read_and_delete)
+                objects = zip(names, await self._read_concurrently(names), strict=True)
+                masks = {name: data for name, data in objects if data is not None}
+                await asyncio.to_thread(self._objects.delete_durably, names)
+                return masks if len(masks) == len(names) else None
             finally:
                 self._record_missing(list(names))
 
@@ -151,6 +160,12 @@ class ShareStore:
             while name not in self.names:
                 await self._added.wait()
         return data
+
+    async def read_objects(self, names: Sequence[str], is_required: bool) -> list[memoryview | None]:
+        """As `wait_and_read` of each name if `is_required`, and otherwise as `read`."""
+        read_again = self.wait_and_read if is_required else self.read
+        objects = zip(names, await self._read_concurrently(names), strict=True)
+        return [await read_again(name) if data is None else data for name, data in objects]
 
     async def delete(self, names: list[str]) -> None:
         async with contextlib.AsyncExitStack() as locks:

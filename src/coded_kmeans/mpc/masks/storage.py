@@ -98,7 +98,7 @@ def _read_masks(
         return arrays
 
     async def run(session: Session, _: Step) -> list[Array]:
-        objects = [await session.channel.read_object(name, is_required=True) for name in names]
+        objects = list(await session.channel.read_objects(names, is_required=True))
         return await session.channel.compute(functools.partial(split_objects, objects), parts[0].size)
 
     batch.add_operation(run, [], list(itertools.chain(parts, encodings)))

@@ -167,8 +167,8 @@ class Program:
             if session.position >= self.group.size:  # The receiving group of a transfer has no inputs.
                 return [None]
             parts = []
-            for name in names:
-                if (data := await session.channel.read_object(name, is_required)) is None:
+            for data in await session.channel.read_objects(names, is_required):
+                if data is None:
                     return [None]
                 parts.append(np.frombuffer(data, field.dtype).reshape(*shape[:-1], -1))
             return [

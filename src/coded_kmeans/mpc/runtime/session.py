@@ -8,7 +8,7 @@ arrive before their step begins, in any order and more than once.
 import asyncio
 import hashlib
 from collections import defaultdict, deque
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Callable, Coroutine, Iterable, Sequence
 from typing import Any, NamedTuple, Protocol, TypeAlias, TypeVar
 
 import msgspec
@@ -65,8 +65,8 @@ class Channel(Protocol):
     async def sleep(self, seconds: float) -> None:
         """Return after `seconds`."""
 
-    async def read_object(self, name: str, is_required: bool) -> Payload | None:
-        """Return this worker's share of a stored object. If it has none, wait for a repair, or else return None."""
+    async def read_objects(self, names: Sequence[str], is_required: bool) -> Sequence[Payload | None]:
+        """Return this worker's shares of stored objects. For one that it lacks, wait for a repair, or return None."""
 
 
 class Step(NamedTuple):
