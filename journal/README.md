@@ -18,6 +18,7 @@ Each file records one design decision: the problem, the options with their figur
 - [slices.md](slices.md): Passes as independent slices: design, measurements and what failed
 - [direct-conversion.md](direct-conversion.md): Converting the scores of slices that have no stored masks
 - [slices-on-one-machine.md](slices-on-one-machine.md): The CPU time of slices on one machine, against both releases
+- [leader-work.md](leader-work.md): A leader's step, the dealing of pads, and reading a batch's objects
 - [program-model.md](program-model.md): Declaring each operation once, on typed sharings
 - [program-model-review.md](program-model-review.md): A second model's review of the program model
 
