@@ -8,6 +8,7 @@ its own dealings. Every step has another quorum. The results are meaningless, an
 import argparse
 import asyncio
 import functools
+import os
 import random
 import resource
 import time
@@ -22,7 +23,7 @@ from msgspec.structs import replace
 from coded_kmeans.api.tasks import AssignTask, PrepareTask, Task
 from coded_kmeans.coding.group import GroupParameters, choose_groups
 from coded_kmeans.fields.prime import PRIME_FIELD
-from coded_kmeans.fields.random import RandomStream
+from coded_kmeans.fields.random import SEED_BYTES, RandomStream
 from coded_kmeans.lloyd.assignment import plan_batch
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.parameters import JobParameters
