@@ -1,6 +1,9 @@
 """The center update, on shares: `(2 * sum + count) // (2 * count)`, or the previous center of a small cluster.
 
 The update also computes each center's flag for the release, which `release.py` defines.
+
+Totals and centers have one value in all slots. The division spreads their values over the slots, which makes it small
+enough for one slice: its steps then cost a worker one frame each, instead of one per worker (journal/update-slice.md).
 """
 
 import functools
@@ -12,9 +15,15 @@ from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.release import ReleaseRule, count_dominant_holders
-from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
+from coded_kmeans.mpc.masks.direct import convert_in_slices
+from coded_kmeans.mpc.masks.slicing import plan_slices
+from coded_kmeans.mpc.primitives.reshare import reshare_slot_sum
+from coded_kmeans.mpc.primitives.sources import encode_public
+from coded_kmeans.mpc.slices.program import SliceProgram
+from coded_kmeans.mpc.slices.runner import run_slices
+from coded_kmeans.circuits.schedule import Circuit
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
-from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
+from coded_kmeans.mpc.slices.primitives import evaluate_circuit, reshare_bits
 from coded_kmeans.mpc.primitives.opening import open_and_compare
 from coded_kmeans.mpc.runtime.program import Sharing, compute, concatenate, pad_rows, rearrange
 from coded_kmeans.mpc.runtime.session import ProtocolError
@@ -33,6 +42,17 @@ def check_row_count(counts: Sharing, row_count: int) -> None:
     open_and_compare(counts[:, None].sum(axis=0), row_count, functools.partial(ProtocolError, message))
 
 
+def _evaluate_in_slices(circuit: Circuit, operands: Sharing) -> Sharing:
+    """Return the F_p outputs[wire, column] of `circuit`, whose input words are the operands[word, column]."""
+    batch, unit_count = operands.program, operands.shape[1] // LANE_COUNT
+    slicing = plan_slices(batch.group, circuit.input_count // len(operands), unit_count, len(operands))
+    program = SliceProgram(batch, slicing.slice_count)
+    bits = convert_in_slices(program, operands, slicing)
+    program.stage = "division"
+    (outputs,) = run_slices(program, [reshare_bits(evaluate_circuit(circuit, bits.swap_axes(0, 1)))])
+    return convert_to_prime(outputs.swap_axes(0, 1).reshape(len(circuit.outputs), -1)[:, :unit_count])
+
+
 def update_centers(
     totals: Sharing, centers: Sharing, flags: Sharing, parameters: JobParameters, row_count: int, rule: ReleaseRule
 ) -> tuple[Sharing, Sharing]:
@@ -49,10 +69,14 @@ def update_centers(
     program.stage = "open to binary"
     counts = rearrange(lambda shares: np.broadcast_to(shares, centers.shape), counts)
     operands = [totals[:, :feature_count] * 2 + counts, counts * 2, fallback]
-    bits = convert_to_binary(concatenate([pad_rows(operand, LANE_COUNT) for operand in operands]), bit_count)
-    program.stage = "division"
+    slot_count = program.group.slot_count
+    selectors = encode_public(program, PRIME_FIELD, np.eye(slot_count, dtype=np.uint64))
+    padded = concatenate([pad_rows(operand, LANE_COUNT * slot_count) for operand in operands])
+    packed = (padded.reshape(-1, slot_count) @ selectors[:, None]).reshape(len(operands), -1)
     sizes = parameters.minimum_cluster_size, rule.minimum_size, rule.unconditional_size
     circuit = build_division_circuit(bit_count, precision_bits, *(2 * size for size in sizes))
-    results = convert_to_prime(evaluate_circuit(circuit, bits.reshape(bit_count, len(operands), -1).swap_axes(0, 1)))
-    next_flags = results[-1, : centers.size : centers.shape[1], None]
-    return recompose_bits(results[:-1, : centers.size]).reshape(*centers.shape), next_flags
+    bits = _evaluate_in_slices(circuit, packed)
+    results = concatenate([recompose_bits(bits[:-1])[None], bits[-1:]])
+    selected = (results[..., None] * selectors).reshape(2, -1)[:, : centers.size].reshape(2, *centers.shape)
+    unpacked = reshare_slot_sum(concatenate([selected[0], selected[1, :, :1]], axis=1))
+    return unpacked[:, :-1], unpacked[:, -1:]
