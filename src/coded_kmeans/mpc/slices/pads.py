@@ -22,7 +22,7 @@ from coded_kmeans.fields.field import DIGEST_BYTES, LINE_BYTES, Array, Buffer, F
 from coded_kmeans.mpc.runtime.dealing import Part, ShareReader
 from coded_kmeans.mpc.runtime.execution import compute_checksum
 
-LOOKAHEAD_EXCHANGE_COUNT = 8
+LOOKAHEAD_EXCHANGE_COUNT = 6
 MAXIMUM_COMBINED_COUNT = 32
 """A pass over a table serves up to this many leaders, whose runs are at most LOOKAHEAD_EXCHANGE_COUNT behind."""
 

@@ -45,7 +45,7 @@ class _Inputs:
 
     @staticmethod
     def _select_shares(load: Load, slice_index: int, shares: dict[Sharing, Array]) -> Array:
-        return np.ascontiguousarray(load.select(slice_index, *map(shares.__getitem__, load.sources)))
+        return load.select(slice_index, *map(shares.__getitem__, load.sources))
 
     async def record_checksums(self, session: Session, _: Step, *arrays: Array) -> list[Array | None]:
         shares = dict(zip(self.factor_sources, arrays, strict=True))
