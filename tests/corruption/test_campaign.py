@@ -26,7 +26,7 @@ RECEIVING_ROLES = {f"{role} in the receiving group" for role in ("receiver", "lo
 EXPECTED_ROLES = {
     "assign": RESHARE_ROLES | SLICE_ROLES | {"receiver", "anchor"},
     "prepare": RESHARE_ROLES - {"source", "king"} | SLICE_ROLES,
-    "update": RESHARE_ROLES | CONVERSION_ROLES,
+    "update": RESHARE_ROLES | CONVERSION_ROLES | SLICE_ROLES,
     "validate": RESHARE_ROLES | CONVERSION_ROLES | SLICE_ROLES,
     **dict.fromkeys(["repair", "binary repair"], RESHARE_ROLES - {"source"} | {"repair sender", "repair target"}),
     "triple-product assign": FOLLOWER_ROLES | {"message", "leader"},

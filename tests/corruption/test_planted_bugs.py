@@ -88,7 +88,7 @@ BUGS = {
     "checksums of the wires": Bug(
         Wires.run_layer,
         {'raise self._session.create_self_check_error("a wire")': "pass"},
-        Injections("update", "local", "evaluate_circuit.<locals>.run", "_rows", "division"),
+        Injections("update", "waiting run", variable="_rows", stage="division"),
         has_sent_wrong_message,
     ),
     "own share in the result check": Bug(Codeword.verify_own_share, {"raise session.": "session."}, REPAIRED_SHARES),

@@ -11,22 +11,22 @@ import functools
 import numpy as np
 
 from coded_kmeans.circuits.library import build_division_circuit
+from coded_kmeans.circuits.schedule import Circuit
 from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.release import ReleaseRule, count_dominant_holders
+from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
 from coded_kmeans.mpc.masks.direct import convert_in_slices
 from coded_kmeans.mpc.masks.slicing import plan_slices
+from coded_kmeans.mpc.primitives.opening import open_and_compare
 from coded_kmeans.mpc.primitives.reshare import reshare_slot_sum
 from coded_kmeans.mpc.primitives.sources import encode_public
-from coded_kmeans.mpc.slices.program import SliceProgram
-from coded_kmeans.mpc.slices.runner import run_slices
-from coded_kmeans.circuits.schedule import Circuit
-from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
-from coded_kmeans.mpc.slices.primitives import evaluate_circuit, reshare_bits
-from coded_kmeans.mpc.primitives.opening import open_and_compare
 from coded_kmeans.mpc.runtime.program import Sharing, compute, concatenate, pad_rows, rearrange
 from coded_kmeans.mpc.runtime.session import ProtocolError
+from coded_kmeans.mpc.slices.primitives import evaluate_circuit, reshare_bits
+from coded_kmeans.mpc.slices.program import SliceProgram
+from coded_kmeans.mpc.slices.runner import run_slices
 
 
 def recompose_bits(bits: Sharing) -> Sharing:
