@@ -16,6 +16,7 @@ from coded_kmeans.client.job_file import JobSpec
 from coded_kmeans.coordinator.masks.pool import MaskPool
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Success
+from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
 from coded_kmeans.coordinator.state.cluster.leases import format_group_resource
 from coded_kmeans.planning import masks as mask_planning
 from coded_kmeans.worker.attempt import WorkerAttempt
@@ -142,15 +143,20 @@ def restart_with_old_masks(worker_count):
 
 def reuse_first_masks(monkeypatch, interval):
     """Give the first batch's masks to every `interval`-th batch, as a zombie or rolled-back coordinator might."""
-    add_masks, tasks = MaskPool.add_masks, []
+    add_masks, create_attempt, tasks, started_keys = MaskPool.add_masks, GroupDriver._create_attempt, [], set()
+
+    def record_start(driver, ready, *arguments):
+        started_keys.add(ready.key)
+        return create_attempt(driver, ready, *arguments)
 
     def reuse_masks(pool, job_id, task, workers):
         tasks.append(add_masks(pool, job_id, task, workers)[0])
-        if (len(tasks) - 1) % interval:
+        if sum(key.kind == "assign" for key in started_keys) % interval:
             return task, set()
         return msgspec.structs.replace(task, masks=tasks[0].masks, mask_format=tasks[0].mask_format), set()
 
     monkeypatch.setattr(MaskPool, "add_masks", reuse_masks)
+    monkeypatch.setattr(GroupDriver, "_create_attempt", record_start)
 
 
 @pytest.fixture

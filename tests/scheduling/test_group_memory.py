@@ -107,7 +107,7 @@ def test_retries_without_masks_wait_for_memory_and_starve_no_validation(monkeypa
         driver._merger.merge_validations = lambda ready, _: ready
         for kind, task in (("assign", tasks["direct"]), ("validate", tasks["validate"])):
             ready_tasks = [ReadyTask(TaskKey(kind, 0, kind, index), 0, cluster.group, task) for index in range(20)]
-            context.view.jobs[kind] = mock.Mock(ready_tasks=ready_tasks, **{"job.warm_start": None})
+            context.view.jobs[kind] = mock.Mock(ready_tasks=ready_tasks, early_batches=[], **{"job.warm_start": None})
             for _ in range(300):
                 await driver._schedule_tasks()
                 await asyncio.sleep(0.25)

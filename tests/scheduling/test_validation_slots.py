@@ -21,6 +21,7 @@ def create_job(kind, input_name):
     task = mock.Mock(inputs=(input_name,), row_counts=(1,))
     return mock.Mock(
         **{"job.warm_start": None},
+        early_batches=[],
         ready_tasks=[ReadyTask(TaskKey(input_name, 0, kind, index), 0, GROUP, task) for index in range(TASK_COUNT)],
     )
 

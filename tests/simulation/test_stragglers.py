@@ -107,7 +107,9 @@ def measure_resumed_attempt(batches, stage, seed):
 
         cluster.on_phase = observe_phase
 
-    run_job(seed, 1, prepare_cluster, 5 if stage == "one-hot" else 2)  # One label bit needs no exchange in that stage.
+    cluster_count = 5 if stage == "one-hot" else 2  # One label bit needs no exchange in that stage.
+    with mock.patch.object(group_driver.GroupDriver, "_is_pass_ending", return_value=False):  # Deal after the update.
+        run_job(seed, 1, prepare_cluster, cluster_count)
     assert sorted(batches[1].plan.late_positions) == [5, 6]
     assert all(batch.finished_at for batch in batches)
     return batches[1].finished_at - swap_times[0]
@@ -190,7 +192,10 @@ def test_tasks_that_wait_for_their_inputs_do_not_delay_the_next_batch(monkeypatc
         keys = [TaskKey("0", 0, "assign", index) for index in range(9)]
         ready_tasks = [ReadyTask(key, 0, GroupParameters(4, 1, 1), mock.Mock(inputs=()), 10**6) for key in keys]
         context = mock.Mock(
-            stalls={}, **{"view.jobs": {"0": mock.Mock(ready_tasks=ready_tasks, job=mock.Mock(warm_start=None))}}
+            stalls={},
+            **{
+                "view.jobs": {"0": mock.Mock(ready_tasks=ready_tasks, early_batches=[], job=mock.Mock(warm_start=None))}
+            },
         )
         context.cluster.worker_memory_budget_bytes = 2**30
         driver = group_driver.GroupDriver(context, 0, {"lease": 1})

@@ -211,8 +211,8 @@ def seed_pads_of_running_workers(monkeypatch):
 
 
 def reverse_the_slices(monkeypatch):
-    async def run(method, own):
-        return [each[::-1] for each in await method(own)]
+    async def run(method, own, load_slice):
+        return [each[::-1] for each in await method(own, load_slice)]
 
     wrap_method(monkeypatch, runner._Runner, "run", run)
 

@@ -15,7 +15,8 @@ class AssignTask(Message, frozen=True, tag="assign"):
     parameters: JobParameters
     segments: tuple[str, ...]
     block_count: int
-    centers: str
+    centers: str | None
+    """None in an early batch, which starts before its centers exist. An `InputDecision` then names them."""
     needs_labels: bool
     needs_totals: bool
     masks: tuple[str, ...] = ()
@@ -26,7 +27,7 @@ class AssignTask(Message, frozen=True, tag="assign"):
 
     @property
     def inputs(self) -> tuple[str, ...]:
-        return (self.centers, *self.segments)
+        return (*filter(None, [self.centers]), *self.segments)
 
 
 class UpdateTask(Message, frozen=True, tag="update"):

@@ -77,7 +77,10 @@ def assign_rows(
     mask_format: MaskFormat | None = None,
     mask_names: Sequence[str] = (),
 ) -> Assignment:
-    """Label rows[feature + weight, block * lane] by their nearest centers. Further rows of `rows` are only summed."""
+    """Label rows[feature + weight, block * lane] by their nearest centers. Further rows of `rows` are only summed.
+
+    An early batch waits at the first use of `centers`, so that is as late as possible.
+    """
     batch, block_count = rows.program, rows.shape[1] // LANE_COUNT
     bit_count, column_count = parameters.score_bits, parameters.feature_count + 1
     if not parameters.label_bits:
@@ -89,14 +92,15 @@ def assign_rows(
     if mask_format and mask_format.bit_count != bit_count:
         raise ValueError(f"{mask_format} does not fit scores of {bit_count} bits")
     slicing = plan_batch(batch.group, parameters, block_count, mask_format)
-    weights, program = compute_score_weights(centers, parameters), SliceProgram(batch, slicing.slice_count)
+    program = SliceProgram(batch, slicing.slice_count)
     own_rows, label_masks = program.load_columns(rows, slicing.item_count * LANE_COUNT), None
     if mask_format:
         masks, label_masks = load_stored_masks(program, mask_format, mask_names, slicing.mask_count, needs_totals)
-        program.stage = "scores"
+        weights, program.stage = compute_score_weights(centers, parameters), "scores"
         scores = multiply_matrices(program.load_whole(weights * get_scale(bit_count)), own_rows[:column_count])
         labels = _select_nearest_with_masks(scores, masks)
     else:
+        weights = compute_score_weights(centers, parameters)
         labels = _select_nearest(convert_in_slices(program, multiply_matrices(weights, rows[:column_count]), slicing))
     outputs = [reshare_bits(labels)] if needs_labels else []
     if needs_totals:

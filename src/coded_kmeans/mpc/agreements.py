@@ -6,7 +6,7 @@ All other code handles them through their base classes.
 from typing import TYPE_CHECKING, TypeAlias
 
 from coded_kmeans.mpc.conversion.pivot_agreement import PivotAssignment, PivotDecision, PivotReport
-from coded_kmeans.mpc.runtime.messages import DealDecision, DealReport, Decision, Report
+from coded_kmeans.mpc.runtime.messages import DealDecision, DealReport, Decision, InputDecision, Report
 from coded_kmeans.mpc.slices.agreement import SliceReport
 from coded_kmeans.mpc.slices.messages import RunSchedule, RunSelection
 
@@ -15,4 +15,4 @@ if TYPE_CHECKING:
     AnyDecision: TypeAlias = Decision
 else:
     AnyReport = DealReport | PivotReport | SliceReport
-    AnyDecision = DealDecision | PivotAssignment | PivotDecision | RunSchedule | RunSelection
+    AnyDecision = DealDecision | InputDecision | PivotAssignment | PivotDecision | RunSchedule | RunSelection

@@ -48,6 +48,7 @@ from coded_kmeans.mpc.masks.storage import prepare_masks
 from coded_kmeans.mpc.primitives.opening import sample_check_masks, verify_shares
 from coded_kmeans.mpc.primitives.repair import repair_shares, restrict_shares
 from coded_kmeans.mpc.primitives.reshare import transfer
+from coded_kmeans.mpc.runtime.deferred_input import defer_read
 from coded_kmeans.mpc.runtime.program import Program, Sharing, concatenate, rearrange
 from coded_kmeans.planning.seeding import add_start_task, read_flags
 
@@ -68,7 +69,8 @@ def _split_columns(values: Sharing, widths: Sequence[int]) -> list[Sharing]:
 
 def _add_assignment(program: Program, task: AssignTask) -> Outputs:
     layout = ShareLayout(program.group, task.parameters)
-    centers = _read_sum(program, layout, "centers", [task.centers])
+    center_names = [] if task.centers is None else [task.centers]
+    centers = program.read_objects(center_names, *layout.get_format("centers"))
     rows, ranges = program.read_objects(task.segments, *layout.get_format("rows", task.block_count)), task.count_ranges
     rows = rearrange(functools.partial(append_holder_weights, ranges), rows) if ranges else rows
     labels, totals = assign_rows(
@@ -80,6 +82,8 @@ def _add_assignment(program: Program, task: AssignTask) -> Outputs:
     program.stage = CHECK_STAGE
     for values in outputs.values():
         verify_shares([values])
+    if task.centers is None:
+        defer_read(centers, center_names)
     return outputs
 
 

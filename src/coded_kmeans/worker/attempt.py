@@ -15,7 +15,7 @@ import msgspec
 from coded_kmeans.api.control import Failed, Finished, Plan, Reported, WorkerMessage
 from coded_kmeans.api.frames import format_header
 from coded_kmeans.api.objects import format_object_name, is_mask_name, parse_encoding_id
-from coded_kmeans.api.tasks import AssignTask, ValidateTask
+from coded_kmeans.api.tasks import AssignTask, Task, TransferTask, UpdateTask, ValidateTask
 from coded_kmeans.api.worker_requests import StageMetrics
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.lloyd.commitment import open_commitment
@@ -35,10 +35,15 @@ Result = TypeVar("Result")
 THREAD_THRESHOLD_BYTES = 256 * 1024
 """Smaller kernels run on the event loop, where they cost less than a thread switch."""
 MINIMUM_REPORT_DELAY_SECONDS, MAXIMUM_REPORT_DELAY_SECONDS = 0.01, 0.4
+UPDATE_PRIORITY = 1
 
-_priorities = itertools.count(1)
-"""A connection sends pair keys first, and then the frames of the oldest attempt."""
+_priorities = itertools.count(UPDATE_PRIORITY + 1)
+"""A connection sends pair keys first, then an update's frames, and then those of the oldest attempt."""
 logger = logging.getLogger(__name__)
+
+
+def _is_part_of_update(task: Task) -> bool:
+    return isinstance(task, UpdateTask) or (isinstance(task, TransferTask) and task.parts[0].kind != "rows")
 
 
 class WorkerAttempt:
@@ -64,7 +69,7 @@ class WorkerAttempt:
         self._tasks = asyncio.TaskGroup()
         digest = hashlib.sha256(msgspec.msgpack.encode(plan)).digest()
         self.session = Session(group, position, digest, self, self._tasks, step_order)
-        self._mesh, self._priority = mesh, next(_priorities)
+        self._mesh, self._priority = mesh, UPDATE_PRIORITY if _is_part_of_update(plan.task) else next(_priorities)
         self._progress = self._kernel_count = 0
         self._stage: tuple[str, float] | None = None
         self._first_report_times: dict[int, float] = {}

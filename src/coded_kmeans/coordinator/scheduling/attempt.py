@@ -90,6 +90,7 @@ class Attempt:
         )
         self._changed, self._started_at = ChangeSignal(), self._loop.time()
         self._progress, self._advanced_at = 0, self._started_at
+        self._centers: str | None = None
         # The default is random: a faulty worker must not lead the only slice of every attempt.
         offset = workers.index(first_leader) if first_leader in workers else int.from_bytes(self.plan.attempt_id)
         self._load = LeaderLoad(leaders, offset % group.size)
@@ -104,9 +105,19 @@ class Attempt:
         """Follow the median worker. One that catches up advances even while the others wait for it."""
         attempt_id, now = self.plan.attempt_id, self._loop.time()
         counters = [link.heartbeat.progress.get(attempt_id, 0) for link in self._links.values()]
-        if (progress := statistics.median_low(counters or [0])) > self._progress or self._load.is_queued:
+        is_queued = self._load.is_queued or self.state.awaits_centers
+        if (progress := statistics.median_low(counters or [0])) > self._progress or is_queued:
             self._progress, self._advanced_at = progress, now
         return BatchLoad(self._load.unstarted_fraction, now > self._advanced_at + BLOCKED_SECONDS)
+
+    @property
+    def pending_run_count(self) -> int | None:
+        return self._load.pending_run_count
+
+    def provide_centers(self, name: str) -> None:
+        """Let an early batch continue. Its duration counts from now."""
+        self._centers, self._started_at = name, self._loop.time()
+        self._changed.notify()
 
     def _find_late_positions(self) -> tuple[int, ...]:
         """Return the members that have missed a heartbeat, and then those that have received the least."""
@@ -153,7 +164,7 @@ class Attempt:
                 connected ^= 1 << position
             if (counter := link.heartbeat.progress.get(attempt_id)) is not None:
                 progress[position] = counter
-        return Tick(now, connected, responsive & ~self._omitted_positions, timely & responsive, progress)
+        return Tick(now, connected, responsive & ~self._omitted_positions, timely & responsive, progress, self._centers)
 
     async def run(self, on_agreement: Callable[[], object] = lambda: None) -> Success | Failure:
         """Return a Success once the outputs are durable on a quorum. Call `end` whatever the outcome."""

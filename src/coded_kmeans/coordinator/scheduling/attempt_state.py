@@ -25,11 +25,11 @@ from dataclasses import dataclass, field
 from typing import Literal, NamedTuple, TypeAlias
 
 from coded_kmeans.api.control import Decided, Failed, Finished, Plan, Reported
-from coded_kmeans.api.tasks import RepairTask, ValidateTask
+from coded_kmeans.api.tasks import AssignTask, RepairTask, ValidateTask
 from coded_kmeans.coding.group import SURPLUS_COUNT, GroupParameters
 from coded_kmeans.mpc.runtime.arbiter import Arbiter
 from coded_kmeans.mpc.runtime.leader_load import LeaderLoad
-from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
+from coded_kmeans.mpc.runtime.messages import INPUT_STEP, InputDecision, build_mask, iterate_mask
 
 STALL_SECONDS = 8.0
 """How long an attempt may go without progress when waiting cannot help, for example after a lost message."""
@@ -61,6 +61,8 @@ class Tick(NamedTuple):
     """The positions that have not missed a heartbeat, omitted ones included."""
     progress: Mapping[int, int]
     """The progress counter of each position whose last heartbeat lists the attempt."""
+    centers: str | None = None
+    """The object for an early batch, once it exists. Only the first one is used."""
 
 
 class Disconnect(NamedTuple):
@@ -102,6 +104,7 @@ class AttemptState:
         self._group_masks = [((1 << group.size) - 1) << start for start in range(0, len(plan.workers), group.size)]
         self._arbiter = Arbiter(group, load)
         self.finished = self.failed = 0
+        self.awaits_centers = isinstance(plan.task, AssignTask) and plan.task.centers is None
         self._ticked_at = now
         self._progress = -1
         self._timeout_fraction = self._degraded_seconds = self._collection_seconds = 0.0
@@ -152,6 +155,9 @@ class AttemptState:
             return [*disconnects, self._describe_stall(responsive)]
         self._arbiter.load.live, self._arbiter.load.timely = live, tick.timely
         decisions = self._arbiter.decide(tick.now, responsive & self._group_masks[0])
+        if self.awaits_centers and tick.centers:
+            self.awaits_centers = False
+            decisions.append(InputDecision(INPUT_STEP, tick.centers))
         return [Decided(self._plan.attempt_id, decision) for decision in decisions]
 
     def _collect_reports(self, elapsed_seconds: float, responsive: int) -> list[Instruction]:
@@ -176,7 +182,7 @@ class AttemptState:
         previous, self._progress = self._progress, sum(tick.progress.values())
         load = self._arbiter.load
         has_progress = self._progress != previous and tick.now > load.takeover_time + TAKEOVER_SECONDS
-        if has_progress or load.is_queued or not self._has_quorums(tick.responsive):
+        if has_progress or load.is_queued or self.awaits_centers or not self._has_quorums(tick.responsive):
             self._timeout_fraction = 0.0
         else:
             # The time spent waiting for a silent member must not exhaust the shorter timeout when that member resumes.

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from typing import cast
 
 from msgspec.structs import replace
 
@@ -21,6 +22,7 @@ from coded_kmeans.coordinator.state.catalog import TOMBSTONE_PREFIX, TaskKey, Ta
 from coded_kmeans.coordinator.state.progress import ReadyTask
 from coded_kmeans.coordinator.waiting import (
     POLL_SECONDS,
+    ChangeSignal,
     repeat_forever,
     retry_until_available,
     wait_until,
@@ -56,6 +58,12 @@ class GroupDriver:
         self._waiting: set[TaskKey] = set()
         """The running tasks that have released their slots, because they lack a quorum or keep failing."""
         self._leaders = LeaderPool()
+        self._ready: dict[TaskKey, ReadyTask] = {}
+        self._ready_changed = ChangeSignal()
+        self._early_keys: set[TaskKey] = set()
+        """The batches that still lack their centers, and have been started. Each starts early only once."""
+        self._start_times: dict[TaskKey, float] = {}
+        """When each running task first had its centers and its memory."""
 
     async def run(self) -> None:
         await retry_until_available(self._context.suspects.refresh)
@@ -67,7 +75,7 @@ class GroupDriver:
             await repeat_forever(self._schedule_tasks, self._context.view.changed, PERIOD_SECONDS)
 
     def _has_advancing_tasks(self) -> bool:
-        return any(key not in self._waiting and key not in self._context.stalls for key in self._running)
+        return bool(self._running.keys() - self._waiting - self._early_keys - self._context.stalls.keys())
 
     async def _fail_jobs_without_source(self) -> None:
         for progress in list(self._context.view.jobs.values()):
@@ -83,6 +91,8 @@ class GroupDriver:
             if task.group_index == self._group_index
         }
         ready = self._merger.merge_validations(ready, self._running)
+        self._ready = ready = ready | self._select_early_batches(ready)
+        self._ready_changed.notify()
         for key in [key for key, task in self._running.items() if key not in ready or task.done()]:
             self._running.pop(key).cancel()
         stalled_job_ids = {key.job_id for key in self._context.stalls}
@@ -91,12 +101,55 @@ class GroupDriver:
                 self._waiting.remove(key)
             elif key not in self._running and self._has_capacity(key, ready) and self._can_start(task):
                 self._running[key] = self._tasks.create_task(self._run_task(task))
+                if task.lacks_centers:
+                    self._early_keys.add(key)
+
+    def _is_pass_ending(self, ready: dict[TaskKey, ReadyTask]) -> bool:
+        """Return whether all the group's batches have reached their slices, and at most one run per worker remains."""
+        run_count = 0
+        for key in (key for key in ready if key.kind == "assign"):
+            if (attempt := self._attempts.get(key)) and attempt.pending_run_count is not None:
+                run_count += attempt.pending_run_count
+            elif attempt or not self._context.view.is_claimed(key, self._group_index):
+                return False
+        return run_count <= self._context.cluster.group_size
+
+    def _select_early_batches(self, ready: dict[TaskKey, ReadyTask]) -> dict[TaskKey, ReadyTask]:
+        """Return those that are running, and those that may start (journal/early-batches.md)."""
+        tasks = [task for progress in self._context.view.jobs.values() for task in progress.early_batches]
+        batches = {task.key: task for task in tasks if task.group_index == self._group_index}
+        self._early_keys.intersection_update(batches)
+        keys = {key for key, task in self._running.items() if key in self._early_keys and not task.done()}
+        if batches and self._is_pass_ending(ready):
+            keys |= batches.keys() - self._early_keys - self._running.keys()
+        return {key: task for key, task in batches.items() if key in keys}
+
+    def _refresh_task(self, ready: ReadyTask) -> ReadyTask:
+        """Return `ready`, with its centers if it lacks them and they exist now."""
+        ready = self._ready.get(ready.key, ready) if ready.lacks_centers else ready
+        if not ready.lacks_centers:
+            self._start_times.setdefault(ready.key, self._context.clock.get_local_time())
+        return ready
+
+    async def _wait_for_centers(self, ready: ReadyTask) -> ReadyTask:
+        while (ready := self._refresh_task(ready)).lacks_centers:
+            await self._ready_changed.wait(PERIOD_SECONDS)
+        return ready
+
+    async def _provide_centers(self, ready: ReadyTask, attempt: Attempt) -> None:
+        """Name an early batch's centers once a quorum holds them. Then have them repaired, until cancelled."""
+        ready = await self._wait_for_centers(ready)
+        await self._wait_for_quorum(ready)
+        assert isinstance(ready.task, AssignTask) and ready.task.centers
+        attempt.provide_centers(ready.task.centers)
+        with self._repairer.prioritize([ready.task.centers], is_blocking=False):
+            await asyncio.Event().wait()
 
     def _can_start(self, ready: ReadyTask) -> bool:
-        """A validation, whose inputs may never arrive, and an optional copy occupy no slot without a quorum."""
+        """A validation, whose inputs may never arrive, and an optional batch occupy no slot without a quorum."""
         if ready.is_shared and self._context.view.is_claimed(ready.key, self._group_index):
             return False
-        return not (ready.key.kind == "validate" or ready.reads_copy) or self._has_quorums(ready)
+        return not (ready.key.kind == "validate" or ready.reads_copy or ready.lacks_centers) or self._has_quorums(ready)
 
     def _get_load(self, ready: ReadyTask) -> BatchLoad:
         attempt = self._attempts.get(ready.key)
@@ -112,18 +165,37 @@ class GroupDriver:
         kind, is_new = candidate.kind, candidate not in self._running
         released = {key for key in self._waiting if not is_new or key.job_id != candidate.job_id}
         peers = [key for key in self._running if key.kind == kind and key not in released]
+        peers = [key for key in peers if ready[candidate].lacks_centers or not ready[key].lacks_centers]
         return kind in ("scatter", "start") or admits_batch([self._get_load(ready[key]) for key in peers])
 
     def _request_memory(self, ready: ReadyTask, task: JobTask) -> bool:
         """Return whether an attempt of `task` may start now. The queue keeps one kind from starving another."""
         if not isinstance(task, SlicedTask):
             return True
-        self._memory_queue.setdefault(ready.key)
-        first_key = next(key for key in self._memory_queue if key not in self._waiting)
-        if first_key != ready.key or not self._memory.admits_attempt(predict_task_cost(ready.group, task)):
+        if not ready.lacks_centers:
+            self._memory_queue.setdefault(ready.key)
+        if next((key for key in self._memory_queue if key not in self._waiting), ready.key) != ready.key:
             return False
-        del self._memory_queue[ready.key]
-        return True
+        if self._memory.admits_attempt(predict_task_cost(ready.group, task)):
+            self._memory_queue.pop(ready.key, None)
+            return True
+        if not ready.lacks_centers:
+            self._abandon_early_batch()
+        return False
+
+    def _abandon_early_batch(self) -> None:
+        """Free the memory of one that cannot continue. Its stored masks are worth the wait for any other attempt."""
+        tasks = {key: attempt.plan.task for key, attempt in self._attempts.items()}
+        keys = [
+            key
+            for key, attempt in self._attempts.items()
+            if attempt.state.awaits_centers and key in self._running and key in self._early_keys | self._waiting
+        ]
+        for key in reversed(keys):
+            if len(keys) == len(tasks) or not cast(AssignTask, tasks[key]).masks:
+                logger.info("%s: early batch cancelled, because another task needs its memory", key)
+                self._running[key].cancel()
+                return
 
     def _list_groups(self, ready: ReadyTask) -> list[int]:
         receiver = ready.task.receiving_group_index if isinstance(ready.task, TransferTask | SampleTask) else None
@@ -193,9 +265,9 @@ class GroupDriver:
         """Start attempts until one succeeds. The scheduler cancels this once the task has a result."""
         context, key, is_validation = self._context, ready.key, ready.key.kind == "validate"
         policy = self._faults.create_policy(ready.group, is_validation)
-        started_at = context.clock.get_local_time()
         try:
             while not is_validation or self._has_quorums(ready):
+                ready = await self._wait_for_centers(ready) if policy.failure_count else self._refresh_task(ready)
                 await self._wait_for_quorum(ready)
                 slacks = self._get_slacks(ready)
                 chosen = policy.choose_omitted(slacks)
@@ -204,21 +276,25 @@ class GroupDriver:
                 if isinstance(task, AssignTask) and not policy.failure_count:  # A retry computes its own masks.
                     task, omitted = self._masks.add_masks(key.job_id, task, slacks[0].workers)
                 if not self._request_memory(ready, task):
-                    await context.view.changed.wait(PERIOD_SECONDS)
+                    if not policy.failure_count:
+                        self._start_times.pop(key, None)
+                    await self._ready_changed.wait(PERIOD_SECONDS)
                     continue
                 if isinstance(task, AssignTask):
                     self._masks.spend_masks(task.masks)
-                attempt = self._create_attempt(ready, task, policy, omitted)
-                if isinstance(outcome := await self._run_attempt(ready, attempt, policy), Success):
+                attempt, uses_masks = self._create_attempt(ready, task, policy, omitted), task is not ready.task
+                outcome = await self._run_attempt(ready, attempt, policy)
+                ready = self._refresh_task(ready)
+                if isinstance(outcome, Success):
                     self._faults.record_success(policy, chosen)
-                    timing = ready.row_count, started_at, context.clock.get_local_time()
+                    timing = ready.row_count, self._start_times[key], context.clock.get_local_time()
                     await self._record_result(
                         TaskResult(
                             key,
                             attempt.plan.attempt_id.hex(),
                             self._group_index,
                             *timing,
-                            used_masks=task is not ready.task,
+                            used_masks=uses_masks,
                         ),
                         ready.merged_keys or (key,),
                     )
@@ -236,7 +312,7 @@ class GroupDriver:
                         return
                     case Restore(worker_index) if worker_index in policy.restored_workers:
                         await self._wait_for_restoration(ready, worker_index)
-                if task is ready.task:
+                if not (uses_masks or ready.lacks_centers):
                     self._record_stall(key, outcome, policy)
                 if key in context.stalls and not is_validation:
                     self._waiting.add(key)
@@ -248,6 +324,7 @@ class GroupDriver:
             context.view.own_claims.discard((key, self._group_index))
             self._waiting.discard(key)
             self._memory_queue.pop(key, None)
+            self._start_times.pop(key, None)
 
     def _list_omitted_without_inputs(self, policy: RetryPolicy, slack: Slack) -> set[int]:
         """Such a worker deals, and joins when a repair or the holder delivers its inputs. It may be the faulty one."""
@@ -284,10 +361,13 @@ class GroupDriver:
         self._attempts[key] = attempt
         if not policy.failure_count:  # After a failure, the other group with the batch's rows may run it too.
             self._context.view.own_claims.add((key, self._group_index))
+        provider = self._tasks.create_task(self._provide_centers(ready, attempt)) if ready.lacks_centers else None
         try:
             with self._repairer.prioritize(ready.task.inputs, is_blocking=False):
                 outcome = await attempt.run(on_agreement=clear_stall)
         finally:
+            if provider:
+                provider.cancel()
             self._attempts.pop(key, None)
             if not isinstance(outcome, Success):
                 self._context.view.own_claims.discard((key, self._group_index))

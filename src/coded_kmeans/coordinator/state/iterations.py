@@ -33,6 +33,14 @@ class JobIterations:
         yield from self._iterate_update_tasks()
         yield from self._iterate_assignments(self._job.committed_iteration + 1)
 
+    def iterate_early_batches(self) -> Iterator[ReadyTask]:
+        """Yield the batches without a copy whose group has the previous pass's centers, but not yet their own."""
+        committed = self._job.committed_iteration
+        for pass_index in range(committed + 1, min(committed + 2, self._job.parameters.iteration_count) + 1):
+            for ready in self._iterate_assignments(pass_index, is_early=True):
+                if not ready.is_shared and self._get_centers(pass_index - 1, ready.group_index):
+                    yield ready
+
     def build_next_commit(self) -> Commit | None:
         records, iteration = self._records, self._job.committed_iteration + 1
         centers = _require_all([self._get_centers(iteration, index) for index in range(records.cluster.group_count)])
@@ -53,6 +61,8 @@ class JobIterations:
         if pass_index == self._job.committed_iteration:
             commits = self._records.commits
             return commits[-1].centers[group_index] if commits else self._start.get_centers(group_index)
+        if pass_index > self._job.committed_iteration + 1:
+            return None
         return self._get_update_output(group_index, "centers")
 
     def _get_update_output(self, group_index: int, object_kind: ObjectKind) -> str | None:
@@ -99,7 +109,7 @@ class JobIterations:
             ranges[holder].append((start, end))
         return tuple(map(tuple, ranges.values()))
 
-    def _iterate_assignments(self, pass_index: int) -> Iterator[ReadyTask]:
+    def _iterate_assignments(self, pass_index: int, is_early: bool = False) -> Iterator[ReadyTask]:
         records, job, parameters = self._records, self._job, self._job.parameters
         needs_labels, needs_totals = pass_index > 0, pass_index < parameters.iteration_count
         needs_holder_counts = self._records.get_release_rule(pass_index).holder_count > 0
@@ -107,7 +117,7 @@ class JobIterations:
             group_index, segments = (
                 (copy.group_index, (copy.object_name,)) if copy else (batch.group_index, batch.object_names)
             )
-            if centers := self._get_centers(pass_index, group_index):
+            if ((centers := self._get_centers(pass_index, group_index)) is None) == is_early:
                 ranges = self._list_count_ranges(batch) if needs_holder_counts else ()
                 task = AssignTask(
                     parameters, segments, batch.block_count, centers, needs_labels, needs_totals, count_ranges=ranges

@@ -52,6 +52,12 @@ class JobProgress(JobRecords):
         tasks += JobIterations(self, self.start).iterate_tasks()
         return [task for task in tasks if task.key not in self.results]
 
+    @functools.cached_property
+    def early_batches(self) -> list[ReadyTask]:
+        """The batches of each group's next pass, without their centers."""
+        tasks = JobIterations(self, self.start).iterate_early_batches() if self.job.state == "running" else ()
+        return [task for task in tasks if task.key not in self.results]
+
     def build_next_commit(self) -> Commit | None:
         return JobIterations(self, self.start).build_next_commit()
 

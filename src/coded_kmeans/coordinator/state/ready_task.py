@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from coded_kmeans.api.tasks import JobTask
+from coded_kmeans.api.tasks import AssignTask, JobTask
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.state.catalog import TaskKey
 
@@ -21,3 +21,8 @@ class ReadyTask:
     """The part of a scheduler slot that a validation or a batch occupies."""
     merged_keys: tuple[TaskKey, ...] = ()
     """The validations that this task runs in one attempt. They get its result, and `key` is never stored."""
+
+    @property
+    def lacks_centers(self) -> bool:
+        """Whether it is an early batch."""
+        return isinstance(self.task, AssignTask) and self.task.centers is None

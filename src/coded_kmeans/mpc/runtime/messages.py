@@ -17,6 +17,8 @@ if TYPE_CHECKING:
     from coded_kmeans.mpc.runtime.leader_load import LeaderLoad
 
 DEAL_STEP = 0
+INPUT_STEP = -1
+"""Of an `InputDecision`, wherever the program waits for it."""
 
 
 class Decision(msgspec.Struct, frozen=True, tag=True):
@@ -55,6 +57,11 @@ class DealReport(Report, frozen=True):
 class DealDecision(Decision, frozen=True):
     dealers: tuple[int, ...]
     """Q positions, sorted."""
+
+
+class InputDecision(Decision, frozen=True):
+    name: str
+    """Of the deferred input's object. Later tags depend on it, so workers with different names exchange nothing."""
 
 
 def build_mask(positions: Iterable[int]) -> int:

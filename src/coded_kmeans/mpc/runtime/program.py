@@ -136,6 +136,8 @@ class Program:
         self.group = group
         self.deal = Deal(group)
         self.operations: list[Operation] = []
+        self.early_operations: list[Operation] = []
+        """They run only before the wait for a deferred input. Otherwise a later operation does their work."""
         self.outputs: dict[str, Sharing] = {}
         """The results, by the name under which they are stored."""
         self.stage = "read"

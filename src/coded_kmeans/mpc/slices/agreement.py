@@ -78,6 +78,8 @@ class SliceReport(Report, frozen=True):
     seeded_step_count: int = 0
     explicit_step_count: int = 0
     """The dealings that the worker has received as seeds, because it was among the T latest, and as shares."""
+    has_inputs: bool = True
+    """False while the worker only deals pads, before a deferred input."""
 
     def create_agreement(self, group: GroupParameters, dealers: Sequence[int], load: LeaderLoad) -> "SliceAgreement":
         return SliceAgreement(group, self, load)
@@ -113,11 +115,13 @@ class SliceAgreement:
         self._reported_deals, self._reported_results = Counter[int](), Counter[int]()
         self._step_counts: dict[int, tuple[int, int]] = {}
         self._silent_followers: dict[int, int] = {}
+        self._input_holders = 0
         self._judges_timely_leaders = True
         self._run_durations: list[float] = []
         self._has_new_results, self._last_result_time = False, 0.0
 
     def record_report(self, position: int, report: SliceReport) -> None:
+        self._input_holders |= report.has_inputs << position
         if self._deals is not None:
             dealers = decode_mask(report.dealers.get(len(self._free_leaders), b""))
             self._deals.record_items(position, iterate_mask(dealers & ~self._reported_deals[position]))
@@ -144,13 +148,13 @@ class SliceAgreement:
             return RunSelection(self._step, tuple(run_id or 0 for run_id in best_ids))
         self._publish_runs(now)
         agreed_epochs = self._agree_on_epoch(responsive)
-        has_quorum = responsive.bit_count() >= self._group.quorum
+        has_quorum = min(responsive.bit_count(), self._input_holders.bit_count()) >= self._group.quorum
         if None in best_ids:
             waiting = self._list_waiting_slices(now) if has_quorum else []
         else:
             is_late = has_quorum and now > self._last_result_time + RESULT_TIMEOUT_SECONDS
             waiting = self._list_lost_slices(now, holders, responsive) if is_late else []
-        arrived = responsive & build_mask(self._reported_results)
+        arrived = responsive & self._input_holders
         leaders = arrived & self._load.timely or arrived
         started_runs = self._start_runs(now, waiting, leaders)
         opened_epochs = self._open_epoch(len(waiting) - len(started_runs), leaders, responsive & self._load.timely)

@@ -4,7 +4,7 @@ import asyncio
 import functools
 import heapq
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
@@ -12,7 +12,7 @@ from coded_kmeans.coding.lagrange import Points
 from coded_kmeans.fields.field import Array
 from coded_kmeans.mpc.runtime.execution import Execution, compute_checksum
 from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
-from coded_kmeans.mpc.runtime.program import Sharing
+from coded_kmeans.mpc.runtime.program import Operation, Sharing
 from coded_kmeans.mpc.runtime.session import Payload, Session, Step
 from coded_kmeans.mpc.runtime.step_order import StepOrder
 from coded_kmeans.mpc.slices.agreement import SliceReport
@@ -65,11 +65,9 @@ class _Inputs:
 
 
 class _Runner:
-    def __init__(
-        self, program: SliceProgram, inputs: _Inputs, session: Session, step: Step, arrays: Sequence[Array]
-    ) -> None:
+    def __init__(self, program: SliceProgram, session: Session, step: Step) -> None:
         self._program, self._session, self._step, self._size = program, session, step, session.group.size
-        self._load_slice = functools.partial(inputs.load_slice, dict(zip(inputs.sources, arrays, strict=True)))
+        self._load_slice: Callable[[int, Execution], None] | None = None
         self._epochs: dict[int, Epoch] = {}
         self._tables: dict[int, list[PadTable]] = {}
         self._slice_indexes: dict[int, int] = {}
@@ -90,9 +88,24 @@ class _Runner:
         self._missing_slices = set(range(program.slice_count))
         self._has_new_result = asyncio.Event()
 
-    async def run(self) -> list[Array | None]:
+    async def deal_first_epoch(self) -> None:
+        """Optional, before `run`. Return once the epoch is agreed. Its tables are built in the background."""
+        self._tasks.append(self._session.start_background_task(self._close_on_cancellation()))
+        self._report(is_urgent=True)
+        while not any(epoch.dealers.done() for epoch in self._epochs.values()):
+            decision = await self._session.receive_decision(self._step.number)
+            assert isinstance(decision, RunSchedule) and not decision.started_runs
+            self._apply_schedule(decision)
+
+    async def _close_on_cancellation(self) -> None:
+        try:
+            await asyncio.Event().wait()
+        finally:
+            self.close()
+
+    async def run(self, load_slice: Callable[[int, Execution], None]) -> list[Array | None]:
         """Return each output of the selected runs, with a first axis for the slices."""
-        session, program = self._session, self._program
+        session, program, self._load_slice = self._session, self._program, load_slice
         session.step_order.heaps.append(self._heap)
         self._tasks.append(session.start_background_task(self._serve_followers()))
         self._tasks.append(session.start_background_task(self._report_blocked_runs()))
@@ -129,7 +142,7 @@ class _Runner:
             task.cancel()
         for each in (self._tables, self._followers, self._leaders, self._leader_tasks, self._tasks):
             each.clear()
-        del self._load_slice
+        self._load_slice = None
 
     def _report(self, is_urgent: bool) -> None:
         report = SliceReport(
@@ -142,6 +155,7 @@ class _Runner:
             encode_mask(self._silent_followers),
             self._frame_counts[SEEDS] + self._frame_counts[SEEDS | REQUEST],
             self._frame_counts[SHARES] + self._frame_counts[SHARES | REQUEST],
+            has_inputs=self._load_slice is not None,
         )
         self._session.channel.report(report, is_urgent)
 
@@ -246,6 +260,7 @@ class _Runner:
         return follower
 
     def _start_follower(self, run_id: int) -> None:
+        assert self._load_slice is not None
         follower = self._get_follower(run_id)
         load_inputs = functools.partial(self._load_slice, self._slice_indexes[run_id])
         follower.start(self._tables[run_id // self._size], load_inputs)
@@ -306,15 +321,24 @@ def run_slices(program: SliceProgram, outputs: Sequence[Sharing]) -> list[Sharin
         raise ValueError("a slice needs at least one exchange")
     program.outputs = {str(index): output for index, output in enumerate(outputs)}
     batch, inputs = program.batch, _Inputs(program)
+    early_runners: list[_Runner] = []
+
+    async def deal_first_epoch(session: Session, step: Step) -> list[Array | None]:
+        early_runners.append(runner := _Runner(program, session, step))
+        await runner.deal_first_epoch()
+        return []
 
     async def run(session: Session, step: Step, *arrays: Array) -> list[Array | None]:
-        runner = _Runner(program, inputs, session, step, arrays)
+        runner = early_runners.pop() if early_runners else _Runner(program, session, step)
         try:
-            return await runner.run()
+            return await runner.run(
+                functools.partial(inputs.load_slice, dict(zip(inputs.sources, arrays, strict=True)))
+            )
         finally:
             runner.close()
 
     batch.stage = PAD_STAGE
+    batch.early_operations.append(Operation(PAD_STAGE, "effect", deal_first_epoch, (), ()))
     batch.add_operation(inputs.record_checksums, inputs.factor_sources, [], kind="gates")
     results = [each.derive(program=batch, shape=(program.slice_count, *each.shape)) for each in outputs]
     memory_bytes = estimate_fixed_bytes(program, [*inputs.sources, *results])
