@@ -29,8 +29,8 @@ All counts are predicted, for n = 150 and 12,288 MiB.
 | Option | Result |
 |---|---|
 | Reserve both spare epochs for every attempt | Without masks, a third batch fits only when the other two have no run left. |
-| Reserve no spare epoch, and open one only if it fits | A measured pass under pauses had 1.27 runs per slice, so the first spare epoch is common. Takeovers would wait for memory. |
-| One per attempt, and one more per group (chosen) | Four new batches with masks fit, and up to eight as their slices finish. Without masks the third starts when 164 runs remain. |
+| One per attempt, and one more per group (built first) | Four new batches with masks fit. Without masks a fourth never does, and a model of the schedule then leaves the links at 135 of 190 MB/s. I had expected the first spare epoch to be common, from 1.27 runs per slice in a measured pass, but most of those were false takeovers. |
+| Two per group, and a spare epoch opens only if it fits (chosen) | Five new batches with masks fit, and up to eight as their slices finish. Without masks the fourth starts when about 150 runs remain. A takeover may wait for memory; its attempt does not time out while another advances. |
 | Count a finished attempt until its slowest member has finished | A wiped worker would keep the next batch out for a quarter of a batch's time. |
 | End such an attempt after 2 s if its memory is needed (chosen) | That member's outputs are repaired. A finished preparation is never ended for this, because masks are not repaired. |
 
@@ -39,4 +39,5 @@ Each kind had one slot whatever the others held, so that none starved. A first-c
 ## Not counted
 
 Updates, transfers, repairs and k-means++ must fit the reserve. A takeover's run counts once it has started, but does not wait for memory.
+While an epoch's tables are built, its messages exist too. In the other direction, a batch's rows are counted twice.
 With S > T, a resumed worker may receive dealings faster than it applies them.

@@ -55,7 +55,6 @@ def test_attempts_fit_the_budget_with_every_run_and_every_admitted_spare_epoch(g
         for each in fill_memory(memory, cost):
             for _ in range(2):
                 each.load.spare_epoch_count += memory.admits_spare_epoch(each)
-            assert each.load.spare_epoch_count >= 1
             byte_count += cost.fixed_bytes + slices.slice_count * slices.run_bytes
             byte_count += each.load.spare_epoch_count * slices.epoch_bytes
         assert len(memory.reservations) >= 2 and any(each.load.spare_epoch_count == 2 for each in memory.reservations)
@@ -63,7 +62,7 @@ def test_attempts_fit_the_budget_with_every_run_and_every_admitted_spare_epoch(g
 
 
 def test_finished_slices_release_their_memory():
-    first, _ = fill_memory(memory := GroupMemory(710), COST)
+    first, _ = fill_memory(memory := GroupMemory(610), COST)
     first.load.pending_run_count = 2
     assert not memory.admits_attempt(COST)
     first.load.pending_run_count = 1
@@ -71,13 +70,25 @@ def test_finished_slices_release_their_memory():
 
 
 def test_finished_attempt_keeps_its_memory_for_paused_workers_unless_it_is_preemptible():
-    first, _ = fill_memory(memory := GroupMemory(600), COST)
+    first, _ = fill_memory(memory := GroupMemory(540), COST)
     first.load.clear()
     first.has_succeeded = True
     assert not memory.admits_attempt(COST)
     first.is_preemptible = True
     assert not memory.is_overcommitted
     assert len(fill_memory(memory, COST)) == 3 and memory.is_overcommitted
+
+
+def test_attempt_waits_for_the_memory_of_a_spare_epoch_only_while_another_advances():
+    first, second = fill_memory(memory := GroupMemory(500), COST)
+    second.load = LeaderLoad(first.load.pool)
+    first.load.spare_epoch_count, second.load.lacks_pads = 2, True
+    second.load.has_spare_epoch_memory = memory.admits_spare_epoch(second)
+    assert not second.load.has_spare_epoch_memory and not second.load.is_queued
+    first.load.is_advancing = True
+    assert second.load.is_queued
+    first.load.pending_run_count = 5
+    assert memory.admits_spare_epoch(second)
 
 
 def test_attempt_above_the_budget_runs_alone():
@@ -112,7 +123,7 @@ def test_retries_without_masks_wait_for_memory_and_starve_no_validation(monkeypa
                 await driver._schedule_tasks()
                 await asyncio.sleep(0.25)
                 costs = [sizing.predict_task_cost(cluster.group, each.plan.task) for each in driver._attempts.values()]
-                byte_counts.append(sum(cost.peak_memory_bytes for cost in costs))
+                byte_counts.append(sum(cost.count_held_bytes(cost.slices.slice_count, 0) for cost in costs))
 
     monkeypatch.setattr(Attempt, "run", run_attempt)
     run_in_virtual_time(run_driver())

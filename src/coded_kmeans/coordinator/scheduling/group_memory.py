@@ -1,7 +1,7 @@
 """The predicted bytes that the attempts of a group hold on one worker (journal/memory-admission.md).
 
-Each attempt reserves its inputs, results and planned epochs, one spare epoch, and a run for every unfinished slice.
-The group keeps one further spare epoch free. An attempt that is alone always fits.
+Each attempt reserves its inputs, results and planned epochs, its opened spare epochs, and a run for every unfinished
+slice. An attempt that is alone always fits.
 """
 
 from dataclasses import dataclass
@@ -9,6 +9,9 @@ from dataclasses import dataclass
 from coded_kmeans.mpc.runtime.cost import Cost
 from coded_kmeans.mpc.runtime.leader_load import LeaderLoad
 from coded_kmeans.planning.sizing import compute_attempt_memory_limit
+
+FREE_EPOCH_COUNT = 2
+"""A new attempt leaves room for this many spare epochs, which any attempt of the group may open."""
 
 
 @dataclass(eq=False)
@@ -25,7 +28,7 @@ class Reservation:
         if self.has_succeeded:
             return self.cost.memory_bytes + load.spare_epoch_count * slices.epoch_bytes
         run_count = slices.slice_count if load.pending_run_count is None else load.pending_run_count
-        return self.cost.count_held_bytes(run_count, max(load.spare_epoch_count, 1))
+        return self.cost.count_held_bytes(run_count, load.spare_epoch_count)
 
 
 class GroupMemory:
@@ -40,15 +43,11 @@ class GroupMemory:
     def admits_attempt(self, cost: Cost) -> bool:
         reservations = [each for each in self.reservations if not each.is_preemptible]
         reservations.append(Reservation(cost, LeaderLoad()))
-        return self._fits(reservations, max(each.cost.slices.epoch_bytes for each in reservations))
+        return self._fits(reservations, FREE_EPOCH_COUNT * max(each.cost.slices.epoch_bytes for each in reservations))
 
     def admits_spare_epoch(self, reservation: Reservation) -> bool:
         reservations = [each for each in self.reservations if not each.is_preemptible]
-        return (
-            not reservation.load.spare_epoch_count
-            or all(each.load.spare_epoch_count <= 1 for each in reservations)
-            or self._fits(reservations, reservation.cost.slices.epoch_bytes)
-        )
+        return self._fits(reservations, reservation.cost.slices.epoch_bytes)
 
     @property
     def is_overcommitted(self) -> bool:

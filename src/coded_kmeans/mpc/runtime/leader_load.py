@@ -70,6 +70,7 @@ class LeaderLoad:
         self.pending_run_count: int | None = None
         """The active runs, and the unfinished slices without one. None before the slices begin."""
         self.spare_epoch_count = 0
+        self.lacks_pads = False
         self.has_spare_epoch_memory = True
         """Whether another spare epoch fits the workers' memory budget."""
         self.takeover_time = -math.inf
@@ -79,11 +80,13 @@ class LeaderLoad:
 
     @property
     def is_queued(self) -> bool:
-        """Whether the attempt waits for leaders that are busy in other attempts. Their own timeouts bound that.
+        """Whether the attempt waits for the leaders or the memory of other attempts. Their own timeouts bound that.
 
         One whose runs are all blocked, and that waits for leaders itself, does not count: that could be a deadlock.
         """
         others = [load for load in self.pool.loads if load is not self]
+        if self.lacks_pads and not self.has_spare_epoch_memory and any(load.is_advancing for load in others):
+            return True
         others = [load for load in others if load.is_advancing or not load.awaited_leaders]
         return any(self.awaited_leaders & build_mask(load.run_weights) for load in others)
 
@@ -96,6 +99,7 @@ class LeaderLoad:
         """Record that the attempt needs no further leader."""
         self.run_weights.clear()
         self.silent_senders.clear()
+        self.lacks_pads = False
         self.is_advancing, self.pending_run_count = False, 0
         self.awaited_leaders, self.unstarted_fraction, self.takeover_time = 0, 0.0, -math.inf
 

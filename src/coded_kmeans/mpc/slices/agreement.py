@@ -215,6 +215,7 @@ class SliceAgreement:
     def _open_epoch(self, waiting_count: int, leaders: int, running: int) -> dict[int, tuple[int, ...]]:
         group, epoch = self._group, len(self._free_leaders)
         lacks_pads = waiting_count > sum((free & leaders).bit_count() for free in self._free_leaders)
+        self._load.lacks_pads = lacks_pads and self._deals is None
         spare_count = epoch + 1 - count_planned_epochs(group, len(self._slices))
         spare_limit = SPARE_EPOCH_COUNT if lacks_pads and self._load.has_spare_epoch_memory else 0
         if self._deals is not None or spare_count > spare_limit:
