@@ -52,6 +52,7 @@ Each file records one design decision: the problem, the options with their figur
 - [local-work.md](local-work.md): One worker's computation and memory in a batch
 - [memory.md](memory.md): Page faults and the batch size
 - [memory-admission.md](memory-admission.md): Admitting attempts by their predicted bytes
+- [early-batches.md](early-batches.md): Starting batches before their centers exist
 - [admission.md](admission.md): How many batches run at once, and how large they are
 - [stragglers.md](stragglers.md): What a paused worker needs in order to catch up
 - [catching-up.md](catching-up.md): The stall after each rotation of paused workers

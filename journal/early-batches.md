@@ -1,0 +1,36 @@
+# Starting batches before their centers exist
+
+## Problem
+
+On 150 machines, a pass began with 10 s of nearly idle links, and 15 to 25 s under pauses: reading rows and masks, their checks, the deal and the first epoch.
+None of that needs the centers, and the links are also idle while the previous pass ends.
+
+## Design
+
+The first two batches of the next pass start without centers. Their program reads the centers at their first use. Before that read, it agrees on
+its first epoch and waits for a decision that names the object. The decision enters the tags of the reshare of the norms, which precedes every other use.
+A worker reports when it has the slices' inputs, and no run starts until a quorum has. Other batches keep their order of operations, except that they read their masks before the norms.
+
+| Option | Why not |
+|---|---|
+| Name the centers in advance, and let workers wait for the object | The name contains the update's attempt id. A fixed name could mix the outputs of two attempts. |
+| Wait before the first epoch | Smaller, but the epoch is most of the prologue's bytes: 328 MiB per batch with masks. |
+| Start as soon as memory allows | The deal would compete with busy links, and the masks would be exposed to faults for longer. Batches start at one pending run per worker. |
+| Cancel an early batch whenever a retry lacks memory | That discards its masks, and a batch without them sends twice the bytes. The retry first waits for the other attempts. |
+| Start batches that have a copy early | They would be claimed before it is known which group is faster. |
+
+A connection sent the oldest attempt's frames first, which would have put the update behind the early deals. The update now comes first.
+A failed early batch is retried only with its centers.
+
+## Gain
+
+**The gain on separate machines is not measured.** I predict 5 to 9 s per pass with masks and without pauses: the norms still take three hops.
+Without masks, the opening of the scores remains after the centers.
+
+In the simulation, with 9 workers, a latency of 15 ms and two batches with masks, passes 1 and 2 took 0.65 and 0.50 virtual seconds instead of 0.95 and 0.84.
+The updates took 1.47 and 1.32 s instead of 1.28 and 1.45.
+
+## Cost
+
+A change of coordinator, or the loss of a quorum, at the end of a pass discards the masks of two more batches.
+The rank tests run the usual order. An early batch sends the same messages, with the first epoch before the norms.
