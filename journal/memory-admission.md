@@ -18,9 +18,11 @@ One batch of 31.5 million rows at n = 150, in MiB, at commit 4c11ff4. `benchmark
 |---|--:|--:|--:|--:|--:|--:|
 | With stored masks | 1,078 | 8.9 | 328 | 1,860 | 1,612 | 2,146 |
 | Without | 1,873 | 10.2 | 847 | 3,022 | 2,485 | 3,097 |
+| Without, after the [direct conversion](direct-conversion.md) | 1,762 | 9.9 | 736 | 2,502 | 2,356 | 2,950 |
 | Preparation | 1,573 | 10.2 | 518 | 2,095 | 2,185 | 2,797 |
 
 The sizing's estimate, with half of the runs, is up to 18% too low. Admission therefore counts a run for every unfinished slice. Batch sizes are unchanged.
+Three concurrent batches with the direct conversion (`--batches 3`) reached a resident size of 7,672 MiB, and reserve 8,850.
 
 ## Options
 
