@@ -17,6 +17,7 @@ Each file records one design decision: the problem, the options with their figur
 - [stored-masks.md](stored-masks.md): Running the conversions' adders before the cutoff
 - [slices.md](slices.md): Passes as independent slices: design, measurements and what failed
 - [direct-conversion.md](direct-conversion.md): Converting the scores of slices that have no stored masks
+- [slice-scheduling.md](slice-scheduling.md): A queueing model of slices, and the rules for leaders, batch starts and takeovers
 - [slices-on-one-machine.md](slices-on-one-machine.md): The CPU time of slices on one machine, against both releases
 - [leader-work.md](leader-work.md): A leader's step, the dealing of pads, and reading a batch's objects
 - [program-model.md](program-model.md): Declaring each operation once, on typed sharings

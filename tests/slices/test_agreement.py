@@ -1,6 +1,5 @@
 """The `SliceAgreement` state machine, against a model of workers that send only reports."""
 
-import math
 from collections import Counter
 
 import pytest
@@ -8,7 +7,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.mpc.runtime.leader_load import LATENESS_STEP_COUNT, LeaderLoad, LeaderPool
+from coded_kmeans.mpc.runtime.leader_load import FORGETTING_RUN_COUNT, LATENESS_STEP_COUNT, LeaderLoad, LeaderPool
 from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
 from coded_kmeans.mpc.slices import agreement
 from coded_kmeans.mpc.slices.agreement import SliceAgreement, SliceReport, count_planned_epochs
@@ -24,7 +23,8 @@ TIMEOUT_TICKS = 1000
 class Batch:
     """Each `tick` completes the open epoch's deal and one step of each run. It asserts the rules of every decision."""
 
-    def __init__(self, group, slice_count, pool=None, offset=0):
+    def __init__(self, group, slice_count, pool=None, offset=0, step_count=STEP_COUNT):
+        self.step_count = step_count
         self.group, self.slice_count, self.load = group, slice_count, LeaderLoad(pool, offset)
         self.deals, self.agreed_epochs, self.slice_indexes, self.steps = {}, set(), {}, {}
         self.cancelled_runs, self.blocked_runs, self.selection = set(), set(), None
@@ -36,13 +36,13 @@ class Batch:
         self.agreement = SliceAgreement(group, self._create_report(0), self.load)
 
     def list_active_runs(self):
-        return [each for each, step in self.steps.items() if step < STEP_COUNT and each not in self.cancelled_runs]
+        return [each for each, step in self.steps.items() if step < self.step_count and each not in self.cancelled_runs]
 
     def _create_report(self, position):
         return SliceReport(
             1,
             self.slice_count,
-            STEP_COUNT,
+            self.step_count,
             {
                 epoch: encode_mask(each[position])
                 for epoch, each in self.deals.items()
@@ -61,7 +61,9 @@ class Batch:
         connected = [position for position in running if position not in (*isolated, *delayed)]
         for run_id in self.list_active_runs() if len(connected) >= group.quorum else ():
             self.steps[run_id] += run_id % group.size in connected and run_id not in self.blocked_runs
-        finished = [each for each, step in self.steps.items() if step == STEP_COUNT and each % group.size in connected]
+        finished = [
+            each for each, step in self.steps.items() if step == self.step_count and each % group.size in connected
+        ]
         for position in connected:
             self.results[position].update(each for each in finished if (position, each) not in self.lost_results)
             for deals in self.deals.values():
@@ -122,7 +124,6 @@ def create_batches(group, random):
 
 def run_batches(batches, get_faults):
     """Tick until all `batches` have a selection. No worker may ever lead more runs than its memory is planned for."""
-    run_limit = math.ceil(agreement.RUNS_PER_LEADER / agreement.BLOCKED_RUN_WEIGHT)
     for index in range(TIMEOUT_TICKS):
         faults = get_faults(index)
         for batch in batches:
@@ -130,7 +131,7 @@ def run_batches(batches, get_faults):
         if not (batches := [batch for batch in batches if not batch.selection]):
             return
         run_counts = Counter(each % batch.group.size for batch in batches for each in batch.list_active_runs())
-        assert max(run_counts.values(), default=0) <= run_limit
+        assert max(run_counts.values(), default=0) <= agreement.RUNS_PER_LEADER
     pytest.fail("no selection was made")
 
 
@@ -206,7 +207,7 @@ def test_worker_that_has_not_reached_the_slices_leads_no_run():
 def test_blocked_batches_do_not_all_wait_for_each_other():
     """A queued attempt has no timeout."""
     group, pool = GROUPS[2], LeaderPool()
-    batches = [Batch(group, group.size, pool) for _ in range(math.ceil(agreement.RUNS_PER_LEADER) + 1)]
+    batches = [Batch(group, group.size, pool) for _ in range(agreement.RUNS_PER_LEADER + 1)]
     for index in range(TIMEOUT_TICKS):
         for batch in batches:
             batch.tick(index * TICK_SECONDS)
@@ -247,17 +248,96 @@ def test_late_followers_lead_if_no_other_worker_can():
     assert leaders[0] == 1 and len(leaders) == 6
 
 
-@pytest.mark.parametrize(
-    ("slice_count", "fault", "is_repeated"), [(3, "isolated", False), (4, "isolated", True), (3, "paused", True)]
-)
-def test_takeover_of_a_timely_leader_waits_for_the_finished_fraction_or_an_idle_group(slice_count, fault, is_repeated):
-    other_load = LeaderLoad()
-    other_load.is_advancing, batch = True, Batch(GROUPS[3], slice_count, other_load.pool)
-    assert ((slice_count - 1) / slice_count >= agreement.FINISHED_FRACTION) == (slice_count == 4)
-    for index in range(100):
-        if not batch.selection:
-            batch.tick(index * TICK_SECONDS, **{fault: [0] if batch.steps else []})
-    assert len(batch.steps) == slice_count + is_repeated
+def advance_batches(batches, start_time, end_time, **faults):
+    for index in range(round(start_time / TICK_SECONDS), round(end_time / TICK_SECONDS)):
+        for batch in batches:
+            if not batch.selection:
+                batch.tick(index * TICK_SECONDS, **faults)
+
+
+def start_batch(slice_count, pool=None, step_count=STEP_COUNT):
+    """The next tick is at 0.5 s, and no run has completed a step."""
+    advance_batches([batch := Batch(GROUPS[3], slice_count, pool, step_count=step_count)], 0, 0.5)
+    return batch
+
+
+def create_advancing_load():
+    (load := LeaderLoad()).is_advancing = True
+    return load
+
+
+@pytest.mark.parametrize("fault", ["isolated", "paused"])
+@pytest.mark.parametrize(("slice_count", "fault_count"), [(1, 1), (2, 1), (3, 1), (4, 1), (1, 2), (3, 2), (7, 2)])
+def test_faulty_leaders_are_replaced_while_another_attempt_advances(slice_count, fault_count, fault):
+    batch = start_batch(slice_count, create_advancing_load().pool)
+    advance_batches([batch], 0.5, 25, **{fault: range(fault_count)})
+    assert batch.selection and slice_count < len(batch.steps) <= slice_count + fault_count
+
+
+def test_more_than_s_blocked_timely_leaders_are_replaced_only_once_no_attempt_advances():
+    batch = start_batch(7, (other_load := create_advancing_load()).pool)
+    batch.tick(0.5)
+    batch.blocked_runs.update(range(batch.group.fault_threshold + 2))
+    advance_batches([batch], 0.75, 25)
+    assert len(batch.steps) == 7
     other_load.clear()
-    batch.run_until_selection(100 * TICK_SECONDS, **{fault: [0]})
-    assert len(batch.steps) == slice_count + 1
+    batch.run_until_selection(25)
+    assert len(batch.steps) == 7 + len(batch.blocked_runs)
+
+
+def test_runs_that_all_wait_for_their_followers_pads_are_not_repeated():
+    batch = start_batch(7)
+    batch.blocked_runs.update(batch.steps)
+    advance_batches([batch], 0.5, 25)
+    batch.blocked_runs.clear()
+    batch.run_until_selection(25)
+    assert len(batch.steps) == 7
+
+
+@pytest.mark.parametrize(
+    ("pause_time", "pause_seconds", "run_count"), [(1, 1, 2), (40, 8, 1), (40, 12, 2), (100, 14, 1), (100, 16, 2)]
+)
+def test_paused_leader_has_a_grace_period_that_grows_with_its_run(pause_time, pause_seconds, run_count):
+    batch = start_batch(1, step_count=500)
+    advance_batches([batch], 0.5, pause_time)
+    advance_batches([batch], pause_time, resume_time := pause_time + pause_seconds, paused=[0])
+    advance_batches([batch], resume_time, resume_time + 2, isolated=[0])  # Its heartbeat precedes its next step.
+    batch.run_until_selection(resume_time + 2)
+    assert len(batch.steps) == run_count
+
+
+@pytest.mark.parametrize(
+    ("has_pending_batches", "slice_counts", "is_delayed"),
+    [(True, (7, 7), True), (False, (7, 7), False), (True, (7, 4), False), (True, (4, 7), False)],
+)
+def test_large_batches_start_in_turn_while_further_ones_are_pending(has_pending_batches, slice_counts, is_delayed):
+    pool = LeaderPool(has_pending_batches)
+    batches = [start_batch(count, pool, step_count=100) for count in slice_counts]
+    start_time = 100 * agreement.STAGGER_FRACTION * TICK_SECONDS
+    advance_batches(batches, 0.5, start_time)
+    assert (not batches[1].steps) == batches[1].load.is_queued == is_delayed
+    advance_batches(batches, start_time, start_time + 1)
+    assert len(batches[1].steps) == slice_counts[1]
+
+
+def test_blocked_batch_delays_the_next_only_until_the_stagger_timeout():
+    pool = LeaderPool(has_pending_batches=True)
+    first, second = batches = [start_batch(7, pool) for _ in range(2)]
+    first.blocked_runs.update(first.steps)
+    advance_batches(batches, 0.5, 0.5 + agreement.STAGGER_TIMEOUT_SECONDS)
+    assert len(second.steps) == 7
+
+
+@pytest.mark.parametrize(("fault", "is_slow"), [("isolated", True), ("paused", False)])
+def test_slow_leader_is_avoided_until_its_speed_is_forgotten_but_a_paused_one_is_not(fault, is_slow):
+    batch = start_batch(7, pool := LeaderPool(), step_count=100)
+    for index in range(2, TIMEOUT_TICKS):
+        if not batch.selection:
+            batch.tick(index * TICK_SECONDS, **{fault: [0] * (index % 3 > 0)})
+    batch.load.close()
+    assert (pool.get_speed(0) < agreement.SLOW_SPEED) == is_slow
+    advance_batches([later_batch := Batch(batch.group, 7, pool)], 1000, 1001)
+    assert (0 not in later_batch.steps) == is_slow
+    for _ in range(2 * round(FORGETTING_RUN_COUNT)):
+        pool.record_progress([(1, 1.0), (2, 1.0)])
+    assert pool.get_speed(0) > agreement.SLOW_SPEED

@@ -69,7 +69,7 @@ class MaskPool:
         self._spent_names: set[str] = set()
         """Given to a batch, or made by a failed attempt."""
         self._unusable_since: dict[str, float] = {}
-        self._leaders = LeaderPool()
+        self._leaders = LeaderPool(has_pending_batches=True)
         self._staged_count = 0
         self._next_start_time = self._next_collection_time = self._delay_seconds = 0.0
 

@@ -103,6 +103,7 @@ class GroupDriver:
                 self._running[key] = self._tasks.create_task(self._run_task(task))
                 if task.lacks_centers:
                     self._early_keys.add(key)
+        self._leaders.has_pending_batches = len(ready) > len(self._attempts)
 
     def _is_pass_ending(self, ready: dict[TaskKey, ReadyTask]) -> bool:
         """Return whether all the group's batches have reached their slices, and at most one run per worker remains."""

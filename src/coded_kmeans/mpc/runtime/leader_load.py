@@ -4,6 +4,7 @@ import functools
 import math
 import operator
 from collections import defaultdict
+from collections.abc import Sequence
 
 from coded_kmeans.mpc.runtime.messages import build_mask
 
@@ -11,16 +12,22 @@ SLOW_LEADER_SECONDS = 30.0
 """For this long after a later run has overtaken its own, a worker leads only if no other can."""
 LATENESS_STEP_COUNT = 2000
 """About the number of steps over which a follower's lateness is averaged."""
+SPEED_RUN_COUNT, FORGETTING_RUN_COUNT = 1.0, 50.0
+"""About the number of runs over which a leader's speed is averaged, and of batches after which it is tried again."""
+MINIMUM_SPEED = 0.1
 
 
 class LeaderPool:
     """One group's workers as leaders."""
 
-    def __init__(self) -> None:
+    def __init__(self, has_pending_batches: bool = False) -> None:
         self.loads: list[LeaderLoad] = []
         """Of the running attempts, oldest first."""
+        self.has_pending_batches = has_pending_batches
+        """Whether further batches wait for the running ones to end."""
         self._lateness = defaultdict[int, float](float)
         self._slow_times: dict[int, float] = {}
+        self._speeds: dict[int, float] = {}
 
     def add_run_weights(self) -> defaultdict[int, float]:
         """Return each position's runs in all attempts."""
@@ -35,6 +42,9 @@ class LeaderPool:
         weight = sum(weight for position, weight in self.add_run_weights().items() if leaders >> position & 1)
         return weight < weight_limit and not any(load.awaited_leaders for load in self.loads)
 
+    def find_starting_leaders(self) -> int:
+        return build_mask(position for load in self.loads if load.is_starting for position in load.run_weights)
+
     def record_steps(self, position: int, late_count: int, timely_count: int) -> None:
         if count := late_count + timely_count:
             weight = count / (count + LATENESS_STEP_COUNT)
@@ -43,11 +53,33 @@ class LeaderPool:
     def find_late_followers(self, late_fraction: float) -> int:
         return build_mask(position for position, lateness in self._lateness.items() if lateness > late_fraction)
 
+    def record_progress(self, runs: Sequence[tuple[int, float]]) -> None:
+        """Compare one batch's `runs` in one interval. Each is a leader and the fraction of the steps that it made.
+
+        A run's rate is about proportional to the leader's speed, divided by one more than the weight of its runs.
+        """
+        if not any(fraction for _, fraction in runs):
+            return
+        weights = self.add_run_weights()
+        rates = [fraction * (weights[position] + 1) for position, fraction in runs]
+        mean_rate, mean_fraction = sum(rates) / len(runs), sum(fraction for _, fraction in runs) / len(runs)
+        for position, speed in self._speeds.items():
+            self._speeds[position] += (1 - speed) * mean_fraction / FORGETTING_RUN_COUNT
+        for (position, _), rate in zip(runs, rates, strict=True):
+            speed = self.get_speed(position)
+            speed += (rate / mean_rate - speed) * mean_fraction / (mean_fraction + SPEED_RUN_COUNT)
+            self._speeds[position] = max(speed, MINIMUM_SPEED)
+
+    def get_speed(self, position: int) -> float:
+        """Return how fast the worker leads, relative to the average leader."""
+        return self._speeds.get(position, 1.0)
+
     def record_slow_leader(self, position: int, now: float) -> None:
         self._slow_times[position] = now
 
-    def find_slow_leaders(self, now: float) -> int:
-        return build_mask(position for position, time in self._slow_times.items() if now < time + SLOW_LEADER_SECONDS)
+    def find_slow_leaders(self, now: float, speed_limit: float) -> int:
+        overtaken = build_mask(each for each, time in self._slow_times.items() if now < time + SLOW_LEADER_SECONDS)
+        return overtaken | build_mask(position for position, speed in self._speeds.items() if speed < speed_limit)
 
 
 class LeaderLoad:
@@ -63,6 +95,8 @@ class LeaderLoad:
         self.run_weights = defaultdict[int, float](float)
         self.is_advancing = False
         """Whether any of the attempt's runs is not blocked."""
+        self.is_starting = False
+        """Whether the attempt has runs for at least half of the workers, and most are in their first steps."""
         self.awaited_leaders = 0
         """The positions of which the attempt needs one, as soon as it has capacity."""
         self.unstarted_fraction = 1.0
@@ -100,7 +134,7 @@ class LeaderLoad:
         self.run_weights.clear()
         self.silent_senders.clear()
         self.lacks_pads = False
-        self.is_advancing, self.pending_run_count = False, 0
+        self.is_advancing, self.is_starting, self.pending_run_count = False, False, 0
         self.awaited_leaders, self.unstarted_fraction, self.takeover_time = 0, 0.0, -math.inf
 
     def close(self) -> None:

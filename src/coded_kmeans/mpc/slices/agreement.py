@@ -5,17 +5,20 @@ Theory of operation
 An epoch is *opened*, and *agreed* once a quorum holds the deals of enough anchors. Each worker may then lead one run
 with it. A batch plans fewer runs than that, so slow and absent workers can skip theirs, and some remain for takeovers.
 
-A slice *waits* if it has no run, or if all its runs are overdue. It goes to the least loaded worker that is timely and
-has capacity; `LeaderLoad` counts its runs in all attempts. Fast workers finish sooner, and so lead more.
+A slice *waits* if it has no run, or if all its runs are overdue. It goes to the timely worker that would finish it
+first, by its runs in all attempts and its speed (`LeaderPool`). While further batches wait for admission, large ones
+start in turn. If they started together they would end together, and the links would idle through their successors'
+prologues (journal/slice-scheduling.md).
 
     The run's leader            Overdue in a busy group       Overdue in an idle group
     has left the attempt        at once                       at once
-    has missed a heartbeat      after BUSY_WINDOW_SECONDS     at once
+    has missed a heartbeat      after two grace periods,      after the run's grace period
+                                or BUSY_WINDOW_SECONDS
     makes no progress           after BUSY_WINDOW_SECONDS     after STALL_SECONDS
     would need, of a median     more than BUSY_RUN_FACTOR     more than IDLE_RUN_FACTOR
     run's time
 
-The last two rules apply to a timely leader only once FINISHED_FRACTION of the slices have finished, or no run advances.
+The last two rules apply only if the leaders can be the cause: see `_can_judge_timely_leaders`.
 A further run costs a busy group as much as it gains, so there it only keeps a batch from holding its memory for long.
 The agreement ends with a selection of one run per slice whose results one responsive quorum holds.
 """
@@ -37,14 +40,23 @@ from coded_kmeans.mpc.slices.messages import RunSchedule, RunSelection
 from coded_kmeans.mpc.slices.pads import count_anchor_sets
 
 PLANNED_LEADER_FRACTION = 0.8
-RUNS_PER_LEADER = 2.0
+RUNS_PER_LEADER = 3
 BLOCKED_RUN_WEIGHT = 0.7
 """The load of a run without progress for IDLE_WINDOW_SECONDS. It needs memory, but no link."""
 LATE_FACTOR = 2.0
 """A worker that gets seeds this much more often than the average one cannot keep up, and leads only if no other can."""
+SLOW_SPEED = 0.8
+"""The same applies to a worker whose runs have advanced at less than this fraction of the average speed."""
+SPEED_INTERVAL_SECONDS = 2.0
+STAGGER_FRACTION = 0.25
+"""Of the steps, which the median run of a large batch completes before the next large batch starts."""
+STAGGER_TIMEOUT_SECONDS = 7.5
+"""A run without progress for this long delays no other batch."""
 SPARE_EPOCH_COUNT = 2
 IDLE_WINDOW_SECONDS, BUSY_WINDOW_SECONDS = 1.5, 6.0
 """The time over which a run's rate is measured."""
+GRACE_FRACTION, MAXIMUM_GRACE_SECONDS = 0.25, 15.0
+"""A takeover repeats the run, so a pause or a low rate is tolerated for this fraction of the time that it has taken."""
 IDLE_RUN_FACTOR, BUSY_RUN_FACTOR = 1.0, 2.0
 STALL_SECONDS = 4.0
 FINISHED_FRACTION = 0.75
@@ -60,6 +72,11 @@ def count_epoch_slices(group: GroupParameters) -> int:
 
 def count_planned_epochs(group: GroupParameters, slice_count: int) -> int:
     return -(-slice_count // count_epoch_slices(group))
+
+
+def _has_capacity(weight: float) -> bool:
+    """RUNS_PER_LEADER runs weigh more than this limit even if all are blocked."""
+    return weight <= RUNS_PER_LEADER - 1
 
 
 class SliceReport(Report, frozen=True):
@@ -94,6 +111,12 @@ class _Run:
     reported_step: int = 0
     is_active: bool = True
     is_finished: bool = False
+    last_pause_time: float = -math.inf
+    """When the leader last lacked a heartbeat."""
+
+    @property
+    def grace_seconds(self) -> float:
+        return min(GRACE_FRACTION * (self.history[-1][0] - self.history[0][0]), MAXIMUM_GRACE_SECONDS)
 
     def count_steps_since(self, time: float) -> int:
         return self.reported_step - self.history[max(bisect.bisect(self.history, (time, 0)) - 1, 0)][1]
@@ -117,6 +140,8 @@ class SliceAgreement:
         self._silent_followers: dict[int, int] = {}
         self._input_holders = 0
         self._judges_timely_leaders = True
+        self._interval_start, self._interval_leaders = -math.inf, 0
+        """Of the current measurement of speeds: its start, and the workers that have been timely since."""
         self._run_durations: list[float] = []
         self._has_new_results, self._last_result_time = False, 0.0
 
@@ -147,6 +172,7 @@ class SliceAgreement:
             self._load.clear()
             return RunSelection(self._step, tuple(run_id or 0 for run_id in best_ids))
         self._publish_runs(now)
+        self._measure_speeds(now)
         agreed_epochs = self._agree_on_epoch(responsive)
         has_quorum = min(responsive.bit_count(), self._input_holders.bit_count()) >= self._group.quorum
         if None in best_ids:
@@ -187,21 +213,43 @@ class SliceAgreement:
         return tuple(cancelled)
 
     def _find_best_run(self, runs: list[_Run], responsive: int) -> int | None:
+        if len(runs) == 1:
+            return runs[0].run_id if runs[0].is_finished else None
         run_ids = [run.run_id for run in runs if run.is_finished]
         return max(run_ids, key=lambda run_id: self._results.count_holders(run_id, responsive), default=None)
 
     def _publish_runs(self, now: float) -> None:
         load = self._load
         load.run_weights.clear()
-        load.is_advancing = False
         load.pending_run_count = sum(sum(run.is_active for run in runs) if runs else 1 for runs in self._slices)
         missing_deals = {each: ~self._reported_deals[each] for each in self._silent_followers} if self._deals else None
         load.silent_senders = missing_deals or self._silent_followers
+        load.is_advancing, steps = False, []
         for run in self._runs.values():
             if run.is_active:
                 is_blocked = now > run.history[-1][0] + IDLE_WINDOW_SECONDS
                 load.run_weights[run.leader] += BLOCKED_RUN_WEIGHT if is_blocked else 1
+                if not load.timely >> run.leader & 1:
+                    run.last_pause_time = now
                 load.is_advancing |= not is_blocked
+                if now < run.history[-1][0] + STAGGER_TIMEOUT_SECONDS:
+                    steps.append(run.reported_step)
+        load.is_starting = (
+            len(steps) >= self._group.size / 2 and statistics.median(steps) < STAGGER_FRACTION * self._step_count
+        )
+
+    def _measure_speeds(self, now: float) -> None:
+        self._interval_leaders &= self._load.timely
+        if now < (start := self._interval_start) + SPEED_INTERVAL_SECONDS:
+            return
+        self._load.pool.record_progress(
+            [
+                (run.leader, run.count_steps_since(start) / self._step_count)
+                for run in self._runs.values()
+                if run.is_active and run.history[0][0] < start and self._interval_leaders >> run.leader & 1
+            ]
+        )
+        self._interval_start, self._interval_leaders = now, self._load.timely
 
     def _agree_on_epoch(self, responsive: int) -> dict[int, tuple[int, ...]]:
         """All sets are complete, or the epoch is never used (leak)."""
@@ -227,18 +275,20 @@ class SliceAgreement:
         return {epoch: tuple(latest_first[: group.privacy_threshold])}
 
     def _is_overdue(self, run: _Run, now: float, is_idle: bool, median_seconds: float) -> bool:
-        if not run.is_active or not (self._load.live & (self._load.timely if is_idle else -1)) >> run.leader & 1:
+        if not run.is_active or not self._load.live >> run.leader & 1:
             return True
-        if self._load.timely >> run.leader & 1 and not self._judges_timely_leaders:
-            return False
+        if not self._load.timely >> run.leader & 1:
+            timeout_seconds = run.grace_seconds if is_idle else max(2 * run.grace_seconds, BUSY_WINDOW_SECONDS)
+            return now >= run.history[-1][0] + timeout_seconds
         window_seconds = IDLE_WINDOW_SECONDS if is_idle else BUSY_WINDOW_SECONDS
-        if now < run.history[0][0] + window_seconds:
+        if not self._judges_timely_leaders or now < run.history[0][0] + window_seconds:
             return False
-        if not (step_count := run.count_steps_since(now - window_seconds)):
-            return now > run.history[-1][0] + STALL_SECONDS
+        if not run.count_steps_since(now - window_seconds):
+            return now > max(run.history[-1][0], run.last_pause_time) + STALL_SECONDS
         if now > run.history[-1][0] + IDLE_WINDOW_SECONDS or run.history[-1][0] > run.history[-2][0] + STALL_SECONDS:
             return False  # The rate of a window with a pause says nothing about the time after it.
-        rate = max(step_count / window_seconds, run.count_steps_since(now - IDLE_WINDOW_SECONDS) / IDLE_WINDOW_SECONDS)
+        windows = IDLE_WINDOW_SECONDS, window_seconds, max(window_seconds, run.grace_seconds)
+        rate = max(run.count_steps_since(now - seconds) / seconds for seconds in windows)
         factor = IDLE_RUN_FACTOR if is_idle else BUSY_RUN_FACTOR
         is_old = now > run.history[0][0] + factor * median_seconds / 2
         return is_old and self._step_count - run.reported_step > rate * factor * median_seconds
@@ -248,17 +298,27 @@ class SliceAgreement:
         is_below_limit = len(runs) < self._group.fault_threshold + 2
         return is_below_limit and all(self._is_overdue(run, now, is_idle, median_seconds) for run in runs)
 
+    def _can_judge_timely_leaders(self) -> bool:
+        """At most S leaders are faulty. If more are late, the cause is usually the followers' load or their pads."""
+        runs = [run for run in self._runs.values() if run.is_active and self._load.timely >> run.leader & 1]
+        fault_count = self._group.fault_threshold
+        if len(self._run_durations) >= FINISHED_FRACTION * len(self._slices):
+            return True
+        if any(load.is_advancing for load in self._load.pool.loads):
+            return len({run.leader for run in runs}) <= fault_count
+        return len({run.leader for run in runs if not run.reported_step}) <= fault_count + 1
+
     def _list_waiting_slices(self, now: float) -> list[int]:
         is_idle = self._load.pool.is_idle(self._load.timely, self._group.size / 2)
-        is_advancing = any(load.is_advancing for load in self._load.pool.loads)
-        self._judges_timely_leaders = not is_advancing or len(self._run_durations) >= FINISHED_FRACTION * len(
-            self._slices
-        )
+        self._judges_timely_leaders = self._can_judge_timely_leaders()
         median_seconds = statistics.median(self._run_durations or [math.inf])
+        exempt_leaders = 0 if self._judges_timely_leaders else self._load.timely & self._load.live
         return [
             index
             for index, runs in enumerate(self._slices)
-            if not any(run.is_finished for run in runs) and self._needs_run(runs, now, is_idle, median_seconds)
+            if not (runs and (runs[-1].is_finished or exempt_leaders >> runs[-1].leader & 1))
+            and not any(run.is_finished for run in runs)
+            and self._needs_run(runs, now, is_idle, median_seconds)
         ]
 
     def _list_lost_slices(self, now: float, holders: list[int], responsive: int) -> list[int]:
@@ -271,21 +331,33 @@ class SliceAgreement:
             if quorum & ~holders[index] and self._needs_run(runs, now, True, math.inf)
         ]
 
+    def _rank_leader(self, position: int, weight: float) -> float:
+        """Return the relative duration of a further run. A slice waits for a full worker rather than use a slow one.
+
+        The speed is squared because following takes a fixed part of each link. Idle workers tie, so `offset` decides.
+        """
+        speed = self._load.pool.get_speed(position) if _has_capacity(weight) else 1.0
+        return (weight + 2) / speed**2 if weight or speed < SLOW_SPEED else 0.0
+
     def _start_runs(self, now: float, waiting: list[int], leaders: int) -> dict[int, int]:
         load, size, started = self._load, self._group.size, {}
         weights, reserved = load.pool.add_run_weights(), load.find_reserved_leaders()
         late_limit = LATE_FACTOR * self._group.privacy_threshold / size
-        slow_leaders = load.pool.find_slow_leaders(now) | load.pool.find_late_followers(late_limit) if waiting else 0
+        slow_leaders = (
+            load.pool.find_slow_leaders(now, SLOW_SPEED) | load.pool.find_late_followers(late_limit) if waiting else 0
+        )
         load.awaited_leaders = 0
-        for index in waiting:
+        if len(waiting) >= size / 2 and self._free_leaders and not self._runs and load.pool.has_pending_batches:
+            load.awaited_leaders = load.pool.find_starting_leaders()
+        for index in () if load.awaited_leaders else waiting:
             candidates = leaders & functools.reduce(operator.or_, self._free_leaders, 0)
             candidates &= ~build_mask(run.leader for run in self._slices[index] if run.is_active)
             candidates = candidates & ~slow_leaders or candidates
             ranks = [
-                (weights[each], (each - load.offset) % size, each) for each in iterate_mask(candidates & ~reserved)
+                (self._rank_leader(each, weights[each]), (each - load.offset) % size, each)
+                for each in iterate_mask(candidates & ~reserved)
             ]
-            weight, _, leader = min(ranks, default=(math.inf, 0, 0))
-            if weight >= RUNS_PER_LEADER:
+            if not ranks or not _has_capacity(weights[leader := min(ranks)[2]]):
                 load.awaited_leaders = candidates
                 break
             epoch = next(epoch for epoch, free in enumerate(self._free_leaders) if free >> leader & 1)
@@ -297,5 +369,6 @@ class SliceAgreement:
             started[run.run_id] = index
             weights[leader] += 1
             load.run_weights[leader] += 1
+        load.is_starting |= len(started) >= size / 2
         load.unstarted_fraction = sum(not runs for runs in self._slices) / len(self._slices)
         return started

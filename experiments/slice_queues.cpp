@@ -1,0 +1,258 @@
+// The workers of slice_model.py: links, event loops, leaders and followers, advanced in ticks of 1 ms.
+// A connection carries one frame at a time. Each direction of a link is shared equally by its busy connections.
+#include <algorithm>
+#include <deque>
+#include <queue>
+#include <random>
+#include <vector>
+using namespace std;
+
+constexpr double TICK = 1e-3;
+enum { REPLY = 0, REQUEST = 1, SHARES = 2, SEEDS = 4, PADS = 8 };
+struct Options {
+    double size, quorum, seed_count, step_count, request_window, frames_per_missed_step, delay_ticks;
+    double receive_seconds, send_seconds, start_seconds, replay_factor;
+} options;
+struct Step { double reply_bytes, dealt_bytes, apply_seconds, seed_seconds, reply_seconds, leader_seconds; };
+struct Frame { int run; float bytes; short sender, receiver, step; char flags, pending_links; };
+template <class T> struct Entry {
+    double key; T value;
+    bool operator<(const Entry &other) const { return key > other.key; }
+};
+template <class T> using Heap = priority_queue<Entry<T>>;
+struct Link { double rate, served = 0; Heap<int> connections; };
+struct Worker {
+    Link up, down;
+    double slowness, credit = 0, frame_count = 0, seeded_count = 0, explicit_count = 0, busy_seconds = 0;
+    bool is_paused = false;
+    deque<Frame> inbox;
+    Heap<int> queue;
+    vector<int> computing_runs;
+};
+struct Follower {
+    double arrival = 0;
+    short step = -1, dealt_count = 0, requested = -1, replied = -1, known_reply = -1, known_request = 0;
+    bool is_started = false, is_queued = false, has_result = false;
+};
+struct Run {
+    int leader, step = 0;
+    double compute_seconds = 0;
+    bool is_cancelled = false;
+    vector<Follower> followers;
+    vector<bool> is_seeded;
+    vector<int> replies;
+};
+int group_size, step_count;
+long tick;
+double sent_bytes;
+vector<Step> steps;
+vector<Worker> workers;
+vector<Run> runs;
+vector<vector<Frame>> connections, delayed_frames;
+vector<int> events;  // Triples: worker, run, -1 for a result; worker, epoch, dealer for pads.
+mt19937 generator;
+
+void start_frame(int index) {
+    Frame &frame = connections[index].front();
+    for (Link *link : {&workers[frame.sender].up, &workers[frame.receiver].down})
+        link->connections.push({link->served + frame.bytes, index});
+}
+
+void send_frame(int sender, int receiver, int run, int step, int flags, double bytes) {
+    Frame frame{run, float(bytes + 100), short(sender), short(receiver), short(step), char(flags), 2};
+    int index = sender * group_size + receiver;
+    sent_bytes += bytes;
+    connections[index].push_back(frame);
+    if (connections[index].size() == 1) start_frame(index);
+}
+
+void serve_link(Link &link) {
+    for (double bytes = link.rate * TICK; !link.connections.empty();) {
+        auto [end, index] = link.connections.top();
+        double needed = (end - link.served) * link.connections.size();
+        if (needed > bytes) { link.served += bytes / link.connections.size(); return; }
+        bytes -= needed, link.served = end;
+        link.connections.pop();
+        auto &frames = connections[index];
+        if (--frames.front().pending_links) continue;
+        delayed_frames[tick % delayed_frames.size()].push_back(frames.front());
+        frames.erase(frames.begin());
+        if (!frames.empty()) start_frame(index);
+    }
+}
+
+// As Follower.count_missed_steps, with -1 for None.
+int count_missed_steps(Run &run, Follower &follower) {
+    if (!follower.is_started || follower.has_result || run.is_cancelled) return -1;
+    if (follower.dealt_count == step_count) return 0;
+    if (follower.step < follower.dealt_count) return follower.dealt_count - follower.step;
+    return follower.replied < follower.requested && follower.requested <= follower.step ? 0 : -1;
+}
+
+// As StepOrder.compute_rank.
+double compute_rank(int id, int position, int missed_count) {
+    return runs[id].followers[position].arrival + options.frames_per_missed_step * missed_count;
+}
+
+void schedule_follower(int position, int id) {
+    Follower &follower = runs[id].followers[position];
+    int count = count_missed_steps(runs[id], follower);
+    if (follower.is_queued || count < 0) return;
+    follower.is_queued = true;
+    workers[position].queue.push({compute_rank(id, position, count), id});
+}
+
+double advance_follower(int position, int id) {
+    Run &run = runs[id];
+    Follower &follower = run.followers[position];
+    if (follower.dealt_count == step_count) {
+        follower.has_result = true;
+        events.insert(events.end(), {position, id, -1});
+        return steps.back().apply_seconds;
+    }
+    double seconds = 0;
+    if (int step = follower.step; step < follower.dealt_count) {
+        seconds = step < 0 ? options.start_seconds
+                           : steps[step].apply_seconds + run.is_seeded[step * group_size + position] * steps[step].seed_seconds;
+        if (++follower.step < follower.dealt_count) return seconds * options.replay_factor;
+    }
+    if (count_missed_steps(run, follower)) return seconds;
+    follower.replied = follower.step;
+    send_frame(position, run.leader, id, follower.step, REPLY, steps[follower.step].reply_bytes);
+    return seconds + steps[follower.step].reply_seconds;
+}
+
+void advance_leader(int id) {
+    Run &run = runs[id];
+    vector<int> ranks(group_size), latest_first;
+    for (int position = 0; position < group_size; position++) ranks[position] = run.followers[position].known_reply;
+    for (int index = 0; index < int(run.replies.size()); index++) ranks[run.replies[index]] = step_count + group_size - index;
+    for (int offset = 1; offset < group_size; offset++) latest_first.push_back((run.leader + offset) % group_size);
+    stable_sort(latest_first.begin(), latest_first.end(), [&](int a, int b) { return ranks[a] < ranks[b]; });
+    int step = run.step++;
+    run.replies.clear();
+    for (int index = 0; index < options.seed_count; index++) run.is_seeded[step * group_size + latest_first[index]] = true;
+    for (int offset = 1; offset <= group_size; offset++) {
+        int position = (run.leader + offset) % group_size, flags = run.is_seeded[step * group_size + position] ? SEEDS : SHARES;
+        Follower &follower = run.followers[position];
+        if (follower.known_reply >= run.step - options.request_window) flags |= REQUEST, follower.known_request = run.step;
+        send_frame(run.leader, position, id, step, flags, flags & SHARES ? steps[step].dealt_bytes : 0);
+    }
+}
+
+void receive_frame(Worker &worker, Frame frame) {
+    if (frame.flags == PADS) { events.insert(events.end(), {frame.receiver, frame.run, frame.sender}); return; }
+    Run &run = runs[frame.run];
+    if (run.is_cancelled) return;
+    if (frame.flags != REPLY) {
+        Follower &follower = run.followers[frame.receiver];
+        follower.arrival = ++worker.frame_count;
+        worker.seeded_count += bool(frame.flags & SEEDS), worker.explicit_count += bool(frame.flags & SHARES);
+        if (frame.flags != REQUEST) follower.dealt_count = frame.step + 1;
+        if (frame.flags & REQUEST) follower.requested = frame.step + (frame.flags != REQUEST);
+        return schedule_follower(frame.receiver, frame.run);
+    }
+    Follower &follower = run.followers[frame.sender];
+    follower.known_reply = frame.step;
+    if (frame.step == run.step) {
+        run.replies.push_back(frame.sender);
+        if (run.replies.size() != options.quorum) return;
+        run.compute_seconds = steps[run.step].leader_seconds * worker.slowness;
+        worker.computing_runs.push_back(frame.run);
+    } else if (run.step < step_count && follower.known_request < run.step) {
+        follower.known_request = run.step;
+        send_frame(run.leader, frame.sender, frame.run, run.step, REQUEST, 0);
+    }
+}
+
+// Return the CPU time of the event loop's next task, or 0 if it has none.
+double run_task(int position) {
+    Worker &worker = workers[position];
+    if (!worker.inbox.empty()) {
+        receive_frame(worker, worker.inbox.front());
+        worker.inbox.pop_front();
+        return options.receive_seconds;
+    }
+    for (int id : worker.computing_runs)
+        if (runs[id].compute_seconds <= 0) {
+            erase(worker.computing_runs, id);
+            advance_leader(id);
+            return options.send_seconds;
+        }
+    double seconds = 0;
+    while (!seconds && !worker.queue.empty()) {
+        auto [rank, id] = worker.queue.top();
+        worker.queue.pop();
+        int count = count_missed_steps(runs[id], runs[id].followers[position]);
+        if (count >= 0 && compute_rank(id, position, count) <= rank) seconds = advance_follower(position, id);
+        runs[id].followers[position].is_queued = false;
+        schedule_follower(position, id);
+    }
+    return seconds;
+}
+
+extern "C" {
+void configure_model(Options *values, Step *step_values, double *worker_values) {
+    options = *values, group_size = options.size, step_count = options.step_count;
+    steps.assign(step_values, step_values + step_count);
+    workers.resize(group_size), connections.resize(group_size * group_size), delayed_frames.resize(options.delay_ticks + 1);
+    for (Worker &worker : workers)
+        worker.up.rate = *worker_values++, worker.down.rate = *worker_values++, worker.slowness = *worker_values++;
+}
+
+int start_run(int leader) {
+    runs.push_back({.leader = leader, .followers = vector<Follower>(group_size),
+                    .is_seeded = vector<bool>(group_size * step_count)});
+    for (Follower &follower : runs.back().followers) follower.requested = 0;
+    return runs.size() - 1;
+}
+
+void start_follower(int position, int id) {
+    runs[id].followers[position].is_started = true;
+    runs[id].followers[position].arrival = ++workers[position].frame_count;
+    schedule_follower(position, id);
+}
+
+// A resumed worker reads its connections one after another, in an order of its own.
+void set_paused(int position, int is_paused) {
+    Worker &worker = workers[position];
+    if (worker.is_paused && !is_paused) {
+        vector<unsigned> ranks(group_size);
+        generate(ranks.begin(), ranks.end(), ref(generator));
+        ranges::stable_sort(worker.inbox, {}, [&](const Frame &frame) { return ranks[frame.sender]; });
+    }
+    worker.is_paused = is_paused;
+}
+
+void cancel_run(int id) { runs[id].is_cancelled = true; }
+void send_pads(int dealer, int receiver, int epoch, int bytes) { send_frame(dealer, receiver, epoch, 0, PADS, bytes); }
+int get_step(int id) { return runs[id].step; }
+int get_seeded_count(int position) { return workers[position].seeded_count; }
+int get_explicit_count(int position) { return workers[position].explicit_count; }
+int get_busy_milliseconds(int position) { return 1e3 * workers[position].busy_seconds; }
+int get_sent_megabytes() { return sent_bytes / 1e6; }
+
+// Return the number of integers written to `output`.
+int advance_time(int tick_count, int *output) {
+    events.clear();
+    while (tick_count--) {
+        for (Worker &worker : workers) serve_link(worker.up), serve_link(worker.down);
+        auto &frames = delayed_frames[++tick % delayed_frames.size()];
+        shuffle(frames.begin(), frames.end(), generator);
+        ranges::stable_sort(frames, {}, &Frame::step);
+        for (Frame frame : frames) workers[frame.receiver].inbox.push_back(frame);
+        frames.clear();
+        for (int position = 0; position < group_size; position++) {
+            Worker &worker = workers[position];
+            if (worker.is_paused) continue;
+            for (int id : worker.computing_runs) runs[id].compute_seconds -= TICK;
+            for (worker.credit += TICK; worker.credit > 0;) {
+                double seconds = run_task(position) * worker.slowness;
+                worker.busy_seconds += seconds;
+                worker.credit = seconds ? worker.credit - seconds : 0;
+            }
+        }
+    }
+    return ranges::copy(events, output).out - output;
+}
+}
