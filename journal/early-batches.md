@@ -30,6 +30,15 @@ Without masks, the opening of the scores remains after the centers.
 In the simulation, with 9 workers, a latency of 15 ms and two batches with masks, passes 1 and 2 took 0.65 and 0.50 virtual seconds instead of 0.95 and 0.84.
 The updates took 1.47 and 1.32 s instead of 1.28 and 1.45.
 
+On 8 local workers the difference is within the noise. They are bound by CPU time, which does not change. Each line has three alternating runs of
+`benchmark --stored-masks --rows 130000 --worker-memory 768` with T = S = 1, all verified. An earlier series is omitted, because its first pass fell from 38 to 3 s with the machine's load.
+
+| Total seconds | Load average | Without early batches | With them |
+|---|---|---|---|
+| Passes 1 to 3 | 50 to 90 | 5.8, 4.4, 5.9 | 4.2, 6.8, 5.5 |
+| Passes 1 to 6 | 45 to 285 | 14.2, 14.7, 23.9 | 10.8, 12.9, 25.8 |
+| Their 6 updates | 45 to 285 | 2.1, 2.0, 2.6 | 1.8, 2.8, 2.8 |
+
 ## Cost
 
 A change of coordinator, or the loss of a quorum, at the end of a pass discards the masks of two more batches.
