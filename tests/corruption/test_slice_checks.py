@@ -13,7 +13,6 @@ from coded_kmeans.mpc.slices.follower import Follower
 from coded_kmeans.mpc.slices.leader import _decode_replies, _Messages, deal_answers
 from coded_kmeans.mpc.slices.messages import REPLY
 from coded_kmeans.mpc.slices.pads import PadTable, _PadCode
-from coded_kmeans.mpc.slices.primitives import _exchange_ranges
 from coded_kmeans.mpc.slices.runner import PAD_STAGE, _Inputs, run_slices
 from tests.corruption.campaign import MESSAGE_ROLE
 from tests.corruption.memory import WAITING_ROLE
@@ -42,6 +41,11 @@ BUGS = {
         deal_answers,
         {"_verify_digests(session, exchange.reply": "(session, exchange.reply"},
         Injections(KIND, "leader", "_decode_replies", stage="open to binary"),
+    ),
+    "leader's decoder of a reshare against the replies": Bug(
+        deal_answers,
+        {"_verify_digests(session, exchange.reply": "(session, exchange.reply"},
+        Injections(KIND, "leader", "Codeword._apply_decoder", "matrix", "sums"),
     ),
     "leader's second translation of a reshare": Bug(
         deal_answers,
@@ -117,8 +121,8 @@ BUGS = {
         has_wrong_factor,
     ),
     "shares that wait for a later hop": Bug(
-        _exchange_ranges,
-        skip_self_check("a waiting share", "session"),
+        Follower._apply_step,
+        skip_self_check("a waiting share"),
         Injections(KIND, WAITING_ROLE, variable="dealt", stage="open to binary"),
         has_wrong_factor,
     ),

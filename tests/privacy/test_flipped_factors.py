@@ -4,6 +4,7 @@ With that share of an honest worker, T colluders would hold T + 1 shares. The co
 """
 
 import copy
+import functools
 from dataclasses import replace
 
 import numpy as np
@@ -107,6 +108,21 @@ def test_flipped_wire_leaks_only_without_checksums(monkeypatch):
     no_checks = dict.fromkeys(["verified_rows", "verifying_gates"], np.empty(0, np.intp))
     circuit = replace(circuit, layers=[replace(layer, **no_checks) for layer in circuit.layers])
     check_leak_and_reports(*measure_fault_leak(BINARY_FIELD, evaluate_with_a_fault))
+
+
+def test_flipped_product_that_gates_read_in_place_leaks_only_without_its_checksum(monkeypatch):
+    builder = CircuitBuilder(3)
+    circuit = compile_circuit(builder, [functools.reduce(builder.add_and, builder.inputs)])
+
+    def run_layer_after_a_fault(wires, reshared):
+        reshared ^= CURRENT_POSITION.get() == FAULTY_POSITION
+        return run_layer(wires, reshared)
+
+    run_layer, evaluate = Wires.run_layer, functools.partial(evaluate_circuit, circuit)
+    monkeypatch.setattr(Wires, "run_layer", run_layer_after_a_fault)
+    check_leak_is_prevented(*measure_fault_leak(BINARY_FIELD, evaluate))
+    monkeypatch.setattr(execution, "compute_checksum", lambda data: 0)
+    check_leak_and_reports(*measure_fault_leak(BINARY_FIELD, evaluate))
 
 
 def test_changed_gate_leaks_only_without_the_checksum_of_its_circuit(monkeypatch):

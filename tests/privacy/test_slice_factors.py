@@ -8,15 +8,19 @@ from functools import partial
 import numpy as np
 import pytest
 
+from coded_kmeans.circuits.builder import CircuitBuilder
+from coded_kmeans.circuits.schedule import compile_circuit
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.fields.binary import BINARY_FIELD
+from coded_kmeans.coding.rmfe import EMBED
+from coded_kmeans.fields.binary import BINARY_FIELD, NO_ROWS
 from coded_kmeans.fields.field import DIGEST_BYTES, Field
-from coded_kmeans.fields.prime import PRIME_FIELD, PrimeField
+from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import SEED_BYTES
 from coded_kmeans.mpc.conversion.owners import Direction
 from coded_kmeans.mpc.masks import coordinates, storage
 from coded_kmeans.mpc.masks.format import MaskFormat
 from coded_kmeans.mpc.masks.labels import compute_label_masks
+from coded_kmeans.mpc.primitives.evaluator import Wires
 from coded_kmeans.mpc.runtime import execution
 from coded_kmeans.mpc.runtime.codeword import Codeword
 from coded_kmeans.mpc.runtime.dealing import ShareReader
@@ -24,7 +28,7 @@ from coded_kmeans.mpc.slices import primitives
 from coded_kmeans.mpc.slices.follower import Follower
 from coded_kmeans.mpc.slices.messages import REQUEST, SEEDS, SHARES
 from coded_kmeans.mpc.slices.pads import PadTable
-from coded_kmeans.mpc.slices.primitives import open_and_translate, reshare
+from coded_kmeans.mpc.slices.primitives import evaluate_circuit, open_and_translate, reshare
 from tests.privacy.slice_support import Script, bind_slices, list_runs, patch_agreement, reshare_product
 from tests.support.audit import RankTest
 from tests.support.protocol import CURRENT_POSITION, Network
@@ -58,19 +62,22 @@ def create_faulty_network(errors):
     return network
 
 
-def measure_fault_leak(intercept_message=lambda message: message.payload, function=multiply_reshared_values):
+def measure_fault_leak(
+    intercept_message=lambda message: message.payload, function=multiply_reshared_values, field=PRIME_FIELD
+):
     """Return the leak, and the errors in all executions."""
     errors = set()
 
     def run_scenario(recorder, variant):
-        shares = create_inputs(PRIME_FIELD, GROUP, (LEADER,), GROUP.degree, 4, variant)
+        secrets = EMBED[np.random.default_rng([2, variant]).integers(16, size=4)] if field is BINARY_FIELD else None
+        shares = create_inputs(field, GROUP, (LEADER,), GROUP.degree, 4, variant, secrets)
         network = create_faulty_network(errors)
         network.intercept_message = intercept_message
         recorder.record_shares(shares)
         recorder.run_attempt(network, bind_slices(function, shares[:, None]))
 
     with patch_agreement(SCRIPT):
-        return RankTest(run_scenario, (LEADER,)).measure_leak(PRIME_FIELD), errors
+        return RankTest(run_scenario, (LEADER,)).measure_leak(field), errors
 
 
 def check_leak_is_prevented(leak, errors, suspect_position=FAULTY_POSITION):
@@ -90,7 +97,8 @@ def disable_digests(monkeypatch):
     matmul = Field.matmul
     monkeypatch.setattr(Field, "matmul", lambda *arguments, digests=None, **options: matmul(*arguments, **options))
     monkeypatch.setattr(Field, "compute_digests", lambda _, rows: [0] * len(rows))
-    monkeypatch.setattr(PrimeField, "add_digests", lambda *_: 0)
+    for field in FIELDS:
+        monkeypatch.setattr(type(field), "add_digests", lambda *_: 0)
 
 
 def disable_checksums(monkeypatch):
@@ -213,6 +221,44 @@ def test_share_that_waits_for_a_later_hop_leaks_only_without_its_checksum(monkey
     check_leak_is_prevented(*measure_fault_leak(function=function))
     disable_checksums(monkeypatch)
     check_leak_and_report(*measure_fault_leak(function=function))
+
+
+@pytest.mark.parametrize("function", [multiply_reshared_values, multiply_opened_values])
+def test_joined_copy_of_several_hops_leaks_only_without_its_checksum(monkeypatch, function):
+    def corrupt_joined_shares(*arguments):
+        dealt = yield from exchange_ranges(*arguments)
+        if CURRENT_POSITION.get() == FAULTY_POSITION:
+            dealt.shares[0][...] = PRIME_FIELD.add(dealt.shares[0], 1)
+        return dealt
+
+    exchange_ranges = primitives._exchange_ranges
+    monkeypatch.setattr(primitives, "_exchange_ranges", corrupt_joined_shares)
+    monkeypatch.setattr(primitives, "MAXIMUM_HOP_BYTES", 1)
+    check_leak_is_prevented(*measure_fault_leak(function=function))
+    disable_checksums(monkeypatch)
+    check_leak_and_report(*measure_fault_leak(function=function))
+
+
+@pytest.mark.parametrize(("hop_bytes", "disable_check"), [(2**25, disable_digests), (1, disable_checksums)])
+def test_product_that_gates_read_in_place_leaks_only_without_its_check(monkeypatch, hop_bytes, disable_check):
+    builder = CircuitBuilder(4)
+    factors = map(builder.add_and, builder.inputs[:2], builder.inputs[2:])
+    output = builder.add_and(*factors)
+
+    def run_layer_after_a_fault(wires, reshared=NO_ROWS, **options):
+        reshared ^= CURRENT_POSITION.get() == FAULTY_POSITION and wires._layer_index == 1
+        return run_layer(wires, reshared, **options)
+
+    def measure_leak():
+        circuit = compile_circuit(builder, [output])
+        return measure_fault_leak(function=lambda bits: evaluate_circuit(circuit, bits[:, None]), field=BINARY_FIELD)
+
+    run_layer = Wires.run_layer
+    monkeypatch.setattr(Wires, "run_layer", run_layer_after_a_fault)
+    monkeypatch.setattr(primitives, "MAXIMUM_HOP_BYTES", hop_bytes)
+    check_leak_is_prevented(*measure_leak())
+    disable_check(monkeypatch)
+    check_leak_and_report(*measure_leak())
 
 
 def test_wrong_share_of_a_mask_coordinate_leaks_only_without_its_check(monkeypatch):

@@ -106,6 +106,6 @@ def evaluate_circuit(circuit: Circuit, inputs: Sharing) -> Sharing:
         is_last = index == circuit.depth
         row_count = len(circuit.outputs) if is_last else layer.product_count
         output = inputs.derive(degree=degree if is_last else 2 * degree, shape=(row_count, width))
-        program.add_operation(functools.partial(run, index), [values], [output], kind="effect" if index else "gates")
+        program.add_operation(functools.partial(run, index), [values], [output], kind="gates")
         values = output if is_last else reshare(output, reembed_slots)
     return values

@@ -13,7 +13,7 @@ from coded_kmeans.coding.rmfe import ONES
 from coded_kmeans.fields.field import DIGEST_BYTES, Array, Buffer, Field
 from coded_kmeans.fields.random import SEED_BYTES
 from coded_kmeans.mpc.runtime.dealing import ShareReader
-from coded_kmeans.mpc.runtime.execution import Execution
+from coded_kmeans.mpc.runtime.execution import Execution, compute_checksum
 from coded_kmeans.mpc.runtime.session import Payload, ProtocolError, Session
 from coded_kmeans.mpc.slices.messages import REPLY, REQUEST, SEEDS, SHARES, Frames, decode_digest
 from coded_kmeans.mpc.slices.pads import PadTable
@@ -111,9 +111,10 @@ class Follower:
         assert self._transcript is not None
         self._shares = None  # It may be a view of wires that the next layer frees.
         dealt = self._read_dealings(self.step) if self.step >= 0 else []
+        copies: list[tuple[Array, int]] = []
         try:
             self._shares = (
-                self._transcript.send(Dealt(dealt, self._dealt_count - self.step - 1))
+                self._transcript.send(Dealt(dealt, self._dealt_count - self.step - 1, copies))
                 if dealt
                 else next(self._transcript)
             )
@@ -123,6 +124,10 @@ class Follower:
             field, shares, digest = self._digest_checks.pop()
             if field.compute_digests((shares,)) != [digest]:
                 raise self._session.create_self_check_error("a dealt share")
+        while copies:
+            copy, checksum = copies.pop()
+            if compute_checksum(copy) != checksum:
+                raise self._session.create_self_check_error("a waiting share")
         if self.step not in self._program.result_steps:
             self._dealings.pop(self.step, None)
         self.step += 1

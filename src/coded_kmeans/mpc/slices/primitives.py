@@ -61,12 +61,10 @@ def _plan_reshare(program: SliceProgram, slot_map: SlotMap, size: int) -> tuple[
     ]
 
 
-def _exchange_ranges(
-    session: Session, shares: Array, ranges: list[slice], row_count: int = 1
-) -> Generator[Array, Dealt, Dealt]:
+def _exchange_ranges(shares: Array, ranges: list[slice], row_count: int = 1) -> Generator[Array, Dealt, Dealt]:
     """Exchange each range of the flat `shares`. Return each dealing's results, joined within their `row_count` rows.
 
-    A result waits for the later hops and then becomes a factor, so it keeps a checksum until it is copied (leak).
+    A result waits for the later hops and then becomes a factor, so its joined copy keeps its checksum (leak).
     """
     if len(ranges) == 1:
         return (yield shares.reshape(-1))
@@ -76,8 +74,9 @@ def _exchange_ranges(
         dealt.append(hop.shares)
         checksums += map(compute_checksum, dealt[-1])
     results = [np.hstack([each.reshape(row_count, -1) for each in part]) for part in zip(*dealt, strict=True)]
-    if checksums != [compute_checksum(each) for parts in dealt for each in parts]:
-        raise session.create_self_check_error("a waiting share")
+    boundaries = itertools.accumulate((len(parts[0]) // row_count for parts in dealt), initial=0)
+    copies = [result[:, start:end] for start, end in itertools.pairwise(boundaries) for result in results]
+    hop.guarded_copies.extend(zip(copies, checksums, strict=True))
     return hop._replace(shares=results)
 
 
@@ -85,9 +84,9 @@ def _add_reshare(values: Sharing, slot_map: SlotMap) -> tuple[list[Sharing], ran
     program = get_slice_program(values)
     ranges, exchanges = _plan_reshare(program, slot_map, values.size)
 
-    def start(session: Session, shares: Array) -> Transcript:
-        parts, _ = yield from _exchange_ranges(session, np.ascontiguousarray(shares), ranges)
-        return [part.reshape(values.shape) for part in parts]
+    def start(_: Session, shares: Array) -> Transcript:
+        dealt = yield from _exchange_ranges(np.ascontiguousarray(shares), ranges)
+        return [part.reshape(values.shape) for part in dealt.shares]
 
     outputs = [values.derive(degree=part.degree) for part in exchanges[0].dealings]
     return outputs, program.add_interaction(start, [values], outputs, exchanges)
@@ -137,10 +136,10 @@ def open_and_translate(masked: Sharing, direction: Direction) -> Sharing:
     def translate(slots: Array) -> Array:
         return direction.translate((reembed_slots(slots) if slot_map else slots)[:, None]).reshape(len(slots), -1)
 
-    def start(session: Session, shares: Array) -> Transcript:
+    def start(_: Session, shares: Array) -> Transcript:
         element_ranges = [slice(each.start * unit_size, each.stop * unit_size) for each in ranges]
-        (dealt,), _ = yield from _exchange_ranges(session, np.ascontiguousarray(shares), element_ranges, row_count)
-        return [dealt.reshape(row_count, -1)]
+        dealt = yield from _exchange_ranges(np.ascontiguousarray(shares), element_ranges, row_count)
+        return [dealt.shares[0].reshape(row_count, -1)]
 
     exchanges = [
         Exchange(
@@ -164,15 +163,15 @@ def evaluate_circuit(circuit: Circuit, *inputs: Sharing) -> Sharing:
     slot_map = _create_slot_map(inputs[0], reembed_slots)
     layers = [_plan_reshare(program, slot_map, layer.product_count * width) for layer in circuit.layers[:-1]]
 
-    def exchange_layers(session: Session, wires: Wires, values: Array) -> Transcript:
+    def exchange_layers(wires: Wires, values: Array) -> Transcript:
         for (ranges, _), (next_ranges, _) in itertools.pairwise([*layers, ([], [])]):
-            (products,), missed_step_count = yield from _exchange_ranges(session, values, ranges)
+            (products,), missed_step_count, _ = yield from _exchange_ranges(values, ranges)
             values = wires.run_layer(products, needs_products=missed_step_count < len(next_ranges))
         return [values]
 
     def start(session: Session, *shares: Array) -> Transcript:
         wires = Wires(session, circuit, shares)
-        return exchange_layers(session, wires, wires.run_layer())
+        return exchange_layers(wires, wires.run_layer())
 
     output = inputs[0].derive(degree=program.group.degree, shape=(len(circuit.outputs), width))
     exchanges = [exchange for _, each in layers for exchange in each]

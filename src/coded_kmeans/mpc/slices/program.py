@@ -24,6 +24,8 @@ class Dealt(NamedTuple):
     shares: Sequence[Array]
     missed_step_count: int
     """So many following steps are dealt already. Their replies are never sent, so they need not be computed."""
+    guarded_copies: list[tuple[Array, int]]
+    """Copies of dealt shares, and their checksums. The transcript adds them, and the follower then compares them."""
 
 
 Transcript: TypeAlias = Generator[Array, Dealt, Sequence[Array]]
