@@ -15,12 +15,11 @@ VARIED_OPTIONS = {
     "group-size": (50, 60, 75, 100, 150),
 }
 NO_TUNNEL = {"network-core-seconds-per-gigabyte": 1, "worker-megabytes-per-second": 1175}
-FAST_LOOP = {"loop-seconds-per-gigabyte": 2, "loop-microseconds-per-frame": 80}
 MACHINES = {
     "The defaults": {},
     "10 Gbit/s": NO_TUNNEL,
-    "10 Gbit/s, fast event loop": NO_TUNNEL | FAST_LOOP,
-    "10 Gbit/s, fast event loop, 2 cores": NO_TUNNEL | FAST_LOOP | {"worker-cores": 2},
+    "10 Gbit/s, 8 cores": NO_TUNNEL | {"worker-cores": 8},
+    "10 Gbit/s, 2 cores": NO_TUNNEL | {"worker-cores": 2},
     "1 Gbit/s": NO_TUNNEL | {"worker-megabytes-per-second": 117},
 }
 MASK_OPTIONS = ("--mask-storage 0", "--mask-storage 30", "--mask-storage 60", "--mask-storage 100")

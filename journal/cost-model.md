@@ -133,3 +133,41 @@ No other constant changed. Two preparations ran during the upload, which the mod
 The passes without masks are the largest miss, and no fitted run had one. The last sent 40.6 kB per row where its programs count 34.5, which is more than
 half of its error. The count assumes one run per slice and no spare epoch; I did not verify that these explain the difference. The pause factor was fixed before
 these two passes were known. They have nearly the same error with and without pauses, which supports it. I did not refit to them, so that they remain a test.
+
+## CPU time in the model
+
+The event loop's constants above were elapsed times, so 10 Gbit/s links predicted no gain at all, and frames cost no core time. Both matter for
+one-core machines. The fitted runs are now B and the run of the previous section, C. The test that reproduced a fitted run is gone.
+
+| Constant | Value | Source |
+|---|---|---|
+| Worker; of that, the event loop; per frame | 6 s per GB; 2.25; 140 µs | B's two slice sizes, rounded to fit C. They give 79 and 189 core-seconds for C's passes without pauses, against 81 and 206. |
+| `NETWORK_FRAME_BYTES` | 32 KiB | The hosts' time outside the workers in B and C, at the cost per GB of plain TCP |
+| `OVERLAP_EXPONENT` | 3 | In C the three resources were each busy for 41 to 48 s, yet the middle of the pass reached only about 0.8 of the link. A maximum cannot express that. |
+| `IDLE_CPU_FRACTION` | 0.45 | The rest of C's two passes without pauses |
+| `UNMASKED_PASS_FACTOR` | 1.15 | C's passes without masks sent 13% and 18% more than counted. Without the factor the model was 19% and 16% too short. |
+
+| Run | Pass | Model | Measured |
+|---|---|--:|--:|
+| C, fitted | With masks; without and 8 paused; last | 84; 280; 194 s | 86; 300; 202 s |
+| A, at the default link rate | With masks; their preparation | 92; 123 s | 101; 105 s |
+| 40 machines, T = S = 4 | With masks; without; last and 2 paused | 27; 74; 84 s | 30; 69; 63 s |
+
+I knew the last two runs while choosing the constants, so they are a weak test. Their bytes and frames were counted by the programs of 60adf04.
+The pause factor is too high for the 40 machines' last pass, by which the model misses it by 32%.
+
+### Calibration for the faster code
+
+`benchmarks/local_work.py --rows 31000000` ran at 60adf04 and 079162a at the same time on one core, three times, on an overloaded machine.
+
+| Batch | CPU s before | After | Ratio per byte sent |
+|---|---|---|--:|
+| With masks | 7.4, 8.1, 8.4 | 7.0, 6.3, 7.4 | 0.88 |
+| Without | 17.0, 19.5, 18.9 | 14.3, 11.1, 14.6 | 0.86 |
+
+[slice-frames.md](slice-frames.md) has 0.84 and 0.92 for the transport. One pair of jobs on 16 local workers, at 4d40a48, showed no gain per byte.
+I scaled all three CPU times by about 0.88. The scheduler's and the early batches' gains are only predicted, and changed no constant.
+
+### Prediction before the full-size run
+
+With the default options, for 600 million rows on 300 machines with 12,288 MiB and 15 workers paused: 237 s for a pass with masks, and 547 s without.

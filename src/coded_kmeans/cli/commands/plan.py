@@ -42,16 +42,16 @@ class MachineOptions:
     worker_cores: Annotated[float, typer.Option(min=0.001, max=1e6, help="The cores of one worker.")] = 4.0
     worker_core_seconds_per_gigabyte: Annotated[
         float, typer.Option(min=0, max=1e6, help="The worker's CPU time per GB that it sends.")
-    ] = 6.0
+    ] = 5.3
     network_core_seconds_per_gigabyte: Annotated[
         float, typer.Option(min=0, max=1e6, help="The host's further CPU time per GB, such as that of a tunnel.")
     ] = 6.75
     loop_seconds_per_gigabyte: Annotated[
         float, typer.Option(min=0, max=1e6, help="The part of the worker's time per GB that its event loop uses.")
-    ] = 2.25
+    ] = 1.95
     loop_microseconds_per_frame: Annotated[
         float, typer.Option(min=0, max=1e6, help="The event loop's further CPU time per frame that it sends.")
-    ] = 140.0
+    ] = 120.0
 
     def create_machine(self) -> "Machine":
         from coded_kmeans.planning.timing import Machine
