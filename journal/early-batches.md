@@ -42,4 +42,4 @@ On 8 local workers the difference is within the noise. They are bound by CPU tim
 ## Cost
 
 A change of coordinator, or the loss of a quorum, at the end of a pass discards the masks of two more batches.
-The rank tests run the usual order. An early batch sends the same messages, with the first epoch before the norms.
+An early batch sends the same messages, with the first epoch before the norms. `tests/privacy/test_assignment.py` has rank tests of that order.

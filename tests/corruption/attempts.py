@@ -132,7 +132,7 @@ class Attempt:
     """In the order in which they happened."""
     messages: list
     has_wrong_factor: bool
-    """Whether a follower has sent a reply that it computed from a wrong factor."""
+    """Whether a worker has sent a message that it computed from a wrong factor."""
 
 
 class Scenario:

@@ -2,6 +2,7 @@
 
 It records the operands of every product at the time of the multiplication. Those of all followers that then reply to
 the same step of a run must lie on polynomials of the factor's degree. That holds under any schedule.
+A product of the batch, such as the scores without stored masks, counts once its worker begins an operation with hops.
 """
 
 import contextlib
@@ -54,10 +55,17 @@ class FactorMonitor:
         self._group = group
         self._factors_by_follower, self._factors_by_reply = defaultdict(list), {}
         self._current_factors = None
+        self._batch_factors, self._sent_batch_factors = defaultdict(list), defaultdict(dict)
 
     @contextlib.contextmanager
     def patch_followers(self):
-        advance, run_kernel = Follower.advance, Execution._run_kernel
+        advance, run_kernel, run_operation = Follower.advance, Execution._run_kernel, Execution.run_operation
+
+        def record_hops(execution, operation, step):
+            if operation.hops:
+                group_index, point = divmod(position := CURRENT_POSITION.get(), self._group.size)
+                self._sent_batch_factors["group", group_index][point] = tuple(self._batch_factors[position])
+            return run_operation(execution, operation, step)
 
         def record_reply(follower):
             factors = self._current_factors = self._factors_by_follower[follower]
@@ -70,14 +78,18 @@ class FactorMonitor:
             return reply
 
         def record_product(execution, operation):
-            if self._current_factors is None or operation.kind != "product":
+            if operation.kind != "product" or any(each is None for each in execution.get_inputs(operation)):
                 return run_kernel(execution, operation)
-            kernel = operation.kernel
+            kernel, is_in_slice = operation.kernel, self._current_factors is not None
+            factors = self._current_factors if is_in_slice else self._batch_factors[CURRENT_POSITION.get()]
+            # A check multiplies by a public challenge, and so reveals only the error of a wrong share.
+            is_check = not is_in_slice and not all(each.degree for each in operation.inputs)
 
             def record_operands(*operands):
                 outputs = kernel(*operands)
                 for sharing, shares in zip(operation.inputs, operands, strict=True):
-                    self._current_factors.append(Factor(sharing.field, sharing.degree, shares.tobytes()))
+                    if not (is_check and sharing.degree):
+                        factors.append(Factor(sharing.field, sharing.degree, shares.tobytes()))
                 return outputs
 
             with mock.patch.dict(vars(operation), kernel=record_operands):
@@ -86,6 +98,7 @@ class FactorMonitor:
         with (
             mock.patch.object(Follower, "advance", record_reply),
             mock.patch.object(Execution, "_run_kernel", record_product),
+            mock.patch.object(Execution, "run_operation", record_hops),
             mock.patch.object(_kernels, "run_gates", self._record_gates),
         ):
             yield
@@ -104,8 +117,8 @@ class FactorMonitor:
             self._current_factors.append(Factor(BINARY_FIELD, self._group.degree, rows[row_count + 1 :].tobytes()))
 
     def has_wrong_factor(self, messages):
-        """Return whether one of `messages` is a reply whose sender has multiplied a wrong share earlier in its run."""
-        shares = defaultdict(dict)
+        """Return whether a reply in `messages`, or a hop of the batch, follows a product of a wrong share."""
+        shares = defaultdict(dict, self._sent_batch_factors)
         for message in messages:
             if factors := self._factors_by_reply.get((message.sender, message.receiver, message.payload)):
                 shares[message.frame_header.run_id][message.sender] = factors

@@ -8,8 +8,8 @@ from tests.corruption.scenarios import TASK_KINDS, get_scenario
 INJECTION_COUNTS = {
     "assign": 50,
     "triple-product assign": 10,
-    "stored-mask assign": 5,
-    "compact-mask assign": 5,
+    "stored-mask assign": 20,
+    "compact-mask assign": 20,
     "prepare": 15,
     "update": 40,
     "validate": 30,

@@ -3,6 +3,7 @@
 import pytest
 
 from coded_kmeans.lloyd.assignment import compute_score_weights
+from coded_kmeans.mpc.conversion.coordinates import exchange_tile_coordinates
 from coded_kmeans.mpc.masks.coordinates import MaskCoordinates
 from coded_kmeans.mpc.masks.storage import _verify_encodings, prepare_masks
 from coded_kmeans.mpc.primitives.evaluator import Wires
@@ -20,6 +21,7 @@ from tests.corruption.necessity import (
     Bug,
     Injections,
     assert_check_is_necessary,
+    generate_records,
     has_sent_wrong_message,
     has_wrong_factor,
     misses_faulty_worker,
@@ -190,6 +192,24 @@ BUGS = {
         Injections("stored-mask assign", "receiver", "decode_stripes", stage="scores"),
         has_wrong_factor,
     ),
+    "norms of the centers without stored masks": Bug(
+        compute_score_weights,
+        {"verify_shares([norms])": "pass"},
+        Injections("assign", "receiver", "decode_stripes", stage="scores"),
+        has_wrong_factor,
+    ),
+    "selectors of the update": Bug(
+        encode_public,
+        skip_self_check("a constant", "session"),
+        Injections("update", "local", "encode_public.<locals>.run", "slots"),
+        has_wrong_factor,
+    ),
+    "coordinates of the tiles": Bug(
+        exchange_tile_coordinates,
+        {"verify_shares([coordinates])": "pass"},
+        Injections("assign", "local", "assemble_coordinates", stage="open to binary"),
+        has_wrong_factor,
+    ),
     "dealt coordinates": Bug(
         MaskCoordinates.collect_shares,
         {"verify_shares([self._targets])": "pass"},
@@ -210,3 +230,11 @@ BUGS = {
 @pytest.mark.parametrize("name", BUGS)
 def test_injections_detect_a_disabled_check(name):
     assert_check_is_necessary(BUGS[name], maximum_injection_count=120)
+
+
+@pytest.mark.parametrize("down_count", [0, 1])
+def test_pivot_owners_detect_a_wrong_result_of_the_slice_of_an_update(down_count):
+    """No result check precedes its conversion, in which it is only added."""
+    records = list(generate_records(Injections("update", "local", "stack_results", down_count=down_count), 10))
+    assert "syndromes" in {record.outcome for record in records} <= {"syndromes", "harmless"}
+    assert not any(map(has_wrong_factor, records))

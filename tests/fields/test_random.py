@@ -77,3 +77,11 @@ def test_prime_sample_is_canonical_when_all_bits_are_set():
             return np.full(byte_count, 255, np.uint8)
 
     assert (PRIME_FIELD.sample(SaturatedStream(), 9) < PRIME).all()
+
+
+@pytest.mark.parametrize("byte_count", [1, 16, 17, 2**22 - 1, 2**22, 2**22 + 1])
+def test_first_read_excludes_the_tag_and_the_second_continues_its_counter(byte_count):
+    """The first read uses GCM up to 4 MiB. Its hash key and its tag's mask are the encrypted counters 0 and 1."""
+    stream, encryptor = RandomStream(SEED), Cipher(algorithms.AES(SEED), modes.CTR(bytes(16))).encryptor()
+    chunks = [bytes(stream.read(count).data) for count in (byte_count, 0, 40)]
+    assert b"".join(chunks) == encryptor.update(bytes(32 + byte_count + 40))[32:]

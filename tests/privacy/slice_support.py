@@ -63,7 +63,11 @@ class ScriptedAgreement:
         everybody = build_mask(range(group.size))
         while any(decode_mask(report.dealers.get(epoch, b"")) != everybody for report in reports for epoch in epochs):
             yield None
-        yield RunSchedule(self._step, {}, dict.fromkeys(epochs, anchors), runs, ())
+        agreed_epochs = dict.fromkeys(epochs, anchors)
+        while not all(report.has_inputs for report in reports):  # An early batch agrees before it has its centers.
+            yield RunSchedule(self._step, {}, agreed_epochs, {}, ()) if agreed_epochs else None
+            agreed_epochs = {}
+        yield RunSchedule(self._step, {}, agreed_epochs, runs, ())
         while sum(decode_mask(report.results) == build_mask(runs) for report in reports) < group.quorum:
             yield None
         run_ids = {slice_index: run_id for run_id, slice_index in runs.items()}

@@ -15,6 +15,8 @@ from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd import assignment, sums
 from coded_kmeans.mpc.masks.format import MaskFormat
 from coded_kmeans.mpc.masks.slicing import Slicing
+from coded_kmeans.mpc.runtime.messages import INPUT_STEP, InputDecision
+from coded_kmeans.mpc.slices.messages import RunSchedule
 from coded_kmeans.mpc.slices.primitives import evaluate_circuit, reshare_slot_sum
 from tests.privacy.slice_support import Script, bind_slices, list_runs, patch_agreement, set_pad_degree
 from tests.support import scenarios
@@ -83,7 +85,18 @@ def test_tournament_on_differences_leaks_only_with_zeroed_pads():
         assert RankTest(run_scenario, coalition, is_zeroed=True).measure_leak(BINARY_FIELD) > 0
 
 
-def test_prime_messages_of_a_pass_with_stored_masks(monkeypatch):
+def provide_centers(name, network):
+    """Name an early batch's centers once its epochs are agreed."""
+
+    def decide(*arguments):
+        decisions = decide_agreements(*arguments)
+        is_agreed = any(isinstance(each, RunSchedule) and each.agreed_epochs for each in decisions)
+        return decisions + [InputDecision(INPUT_STEP, name)] * is_agreed
+
+    decide_agreements, network._arbiter.decide = network._arbiter.decide, decide
+
+
+def measure_pass_leak(monkeypatch, has_masks=True, is_early=False):
     """The colluder leads both slices, of which the second is padded. The first also has a run under another leader."""
     group, coalition, block_count = GroupParameters(3, 1, 0), (1,), 3
     mask_format = MaskFormat(scenarios.PARAMETERS.score_bits, 4, label_unit_count=2, masks_per_object=2)
@@ -92,9 +105,27 @@ def test_prime_messages_of_a_pass_with_stored_masks(monkeypatch):
     def run_scenario(recorder, variant):
         runner = scenarios.create_task_runner(recorder, group)
         rows, centers = map(runner.store_shares, scenarios.create_pass_inputs(group, coalition, variant, block_count))
-        masks = tuple(runner.run_task(PrepareTask(mask_format, 1)).values())
-        task = AssignTask(runner.parameters, (rows,), block_count, centers, True, True)
-        assert runner.run_task(replace(task, masks=masks, mask_format=mask_format)).keys() == {"labels", "totals"}
+        task = AssignTask(runner.parameters, (rows,), block_count, None if is_early else centers, True, True)
+        if has_masks:
+            masks = tuple(runner.run_task(PrepareTask(mask_format, 1)).values())
+            task = replace(task, masks=masks, mask_format=mask_format)
+        if is_early:
+            runner.configure_network = partial(provide_centers, centers)
+        assert runner.run_task(task).keys() == {"labels", "totals"}
 
     with patch_agreement(Script(((0, 1, 0), (0, 2, 0), (1, 1, 1)), coalition)):
-        assert RankTest(run_scenario, coalition).measure_field_leak(PRIME_FIELD) == 0
+        return RankTest(run_scenario, coalition).measure_field_leak(PRIME_FIELD)
+
+
+def test_prime_messages_of_a_pass_with_stored_masks(monkeypatch):
+    assert measure_pass_leak(monkeypatch) == 0
+
+
+@pytest.mark.parametrize("has_masks", [True, False])
+def test_prime_messages_of_an_early_batch(monkeypatch, has_masks):
+    assert measure_pass_leak(monkeypatch, has_masks, is_early=True) == 0
+
+
+def test_early_batch_leaks_if_its_pads_mask_only_the_slots(monkeypatch):
+    set_pad_degree(monkeypatch, 1)
+    assert measure_pass_leak(monkeypatch, has_masks=False, is_early=True) > 0

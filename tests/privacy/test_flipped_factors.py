@@ -14,12 +14,14 @@ from coded_kmeans.circuits.builder import CircuitBuilder
 from coded_kmeans.circuits.schedule import Layer, compile_circuit
 from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.coding.lagrange import LagrangeCode
 from coded_kmeans.coding.rmfe import EMBED
 from coded_kmeans.fields.binary import BINARY_FIELD, MULTIPLY_GATE
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.mpc.conversion import coordinates
 from coded_kmeans.mpc.conversion.coordinates import TARGET_PART
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
+from coded_kmeans.mpc.primitives import sources
 from coded_kmeans.mpc.primitives.evaluator import Wires, evaluate_circuit
 from coded_kmeans.mpc.primitives.reshare import reshare
 from coded_kmeans.mpc.runtime import execution
@@ -86,6 +88,35 @@ def test_flipped_factor_leaks_only_without_checksums(monkeypatch, distance):
     check_leak_is_prevented(*measure_fault_leak(PRIME_FIELD, multiply_with_a_fault))
     monkeypatch.setattr(execution, "compute_checksum", lambda data: 0)
     check_leak_and_reports(*measure_fault_leak(PRIME_FIELD, multiply_with_a_fault))
+
+
+def test_wrong_interpolation_of_public_slots_leaks_only_without_its_parity_check(monkeypatch):
+    """The faulty worker's cached matrix is wrong, so both runs of the function give the same wrong factor."""
+
+    def evaluate_with_a_fault(code, source_points, targets, *arguments):
+        is_faulty = (CURRENT_POSITION.get(), source_points) == (FAULTY_POSITION, code.slot_points)
+        values = evaluate(code, source_points, targets, *arguments)
+        return PRIME_FIELD.multiply(values, 3) if is_faulty else values
+
+    def multiply_by_selectors(values):
+        return reshare(values * sources.encode_public(values.program, PRIME_FIELD, np.ones((1, 1), np.uint64)))
+
+    evaluate = LagrangeCode.evaluate
+    monkeypatch.setattr(LagrangeCode, "evaluate", evaluate_with_a_fault)
+    check_leak_is_prevented(*measure_fault_leak(PRIME_FIELD, multiply_by_selectors))
+    monkeypatch.setattr(sources, "verify_polynomials", lambda *_: None)
+    check_leak_and_reports(*measure_fault_leak(PRIME_FIELD, multiply_by_selectors))
+
+
+def test_flipped_public_slot_leaks_only_without_its_checksum(monkeypatch):
+    def multiply_by_selectors(values):
+        selectors = sources.encode_public(values.program, PRIME_FIELD, slots := np.ones((1, 1), np.uint64))
+        slots ^= CURRENT_POSITION.get() == FAULTY_POSITION
+        return reshare(values * selectors)
+
+    check_leak_is_prevented(*measure_fault_leak(PRIME_FIELD, multiply_by_selectors))
+    monkeypatch.setattr(sources, "compute_checksum", lambda data: 0)
+    check_leak_and_reports(*measure_fault_leak(PRIME_FIELD, multiply_by_selectors))
 
 
 def test_flipped_wire_leaks_only_without_checksums(monkeypatch):

@@ -3,7 +3,7 @@
 The colluder leads a slice that reshares values and then multiplies them. Each control disables the follower's check.
 """
 
-from functools import partial
+from functools import partial, reduce
 
 import numpy as np
 import pytest
@@ -26,10 +26,11 @@ from coded_kmeans.mpc.runtime.codeword import Codeword
 from coded_kmeans.mpc.runtime.dealing import ShareReader
 from coded_kmeans.mpc.slices import primitives
 from coded_kmeans.mpc.slices.follower import Follower
-from coded_kmeans.mpc.slices.messages import REQUEST, SEEDS, SHARES
+from coded_kmeans.mpc.slices.messages import REQUEST, SEEDS, SHARES, RunSelection
 from coded_kmeans.mpc.slices.pads import PadTable
 from coded_kmeans.mpc.slices.primitives import evaluate_circuit, open_and_translate, reshare
-from tests.privacy.slice_support import Script, bind_slices, list_runs, patch_agreement, reshare_product
+from tests.corruption.planted_bugs import plant_bug
+from tests.privacy.slice_support import Script, bind_slices, is_reply, list_runs, patch_agreement, reshare_product
 from tests.support.audit import RankTest
 from tests.support.protocol import CURRENT_POSITION, Network
 from tests.support.scenarios import create_inputs
@@ -259,6 +260,37 @@ def test_product_that_gates_read_in_place_leaks_only_without_its_check(monkeypat
     check_leak_is_prevented(*measure_leak())
     disable_check(monkeypatch)
     check_leak_and_report(*measure_leak())
+
+
+def test_follower_never_replies_to_a_step_whose_products_it_skipped(monkeypatch):
+    """It receives the dealings of steps 0 and 2 together, with a request for step 1, whose dealing is lost."""
+    builder = CircuitBuilder(5)
+    circuit = compile_circuit(builder, [reduce(builder.add_and, builder.inputs)])
+
+    def reorder_frames(follower, step, flags, payload):
+        if CURRENT_POSITION.get() != FAULTY_POSITION or (step, flags) == (0, REQUEST):
+            record_frame(follower, step, flags, payload)
+        elif step == 0:
+            follower.first_frame = step, flags | REQUEST, payload
+        elif step == 2 and flags != REQUEST:
+            record_frame(follower, *follower.first_frame)
+            record_frame(follower, step, flags & ~REQUEST, payload)
+
+    def list_replied_steps():
+        def stop_follower(decision):
+            network.stopped_positions.update([FAULTY_POSITION] * isinstance(decision, RunSelection))
+
+        network = Network(GROUP)
+        network.on_decision = stop_follower
+        with patch_agreement(SCRIPT):
+            network.run(bind_slices(partial(evaluate_circuit, circuit), np.zeros((GROUP.size, 1, 5, 1), np.uint8)))
+        return [each.frame_header.step for each in filter(is_reply, network.messages) if each.sender == FAULTY_POSITION]
+
+    record_frame = Follower.record_frame
+    monkeypatch.setattr(Follower, "record_frame", reorder_frames)
+    assert list_replied_steps() == [0]
+    with plant_bug(Follower._can_reply, {" and self._dealt_count <= self.step": ""}):
+        assert list_replied_steps() == [0, 1]
 
 
 def test_wrong_share_of_a_mask_coordinate_leaks_only_without_its_check(monkeypatch):

@@ -36,7 +36,7 @@ def stop_workers(workers):
         worker.start()
 
 
-def run_job(start_fault, slice_count, down_count=0, first_leader=0, seed=0, group=GROUP):
+def run_job(start_fault, slice_count, down_count=0, first_leader=0, seed=0, group=GROUP, has_masks=False):
     """Run a job of one batch, which must finish with the exact result. `start_fault(injector)` runs at its seal.
 
     `first_leader` leads a run in the first attempt of each task.
@@ -61,6 +61,7 @@ def run_job(start_fault, slice_count, down_count=0, first_leader=0, seed=0, grou
         faults=(),
         seal_seconds=8.0,
         has_cutoff=False,
+        expected_row_count=slice_count * group.block_row_count if has_masks else None,
     )
 
     async def record_failure(attempt, **options):
@@ -97,10 +98,12 @@ def run_job(start_fault, slice_count, down_count=0, first_leader=0, seed=0, grou
 
 
 @pytest.mark.parametrize("down_count", [0, GROUP.fault_threshold])
-@pytest.mark.parametrize("slice_count", SLICE_COUNTS)
-def test_wrong_stored_shares_are_repaired(slice_count, down_count):
-    history = run_job(lambda injector: injector.corrupt_stored_shares(FAULTY), slice_count, down_count)
+@pytest.mark.parametrize(("slice_count", "has_masks"), [*((count, False) for count in SLICE_COUNTS), (1, True)])
+def test_wrong_stored_shares_are_repaired(slice_count, has_masks, down_count):
+    """With stored masks only the leader sees the wrong scores. Without them, each owner of a pivot does."""
+    history = run_job(lambda each: each.corrupt_stored_shares(FAULTY), slice_count, down_count, has_masks=has_masks)
     assert set(history.failures[0].reports.values()) == {FAULTY}
+    assert not has_masks or len(history.failures[0].reports) == 1
     assert history.repaired_workers == history.suspect_workers == {FAULTY}
     assert not history.excluded_workers
 
