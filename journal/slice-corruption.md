@@ -58,8 +58,8 @@ No attempt stalled without a failure.
 **Twelve errors still gave a reply from a wrong factor.** Two were in `encode_public`. The others fall between the making of a value and its checksum,
 within one call, which the threat model counts towards T:
 
-- Six hit the joined copy of an exchange's hops. A second join would detect them, for another copy of the largest arrays. I did not build it, since the copy into a
-  circuit's wires and the gates themselves are computed once too.
+- Six hit the joined copy of an exchange's hops. A second join would detect them, for another copy of the largest arrays. I did not build it. A later section
+  closes this hole without a copy.
 - Four hit a lockstep decoding. By reading, only that of the centers' norms became an unchecked factor. The next section adds its check.
 
 The tests permit a wrong factor only in the roles that decode or copy.
@@ -85,9 +85,38 @@ One wrong factor of the first line hit a lockstep decoding. The other four fell 
 
 The tracer had a fault of its own. It flipped a `bytes` of length 1, which CPython shares, and could not undo that. It now skips them.
 
+## After the direct conversion, the FFTs and the update's slice
+
+A review of these changes found one hole, and three gaps in the tests.
+
+| Finding | Evidence | Fix |
+|---|---|---|
+| Gates read reshared products in place, unguarded after several hops and in lockstep | Rank tests: 1 dimension leaked for a joined copy, and 4 in lockstep. No circuit layer of the campaign has several hops. | The hops' checksums are compared with the joined copy, after its use. Lockstep layers check their inputs. |
+| The scores without masks had left the slices, and so the monitor of factors | Without the check of the norms, 120 injections showed no wrong factor | The monitor includes the products of the batch, except those of lockstep gates. |
+| No group of the campaign has the 32 points that an FFT needs | Reading | `test_large_leader.py`: of 480 errors at n = 150, no follower accepted a wrong share. |
+| The update's rank tests had one slot, so nothing was packed | Reading | `tests/privacy/test_packed_update.py` |
+
+The moved comparison reads the same bytes. In one run each of `benchmarks/local_work.py masks --rows 31000000`, the hops' checksums took 0.40 s of CPU time before and 0.41 s after.
+Three alternating runs of the whole batch were too noisy to compare: 7.2, 5.2 and 5.4 s before, and 6.2, 6.8 and 6.2 s after.
+
+The next campaign had `--seed 4`: 600 errors in all roles of the update (`--injections 150`), and 1,200 in passes with and without masks, preparations
+and validations (`--injections 75`). Those 1,200 were in the roles of the first four lines, and in lockstep anchors.
+
+| Roles | Injections | Harmless | Stopped by a check or an exception | Wrong or stalled | Wrong factor |
+|---|--:|--:|--:|--:|--:|
+| Leader | 220 | 74 | 146 | 0 | 0 |
+| Anchor or receiver of an epoch | 100 | 34 | 66 | 0 | 0 |
+| Follower, waiting run, loader, gates | 919 | 436 | 483 | 0 | 2 |
+| Owner, source or receiver of a coordinate | 160 | 62 | 98 | 0 | 1 |
+| Message, and other roles of the lockstep runtime | 401 | 101 | 300 | 0 | 8 |
+| All | 1,800 | 707 | 1,093 | 0 | 11 |
+
+Nine wrong factors followed an error in a lockstep decoding or in its Lagrange table. Earlier campaigns did not count lockstep products. A check would cost
+one more hop per lockstep reshare, and is not built. One error preceded a checksum within its call. One hit the result of a validation's slice, whose other factor is random.
+
 ## Planted bugs
 
-`test_slice_checks.py` disables 28 checks in turn, `test_stored_inputs.py` the two checks of stored masks, and `test_messages.py` the digest's offset.
+`test_slice_checks.py` disables a check in each of 32 cases, `test_stored_inputs.py` the two checks of stored masks, and `test_messages.py` the digest's offset.
 Each gives a wrong output, a wrong factor, a wrong message or a wrong suspect. The check of the binary label masks in `compute_label_masks` has no
 such test: those shares are only added, so by reading the leader's syndromes and a preparation's result check cover them.
 
