@@ -14,7 +14,7 @@ from coded_kmeans.coordinator.scheduling.group_memory import GroupMemory
 from coded_kmeans.mpc.runtime.deferred_input import WAIT_STAGE
 from coded_kmeans.mpc.slices.anchors import Epoch
 from tests.masks.test_simulation import BATCH_COUNT, PASS_COUNT, WORKER_COUNT, MaskedRun, call_at_stage, create_scenario
-from tests.simulation.scenario import Fault
+from tests.simulation.scenario import Fault, Upload
 
 
 def is_early(plan):
@@ -80,6 +80,28 @@ def test_retry_gets_the_memory_of_early_batches(monkeypatch):
     run = MaskedRun(create_scenario())
     assert not run.violations
     assert [outcome for plan, _, outcome in run.attempts if is_early(plan)][:2] == [None, None]
+
+
+def test_early_batches_of_a_paused_job_do_not_block_the_preparation_of_masks(monkeypatch):
+    """The first job's update fails until the second job is sealed."""
+    run_attempt, start_seconds, open_seconds = Attempt.run, 15.0, 30.0
+
+    async def fail_update(attempt, **options):
+        is_failing = asyncio.get_running_loop().time() < start_seconds + open_seconds
+        if isinstance(attempt.plan.task, UpdateTask) and is_failing:
+            return Failure("stalled", "group 0 made no progress")
+        return await run_attempt(attempt, **options)
+
+    monkeypatch.setattr(Attempt, "run", fail_update)
+    first = create_scenario(seal_seconds=1.0, iteration_count=1)
+    uploads = (Upload("b", "upload", 0.0, first.uploads[0].rows),)
+    second = dataclasses.replace(first, uploads=uploads, start_seconds=start_seconds, seal_seconds=open_seconds)
+    run = MaskedRun(dataclasses.replace(first, other_jobs=(second,)))
+    assert not run.violations
+    assert any(is_early(plan) and time < start_seconds for plan, time, _ in run.attempts)
+    job_id = next(plan.job_id for plan, _, _ in run.attempts if is_early(plan))
+    tasks = [plan.task for plan, _, _ in run.attempts if isinstance(plan.task, AssignTask) and plan.job_id != job_id]
+    assert tasks and all(task.masks for task in tasks)
 
 
 @pytest.mark.parametrize("kind", ["kill_coordinator", "wipe_and_pause_workers", "exceed_fault_threshold"])

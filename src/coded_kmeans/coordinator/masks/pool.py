@@ -102,12 +102,12 @@ class MaskPool:
                 if self._loop.time() >= self._next_collection_time:
                     self._next_collection_time = self._loop.time() + COLLECTION_SECONDS
                     self._delete_useless_objects()
-                for progress in self._list_open_jobs() if self._can_start() else ():
+                for progress in self.list_open_jobs() if self._can_start() else ():
                     if preparation := self._create_preparation(progress):
                         self._preparations[preparation] = tasks.create_task(self._run_preparation(preparation))
                         break
 
-    def _list_open_jobs(self) -> list[JobProgress]:
+    def list_open_jobs(self) -> list[JobProgress]:
         """Return the jobs to prepare masks for: none while any job runs that is not paused."""
         jobs = self._context.view.jobs.values()
         paused_ids = {job_id for record in self._context.view.coordinators.values() for job_id in record.stalls}
@@ -117,7 +117,7 @@ class MaskPool:
 
     def _cancel_preparations(self) -> None:
         """One that only waits for members uses little, and goes on while its job runs."""
-        open_ids = {progress.job.job_id for progress in self._list_open_jobs()}
+        open_ids = {progress.job.job_id for progress in self.list_open_jobs()}
         active_ids = {job_id for job_id, each in self._context.view.jobs.items() if each.job.state in ACTIVE_STATES}
         for preparation, task in list(self._preparations.items()):
             if task.done():
@@ -128,7 +128,7 @@ class MaskPool:
     def _can_start(self) -> bool:
         """Yield to uploads, and to every other attempt of the group: validations, transfers and repairs."""
         context, now = self._context, self._loop.time()
-        if not self._list_open_jobs():
+        if not self.list_open_jobs():
             return False
         staged_count = sum(map(is_staged_name, context.registry.location_masks))
         if staged_count > self._staged_count:

@@ -120,8 +120,10 @@ class GroupDriver:
         tasks = [task for progress in self._context.view.jobs.values() for task in progress.early_batches]
         batches = {task.key: task for task in tasks if task.group_index == self._group_index}
         self._early_keys.intersection_update(batches)
+        if not batches or self._masks.list_open_jobs():  # Those of a paused job would block every preparation.
+            return {}
         keys = {key for key, task in self._running.items() if key in self._early_keys and not task.done()}
-        if batches and self._is_pass_ending(ready):
+        if self._is_pass_ending(ready):
             keys |= batches.keys() - self._early_keys - self._running.keys()
         return {key: task for key, task in batches.items() if key in keys}
 
