@@ -17,7 +17,10 @@ INJECTION_COUNTS = {
     "repair": 130,
     "binary repair": 130,
 }
-"""With 0 workers down, and again with S. Each stage and role gets at least one."""
+"""With 0 workers down, and again with S. Each stage and role gets at least one.
+
+About a quarter of the errors are harmless, so the test of that fraction needs more than a few.
+"""
 RESHARE_ROLES = {"message", "local", "pad dealer", "source", "king", "opener", "writer"}
 CONVERSION_ROLES = {"receiver", "anchor", "gates", "free-coordinate dealer", "pivot owner", "pivot source or receiver"}
 FOLLOWER_ROLES = {"replying follower", "receiving follower", "computing follower", "waiting run"}
