@@ -3,6 +3,7 @@
 import random
 import resource
 import shutil
+import subprocess
 import tempfile
 import threading
 import time
@@ -23,7 +24,7 @@ from coded_kmeans.cluster.readiness import wait_until_ready
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
 from coded_kmeans.storage.objects import ObjectStore
-from tests.cli.support import wait_until
+from tests.cli.support import COMMAND, wait_until
 from tests.faults.checker import check_history
 from tests.faults.history import Recorder, capture_outcome
 from tests.faults.patches import (
@@ -34,6 +35,7 @@ from tests.faults.patches import (
     PERMANENT_CORRUPTION,
     ROLE_FILE_NAME,
     SLICE_LOG_FILE_NAME,
+    UPDATE_DELAY_FILE_NAME,
     install_patches,
 )
 from tests.faults.workload import Workload, WorkloadOptions
@@ -302,6 +304,23 @@ class FaultRun:
     def end_isolations(self):
         for path in self.cluster.directory.glob(f"workers/*/{ISOLATION_FILE_NAME}"):
             path.unlink()
+
+    @contextmanager
+    def delay_update(self):
+        """Enter once an early batch waits for the update. It needs the patch `delay_updates`."""
+        paths = [self._write_control_file("coordinators", index, UPDATE_DELAY_FILE_NAME, "") for index in range(2)]
+        wait_until(lambda: any(path.read_text() for path in paths), TIMEOUT_SECONDS)
+        self.recorder.record_event("fault", action="delay an update")
+        yield
+        for path in paths:
+            path.unlink()
+
+    def run_metadata_command(self, action):
+        """`action` is "backup" or "restore"."""
+        self.recorder.record_event("fault", action=f"metadata {action}")
+        directory = self.cluster.directory
+        arguments = ["metadata", action, directory / "snapshot", "--config", directory / "coordinators/0/config.toml"]
+        subprocess.run([*COMMAND, *arguments], check=True, stdout=subprocess.DEVNULL)
 
     def corrupt_stored_shares(self, worker_index):
         """Flip a bit in each of the worker's row shares, under a valid checksum."""

@@ -12,13 +12,14 @@ from pathlib import Path
 from coded_kmeans.api.control import InventoryChange
 from coded_kmeans.api.frames import ATTEMPT_ID_BYTES
 from coded_kmeans.api.requests import Segment
-from coded_kmeans.api.tasks import AssignTask, ValidateTask
+from coded_kmeans.api.tasks import UpdateTask, ValidateTask
 from coded_kmeans.client.connections.revocations import Revocations
 from coded_kmeans.client.transfer import share_writer, upload
 from coded_kmeans.coding.lagrange import LagrangeCode
 from coded_kmeans.coordinator.handlers import uploads
 from coded_kmeans.coordinator.maintenance import validation
 from coded_kmeans.coordinator.maintenance.jobs import JobMaintenance
+from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
 from coded_kmeans.coordinator.service import Coordinator
 from coded_kmeans.coordinator.state.cluster.clock import ClusterClock
 from coded_kmeans.coordinator.state.uploads import storage_checks
@@ -32,8 +33,7 @@ from coded_kmeans.mpc.runtime.codeword import Codeword
 from coded_kmeans.mpc.runtime.session import DIGEST_BYTES, PREFIX_BYTES, TAG_BYTES
 from coded_kmeans.mpc.slices import leader
 from coded_kmeans.mpc.slices.agreement import SliceAgreement, count_epoch_slices
-from coded_kmeans.mpc.slices.messages import HEADER, REPLY, SEEDS, SHARES, RunSchedule, RunSelection
-from coded_kmeans.mpc.slices.runner import PAD_STAGE
+from coded_kmeans.mpc.slices.messages import HEADER, REPLY, RunSchedule, RunSelection
 from coded_kmeans.net.mesh import Mesh
 from coded_kmeans.planning import programs
 from coded_kmeans.worker.attempt import WorkerAttempt
@@ -41,6 +41,7 @@ from coded_kmeans.worker.router import FrameRouter
 from coded_kmeans.worker.service import Worker
 from coded_kmeans.worker.shares import ShareStore
 from tests.simulation.bit_flips import create_flipping_methods, get_stage
+from tests.simulation.roles import get_hop_role
 
 CLOCK_OFFSET_FILE_NAME = "clock-offset"
 CORRUPTION_FILE_NAME = "corruption"
@@ -49,7 +50,8 @@ MASK_LOG_FILE_NAME = "mask-uses"
 ROLE_FILE_NAME = "stopping-role"
 ISOLATION_FILE_NAME = "isolation"
 SLICE_LOG_FILE_NAME = "slice-events"
-STOP_PROBABILITIES = {"leader": 0.03, "anchor": 0.1}
+UPDATE_DELAY_FILE_NAME = "update-delay"
+STOP_PROBABILITIES = {"leader": 0.03, "anchor": 0.1, "update leader": 0.03, "pivot owner": 0.5}
 """Per hop in that role."""
 ISOLATION_POLL_SECONDS = 0.05
 FLIP_PROBABILITY = 0.01
@@ -162,14 +164,6 @@ def use_many_slices(set_attribute):
         return decision
 
 
-def get_sender_role(attempt, tag, stage):
-    if not isinstance(attempt.plan.task, AssignTask):
-        return None
-    if len(tag) > TAG_BYTES:
-        return "leader" if HEADER.unpack(tag[PREFIX_BYTES:])[2] & (SHARES | SEEDS) else None
-    return "anchor" if stage == PAD_STAGE else None
-
-
 def stop_in_role(set_attribute):
     """In the role that a control file names, send a hop to only some receivers, remove the file, and raise SIGSTOP.
 
@@ -178,7 +172,7 @@ def stop_in_role(set_attribute):
 
     @wrap_attribute(set_attribute, WorkerAttempt, "send")
     def send(original, attempt, tag, messages, stage):
-        role, path = get_sender_role(attempt, tag, stage), None
+        role, path = get_hop_role(attempt, tag, stage), None
         if role and random.random() < STOP_PROBABILITIES[role]:
             path = get_control_path(ROLE_FILE_NAME)
         if not (path and path.exists() and path.read_text() == role):
@@ -230,6 +224,21 @@ def isolate_from_peers(set_attribute):
             delay_call(original, *arguments)
         else:
             original(*arguments)
+
+
+def delay_updates(set_attribute):
+    """While a control file exists, start no update. Write the keys of the waiting early batches to that file."""
+
+    @wrap_attribute(set_attribute, GroupDriver, "_can_start")
+    def can_start(original, driver, ready):
+        if not isinstance(ready.task, UpdateTask):
+            return original(driver, ready)
+        try:
+            with get_control_path(UPDATE_DELAY_FILE_NAME).open("r+") as file:
+                file.writelines(f"{key}\n" for key, each in driver._attempts.items() if each.state.awaits_centers)
+        except FileNotFoundError:
+            return original(driver, ready)
+        return False
 
 
 def ignore_tags(set_attribute):
@@ -350,6 +359,7 @@ PATCHES = {
         use_many_slices,
         stop_in_role,
         isolate_from_peers,
+        delay_updates,
         ignore_tags,
         skip_checks,
         acknowledge_before_quorum,

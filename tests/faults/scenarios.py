@@ -380,20 +380,44 @@ def resume_after_takeover(run, worker_index):
     run.resume_worker(worker_index)
 
 
-def interrupt_slice_roles(run):
-    """Each fault hits a current leader and a current anchor of each group. All but the last outlast a commit."""
+def interrupt_roles(run, roles=("leader", "anchor") * GROUP_COUNT):
+    """Each fault hits a worker in each of `roles`, which has S per group. All but the last outlast a commit."""
 
     def interrupt_worker(inject_fault, victim):
         run.pause_in_role(*victim)
         inject_fault(run, victim[0])
 
     for inject_fault in (keep_paused, kill_paused_worker, resume_in_isolation, resume_after_takeover):
-        victims = list(zip(run.choose_workers(), ("leader", "anchor") * GROUP_COUNT, strict=True))
+        victims = list(zip(run.choose_workers(), roles, strict=True))
         run_concurrently(functools.partial(interrupt_worker, inject_fault), victims)
         run.require_progress()
         run.resume_processes()
         run.end_isolations()
         run.restart_processes()
+
+
+def pause_each_coordinator(run):
+    """Each pause is longer than a lease, so both groups get another coordinator, and a stale one resumes."""
+    for index in range(2):
+        run.pause_processes("coordinators", [index])
+        time.sleep(7)
+        run.resume_processes()
+
+
+def restore_metadata(run):
+    run.kill_processes(coordinators=range(2))
+    run.run_metadata_command("restore")
+    run.restart_processes()
+
+
+def interrupt_early_batches(run):
+    """The restored snapshot lacks at least three commits."""
+    run.wait_for_commits()
+    run.run_metadata_command("backup")
+    for inject_fault in (pause_each_coordinator, pause_too_many_workers, lose_etcd_quorum, restore_metadata):
+        with run.delay_update():
+            inject_fault(run)
+        run.require_progress()
 
 
 SCENARIOS = {
@@ -449,7 +473,7 @@ SCENARIOS = {
         )
     },
     "interrupt_slice_roles": Scenario(
-        interrupt_slice_roles,
+        interrupt_roles,
         LONG_JOB,
         SLICE_PATCHES,
         CHECKED_GROUP_SIZE,
@@ -457,10 +481,20 @@ SCENARIOS = {
         memory_budget_bytes=8 * MEMORY_BUDGET_BYTES,
     ),
     "interrupt_slice_roles_with_masks": Scenario(
-        interrupt_slice_roles,
+        interrupt_roles,
         JOBS_WITH_MASKS | {"participates": True},
         (*SLICE_PATCHES, "record_mask_uses"),
         CHECKED_GROUP_SIZE,
         memory_budget_bytes=2 * MEMORY_BUDGET_BYTES,
     ),
 }
+SOAK_SCENARIOS = SCENARIOS | {
+    "interrupt_conversion_roles": Scenario(
+        functools.partial(interrupt_roles, roles=("update leader", *["pivot owner"] * 3)),
+        LONG_JOB,
+        ("stop_in_role", "isolate_from_peers"),
+        CHECKED_GROUP_SIZE,
+    ),
+    "interrupt_early_batches": Scenario(interrupt_early_batches, LONG_JOB, ("delay_updates",), CHECKED_GROUP_SIZE),
+}
+"""The test suite has the additional faults only in the simulation, which is faster."""

@@ -14,16 +14,16 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
 from tests.faults.harness import CHECKED_GROUP_SIZE, GROUP_SIZE, run_scenario
-from tests.faults.scenarios import SCENARIOS
+from tests.faults.scenarios import SOAK_SCENARIOS
 
 
 def run_seed(name, seed, output_directory, group_size, workload_options):
     """Print the verdict, and return the counts of the run."""
     directory, started_at = output_directory / f"{name}-{seed}", time.monotonic()
     scenario = dataclasses.replace(
-        SCENARIOS[name],
-        group_size=max(SCENARIOS[name].group_size, group_size),
-        workload_options=SCENARIOS[name].workload_options | workload_options,
+        SOAK_SCENARIOS[name],
+        group_size=max(SOAK_SCENARIOS[name].group_size, group_size),
+        workload_options=SOAK_SCENARIOS[name].workload_options | workload_options,
     )
     try:
         report = run_scenario(scenario, directory, seed)
@@ -39,7 +39,7 @@ def run_seed(name, seed, output_directory, group_size, workload_options):
 
 def run_command():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("scenarios", nargs="*", help=f"by default all of: {', '.join(SCENARIOS)}")
+    parser.add_argument("scenarios", nargs="*", help=f"by default all of: {', '.join(SOAK_SCENARIOS)}")
     parser.add_argument("--output-directory", type=Path, required=True)
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--seeds", type=int, default=10, help="runs of each scenario")
@@ -47,7 +47,7 @@ def run_command():
     parser.add_argument("--checked", action="store_true", help="use groups with E = 2 in every scenario")
     parser.add_argument("--participate", action="store_true", help="let a holder run `participate` on every job")
     arguments = parser.parse_args()
-    if unknown_names := set(arguments.scenarios).difference(SCENARIOS):
+    if unknown_names := set(arguments.scenarios).difference(SOAK_SCENARIOS):
         parser.error(f"unknown scenarios: {sorted(unknown_names)}")
     group_size = CHECKED_GROUP_SIZE if arguments.checked else GROUP_SIZE
     workload_options = {"participates": True} if arguments.participate else {}
@@ -55,7 +55,7 @@ def run_command():
         futures = [
             executor.submit(run_seed, name, seed, arguments.output_directory.resolve(), group_size, workload_options)
             for seed in range(arguments.first_seed, arguments.first_seed + arguments.seeds)
-            for name in arguments.scenarios or SCENARIOS
+            for name in arguments.scenarios or SOAK_SCENARIOS
         ]
         counts = sum((future.result() for future in as_completed(futures)), Counter())
     print("\n".join(f"{name}: {count}" for name, count in sorted(counts.items())))

@@ -6,7 +6,7 @@ Any number of machines may be unavailable for a while. Only the workers at S fix
 import functools
 import itertools
 import math
-from collections import Counter
+from collections import Counter, deque
 
 from tests.simulation import metadata
 
@@ -53,6 +53,8 @@ FAULT_KINDS = (
     "cancel_and_retry_job",
 )
 """Each is a method of FaultInjector: a generator that starts the fault, yields once and ends the fault."""
+ROLE_FAULT_KINDS = ("pause_sender", "kill_sender", "isolate_sender")
+"""Their phase is a task kind and a role of `get_hop_role`."""
 
 
 class FaultInjector:
@@ -70,6 +72,12 @@ class FaultInjector:
         self._rotation_pause = iter(())
         self._permanent_faults = []
         self._allows_permanent_faults = True
+        self._senders = deque()
+        """The victims of the role faults that are about to start."""
+
+    @property
+    def has_role_faults(self):
+        return any(fault.kind in ROLE_FAULT_KINDS for fault in self._pending_faults)
 
     def end_permanent_faults(self):
         self._allows_permanent_faults = False
@@ -87,6 +95,19 @@ class FaultInjector:
                 duration_seconds = fault.duration_seconds if fault.duration_seconds < math.inf else 0
                 self.end_time = max(self.end_time, self._scheduler.now + fault.delay_seconds + duration_seconds)
                 self._scheduler.call_later(fault.delay_seconds, self._start_fault, fault)
+
+    def send_in_role(self, role, attempt, messages, send_messages):
+        """A role fault at this hop starts after a random number of its `messages`."""
+        self.observe_phase(phase := f"{attempt.plan.task.__struct_config__.tag}/{role}")
+        event = phase, self._event_counts[phase]
+        if fault_count := sum((fault.phase, fault.event_number) == event for fault in self._pending_faults):
+            machine = self._cluster.workers[attempt.plan.workers[attempt.session.position]]
+            self._senders += [machine] * fault_count
+            sent_count = self._random.randint(0, len(messages))
+            unsent = [(position, bytes(payload)) for position, payload in messages[sent_count:]]
+            machine.loop.call_later(0.001, send_messages, unsent)
+            messages = messages[:sent_count]
+        send_messages(messages)
 
     def _start_fault(self, fault):
         steps = getattr(self, fault.kind)()
@@ -197,6 +218,16 @@ class FaultInjector:
         yield [machine.host for machine in machines]
         for disk in disks:
             disk.full_count -= 1
+
+    def pause_sender(self):
+        return self._pause_machines([self._senders.popleft()])
+
+    def kill_sender(self):
+        return self._kill_machines([self._senders.popleft()], is_power_loss=self._random.random() < 0.5)
+
+    def isolate_sender(self):
+        """Its heartbeats continue."""
+        return self._isolate_machines([self._senders.popleft()], [each.host for each in self._cluster.workers])
 
     def stop_tolerated_workers(self):
         cut_power = functools.partial(self._kill_machines, is_power_loss=True)

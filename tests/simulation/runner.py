@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import gc
 import logging
 import signal
@@ -13,11 +14,13 @@ from unittest import mock
 
 from coded_kmeans.api.objects import is_staged_name
 from coded_kmeans.api.tasks import PrepareTask, RepairTask, ValidateTask
+from coded_kmeans.mpc.runtime.deferred_input import WAIT_STAGE
 from coded_kmeans.worker.attempt import WorkerAttempt
 from tests.masks.monitor import MaskMonitor
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.corruption import CorruptionInjector
 from tests.simulation.defects import encode_with_defect
+from tests.simulation.roles import get_hop_role
 from tests.simulation.scenario import draw_scenario
 from tests.simulation.scheduler import Scheduler
 from tests.simulation.slicing import use_batch_block_limit
@@ -69,7 +72,7 @@ class _LogMonitor(logging.Handler):
 
 
 @contextlib.contextmanager
-def _patch_environment(cluster, scenario, seed, mask_monitor):
+def _patch_environment(cluster, injector, scenario, seed, mask_monitor):
     """Seed the random bytes, capture the log, shrink the batches and observe the protocol stages."""
     read_random_bytes, enter_stage = Random(f"bytes {seed}").randbytes, WorkerAttempt.enter_stage
     entered_stages, log_monitor, send = set(), _LogMonitor(cluster, scenario), WorkerAttempt.send
@@ -80,7 +83,11 @@ def _patch_environment(cluster, scenario, seed, mask_monitor):
 
     def send_and_observe(attempt, tag, messages, stage):
         """Only the frames of a slice name its stages."""
-        send(attempt, tag, messages, stage)
+        send_messages = functools.partial(send, attempt, tag, stage=stage)
+        if role := get_hop_role(attempt, tag, stage):
+            injector.send_in_role(role, attempt, list(messages), send_messages)
+        else:
+            send_messages(messages)
         observe_stage(attempt, stage)
 
     def observe_stage(attempt, stage):
@@ -94,12 +101,14 @@ def _patch_environment(cluster, scenario, seed, mask_monitor):
             description = f"{phase}:{plan.task.__struct_config__.tag}/{stage}"
             cluster.log_event(f"group {plan.group_index} attempt {plan.attempt_id.hex()[:6]} {description}")
             cluster.on_phase(description)
+            if stage == WAIT_STAGE:
+                injector.observe_phase("early batch")
 
     logger = logging.getLogger("coded_kmeans")
     with (
         mock.patch("os.urandom", read_random_bytes),
         mock.patch("secrets.token_bytes", read_random_bytes),
-        use_batch_block_limit(scenario.batch_block_limit),
+        use_batch_block_limit(scenario.batch_block_limit, scenario.batch_memory_factor),
         mock.patch.multiple(WorkerAttempt, enter_stage=enter_and_observe, send=send_and_observe),
         mock.patch("coded_kmeans.client.transfer.upload.encode_rows", encode_with_defect),
         mask_monitor.patch_workers(),
@@ -142,7 +151,11 @@ def run_scenario(scenario, seed, is_verbose=False, prepare_cluster=lambda cluste
     prepare_cluster(cluster, injector)
     mask_monitor = MaskMonitor(cluster)
     timeout_seconds = ROTATION_TIMEOUT_SECONDS if scenario.mode == "rotation" else LIVENESS_TIMEOUT_SECONDS
-    with _patch_environment(cluster, scenario, seed, mask_monitor), injector.patch_workers(), _limit_cpu_time():
+    with (
+        _patch_environment(cluster, injector, scenario, seed, mask_monitor),
+        injector.patch_workers(),
+        _limit_cpu_time(),
+    ):
         if scenario.mode == "rotation":
             injector.coverage["rotate_pauses", f"{scenario.rotation_seconds} s"] += 1
             # A worker that has never connected is not paused but down: it cannot join an attempt when it resumes.

@@ -10,7 +10,13 @@ from msgspec import structs
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.coding.group import GroupParameters
 from tests.simulation.corruption import PERMANENT_CORRUPTION_KINDS, TRANSIENT_CORRUPTION_KINDS
-from tests.simulation.faults import DATA_LOSS_KINDS, FAULT_KINDS, PERMANENT_FAULT_KINDS, ROTATION_PERIODS
+from tests.simulation.faults import (
+    DATA_LOSS_KINDS,
+    FAULT_KINDS,
+    PERMANENT_FAULT_KINDS,
+    ROLE_FAULT_KINDS,
+    ROTATION_PERIODS,
+)
 
 PHASE_EVENT_COUNTS = {
     "create": 1,
@@ -36,6 +42,25 @@ FIRST_MIXED_SEED = 200_000
 """From this seed on, the mode is `faults`, with two jobs, flipped bits, wrong clocks and a revocation as well."""
 FIRST_MASK_SEED = 300_000
 """From this seed on, those jobs also have stored masks."""
+FIRST_ROLE_SEED = 400_000
+"""From this seed on, up to three jobs compete for memory and leaders, and faults aim at roles and early batches."""
+ROLE_EVENT_COUNTS = {
+    "validate/pivot owner": 30,
+    "assign/pivot owner": 12,
+    "update/pivot owner": 10,
+    "update/update leader": 60,
+}
+EARLY_BATCH_FAULT_KINDS = (
+    "kill_coordinator",
+    "pause_coordinator",
+    "cancel_and_retry_job",
+    "lose_metadata_quorum",
+    "pause_workers",
+    "kill_workers",
+    "fill_disks",
+    "wipe_and_pause_workers",
+    "reset_connections",
+)
 _PHASE_WEIGHTS = (1, 4, 3, 3, 10, 2, 4, 3, 1)
 _GROUP_WEIGHTS = {
     GroupParameters(4, 1, 1): 24,
@@ -95,6 +120,7 @@ class Scenario:
     faults: tuple[Fault, ...]
     minimum_release_size: int | None = None
     expected_row_count: int | None = None
+    batch_memory_factor: float = 1.0
     start_seconds: float = 0.0
     other_jobs: tuple["Scenario", ...] = ()
     """They run on the same cluster, at the same time. Their own `cluster` and `faults` are not used."""
@@ -193,11 +219,51 @@ def _add_masks(scenario, random):
     return replace(expect_rows(scenario), other_jobs=other_jobs, faults=(*scenario.faults, *faults))
 
 
+def _draw_role_faults(seed, random, fault_threshold, job_count):
+    """By `seed % 3`: S permanent role faults, transient ones, and faults while an early batch waits."""
+    faults = []
+    for _ in range(random.randint(2, 5) if seed % 3 else fault_threshold):
+        seconds = random.choice([0.3, 1.0, 4.0, 8.0, 15.0, 70.0]) * random.uniform(0.7, 1.3) if seed % 3 else math.inf
+        if seed % 3 == 2:
+            kind, delay_seconds = random.choice(EARLY_BATCH_FAULT_KINDS), random.choice([0.0, random.uniform(0, 1)])
+            faults.append(Fault(kind, "early batch", random.randint(1, 2 * job_count), delay_seconds, seconds))
+        else:
+            role, event_count = random.choice(list(ROLE_EVENT_COUNTS.items()))
+            faults.append(Fault(random.choice(ROLE_FAULT_KINDS), role, random.randint(1, event_count), 0.0, seconds))
+    return tuple(faults)
+
+
+def _draw_role_scenario(seed):
+    """The jobs are sealed at about the same time, and have 2 to 4 batches each."""
+    random, generator = Random(f"roles {seed}"), np.random.default_rng(seed)
+    base = replace(_draw_job(seed, _CHECKED_GROUP_WEIGHTS, "faults"), has_cutoff=False, is_deleted_by_retention=False)
+    group, has_masks, jobs = base.cluster.group, random.random() < 0.4, []
+    for holder in "abc"[: random.randint(1, 3)]:
+        rows = generator.random((random.randint(3, 8) * group.block_row_count, base.initial_centers.shape[1]))
+        job = replace(
+            base,
+            uploads=(Upload(holder, "upload", 0.0, rows),),
+            batch_block_limit=2,
+            iteration_count=2,
+            expected_row_count=len(rows) if has_masks else None,
+            seal_seconds=(15 if has_masks else 2) + random.uniform(0, 1),
+        )
+        jobs.append(job)
+    return replace(
+        jobs[0],
+        other_jobs=tuple(jobs[1:]),
+        batch_memory_factor=random.choice([1.0, 1.7, 3.0, 8.0]),
+        faults=_draw_role_faults(seed, random, group.fault_threshold, len(jobs)),
+    )
+
+
 def _create_addresses(role, count):
     return tuple(f"{role}-{index}:1" for index in range(count))
 
 
 def draw_scenario(seed):
+    if seed >= FIRST_ROLE_SEED:
+        return _draw_role_scenario(seed)
     if seed >= FIRST_MASK_SEED:
         return _provide_spares(_add_masks(_draw_mixed_scenario(seed), Random(f"masks {seed}")))
     if seed >= FIRST_MIXED_SEED:

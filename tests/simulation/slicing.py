@@ -31,15 +31,15 @@ def use_smallest_slices():
 
 
 @contextlib.contextmanager
-def use_batch_block_limit(block_limit):
-    """Shrink the batches to `block_limit`. Each still reserves the part of the budget that a real one would."""
+def use_batch_block_limit(block_limit, memory_factor=1.0):
+    """Shrink the batches to `block_limit`. Each reserves `memory_factor` times the memory that a real one would."""
 
     def predict_task_cost(group, task):
         cost = sizing.predict_task_cost(group, task)
         if not isinstance(task, AssignTask):
             return cost
         fraction = sizing.BATCH_BUDGET_FRACTION * task.block_count / block_limit * (0.6 if task.masks else 1)
-        return dataclasses.replace(cost, fixed_bytes=int(fraction * DEFAULT_MEMORY_BUDGET_BYTES))
+        return dataclasses.replace(cost, fixed_bytes=int(memory_factor * fraction * DEFAULT_MEMORY_BUDGET_BYTES))
 
     with (
         mock.patch.object(creation, "choose_batch_block_limit", lambda *_: block_limit),

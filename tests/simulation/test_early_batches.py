@@ -104,7 +104,9 @@ def test_early_batches_of_a_paused_job_do_not_block_the_preparation_of_masks(mon
     assert tasks and all(task.masks for task in tasks)
 
 
-@pytest.mark.parametrize("kind", ["kill_coordinator", "wipe_and_pause_workers", "exceed_fault_threshold"])
+@pytest.mark.parametrize(
+    "kind", ["kill_coordinator", "wipe_and_pause_workers", "exceed_fault_threshold", "cancel_and_retry_job"]
+)
 def test_fault_while_a_batch_waits_for_its_centers(kind):
     faults = []
 

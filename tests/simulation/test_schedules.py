@@ -19,15 +19,17 @@ from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.cluster.leases import LeaseKeeper
 from coded_kmeans.lloyd.release import build_release
 from coded_kmeans.worker.router import FrameRouter
-from tests.simulation.faults import FAULT_KINDS, PERMANENT_FAULT_KINDS, ROTATION_PERIODS
+from tests.simulation.faults import FAULT_KINDS, PERMANENT_FAULT_KINDS, ROLE_FAULT_KINDS, ROTATION_PERIODS
 from tests.simulation.runner import run_seed
 from tests.simulation.scenario import (
     FIRST_CHECKED_SEED,
     FIRST_INVALID_UPLOAD_SEED,
     FIRST_MASK_SEED,
     FIRST_MIXED_SEED,
+    FIRST_ROLE_SEED,
     FIRST_WITHDRAWAL_SEED,
     PHASE_EVENT_COUNTS,
+    ROLE_EVENT_COUNTS,
     UPLOAD_DEFECTS,
     draw_scenario,
 )
@@ -38,6 +40,7 @@ REGRESSION_SEEDS = (644, 1023, 1413)
 INVALID_UPLOAD_SEEDS = range(FIRST_INVALID_UPLOAD_SEED, FIRST_INVALID_UPLOAD_SEED + 20)
 CHECKED_SEEDS = range(FIRST_CHECKED_SEED, FIRST_CHECKED_SEED + 20)
 MIXED_SEEDS = range(FIRST_MIXED_SEED, FIRST_MIXED_SEED + 16)
+ROLE_SEEDS = range(FIRST_ROLE_SEED, FIRST_ROLE_SEED + 12)
 SEEDS = (*REGRESSION_SEEDS, *range(120), *range(FIRST_WITHDRAWAL_SEED, FIRST_WITHDRAWAL_SEED + 30))
 
 
@@ -57,6 +60,20 @@ def test_schedules_with_stored_masks_keep_promises():
     outcomes = [run_seed(seed) for seed in range(FIRST_MASK_SEED, FIRST_MASK_SEED + 6)]
     assert not {outcome.seed: outcome.violations[0] for outcome in outcomes if outcome.violations}
     assert any(outcome.used_mask_count for outcome in outcomes)
+
+
+@pytest.mark.parametrize("seed", ROLE_SEEDS)
+def test_schedule_with_faults_in_roles_and_early_batches_keeps_promises(seed):
+    outcome = run_seed(seed)
+    assert not outcome.violations and outcome.coverage
+
+
+def test_role_seeds_cover_every_role_and_competing_jobs():
+    scenarios = [draw_scenario(seed) for seed in ROLE_SEEDS]
+    faults = [fault for scenario in scenarios for fault in scenario.faults]
+    assert {fault.phase for fault in faults} == {*ROLE_EVENT_COUNTS, "early batch"}
+    assert {fault.kind for fault in faults} > set(ROLE_FAULT_KINDS)
+    assert any(scenario.other_jobs and scenario.batch_memory_factor >= 3 for scenario in scenarios)
 
 
 def test_seeds_cover_every_fault_phase_and_rotation_period():

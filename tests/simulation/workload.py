@@ -51,7 +51,7 @@ class Workload:
         self.injector = None
         self.job_id = None
         self.step = "create the job"
-        self.is_finished = False
+        self.is_finished = self._has_results = False
         self.withdrawal_counts = Counter()
         self._created_at = None
         self._revoked_workers = set()
@@ -376,7 +376,11 @@ class Workload:
                 self._scheduler.call_later(0, holder.kill)
         receivers = self._revoked_workers & self._cluster.monitor.workers_by_job[self.job_id]
         assert not receivers, f"revoked workers {receivers} received objects of a later job"
-        if self is self._root:
+        self._has_results, root = True, self._root
+        if root.injector.has_role_faults:  # No disk converges during a permanent one.
+            await wait_until(lambda: all(each._has_results for each in (root, *root._others)))
+            root.injector.end_permanent_faults()
+        if self is root:
             await wait_until(lambda: all(each.is_finished for each in self._others))
             self.injector.end_permanent_faults()
         if self._read_job().state == "succeeded":
