@@ -13,6 +13,7 @@ from coded_kmeans.coordinator.scheduling.attempt_state import STALL_SECONDS, Fai
 from coded_kmeans.coordinator.scheduling.group_memory import GroupMemory
 from coded_kmeans.mpc.runtime.deferred_input import WAIT_STAGE
 from coded_kmeans.mpc.slices.anchors import Epoch
+from coded_kmeans.net.mesh import Mesh
 from tests.masks.test_simulation import BATCH_COUNT, PASS_COUNT, WORKER_COUNT, MaskedRun, call_at_stage, create_scenario
 from tests.simulation.scenario import Fault, Upload
 
@@ -54,6 +55,22 @@ def test_pads_are_dealt_before_the_centers_and_outlast_a_slow_update(monkeypatch
     for (pass_index, kind, _), result in results.items():
         if kind == "assign" and pass_index:
             assert result.started_at >= results[pass_index - 1, "update", 0].finished_at
+
+
+def test_frames_of_an_update_precede_those_of_older_batches(monkeypatch):
+    send_hop, priorities = Mesh.send_hop, {}
+
+    def record_priority(mesh, header, messages, key=None, priority=0):
+        priorities[key] = priority
+        send_hop(mesh, header, messages, key, priority)
+
+    monkeypatch.setattr(Mesh, "send_hop", record_priority)
+    run = MaskedRun(create_scenario(seal_seconds=1.0, iteration_count=1))
+    updates, batches = (
+        [priorities[plan.attempt_id] for plan, _, _ in run.attempts if isinstance(plan.task, task_type)]
+        for task_type in (UpdateTask, AssignTask)
+    )
+    assert not run.violations and max(updates) < min(batches)
 
 
 def test_retry_gets_the_memory_of_early_batches(monkeypatch):
