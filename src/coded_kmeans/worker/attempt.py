@@ -211,6 +211,7 @@ class WorkerAttempt:
         try:
             for name, output in outputs.items():
                 await self._store_output(name, output)
+                self._progress += 1  # A validation stores many objects, for longer than the stall timeout.
         except OSError as error:
             self._notify(Failed(self.plan.attempt_id, f"cannot store an object: {error.strerror}"))
         else:
