@@ -186,3 +186,65 @@ With stored masks, their preparation included, `benchmark` reached 77% of 512 Mi
   Sizing now counts one spare epoch per batch, and the pads that are combined in advance. At n = 100 and 5,120 MiB a batch shrinks from 53,360 to 40,320 blocks.
   At n = 150 and 12,288 MiB it keeps 151,680.
   [Admission](memory-admission.md) now counts bytes, which covers second spare epochs and batches with stored masks.
+
+## Pivot owners, the update's slice and early batches
+
+A model that had written none of this code compared the docs' promises with the checks. The machine's 32 cores had a load average of 40 to 150.
+
+| Promise without a check | New check |
+|---|---|
+| A failed pivot owner or leader of the update costs only time. | `interrupt_conversion_roles`, and seeds from 400,000: the victim stops within its hop, and then stays paused, is killed, is cut off or resumes. |
+| A waiting early batch changes no result and blocks no job. | `interrupt_early_batches` delays the update during a failover, a lost quorum of workers or of etcd, and a metadata restore. The simulation adds cancellations. |
+| Jobs that compete for memory finish. | Those seeds run up to three jobs, whose batches reserve 1 to 8 times the usual memory. |
+| An update's frames precede those of batches. | A simulated job's priorities are compared. |
+| A paused job does not prevent the preparation of masks. | The earlier test's job paused before it had early batches. The new one pauses in its update, and failed. |
+
+### Early batches of a paused job blocked all preparations (fixed)
+
+No preparation starts while a worker's heartbeat lists another attempt, and an early batch waits without a timeout. So an open job got no masks
+while another was paused in its update. Such batches are now cancelled while all running jobs are paused and an open job stores masks. That discards
+their own masks. Ignoring their attempt ids instead would have left their memory reserved, and a preparation cannot claim it.
+
+### Runs
+
+No history violated a promise. Only the rows marked "after" include the fix.
+
+| Real processes | Fix | Scenarios | Jobs | Iterations | Downloads | Labels compared |
+|---|---|--:|--:|--:|--:|--:|
+| Seed 401 | Before | 39 | 88 | 362 | 4,836 | 30,203,943 |
+| Seed 0 | After | 41 | 94 | 403 | 5,656 | 40,900,653 |
+| Seed 402 | After | 41 | 95 | 451 | 5,271 | 26,129,695 |
+
+The two new scenarios also passed with seed 401. With seed 303 and `--participate`, `fill_disks` passed in groups of 7 and of 9, and `mix_faults`
+passed too. The earlier 120 s without a commit did not recur, so their cause is not known.
+
+| Virtual time | Fix | Schedules | Failed |
+|---|---|--:|--:|
+| New seeds of the earlier ranges | Before; after | 260; 90 | 0 |
+| Seeds from 400,000 | Before; after | 180; 132 | 0 |
+| Those faults in groups of 12 to 16, with one job | After | 60 | 0 |
+| Those with the smallest slices and one run per leader | After | 45 | 0 |
+| Those jobs under rotating pauses | After | 60 | 1 |
+| Slice histories in a group of 9 with stored masks, seed 401 | After | 1,353 | 0 |
+
+With one run per leader, an update waited at most 0.5 s for its leader, and a batch at most 8 s.
+
+The failure is seed 400311 with a rotation every 30 s. A job reported `paused` in two consecutive polls, which the simulation forbids under rotating
+pauses. A task's input needed a repair, whose deal took 10 s directly after a rotation. About ten older validations ran, on links with 128 bytes of buffer and 90 ms of
+latency, so I attribute that to the resumed worker's backlog. Without that assertion all jobs finished, and no attempt was abandoned. It is now a documented limit.
+Sending a blocking repair's frames first was not tried.
+
+| Memory in a group of 12, one run each | Budget MiB | Highest peak |
+|---|--:|--:|
+| T = 1, S = 3, paused for 90 s | 768 | 68% |
+| Then rotated every 5 s for 90 s | 768 | 79% |
+| T = S = 2, paused for 120 s | 1,024 | 58% |
+
+### Failed tests
+
+| Test | More seeds | Explanation |
+|---|---|---|
+| `test_no_worker_stores_a_wrong_output[stored-mask assign-1]` | 40 of 150 errors were harmless, and none gave a wrong output. | It requires less than two thirds to be harmless, and 4 of its 5 were. It now injects 20, the same 5 included. |
+| `test_batches_of_many_slices_use_all_masks_under_rotating_pauses[30.0]` | 29 of 30 passed, and none violated a promise. | With seed 13, workers 1 and 8 never ran at the same time between the preparation and the seal. Worker 1 obtained no masks, so the batches computed their own. |
+| `test_healthy_suspect_keeps_a_copy_that_the_repair_of_a_wrong_one_needs` | 19 of 40 passed, and none violated a promise. | In the other 21 the healthy worker never became a suspect, which the test asserts. Any change to the schedule can do that to its three seeds. |
+| `test_checker_detects_a_trusted_clock` | 8 of 8 passed, in 49 to 105 s. | Not reproduced. It once passed in 267 s under load, and each of its waits has 300 s, so a timeout is plausible. |
