@@ -31,6 +31,38 @@ def test_plan_matches_the_upload_and_updates_of_a_run_that_it_was_not_fitted_to(
     assert_predictions(prediction, {"upload_seconds": [14.8], "update_seconds": report["update_seconds"]})
 
 
+@pytest.fixture(scope="module")
+def full_size_run():
+    """Return the measurements of 600 million rows on 300 machines, and today's prediction for that job."""
+    report = json.loads(REPORT_PATH.with_name("300-machines-slices.json").read_text())
+    return report, predict(report["plan_arguments"])
+
+
+def test_plan_bounds_the_peak_memory_of_the_full_size_run(full_size_run):
+    report, prediction = full_size_run
+    measured_bytes = report["peak_worker_mib"]["maximum"] * 2**20
+    assert measured_bytes <= prediction["paused_peak_worker_bytes"] <= 1.2 * measured_bytes
+
+
+def test_plan_matches_the_disk_usage_of_the_full_size_run(full_size_run):
+    """The run stored masks for one of its three passes, and had none left in the last."""
+    report, prediction = full_size_run
+    share_mib, mask_mib = prediction["worker_disk_bytes"] / 2**20, prediction["mask_worker_bytes"] / 3 / 2**20
+    assert share_mib == pytest.approx(report["phases"]["pass 2"]["maximum_disk_mib"], rel=0.05)
+    for measured_mib in report["peak_disk_mib"].values():
+        assert share_mib + mask_mib == pytest.approx(measured_mib, rel=0.05)
+
+
+def test_plan_matches_the_traffic_of_the_full_size_run(full_size_run):
+    report, prediction = full_size_run
+    for key, phase in (
+        ("preparation_bytes_per_row_pass", "prepare"),
+        ("masked_bytes_per_row_pass", "pass 0"),
+        ("full_pass_bytes_per_row", "pass 1"),
+    ):
+        assert prediction[key] == pytest.approx(1000 * report["phases"][phase]["kilobytes_per_row"], rel=0.1), key
+
+
 def test_reseeding_is_shorter_than_seeding_and_its_sample_is_bounded():
     small, large = (predict(f"--rows {count} --privacy-threshold 3") for count in (10**6, 10**8))
     assert 0 < large["reseeding_seconds"] < large["seeding_seconds"] / 8

@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.mpc.runtime.cost import Cost
-from coded_kmeans.planning.timing import UNMASKED_PASS_FACTOR, Machine, Pauses
+from coded_kmeans.planning.timing import Machine, Pauses
 
 GROUP = GroupParameters(150, 15, 15).add_surplus()
 MACHINE = Machine(2e8, 0.02, 4, 7e-9, 5e-9, 2e-9, 1e-4)
@@ -49,26 +49,20 @@ def test_bottleneck_follows_the_machine(changes, expected):
 
 
 @pytest.mark.parametrize(
-    ("network", "batch", "factor", "measured_seconds"),
+    ("network", "batch", "measured_seconds"),
     [
-        pytest.param((217, 20, 6.75), Cost(3_027_915_733, 37_727, 0, 304), 1, 101, id="150 machines, masks"),
-        pytest.param((312, 5.65, 4.53), Cost(1_184_713_032, 8_697, 0, 254), 1, 30.3, id="40 machines, masks"),
-        pytest.param(
-            (312, 5.65, 4.53),
-            Cost(2_857_740_301, 22_027, 0, 321),
-            UNMASKED_PASS_FACTOR,
-            69.1,
-            id="40 machines, no masks",
-        ),
+        pytest.param((217, 20, 6.75), Cost(3_027_915_733, 37_727, 0, 304), 101, id="150 machines, masks"),
+        pytest.param((312, 5.65, 4.53), Cost(1_184_713_032, 8_697, 0, 254), 30.3, id="40 machines, masks"),
+        pytest.param((312, 5.65, 4.53), Cost(2_857_740_301, 22_027, 0, 321), 69.1, id="40 machines, no masks"),
     ],
 )
-def test_model_predicts_recorded_passes_of_four_batches(network, batch, factor, measured_seconds):
+def test_model_predicts_recorded_passes_of_four_batches(network, batch, measured_seconds):
     """The costs and the CPU times are those of the code that ran (journal/cost-model.md)."""
     megabytes_per_second, hop_milliseconds, seconds_per_gigabyte = network
     machine = Machine(
         megabytes_per_second * 1e6, hop_milliseconds / 1e3, 4, 6e-9, seconds_per_gigabyte / 1e9, 2.25e-9, 140e-6
     )
-    assert factor * machine.predict_seconds({batch: 4}) == pytest.approx(measured_seconds, rel=0.15)
+    assert machine.predict_seconds({batch: 4}) == pytest.approx(measured_seconds, rel=0.15)
 
 
 def test_frames_cost_cpu_time_in_the_worker_and_in_the_network():

@@ -9,7 +9,7 @@ from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import check_job_limits
 from coded_kmeans.planning import sizing
-from coded_kmeans.planning.timing import UNMASKED_PASS_FACTOR, Attempts, Machine, Pauses, Resource, count_bytes
+from coded_kmeans.planning.timing import Attempts, Machine, Pauses, Resource, count_bytes
 from coded_kmeans.planning.workload import Workload
 
 BASE_MEMORY_BYTES = 90 * 2**20
@@ -103,11 +103,7 @@ class _Job:
     def predict_seconds(self, machine: Machine, pauses: Pauses) -> _Totals:
         """An update has too few bytes to leave a paused worker behind."""
         update_seconds, factor = sum(map(machine.predict_lockstep_seconds, self.update)), pauses.predict_factor()
-
-        def predict_attempt_seconds(attempts: Attempts) -> float:
-            return factor * machine.predict_seconds(attempts) * (UNMASKED_PASS_FACTOR if attempts in self.passes else 1)
-
-        return self.add_attempts(predict_attempt_seconds, update_seconds)
+        return self.add_attempts(lambda attempts: factor * machine.predict_seconds(attempts), update_seconds)
 
     def predict_memory_bytes(self, budget_bytes: int) -> int:
         """Return the peak of the passes and of the preparations. Attempts start while they fit, and one always does."""

@@ -19,8 +19,6 @@ NETWORK_FRAME_BYTES = 2**15
 """Outside the worker's process, a frame costs as much CPU time as this many further bytes."""
 IDLE_CPU_FRACTION = 0.45
 """The local work at both ends together, relative to a worker's CPU time for one attempt."""
-UNMASKED_PASS_FACTOR = 1.15
-"""The further time of a pass without stored masks. Its runs are long, and it sends more than its programs count."""
 PAUSE_SLOWDOWN = 1.0
 """The relative extra time while S members of a group are paused. It is proportional to the square of their number."""
 TEN_GIGABIT_BYTES_PER_SECOND = 1.175e9
