@@ -16,6 +16,7 @@ Each file records one design decision: the problem, the options with their figur
 - [rotation-code.md](rotation-code.md): A conversion code whose coefficients are rotations
 - [stored-masks.md](stored-masks.md): Running the conversions' adders before the cutoff
 - [slices.md](slices.md): Passes as independent slices: design, measurements and what failed
+- [full-size-slices.md](full-size-slices.md): Slices with 600 million rows on 300 machines, against the targets
 - [direct-conversion.md](direct-conversion.md): Converting the scores of slices that have no stored masks
 - [slice-scheduling.md](slice-scheduling.md): A queueing model of slices, and the rules for leaders, batch starts and takeovers
 - [slices-on-one-machine.md](slices-on-one-machine.md): The CPU time of slices on one machine, against both releases

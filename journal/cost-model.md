@@ -171,3 +171,5 @@ I scaled all three CPU times by about 0.88. The scheduler's and the early batche
 ### Prediction before the full-size run
 
 With the default options, for 600 million rows on 300 machines with 12,288 MiB and 15 workers paused: 237 s for a pass with masks, and 547 s without.
+
+They took 244 and 429 s. [full-size-slices.md](full-size-slices.md#the-error-of-plan) has the prediction for that run's network, and why `UNMASKED_PASS_FACTOR` was then deleted.

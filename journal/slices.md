@@ -12,10 +12,14 @@ with only the gates, on 100 machines, did this much useful work in MB/s per work
 | Lockstep with masks | 143 | 96 | 56 |
 | Lockstep without masks | 205 | 153 | |
 
-## Result
+## Result of the first version
 
-**Slices are exact, but they are not yet faster.** With stored masks they equal 27bf4e7, with 2.4 times its memory budget. Without
-stored masks they are slower. Only the preparation gained. Nothing below shows that the targets are out of reach.
+**This file describes commit bd60c87. [full-size-slices.md](full-size-slices.md) has the later measurements and the state of each target.** In between came
+[direct-conversion.md](direct-conversion.md), [slice-scheduling.md](slice-scheduling.md), [early-batches.md](early-batches.md), [leader-work.md](leader-work.md),
+[follower-work.md](follower-work.md), [slice-frames.md](slice-frames.md) and [update-slice.md](update-slice.md).
+
+The first version was exact, but not faster. With stored masks it equaled 27bf4e7, with 2.4 times its memory budget. Without
+stored masks it was slower. Only the preparation gained.
 
 Commit bd60c87, 150 four-core machines, T = S = 15, 12,288 MiB, 100 million rows from 40 holders, one run. Plain TCP gave 154, 225 and
 271 MB/s (minimum, 10th percentile, median). All 400 million labels and 256 centers matched. A new set of workers pauses every 5 s.
@@ -56,13 +60,14 @@ for 15 paused workers or for passes without masks.**
 
 Later commits add digests of combined pads and one hop per batch. Their cost is not measured.
 
-## Design decisions
+## Design decisions of the first version
 
 - An *epoch* is one group-wide deal that gives each worker pads for exactly one run. A batch has 0.8 n slices, so that the remaining
   workers can take over without another deal. The coordinator assigns runs and selects one per slice.
-- A pass without stored masks computes its masks in the slice, so there is one pass program. That costs a predicted 38 kB per row
-  instead of lockstep's 33.9.
-- The update, k-means++, transfers and repair stay in lockstep. So does a prologue for the widest scores and for compact masks.
+- A pass without stored masks computed its masks in the slice, so there was one pass program. That cost a predicted 38 kB per row
+  instead of lockstep's 33.9. The [direct conversion](direct-conversion.md) has replaced it.
+- The update, k-means++, transfers and repair stayed in lockstep. So did a prologue for the widest scores and for compact masks.
+  The update's adders and division have since become [one slice](update-slice.md).
 - Replay order, the backlog limit and admission by traffic are deleted. Deferred first hops and spare kings are in
   `experiments/deferred_first_hops.patch`.
 
@@ -90,7 +95,7 @@ Each line is one run, and each machine count is another set of machines. Differe
 | One worker's batch, locally | Cheaper digest checks in the leader | 1.7 to 1.15 s |
 | | Pads of several leaders in one product; aligned rows | No gain |
 
-## Where the time goes
+## Where the time went
 
 The link's roofline for 15.2 kB per row is 2.2 million rows/s at 225 MB/s. The pass with masks reaches 0.53 of it.
 
@@ -105,7 +110,9 @@ The link's roofline for 15.2 kB per row is 2.2 million rows/s at 225 MB/s. The p
 - **The slowest followers.** A typical follower answered in 0.4 to 2 ms while the quorum took 130 ms. With S paused, every step needs
   every remaining worker, as in lockstep.
 
-## Not tried
+## Not tried in the first version
+
+[Dealing during the update](early-batches.md), [a pass of several waves](full-size-slices.md) and [the direct conversion](direct-conversion.md) followed later.
 
 - Dealing during the update, and a pass of several waves (300 million rows). Smaller last batches were built and removed: they need more frames.
 - One native follower step that releases the GIL: a predicted gain of at most 1.25 to 1.35.
