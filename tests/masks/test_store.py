@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import os
+import threading
 
 import pytest
 
@@ -130,3 +131,32 @@ def test_concurrent_reads_keep_their_order_and_wait_for_a_missing_object(disk):
         return await reading
 
     assert asyncio.run(read_before_and_after_repair()) == list(contents.values())
+
+
+def test_each_read_and_each_deletion_of_a_mask_is_progress(disk):
+    stored_counts = []
+
+    async def take_masks():
+        await (await create_store(disk)).take_masks(NAMES, lambda: stored_counts.append(len(disk.list_names())))
+
+    asyncio.run(take_masks())
+    assert stored_counts == [4, 4, 4, 4, 3, 2, 1, 0]
+
+
+def test_queued_read_makes_progress_only_when_a_read_ahead_of_it_completes(disk, monkeypatch):
+    permitted_reads = threading.Semaphore(0)
+
+    async def read_behind_another_call():
+        store, has_progress = await create_store(disk), asyncio.Event()
+        monkeypatch.setattr(disk, "read", lambda name: permitted_reads.acquire(timeout=60) and DATA)
+        reads = asyncio.gather(store.read_objects(NAMES, True), store.read_objects(NAMES[:1], True, has_progress.set))
+        await asyncio.sleep(0.05)
+        assert not has_progress.is_set()
+        permitted_reads.release()
+        await asyncio.wait_for(has_progress.wait(), 30)
+        permitted_reads.release(len(NAMES))
+        assert await reads == [[DATA] * len(NAMES), [DATA]]
+
+    monkeypatch.setattr(shares, "OBJECTS_PER_READ", 1)
+    monkeypatch.setattr(shares, "READ_THREAD_COUNT", 1)
+    asyncio.run(read_behind_another_call())

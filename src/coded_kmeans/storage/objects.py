@@ -98,11 +98,12 @@ class ObjectStore:
                 job_directory.rmdir()
 
     def delete_durably(self, names: Iterable[str]) -> None:
-        """Remove the objects that exist, so that no power loss brings them back."""
-        paths = [self._get_path(name) for name in names]
-        for path in paths:
+        """Remove the objects that exist, so that no power loss brings them back. `names` is consumed lazily."""
+        job_directories = set()
+        for path in map(self._get_path, names):
             path.unlink(missing_ok=True)
-        for job_directory in {path.parent for path in paths}:
+            job_directories.add(path.parent)
+        for job_directory in job_directories:
             try:
                 sync_directory(job_directory)
             except FileNotFoundError:  # `delete` has removed the empty directory meanwhile.

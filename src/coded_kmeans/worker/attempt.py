@@ -71,6 +71,7 @@ class WorkerAttempt:
         self.session = Session(group, position, digest, self, self._tasks, step_order)
         self._mesh, self._priority = mesh, UPDATE_PRIORITY if _is_part_of_update(plan.task) else next(_priorities)
         self._progress = self._kernel_count = 0
+        self._has_local_progress = False
         self._stage: tuple[str, float] | None = None
         self._first_report_times: dict[int, float] = {}
         self._delayed_reports: dict[int, Report] = {}
@@ -83,7 +84,15 @@ class WorkerAttempt:
             self._progress += 1
             self.session.add_message(position, tag, payload)
 
+    def _record_local_progress(self) -> None:
+        """Record that a kernel starts, or that one object was read, stored or deleted. Any thread may call this."""
+        self._has_local_progress = True
+
     def measure_progress(self) -> int:
+        """Local work counts once per call, because the coordinator also ranks the workers by their received frames."""
+        if self._has_local_progress:
+            self._has_local_progress = False
+            self._progress += 1
         self._progress += self._kernel_count
         return self._progress
 
@@ -150,6 +159,7 @@ class WorkerAttempt:
         return self._stages[f"{self.plan.task.__struct_config__.tag}/{stage}"]
 
     async def compute(self, kernel: Callable[[], Result], byte_count: int) -> Result:
+        self._record_local_progress()
         if byte_count < THREAD_THRESHOLD_BYTES:
             return kernel()
         self._kernel_count += 1
@@ -166,7 +176,9 @@ class WorkerAttempt:
             return [self._masks.pop(name, None) for name in names]
         if self.session.position in self.plan.ignored_senders:
             return [None] * len(names)
-        objects = zip(names, await self._store.read_objects(names, is_required), strict=True)
+        objects = zip(
+            names, await self._store.read_objects(names, is_required, self._record_local_progress), strict=True
+        )
         is_staged = isinstance(self.plan.task, ValidateTask)
         return [await self._open_commitment(name, data) if data and is_staged else data for name, data in objects]
 
@@ -203,7 +215,7 @@ class WorkerAttempt:
         )
         # Before the deal: its agreement shows that Q workers have deleted the masks, and precedes any opening (leak).
         if isinstance(plan.task, AssignTask) and plan.task.masks:
-            if (masks := await self._store.take_masks(plan.task.masks)) is None:
+            if (masks := await self._store.take_masks(plan.task.masks, self._record_local_progress)) is None:
                 return self.abandon("it lacks a stored mask")
             self._masks = masks
         outputs = await run_program(program, session, plan.late_positions)
@@ -211,7 +223,7 @@ class WorkerAttempt:
         try:
             for name, output in outputs.items():
                 await self._store_output(name, output)
-                self._progress += 1  # A validation stores many objects, for longer than the stall timeout.
+                self._record_local_progress()
         except OSError as error:
             self._notify(Failed(self.plan.attempt_id, f"cannot store an object: {error.strerror}"))
         else:

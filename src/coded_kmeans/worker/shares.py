@@ -5,7 +5,7 @@ import contextlib
 import errno
 import logging
 import weakref
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
 from typing import Any, TypeVar
 
 from coded_kmeans.api.control import InventoryChange
@@ -28,6 +28,13 @@ async def _run_shielded(coroutine: Coroutine[Any, Any, Result]) -> Result:
     task = asyncio.create_task(coroutine)
     task.add_done_callback(lambda _: task.cancelled() or task.exception())  # A cancelled caller retrieves no error.
     return await asyncio.shield(task)
+
+
+def _iterate_with_progress(names: Sequence[str], on_progress: Callable[[], None]) -> Iterator[str]:
+    """Call `on_progress`, in the consumer's thread, whenever the consumer has finished with a name."""
+    for name in names:
+        yield name
+        on_progress()
 
 
 class ShareStore:
@@ -53,6 +60,8 @@ class ShareStore:
         """Of the latest write other than of a mask. `free_bytes` shows no quota and no read-only file system."""
         self._added = asyncio.Event()
         self._read_threads = asyncio.Semaphore(READ_THREAD_COUNT)
+        self._queued_reads: list[Callable[[], None]] = []
+        """The `on_progress` of each range that waits for a thread. It advances when a range ahead of it completes."""
         self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
 
     @property
@@ -120,15 +129,34 @@ class ShareStore:
             raise OSError(errno.EDQUOT, "the disk budget for masks is exhausted")
         await _run_shielded(self._write_and_record(name, data))
 
-    async def _read_concurrently(self, names: Sequence[str]) -> list[memoryview | None]:
+    @contextlib.asynccontextmanager
+    async def _reserve_read_thread(self, on_progress: Callable[[], None]) -> AsyncIterator[None]:
+        self._queued_reads.append(on_progress)
+        try:
+            await self._read_threads.acquire()
+        finally:
+            self._queued_reads.remove(on_progress)
+        try:
+            yield
+        finally:
+            self._read_threads.release()
+        for record_progress in self._queued_reads:
+            record_progress()
+
+    async def _read_concurrently(
+        self, names: Sequence[str], on_progress: Callable[[], None]
+    ) -> list[memoryview | None]:
         async def read_range(start: int) -> list[memoryview | None]:
-            async with self._read_threads:
-                return await asyncio.to_thread(list, map(self._objects.read, names[start : start + OBJECTS_PER_READ]))
+            range_names = _iterate_with_progress(names[start : start + OBJECTS_PER_READ], on_progress)
+            async with self._reserve_read_thread(on_progress):
+                return await asyncio.to_thread(list, map(self._objects.read, range_names))
 
         ranges = await asyncio.gather(*map(read_range, range(0, len(names), OBJECTS_PER_READ)))
         return [data for each in ranges for data in each]
 
-    async def take_masks(self, names: Sequence[str]) -> dict[str, memoryview] | None:
+    async def take_masks(
+        self, names: Sequence[str], on_progress: Callable[[], None] = lambda: None
+    ) -> dict[str, memoryview] | None:
         """Return the masks once they are durably deleted, or None if one is missing, damaged or listed twice."""
         if len({name for name in names if name in self.names and is_mask_name(name)}) < len(names):
             return None
@@ -136,9 +164,9 @@ class ShareStore:
 
         async def take_and_record() -> dict[str, memoryview] | None:
             try:
-                objects = zip(names, await self._read_concurrently(names), strict=True)
+                objects = zip(names, await self._read_concurrently(names, on_progress), strict=True)
                 masks = {name: data for name, data in objects if data is not None}
-                await asyncio.to_thread(self._objects.delete_durably, names)
+                await asyncio.to_thread(self._objects.delete_durably, _iterate_with_progress(names, on_progress))
                 return masks if len(masks) == len(names) else None
             finally:
                 self._record_missing(list(names))
@@ -161,11 +189,16 @@ class ShareStore:
                 await self._added.wait()
         return data
 
-    async def read_objects(self, names: Sequence[str], is_required: bool) -> list[memoryview | None]:
+    async def read_objects(
+        self, names: Sequence[str], is_required: bool, on_progress: Callable[[], None] = lambda: None
+    ) -> list[memoryview | None]:
         """As `wait_and_read` of each name if `is_required`, and otherwise as `read`."""
         read_again = self.wait_and_read if is_required else self.read
-        objects = zip(names, await self._read_concurrently(names), strict=True)
-        return [await read_again(name) if data is None else data for name, data in objects]
+        objects = await self._read_concurrently(names, on_progress)
+        return [
+            await read_again(name) if data is None else data
+            for name, data in zip(_iterate_with_progress(names, on_progress), objects, strict=True)
+        ]
 
     async def delete(self, names: list[str]) -> None:
         async with contextlib.AsyncExitStack() as locks:
