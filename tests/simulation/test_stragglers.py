@@ -1,6 +1,7 @@
 """Directed schedules for workers that fall behind: derived seeds, and batches beside blocked ones."""
 
 import asyncio
+from collections import Counter
 from dataclasses import dataclass, replace
 from unittest import mock
 
@@ -23,7 +24,7 @@ from tests.simulation.runner import run_scenario
 from tests.simulation.scenario import Upload, draw_scenario
 from tests.simulation.scheduler import run_in_virtual_time
 
-PAUSE_SECONDS = 30.0
+PAUSE_SECONDS, SEAL_SECONDS = 30.0, 3.0
 INITIAL_BATCH_COUNT, BLOCKED_BATCH_LIMIT = 2, 3
 
 
@@ -72,7 +73,7 @@ def run_job(seed, batch_count, prepare_cluster=lambda cluster, injector: None, c
         iteration_count=2,
         initial_centers=generator.random((cluster_count, 1)),
         uploads=(Upload("a", "upload", 0.0, generator.random((batch_count * cluster.group.block_row_count, 1))),),
-        seal_seconds=3.0,
+        seal_seconds=SEAL_SECONDS,
         has_cutoff=False,
         mode="faults",
         faults=(),
@@ -80,12 +81,13 @@ def run_job(seed, batch_count, prepare_cluster=lambda cluster, injector: None, c
     assert not run_scenario(scenario, seed, prepare_cluster=prepare_cluster).violations
 
 
-def measure_resumed_attempt(batches, stage, seed):
-    """Workers 5 and 6 miss the second pass's deal, and resume in `stage` just as dealers 0 and 1 are paused.
+def measure_resumed_attempt(batches, stage, seed, misses_deal=True):
+    """Workers 5 and 6 resume in `stage` of the second pass's early batch, just as dealers 0 and 1 are paused.
 
-    Return the seconds from then until that attempt finishes.
+    They are paused from before the seal if `misses_deal`, and otherwise from the start of the update.
+    Return the seconds from their resumption until that attempt finishes.
     """
-    swap_times = []
+    swap_times, phase_counts = [], Counter()
 
     def prepare_cluster(cluster, injector):
         paused_loops = []
@@ -98,20 +100,24 @@ def measure_resumed_attempt(batches, stage, seed):
                 loop.pause()
 
         def observe_phase(description):
-            if description == "protocol:update/prepare" and len(batches) == 1:
+            phase_counts[description] += 1
+            if description == "protocol:update/prepare" and phase_counts[description] == 1 and not misses_deal:
                 cluster.scheduler.call_later(0, pause_only, [5, 6])
-            elif description == f"protocol:assign/{stage}" and len(batches) == 2 and not swap_times:
+            elif description == f"protocol:assign/{stage}" and phase_counts[description] == 2:
                 swap_times.append(cluster.scheduler.now)
                 cluster.scheduler.call_later(0, pause_only, [0, 1])
                 cluster.scheduler.call_later(PAUSE_SECONDS, pause_only, [])
 
         cluster.on_phase = observe_phase
+        if misses_deal:
+            cluster.scheduler.call_at(SEAL_SECONDS, pause_only, [5, 6])
 
     cluster_count = 5 if stage == "one-hot" else 2  # One label bit needs no exchange in that stage.
-    with mock.patch.object(group_driver.GroupDriver, "_is_pass_ending", return_value=False):  # Deal after the update.
-        run_job(seed, 1, prepare_cluster, cluster_count)
-    assert sorted(batches[1].plan.late_positions) == [5, 6]
+    run_job(seed, 1, prepare_cluster, cluster_count)
+    assert (batches[1].plan.pass_index, batches[1].plan.task.centers) == (1, None)
+    assert not misses_deal or sorted(batches[1].plan.late_positions) == [5, 6]
     assert all(batch.finished_at for batch in batches)
+    assert batches[1].started_at < swap_times[0] < batches[1].finished_at
     return batches[1].finished_at - swap_times[0]
 
 
@@ -119,6 +125,11 @@ def measure_resumed_attempt(batches, stage, seed):
 @pytest.mark.parametrize("stage", ["scores", "slices", "adders", "one-hot", "sums"])
 def test_resumed_workers_do_not_wait_for_paused_dealers(batches, stage, seed):
     assert measure_resumed_attempt(batches, stage, seed) < PAUSE_SECONDS / 4
+
+
+@pytest.mark.parametrize("stage", ["scores", "adders", "one-hot", "sums"])
+def test_workers_paused_after_an_early_deal_do_not_wait_for_paused_dealers(batches, stage):
+    assert measure_resumed_attempt(batches, stage, 0, misses_deal=False) < PAUSE_SECONDS / 4
 
 
 def test_resumed_workers_wait_for_paused_dealers_without_keys(monkeypatch, batches):
