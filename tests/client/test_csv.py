@@ -103,7 +103,11 @@ def test_csv_rows_do_not_depend_on_block_boundaries(tmp_path, monkeypatch, line_
         assert pa.chunked_array(id_blocks).to_pylist() == [value.strip('"') for value in ids]
 
 
-ENCLOSED_RECORD_PATTERNS = [r"^[^,]*,1+,1+[\r\n]", r"^[^,]*,1+[\r\n][\r\n,]*1+,", r"^[^,]*[\r\n][\r\n,]*1+,1+,"]
+ENCLOSED_RECORD_PATTERNS = [
+    r"^[^,\r\n]*,1+,1+[\r\n]",
+    r"^[^,\r\n]*,1+[\r\n][\r\n,]*1+,",
+    r"^[^,\r\n]*[\r\n][\r\n,]*1+,1+,",
+]
 """By column index, the memos that read as the end of one record and the start of another."""
 
 
