@@ -61,9 +61,11 @@ def run_job():
 
 
 def list_validations(run):
-    """Return the segment count and the outcome of each attempt."""
+    """Return the segment count and the outcome of each attempt that was not cancelled."""
     return [
-        (len(plan.task.inputs), outcome) for plan, _, outcome in run.attempts if isinstance(plan.task, ValidateTask)
+        (len(plan.task.inputs), outcome)
+        for plan, _, outcome in run.attempts
+        if outcome and isinstance(plan.task, ValidateTask)
     ]
 
 

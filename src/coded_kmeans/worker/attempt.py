@@ -71,7 +71,7 @@ class WorkerAttempt:
         self.session = Session(group, position, digest, self, self._tasks, step_order)
         self._mesh, self._priority = mesh, UPDATE_PRIORITY if _is_part_of_update(plan.task) else next(_priorities)
         self._progress = self._kernel_count = 0
-        self._has_local_progress = False
+        self.local_progress = 0
         self._stage: tuple[str, float] | None = None
         self._first_report_times: dict[int, float] = {}
         self._delayed_reports: dict[int, Report] = {}
@@ -86,13 +86,9 @@ class WorkerAttempt:
 
     def _record_local_progress(self) -> None:
         """Record that a kernel starts, or that one object was read, stored or deleted. Any thread may call this."""
-        self._has_local_progress = True
+        self.local_progress += 1  # Only a change matters, so a lost increment is harmless.
 
     def measure_progress(self) -> int:
-        """Local work counts once per call, because the coordinator also ranks the workers by their received frames."""
-        if self._has_local_progress:
-            self._has_local_progress = False
-            self._progress += 1
         self._progress += self._kernel_count
         return self._progress
 

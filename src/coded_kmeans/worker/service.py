@@ -132,7 +132,8 @@ class Worker:
 
     def _send_heartbeat(self, link: _CoordinatorLink) -> None:
         peers = encode_mask(build_mask(self._mesh.get_connected_peers()))
-        progress = {attempt.plan.attempt_id: attempt.measure_progress() for attempt in self._get_attempts(link)}
+        attempts = self._get_attempts(link)
+        progress = {attempt.plan.attempt_id: attempt.measure_progress() for attempt in attempts}
         store, now = self._store, self._get_time()
         link.send(
             Heartbeat(
@@ -143,6 +144,7 @@ class Worker:
                 now,
                 store.free_mask_bytes,
                 write_error=store.write_error,
+                local_progress={attempt.plan.attempt_id: attempt.local_progress for attempt in attempts},
             )
         )
 

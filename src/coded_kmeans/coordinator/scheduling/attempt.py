@@ -163,7 +163,7 @@ class Attempt:
             if link.connection.is_closed:
                 connected ^= 1 << position
             if (counter := link.heartbeat.progress.get(attempt_id)) is not None:
-                progress[position] = counter
+                progress[position] = counter + link.heartbeat.local_progress.get(attempt_id, 0)
         return Tick(now, connected, responsive & ~self._omitted_positions, timely & responsive, progress, self._centers)
 
     async def run(self, on_agreement: Callable[[], object] = lambda: None) -> Success | Failure:
