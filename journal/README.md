@@ -17,10 +17,13 @@ Each file records one design decision: the problem, the options with their figur
 - [stored-masks.md](stored-masks.md): Running the conversions' adders before the cutoff
 - [slices.md](slices.md): Passes as independent slices: design, measurements and what failed
 - [full-size-slices.md](full-size-slices.md): Slices with 600 million rows on 300 machines, against the targets
+- [scaling-with-slices.md](scaling-with-slices.md): Four groups on 664 machines against one, beside plain TCP
 - [direct-conversion.md](direct-conversion.md): Converting the scores of slices that have no stored masks
 - [slice-scheduling.md](slice-scheduling.md): A queueing model of slices, and the rules for leaders, batch starts and takeovers
 - [slices-on-one-machine.md](slices-on-one-machine.md): The CPU time of slices on one machine, against both releases
 - [leader-work.md](leader-work.md): A leader's step, the dealing of pads, and reading a batch's objects
+- [follower-work.md](follower-work.md): A follower's gates, pads and seeds
+- [update-slice.md](update-slice.md): The update's division as one slice of packed values
 - [program-model.md](program-model.md): Declaring each operation once, on typed sharings
 - [program-model-review.md](program-model-review.md): A second model's review of the program model
 

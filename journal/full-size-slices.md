@@ -140,7 +140,7 @@ These are its **predictions** for the night after the correction, with 15 paused
 | Target | State |
 |---|---|
 | A verified full-size job with and without masks, under short, long and one-group pauses and 15 wiped workers, with measured disk and memory | Met, with the limits above |
-| 1,000 workers at 0.9 of one group's rate per worker | Unmeasured by this run |
+| 1,000 workers at 0.9 of one group's rate per worker | Not run. [664 workers](scaling-with-slices.md) had 0.83, where plain TCP had 0.78. |
 | `plan` within 15% for passes, without a fit | Missed: +4%, +37% and +40% |
 | `plan` shows 10 Gbit/s links and the traffic between operators | Met, as predictions |
 | 1.6, 2 and 3 times the rate of 27bf4e7 with masks, and 1.2, 1.5 and 2 times without, for 0, 8 and 15 paused | Unmeasured: no baseline ran on these machines. Without masks and with about 8 paused, a group had 700,000 rows/s, and lockstep had 492,000 on other machines with 72 million rows. |
