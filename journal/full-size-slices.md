@@ -155,5 +155,5 @@ These are its **predictions** for the night after the correction, with 15 paused
 | Validation in 0.4 of a pass without masks | Unmeasured alone. With the upload, a preparation and the repetitions it took 0.91. Its bytes were 0.55, where 0.32 are counted. |
 | k-means++ in 5 minutes | Unmeasured; 263 s are predicted |
 | No worker over its memory budget | Met for pauses of 5 and 30 s: 10,463 of 12,288 MiB |
-| 48 local workers at 1.2 times 0.1.0, and the demo no slower | Missed in [a comparison](slices-on-one-machine.md) before the speed changes. That entry also times other k and d, and AVX2, but not S > T. |
+| 48 local workers at 1.2 times 0.1.0, and the demo no slower | Missed: [0.88 times](slices-on-one-machine.md). That entry times the demo, other k and d, and AVX2 before the speed changes, but not S > T. |
 | Rank tests, 1,000 corruptions and checked histories | Not part of this run: [privacy-audit-of-slices.md](privacy-audit-of-slices.md), [slice-corruption.md](slice-corruption.md) and [slice-histories.md](slice-histories.md) have their results |

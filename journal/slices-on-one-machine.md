@@ -28,6 +28,18 @@ coded-kmeans benchmark --workers 48 --privacy-threshold 7 --fault-threshold 4 --
 The difference is not that of slices alone: 0.1.0 neither checks answers nor validates uploads. The two paused workers never resume during the job,
 so lockstep has nothing to replay.
 
+### After the direct conversion and the other speed changes
+
+The same command and method, on a machine with AVX2 only:
+
+| | 32210c0 (0.1.0) | 0a64b12 | Ratio of medians |
+|---|---|---|--:|
+| Row-passes/s | 61,372; 66,984; 74,889 | 57,152; 58,906; 66,434 | **0.88** |
+| Core-µs per row-pass | 393; 341; 324 | 456; 451; 409 | 1.32 |
+| kB per row-pass | 32.4 | 34.9 | 1.08 |
+| Update, s | 2.4; 2.2; 2.1 | 1.1; 1.1; 0.9 | 0.48 |
+| Upload, s | 15.1; 14.1; 14.1 | 22.9; 22.6; 20.5 | 1.60 |
+
 ## 24 workers and small inputs, against 0.2.0
 
 `coded-kmeans benchmark --holders 4 --rows 100000 --json`, with the changes in the first column. Old is 27bf4e7, and new is eecc70c.
