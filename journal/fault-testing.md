@@ -248,3 +248,20 @@ Sending a blocking repair's frames first was not tried.
 | `test_batches_of_many_slices_use_all_masks_under_rotating_pauses[30.0]` | 29 of 30 passed, and none violated a promise. | With seed 13, workers 1 and 8 never ran at the same time between the preparation and the seal. Worker 1 obtained no masks, so the batches computed their own. |
 | `test_healthy_suspect_keeps_a_copy_that_the_repair_of_a_wrong_one_needs` | 19 of 40 passed, and none violated a promise. | In the other 21 the healthy worker never became a suspect, which the test asserts. Any change to the schedule can do that to its three seeds. |
 | `test_checker_detects_a_trusted_clock` | 8 of 8 passed, in 49 to 105 s. | Not reproduced. It once passed in 267 s under load, and each of its waits has 300 s, so a timeout is plausible. |
+
+### Repeated with `Heartbeat.local_progress`
+
+After the stall detection changed (025ad2f to 530136f), a model that had written none of the code repeated the check on 90d2fff. Each seed ran once, and no run failed.
+
+| Method | Seeds | Runs | Failed |
+|---|---|--:|--:|
+| Real processes, all scenarios | 403 | 41 | 0 |
+| Simulation | 40 from 407,700; 15 from 57,700; 10 each from 107,700, 207,700 and 307,700; 5 each from 7,700, 17,700 and 37,700 | 100 | 0 |
+| Slice histories in a group of 9 with stored masks | 403 | 1,353 | 0 |
+
+The real processes ran 92 jobs, with 420 iterations, 5,078 downloads and 28,430,540 labels compared. Of the jobs, 75 succeeded, 11 were cancelled by the workload,
+and 6 ended as `failed` with no upload included, which the checker permits. Ten scenarios ran at a time on 28 cores, at load averages of 144 and 91 in two samples.
+The slowest was `interrupt_conversion_roles` with 390 s, against 228 s for the next. I did not investigate why.
+
+Not run: the soak with `--checked` or `--participate`, the memory measurements, and the simulation's variants above (groups of 12 to 16, the smallest slices,
+and rotating pauses, including seed 400311).
