@@ -23,6 +23,8 @@ Each line includes those above. The five versions shared one core, so that other
 The merged circuit also cuts a slice from 147 steps to 134, and its predicted bytes from 15.08 to 14.84 kB per row.
 The benchmark's worker is never late, so it expands few seeds from their start. Leaders expand 30 per step.
 
+Three constants have no separate measurement: the gates' line includes `SHRINK_FACTOR` 1.8 (was 2), and the pads' line includes `TRIPLE_COLUMN_COUNT` 2**10 (was 2**14) and `MAXIMUM_COMBINED_COUNT` 32 (was 16). Loading rows without a copy was not timed either.
+
 A follower that knows later dealings now skips the products of the steps that it has missed. That leaves 41% of the tournament's gates and 57% of the adders'.
 Its gain in time is not measured. The [queueing model](slice-scheduling.md) predicts at most 6%, and only with S workers paused.
 

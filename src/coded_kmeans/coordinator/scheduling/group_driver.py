@@ -276,7 +276,7 @@ class GroupDriver:
                 chosen = policy.choose_omitted(slacks)
                 omitted = chosen | self._list_omitted_without_inputs(policy, slacks[0])
                 task = ready.task
-                if isinstance(task, AssignTask) and not policy.failure_count:  # A retry computes its own masks.
+                if isinstance(task, AssignTask) and not policy.failure_count:  # A retry uses no stored masks.
                     task, omitted = self._masks.add_masks(key.job_id, task, slacks[0].workers)
                 if not self._request_memory(ready, task):
                     if not policy.failure_count:

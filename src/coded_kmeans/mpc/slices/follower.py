@@ -109,7 +109,7 @@ class Follower:
 
     def _apply_step(self) -> None:
         assert self._transcript is not None
-        self._shares = None  # It may be a view of wires that the next layer frees.
+        self._shares = None  # Frees the array before the next step allocates its own.
         dealt = self._read_dealings(self.step) if self.step >= 0 else []
         copies: list[tuple[Array, int]] = []
         try:
