@@ -86,7 +86,7 @@ def test_restore_refuses_a_leased_coordinator_and_another_cluster(tmp_path, monk
         (lambda content: MAGIC, "truncated or damaged"),
         (lambda content: content[:-1], "truncated or damaged"),
         (lambda content: content[:-1] + b"\1", "truncated or damaged"),
-        (lambda content: MAGIC + b"\4" + content[len(MAGIC) + 1 :], "format version 4"),
+        (lambda content: MAGIC + b"\5" + content[len(MAGIC) + 1 :], "format version 5"),
     ],
 )
 def test_invalid_file_is_refused(tmp_path, change_content, message):

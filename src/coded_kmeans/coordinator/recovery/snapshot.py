@@ -29,7 +29,7 @@ from coded_kmeans.metadata.interface import MetadataStore
 from coded_kmeans.storage.files import write_private_file
 
 MAGIC = b"coded-kmeans metadata snapshot\n"
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 """Version 1 has the same structure, and only records of format version 1."""
 LEASE_POLL_SECONDS = 0.1
 _DIGEST_BYTES = 32
