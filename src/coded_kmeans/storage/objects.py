@@ -7,13 +7,14 @@ newer format or another owner. The marker file is a header alone.
 
 import errno
 import fcntl
+import functools
 import os
 import re
 import secrets
 import shutil
 import struct
 import threading
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 
@@ -21,6 +22,7 @@ import xxhash
 
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 from coded_kmeans.storage.files import create_synced_file, sync_directory
+from coded_kmeans.storage.reserve import DiskReserve
 
 FORMAT_VERSION = 1
 
@@ -37,8 +39,10 @@ _WRITE_ATTEMPT_COUNT = 3
 class ObjectStore:
     """Objects named `<job>/<name>`. Methods block and are thread-safe. One store at a time may open a directory."""
 
-    def __init__(self, directory: Path, owner: str) -> None:
+    def __init__(self, directory: Path, owner: str, get_reserve_fraction: Callable[[str], float] | None = None) -> None:
+        """`get_reserve_fraction` returns the part of the disk reserve that an object may use. None keeps no reserve."""
         self._directory = directory.absolute()
+        self._reserve, self._get_reserve_fraction = DiskReserve(self._directory), get_reserve_fraction
         self._owner = owner
         self._owner_digest = xxhash.xxh3_64_digest(owner.encode())
         fields = _HEADER_FIELDS.pack(_MAGIC, FORMAT_VERSION, self._owner_digest)
@@ -63,7 +67,7 @@ class ObjectStore:
                 try:
                     self._restore_directory()
                     if self._read_or_remove(name, path) is None:
-                        self._write_file(path, self._header, self._compute_checksum(name, data), data)
+                        self._write_object(name, path, data)
                     # Also for an existing object: its writer may have crashed before these calls.
                     sync_directory(path.parent)
                     sync_directory(self._directory)
@@ -110,7 +114,11 @@ class ObjectStore:
                 sync_directory(self._directory)
 
     def get_free_bytes(self) -> int:
+        """Refill the reserve, and return the space beside it."""
         self._restore_directory()
+        if self._get_reserve_fraction:
+            with suppress(OSError):
+                self._reserve.allocate_space()
         return shutil.disk_usage(self._directory).free
 
     def close(self) -> None:
@@ -140,6 +148,13 @@ class ObjectStore:
                 return data
         path.unlink(missing_ok=True)
         return None
+
+    def _write_object(self, name: str, path: Path, data: bytes | bytearray | memoryview) -> None:
+        write = functools.partial(self._write_file, path, self._header, self._compute_checksum(name, data), data)
+        if self._get_reserve_fraction:
+            self._reserve.run_write(write, len(data), self._get_reserve_fraction(name))
+        else:
+            write()
 
     def _write_file(self, path: Path, *parts: bytes | bytearray | memoryview) -> None:
         temporary_path = self._directory / (secrets.token_hex(16) + _TEMPORARY_SUFFIX)

@@ -9,12 +9,14 @@ from coded_kmeans.service.process import run_service, start_monitoring
 from coded_kmeans.storage.objects import ObjectStore
 from coded_kmeans.worker.heap import manage_heap
 from coded_kmeans.worker.service import Worker
+from coded_kmeans.worker.shares import get_reserve_fraction
 
 
 def run_worker(config_path: Path) -> None:
     config = load_config(config_path, WorkerConfig)
     cluster = load_config(config.cluster, ClusterConfig)
-    objects = ObjectStore(config.data_directory, f"worker {config.index} of cluster {cluster.cluster_id}")
+    owner = f"worker {config.index} of cluster {cluster.cluster_id}"
+    objects = ObjectStore(config.data_directory, owner, get_reserve_fraction)
     network = TlsNetwork(config.ca_certificate, config.certificate, config.private_key)
 
     async def serve() -> None:

@@ -9,9 +9,11 @@ from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequen
 from typing import Any, TypeVar
 
 from coded_kmeans.api.control import InventoryChange
-from coded_kmeans.api.objects import is_mask_name, is_staged_name
+from coded_kmeans.api.objects import is_mask_name, is_staged_name, parse_object_name
+from coded_kmeans.api.records import is_record_name
 from coded_kmeans.net.interface import Buffer
 from coded_kmeans.storage.objects import ObjectStore
+from coded_kmeans.storage.reserve import is_disk_full
 
 SCAN_SECONDS = 5.0
 SCRUB_BYTES_PER_SCAN = 8 * 2**20
@@ -22,6 +24,13 @@ READ_THREAD_COUNT, OBJECTS_PER_READ = 4, 16
 Result = TypeVar("Result")
 
 logger = logging.getLogger(__name__)
+
+
+def get_reserve_fraction(name: str) -> float:
+    """Only records use the disk reserve. Half of it is kept for those that release objects or revoke keys."""
+    if not is_record_name(name):
+        return 0.0
+    return 0.5 if parse_object_name(name)[1] in ("commit", "manifest") else 1.0
 
 
 async def _run_shielded(coroutine: Coroutine[Any, Any, Result]) -> Result:
@@ -91,7 +100,7 @@ class ShareStore:
                 return await asyncio.to_thread(self._objects.write, name, data)
             except OSError as error:
                 masks = sorted(self.names.intersection(self._mask_sizes))[-eviction_count:]
-                if error.errno not in (errno.ENOSPC, errno.EDQUOT) or is_mask_name(name) or not masks:
+                if not is_disk_full(error) or is_mask_name(name) or not masks:
                     raise
             await self.delete(masks)
             eviction_count *= 2
@@ -106,7 +115,7 @@ class ShareStore:
             write_error = error.strerror
             raise
         finally:
-            if not is_mask_name(name):
+            if not is_mask_name(name) and (write_error or not is_record_name(name)):
                 self.write_error = write_error
             if name not in self.names:
                 self.staged_names.discard(name)

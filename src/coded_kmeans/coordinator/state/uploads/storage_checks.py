@@ -11,7 +11,8 @@ from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.mpc.runtime.messages import decode_mask
 from coded_kmeans.planning.sizing import count_disk_bytes
 
-RESERVED_DISK_BYTES = 32 * 2**20
+RESERVED_DISK_BYTES = 24 * 2**20
+"""In addition to the 8 MiB that each worker has allocated for records."""
 INVENTORY_WAIT_SECONDS = 5.0
 """A worker's receipt may reach the client before its inventory change reaches the coordinator."""
 

@@ -1,0 +1,49 @@
+"""A preallocated file whose space is given to chosen writes when the disk is full."""
+
+import errno
+import os
+import threading
+from collections.abc import Callable
+from pathlib import Path
+
+RESERVE_BYTES = 8 * 2**20
+RESERVE_FILE_NAME = "records.reserve"
+_OVERHEAD_BYTES = 2**13
+"""For a file's last block and a new directory."""
+
+
+def is_disk_full(error: OSError) -> bool:
+    return error.errno in (errno.ENOSPC, errno.EDQUOT)
+
+
+class DiskReserve:
+    def __init__(self, directory: Path) -> None:
+        self._path, self._lock = directory / RESERVE_FILE_NAME, threading.Lock()
+
+    def _get_size(self) -> int:
+        return self._path.stat().st_size if self._path.exists() else 0
+
+    def allocate_space(self) -> None:
+        """Extend the file to RESERVE_BYTES, or raise OSError."""
+        if self._get_size() < RESERVE_BYTES:
+            with self._lock, open(os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600), "r+b") as file:
+                os.posix_fallocate(file.fileno(), 0, RESERVE_BYTES)
+
+    def run_write(self, write: Callable[[], None], byte_count: int, usable_fraction: float) -> None:
+        """Call `write`, which needs `byte_count` bytes. At least 1 - `usable_fraction` of the reserve remains."""
+        if not usable_fraction:
+            self.allocate_space()
+        try:
+            return write()
+        except OSError as error:
+            if not (is_disk_full(error) and usable_fraction):
+                raise
+        with self._lock:  # `allocate_space` must not take the released space back.
+            while True:  # Another writer may take it.
+                try:
+                    return write()
+                except OSError as error:
+                    size = self._get_size() - byte_count - _OVERHEAD_BYTES
+                    if not is_disk_full(error) or size < (1 - usable_fraction) * RESERVE_BYTES:
+                        raise
+                os.truncate(self._path, size)

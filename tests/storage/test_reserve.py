@@ -1,0 +1,50 @@
+"""Records on a disk that is really full."""
+
+from contextlib import closing, suppress
+
+import pytest
+
+from coded_kmeans.api.records import format_commit_name, format_tombstone_name
+from coded_kmeans.storage.objects import ObjectStore
+from coded_kmeans.storage.reserve import RESERVE_BYTES, RESERVE_FILE_NAME
+from coded_kmeans.worker.shares import get_reserve_fraction
+from tests.support.mounts import mount_tmpfs
+
+JOB_ID = "0" * 16
+
+
+def fill_disk(directory):
+    with suppress(OSError), (directory / "filler").open("ab") as file:
+        file.write(bytes(2 * RESERVE_BYTES))
+
+
+@pytest.fixture
+def store(tmp_path):
+    with mount_tmpfs(tmp_path), closing(ObjectStore(tmp_path, "worker-0", get_reserve_fraction)) as store:
+        store.write(f"{JOB_ID}/rows-0", bytes(2**20))
+        fill_disk(tmp_path)
+        yield store
+
+
+def test_full_disk_stores_records_but_no_shares(store):
+    for index in range(100):
+        store.write(format_tombstone_name(f"{index:016x}"), b"record")
+        with pytest.raises(OSError, match="No space"):
+            store.write(f"{JOB_ID}/rows-1", b"share")
+        fill_disk(store._directory)
+    assert len(store.list_names()) == 101
+
+
+def test_commits_leave_space_for_a_tombstone(store, tmp_path):
+    with pytest.raises(OSError, match="No space"):
+        for iteration in range(RESERVE_BYTES // 4096):
+            store.write(format_commit_name(JOB_ID, iteration), b"record")
+    store.write(format_tombstone_name(JOB_ID), b"record")
+    assert store.read(format_commit_name(JOB_ID, 0)) == store.read(format_tombstone_name(JOB_ID)) == b"record"
+
+
+def test_freed_space_refills_the_reserve_before_it_takes_shares(store, tmp_path):
+    store.write(format_tombstone_name(JOB_ID), b"record")
+    store.delete([f"{JOB_ID}/rows-0"])
+    store.write(f"{JOB_ID}/rows-1", b"share")
+    assert (tmp_path / RESERVE_FILE_NAME).stat().st_size == RESERVE_BYTES
