@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.handlers.redundancy import check_redundancy
 from coded_kmeans.coordinator.state.audit import create_entry
 from coded_kmeans.coordinator.state.catalog import PLACEMENT_KEY, Placement
 from coded_kmeans.coordinator.state.cluster.suspects import format_suspect_key
@@ -73,8 +74,9 @@ async def replace_worker(context: Context, actor: Identity, worker_index: int) -
         if not (spares := _list_usable_spares(context, placement)):
             raise RefusedError("no spare worker is responsive and free of the shares of current jobs")
         changed = assign_spare(placement, context.cluster, worker_index, spares)
+        conditions = {PLACEMENT_KEY: revision, **await check_redundancy(context, placement, worker_index)}
         [spare_index] = set(placement.spare_workers) - set(changed.spare_workers)
         entry = create_entry(context, actor, "replace_worker", worker_index=worker_index, spare_index=spare_index)
         records = {PLACEMENT_KEY: changed, format_suspect_key(worker_index): None, **entry}
-        if await context.catalog.write({PLACEMENT_KEY: revision}, records):
+        if await context.catalog.write(conditions, records):
             return

@@ -1,0 +1,92 @@
+"""Checks that a group can give up the shares of one of its members."""
+
+from collections.abc import Iterator
+
+from coded_kmeans.api.objects import parse_object_name
+from coded_kmeans.api.records import CLUSTER_SCOPE, is_record_name
+from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.state.catalog import CREATION_KEY, JOB_PREFIX, TRANSACTION_SIZE, VERSION_KEY, Placement
+from coded_kmeans.errors import RefusedError, UnavailableError
+from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
+
+LISTED_JOB_COUNT = 20
+
+
+def _iterate_confirmed_objects(context: Context, group_index: int) -> Iterator[tuple[str, int, int]]:
+    """Yield the job id, the location mask and the share count for a repair, of each input and committed result."""
+    for job_id, progress in context.view.jobs.items():
+        needed_count = progress.layout.group.decoding_count
+        names: set[str | None] = set(progress.list_irreplaceable_inputs())
+        for commit in progress.commits:
+            names.update(commit.centers, commit.releases, commit.labels, [commit.counts])
+        for name, live_object in progress.live_objects.items():
+            if name in names and live_object.group_index == group_index:
+                yield job_id, context.registry.location_masks.get(name, 0), needed_count
+
+
+def _check_no_jobs(context: Context) -> None:
+    """A store that was not compared with the workers may lack uploads and commits."""
+    view = context.view
+    record_scopes = {parse_object_name(name)[0] for name in filter(is_record_name, context.registry.location_masks)}
+    job_ids = sorted(record_scopes.union(view.stored_jobs).difference(view.tombstones, [CLUSTER_SCOPE]))
+    if job_ids or view.generation.state != "active":
+        remedy = f", or delete jobs {', '.join(job_ids[:LISTED_JOB_COUNT])}" if job_ids else ""
+        raise UnavailableError(f"too few workers have reported their records for a replacement; start them{remedy}")
+
+
+async def _read_job_conditions(context: Context) -> dict[str, int]:
+    """Refresh the view, and return conditions that fail after any further creation, acknowledgement or commit."""
+    _, creation_revision = await context.catalog.read(CREATION_KEY, float)
+    await context.view.refresh()
+    if not context.view.is_reconciled:
+        _check_no_jobs(context)
+    jobs = context.view.jobs
+    conditions = {JOB_PREFIX + job_id: each.revision for job_id, each in jobs.items() if each.job.state != "succeeded"}
+    if len(conditions) >= TRANSACTION_SIZE:
+        return {VERSION_KEY: context.view.version or 0}
+    return {CREATION_KEY: creation_revision, **conditions}
+
+
+async def check_redundancy(context: Context, placement: Placement, worker_index: int) -> dict[str, int]:
+    """Raise RefusedError unless the group can do without `worker_index`. Return the conditions of that decision.
+
+    The shares of an unresponsive member are unknown: they do not count as present, and they do not count as lost.
+    """
+    conditions = await _read_job_conditions(context)
+    group_index = next(index for index, members in enumerate(placement.groups) if worker_index in members)
+    members, worker_mask = build_mask(placement.groups[group_index]), 1 << worker_index
+    usable = build_mask(context.list_usable_workers(group_index)) & members
+    spares = members & ~build_mask(Placement.create_initial(context.cluster).groups[group_index])
+    is_healthy = usable & worker_mask and not context.registry.links[worker_index].heartbeat.write_error
+    job_ids, awaited_workers = set(), 0
+    for job_id, locations, needed_count in _iterate_confirmed_objects(context, group_index):
+        possible_holders, lacking_workers = members & (locations | ~usable), members & ~(locations & usable)
+        if not possible_holders & worker_mask or possible_holders.bit_count() < needed_count:
+            continue
+        if (locations & usable & ~worker_mask).bit_count() < needed_count:
+            job_ids.add(job_id)
+            awaited_workers |= lacking_workers
+        elif is_healthy and (unrepaired_spares := lacking_workers & spares & usable):
+            job_ids.add(job_id)
+            awaited_workers |= unrepaired_spares
+    if not job_ids:
+        return conditions
+    if not context.has_quorum(group_index) and any(
+        group_index in record.reachable_groups
+        for index, record in context.view.coordinators.items()
+        if index != context.index
+    ):
+        raise UnavailableError(context.describe_missing_quorum(group_index))
+    remedies = []
+    if awaited_workers & usable:
+        remedies.append(f"wait until the shares of workers {list(iterate_mask(awaited_workers & usable))} are repaired")
+    if absent_workers := awaited_workers & ~usable:
+        remedies.append(
+            f"start or readmit workers {list(iterate_mask(absent_workers))}, or, if their disks are permanently lost, "
+            "delete those jobs"
+        )
+    raise RefusedError(
+        f"without worker {worker_index}, group {group_index} could lose uploads or results of {len(job_ids)} jobs "
+        f"({', '.join(sorted(job_ids)[:LISTED_JOB_COUNT])}); {'; '.join(remedies) or 'delete those jobs'}; "
+        "then repeat the replacement"
+    )

@@ -1,0 +1,61 @@
+"""A replacement never costs an acknowledged upload or a committed result. The group has 6 members and 4 spares."""
+
+import contextlib
+
+import pytest
+
+from coded_kmeans.client.sync_client import Client
+from coded_kmeans.errors import RefusedError, UnavailableError
+from tests.cli.support import wait_until
+from tests.coordinator.support import start_cluster
+
+
+@pytest.fixture
+def cluster():
+    with start_cluster(worker_count=10, group_size=6) as running_cluster:
+        yield running_cluster
+
+
+def stop_workers(cluster, *indexes):
+    cluster.kill_processes("workers", *indexes)
+    wait_until(lambda: set(indexes).isdisjoint(cluster.admin.get_cluster_status().responsive_workers))
+
+
+def test_successive_replacements_of_healthy_workers_wait_for_each_repair(cluster):
+    finished_job, open_job = cluster.finish_job(cluster.create_job()), cluster.create_job()
+
+    def try_replacement(index):
+        try:
+            return cluster.admin.replace_worker(index)
+        except RefusedError as error:
+            assert f"wait until the shares of workers [{5 + index}] are repaired" in str(error)
+
+    for index in range(4):
+        wait_until(lambda index=index: try_replacement(index))
+        assert len(cluster.list_objects(5 + index, open_job, "rows")) == 2 or index == 0
+    cluster.finish_job(open_job)
+    cluster.assert_result(finished_job, 2)
+
+
+def test_stopped_worker_is_not_replaced_while_its_shares_are_needed(cluster):
+    job_id = cluster.finish_job(cluster.create_job())
+    stop_workers(cluster, 0, 1, 2)
+    for index in range(4):
+        with pytest.raises(RefusedError, match=rf"\({job_id}\);.* start or readmit workers \[0, 1, 2\]"):
+            cluster.admin.replace_worker(index)
+    cluster.start_processes()
+    cluster.assert_result(job_id, 2)
+
+
+def test_group_that_lost_4_of_6_hosts_is_rebuilt_after_its_jobs_are_deleted(cluster):
+    job_id = cluster.create_job()
+    stop_workers(cluster, 0, 1, 2, 3)
+    with pytest.raises(RefusedError, match="delete those jobs"):
+        cluster.admin.replace_worker(0)
+    with Client(cluster.directory / "profiles/admin.toml", timeout_seconds=3) as admin:
+        for operation, argument in [(admin.delete_job, job_id), (admin.replace_worker, 0), (admin.replace_worker, 1)]:
+            with contextlib.suppress(UnavailableError):  # No quorum can confirm them yet.
+                operation(argument)
+    cluster.admin.replace_worker(2)
+    assert cluster.admin.replace_worker(3).groups == ((6, 7, 8, 9, 4, 5),)
+    cluster.finish_job(cluster.create_job())
