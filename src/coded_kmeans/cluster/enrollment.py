@@ -18,6 +18,7 @@ from coded_kmeans.cluster.directory import get_client_identity
 from coded_kmeans.cluster.etcd import MemberConfig
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.net.interface import Identity
+from coded_kmeans.net.peer_certificates import compute_key_revocation_id
 from coded_kmeans.storage.files import write_private_file
 
 _REQUEST_PATTERN = re.compile(rb"-----BEGIN CERTIFICATE REQUEST-----.*?-----END CERTIFICATE REQUEST-----", re.DOTALL)
@@ -68,10 +69,10 @@ def list_credentials(target: Path) -> list[Credential]:
 
 
 def create_requests(target: Path, *, is_new_key: bool) -> bytes:
-    """Return PEM requests. An existing key is kept unless `is_new_key`; a pending one is always kept."""
+    """Return PEM requests. An installed or pending key is kept unless `is_new_key`, because either may have leaked."""
     requests = []
     for credential in list_credentials(target):
-        if not credential.pending_key.exists() and (is_new_key or not credential.private_key.exists()):
+        if is_new_key or not credential.requested_key.exists():
             certificates.write_key(certificates.generate_key(), credential.pending_key)
         requests.append(
             certificates.create_request(credential.identity, certificates.load_key(credential.requested_key))
@@ -96,8 +97,11 @@ def sign_requests(target: Path, request_path: Path, authority_directory: Path, v
     return b"".join(certificate.public_bytes(Encoding.PEM) for certificate in issued)
 
 
-def install_certificates(target: Path, certificate_path: Path) -> None:
-    """Check every certificate, then replace the files. An interrupted call can be repeated."""
+def install_certificates(target: Path, certificate_path: Path) -> list[Path]:
+    """Check every certificate, then replace the files. An interrupted call can be repeated.
+
+    Return the copies of the replaced keys' certificates, by which those keys can be revoked.
+    """
     credentials, issued = list_credentials(target), certificates.load_certificates(certificate_path)
     _check_subjects(certificate_path, [certificate.subject for certificate in issued], target, credentials)
     for credential, certificate in zip(credentials, issued, strict=True):
@@ -107,6 +111,7 @@ def install_certificates(target: Path, certificate_path: Path) -> None:
             certificate.verify_directly_issued_by(certificates.load_certificates(credential.ca_certificate)[0])
         except (ValueError, InvalidSignature):
             raise InvalidInputError(f"{certificate_path} was not issued by {credential.ca_certificate}") from None
+    replaced_paths = list(filter(None, map(_copy_replaced_certificate, credentials, issued)))
     for credential, certificate in zip(credentials, issued, strict=True):
         if credential.pending_key.exists():
             if credential.identity.role == "holder" and credential.private_key.exists():
@@ -114,6 +119,21 @@ def install_certificates(target: Path, certificate_path: Path) -> None:
                 write_private_file(get_fingerprint_key_path(credential.private_key), fingerprint_key)
             os.replace(credential.pending_key, credential.private_key)
         credential.certificate.write_bytes(certificate.public_bytes(Encoding.PEM))
+    return replaced_paths
+
+
+def _copy_replaced_certificate(credential: Credential, certificate: x509.Certificate) -> Path | None:
+    """Return None unless the installed certificate has another key than `certificate`."""
+    try:
+        installed = certificates.load_certificates(credential.certificate)[0]
+    except InvalidInputError:  # None is installed, or an interrupted call has truncated it after the copy.
+        return None
+    if installed.public_key() == certificate.public_key():
+        return None
+    revocation_id = compute_key_revocation_id(installed.serial_number)
+    path = credential.certificate.with_name(f"{credential.certificate.name}.replaced-{revocation_id}")
+    write_private_file(path, installed.public_bytes(Encoding.PEM))
+    return path
 
 
 def _create_credential(identity: Identity, profile: Credentials, address: str | None = None) -> Credential:

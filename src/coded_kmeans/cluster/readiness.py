@@ -1,13 +1,16 @@
 """Waiting until a cluster's workers are connected to a coordinator and to their group."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 from coded_kmeans.api.cluster_requests import ClusterStatus
 from coded_kmeans.client.sync_client import Client
+from coded_kmeans.cluster.certificates import load_certificates
+from coded_kmeans.cluster.enrollment import list_credentials
 from coded_kmeans.cluster.launcher import LocalCluster
 from coded_kmeans.errors import UnavailableError
+from coded_kmeans.net.peer_certificates import compute_key_revocation_id
 
 BASE_TIMEOUT_SECONDS = 120.0
 TIMEOUT_SECONDS_PER_WORKER = 2.0
@@ -15,7 +18,7 @@ POLL_SECONDS = 0.02
 
 
 def wait_until_ready(directory: Path) -> None:
-    """Wait until a coordinator lists every running local worker as ready. Paused and stopped workers are ignored."""
+    """Wait until a coordinator lists every local worker as ready, except the paused, stopped and revoked ones."""
     cluster = LocalCluster(directory)
     timeout_seconds = BASE_TIMEOUT_SECONDS + TIMEOUT_SECONDS_PER_WORKER * len(cluster.get_processes()["workers"])
 
@@ -25,14 +28,25 @@ def wait_until_ready(directory: Path) -> None:
             raise UnavailableError(f"every coordinator of cluster {cluster.directory} has stopped")
         return {process.index for process in processes["workers"] if process.state == "running"}
 
+    workers_by_key = {
+        compute_key_revocation_id(load_certificates(each.certificate)[0].serial_number): int(each.identity.name)
+        for each in list_credentials(directory)
+        if each.identity.role == "worker"
+    }
     with Client(directory / "profiles" / "admin.toml") as client:
-        wait_for_workers(client, timeout_seconds, list_running_workers)
+        wait_for_workers(client, timeout_seconds, list_running_workers, workers_by_key)
 
 
 def wait_for_workers(
-    client: Client, timeout_seconds: float, list_expected_workers: Callable[[], set[int]] | None = None
+    client: Client,
+    timeout_seconds: float,
+    list_expected_workers: Callable[[], set[int]] | None = None,
+    workers_by_key: Mapping[str, int] = {},
 ) -> ClusterStatus:
-    """Return the first status in which every expected worker is ready: by default, every group member and spare."""
+    """Return the first status in which every expected worker is ready: by default, every group member and spare.
+
+    `workers_by_key` has worker indexes by the revocation id of their keys. A revoked one is not expected.
+    """
     deadline = time.monotonic() + timeout_seconds
     while True:
         expected_workers = list_expected_workers() if list_expected_workers else None
@@ -42,6 +56,7 @@ def wait_for_workers(
             cause = str(error)
         else:
             expected_workers = status.worker_indexes if expected_workers is None else expected_workers
+            expected_workers -= {workers_by_key[each] for each in status.revocation_ids if each in workers_by_key}
             if not (pending_workers := sorted(expected_workers.difference(status.ready_workers))):
                 return status
             cause = f"workers {pending_workers} are not connected"

@@ -54,6 +54,7 @@ class Coordinator:
         self._network, self._retention_seconds = network, retention_seconds
         self._recovery, self._publisher = Recovery(self._context), RecordPublisher(self._context)
         self._handler = RequestHandler(self._context, self._recovery, self._publisher)
+        network.peer_certificates.revocations_loaded.clear()
         self._deleted_jobs: set[str] = set()
         self._last_creation_time = 0.0
 
@@ -64,6 +65,7 @@ class Coordinator:
         synchronizer = WorkerSynchronizer(context, self._publisher)
         try:
             async with accept_connections(self._network, listen_address, self._accept_connection), tasks:
+                tasks.create_task(self._wait_for_revocations())
                 tasks.create_task(repeat_forever(leases.renew_lease, ChangeSignal(), RENEWAL_SECONDS))
                 tasks.create_task(repeat_forever(view.refresh, context.catalog.written, POLL_SECONDS))
                 tasks.create_task(repeat_forever(leases.update_leases, view.changed, PERIOD_SECONDS))
@@ -92,6 +94,13 @@ class Coordinator:
 
     def collect_samples(self) -> Iterator[Sample]:
         return samples.collect_samples(self._context, self._last_creation_time)
+
+    async def _wait_for_revocations(self) -> None:
+        """The store alone may be empty or outdated."""
+        view = self._context.view
+        while not view.is_reconciled:
+            await view.changed.wait(PERIOD_SECONDS)
+        view.peer_certificates.revocations_loaded.set()
 
     def _accept_connection(self, connection: Connection) -> None:
         if connection.peer.role == "worker":

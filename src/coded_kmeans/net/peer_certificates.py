@@ -3,6 +3,7 @@
 A revocation id names a key, with every certificate that was issued for it, or an identity, with every key.
 """
 
+import asyncio
 import hashlib
 import ssl
 import weakref
@@ -48,6 +49,9 @@ class Closable(Protocol):
 class PeerCertificates:
     def __init__(self) -> None:
         self._revocation_ids: set[str] = set()
+        self.revocations_loaded = asyncio.Event()
+        """Cleared while the process has not read the revocations that were confirmed before its start."""
+        self.revocations_loaded.set()
         self._certificates: weakref.WeakKeyDictionary[Closable, PeerCertificate] = weakref.WeakKeyDictionary()
         self._latest: dict[Identity, PeerCertificate] = {}
 

@@ -1,7 +1,8 @@
 """`/metrics` and `/health` over mutual TLS. Values are read only when they are requested."""
 
+import asyncio
 from collections.abc import AsyncIterator, Iterable, Iterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 from aiohttp import web
@@ -16,6 +17,8 @@ from coded_kmeans.net.handshake import PROTOCOL_VERSION
 from coded_kmeans.net.peer_certificates import PeerCertificate, PeerCertificates
 from coded_kmeans.net.tls import create_ssl_context, parse_address
 from coded_kmeans.service.monitoring import MonitoredService, Sample
+
+REVOCATION_TIMEOUT_SECONDS = 5.0
 
 
 class _SampleCollector(Collector):
@@ -52,9 +55,15 @@ async def serve_monitoring(
 
     @web.middleware
     async def authorize_request(request: web.Request, handler: Handler) -> web.StreamResponse:
+        with suppress(TimeoutError):
+            await asyncio.wait_for(certificates.revocations_loaded.wait(), REVOCATION_TIMEOUT_SECONDS)
         if fields := request.get_extra_info("peercert"):
             certificate = PeerCertificate.parse(fields, str(request.remote))
             if certificate.identity.role in ("monitor", "admin") and not certificates.is_revoked(certificate):
+                if not certificates.revocations_loaded.is_set():
+                    raise web.HTTPServiceUnavailable(
+                        text="the revocations are not loaded: that needs the metadata store and the workers' records\n"
+                    )
                 return await handler(request)
         raise web.HTTPForbidden(text="a monitor's or administrator's certificate that is not revoked is required\n")
 

@@ -48,8 +48,10 @@ def install_certificates(target: Target, certificate_file: CertificateFile) -> N
     """Install the output of `certificate sign`. A running process uses it after a restart."""
     from coded_kmeans.cluster import enrollment
 
-    enrollment.install_certificates(target, certificate_file)
+    replaced_paths = enrollment.install_certificates(target, certificate_file)
     show_certificates(target)
+    for path in replaced_paths:
+        print(f"A replaced key is valid until it is revoked. Its certificate: {format_value(path)}", file=sys.stderr)
 
 
 @app.command("status")
@@ -81,7 +83,10 @@ def revoke_certificates(certificate_file: CertificateFile, profile: options.Prof
     if not revocable:
         raise InvalidInputError(f"{certificate_file} has no certificate that this cluster's CA issued to an identity")
     if any(each.public_key() == own_certificate.public_key() for each in revocable):
-        raise InvalidInputError(f"{profile} uses a key of {certificate_file}; install a new key before revoking it")
+        raise InvalidInputError(
+            f"{profile} uses a key of {certificate_file}; install a new key before revoking it: `certificate install` "
+            "keeps the old certificate as NAME.crt.replaced-ID, which is then the file to revoke"
+        )
     subjects = {
         compute_key_revocation_id(each.serial_number): f"a key of {each.subject.rfc4514_string()}" for each in revocable
     }

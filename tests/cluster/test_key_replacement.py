@@ -1,0 +1,94 @@
+"""Each way of replacing a leaked key ends with that key refused, on every port."""
+
+import shutil
+import ssl
+import urllib.error
+import urllib.request
+
+import pytest
+
+from coded_kmeans.api.config import CoordinatorConfig, load_config
+from coded_kmeans.client.sync_client import Client
+from coded_kmeans.cluster import readiness
+from coded_kmeans.cluster.certificates import load_certificates
+from coded_kmeans.cluster.directory import initialize_cluster
+from coded_kmeans.cluster.enrollment import create_requests, install_certificates, sign_requests
+from coded_kmeans.errors import PermissionDeniedError
+from coded_kmeans.net.peer_certificates import compute_key_revocation_id
+from tests.cli.support import wait_until
+from tests.coordinator.support import start_cluster
+
+
+def revoke_certificate(directory, path):
+    with Client(directory / "profiles/admin.toml") as admin:
+        admin.add_revocations([compute_key_revocation_id(load_certificates(path)[0].serial_number)])
+
+
+def replace_admin_key(directory, leaked_directory):
+    """Install a new key, and revoke every other certificate of the administrator that `directory` still has."""
+    ignored = shutil.ignore_patterns("workers", "coordinators", "metadata")
+    shutil.copytree(directory, leaked_directory, ignore=ignored)
+    profile = directory / "profiles/admin.toml"
+    (directory / "admin.csr").write_bytes(create_requests(profile, is_new_key=True))
+    (directory / "admin.pem").write_bytes(sign_requests(profile, directory / "admin.csr", directory, validity_days=1))
+    for _ in range(2):
+        install_certificates(profile, directory / "admin.pem")
+    for path in directory.glob("profiles/admin.crt.*"):
+        revoke_certificate(directory, path)
+
+
+def test_first_key_of_the_administrator_can_be_revoked_after_its_replacement(tmp_path):
+    with start_cluster() as cluster:
+        replace_admin_key(cluster.directory, tmp_path / "leaked")
+        with Client(tmp_path / "leaked/profiles/admin.toml") as leaked, pytest.raises(PermissionDeniedError):
+            leaked.list_jobs()
+
+
+def test_new_key_replaces_a_pending_key(tmp_path):
+    initialize_cluster(tmp_path, worker_count=4, privacy_threshold=1, fault_threshold=1, holders=["a"])
+    keys = []
+    for is_new_key in (True, False, True):
+        create_requests(tmp_path / "profiles/a.toml", is_new_key=is_new_key)
+        keys.append((tmp_path / "profiles/a.key.pending").read_bytes())
+    assert keys[0] == keys[1] != keys[2]
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_cluster_with_a_revoked_worker_becomes_ready(monkeypatch, is_replaced):
+    monkeypatch.setattr(readiness, "BASE_TIMEOUT_SECONDS", 50)
+    with start_cluster(worker_count=5) as cluster:
+        if is_replaced:
+            cluster.admin.replace_worker(0)
+        revoke_certificate(cluster.directory, cluster.directory / "workers/0/identity.crt")
+        cluster.launcher.stop()
+        cluster.start_processes()
+        cluster.finish_job(cluster.create_job(1))
+
+
+def get_metrics_status(address, directory):
+    """Return None while the port is closed."""
+    context = ssl.create_default_context(cafile=directory / "ca.crt")
+    context.check_hostname = False
+    context.load_cert_chain(directory / "profiles/admin.crt", directory / "profiles/admin.key")
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context))
+    try:
+        with opener.open(f"https://{address}/metrics") as response:
+            return response.status
+    except urllib.error.URLError as error:
+        return getattr(error, "code", None)
+
+
+def test_coordinator_serves_no_metrics_before_it_has_the_revocations(tmp_path):
+    with start_cluster() as cluster:
+        directory, config_path = cluster.directory, cluster.coordinator_config_path
+        replace_admin_key(directory, tmp_path / "leaked")
+        cluster.launcher.stop()
+        shutil.rmtree(load_config(config_path, CoordinatorConfig).data_directory)
+        address = cluster.config.worker_addresses[3]  # That worker stays down.
+        config_path.write_text(f'monitoring_address = "{address}"\n{config_path.read_text()}')
+        cluster.start_processes(except_workers=range(4))
+        wait_until(lambda: get_metrics_status(address, tmp_path / "leaked"))
+        assert get_metrics_status(address, tmp_path / "leaked") == 503
+        cluster.start_processes(except_workers=[3])
+        wait_until(lambda: get_metrics_status(address, directory) == 200)
+        assert get_metrics_status(address, tmp_path / "leaked") == 403
