@@ -160,6 +160,8 @@ class RepairTask(Message, frozen=True, tag="repair"):
     element_counts: dict[str, int]
     targets: tuple[int, ...]
     surplus_count: int
+    senders: tuple[int, ...] = ()
+    """The positions that hold every object, in a group whose `minimum_sender_count` is below its `decoding_count`."""
 
 
 SlicedTask: TypeAlias = AssignTask | ValidateTask | PrepareTask

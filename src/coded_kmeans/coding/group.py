@@ -44,8 +44,13 @@ class GroupParameters:
 
     @property
     def decoding_count(self) -> int:
-        """The shares needed to decode and check a stored sharing."""
-        return self.degree + 1 + self.surplus_count
+        """The shares needed to decode and check a stored sharing. They never exceed the quorum."""
+        return self.degree + 1 + max(self.surplus_count, 1)
+
+    @property
+    def minimum_sender_count(self) -> int:
+        """The fewest shares from which an object is repaired. One that a quorum stored must survive S losses."""
+        return min(self.decoding_count, self.quorum - self.fault_threshold)
 
     @property
     def slot_count(self) -> int:

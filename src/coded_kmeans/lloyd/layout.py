@@ -97,7 +97,7 @@ class ShareLayout:
         return labels.transpose(1, 2, 0).ravel().astype(np.int32)
 
     def _decode_checked(self, field: Field, shares: Shares) -> Array:
-        """Return secrets[slot, :] from at least `D + 1 + E` shares. Raise UnavailableError unless all of them agree."""
+        """Return secrets[slot, :] from at least `decoding_count` shares. Raise UnavailableError unless all agree."""
         group, code = self.group, get_code(field, self.group)
         if len(shares) < group.decoding_count or not code.is_consistent(shares, group.degree):
             raise UnavailableError(f"the shares from {len(shares)} workers are inconsistent, or too few to be checked")

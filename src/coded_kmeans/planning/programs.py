@@ -136,7 +136,7 @@ def _add_repair(program: Program, task: RepairTask) -> dict[str, Sharing]:
     field, widths = BINARY_FIELD if task.is_binary else PRIME_FIELD, list(task.element_counts.values())
     values = program.read_objects(list(task.element_counts), field, (sum(widths),), is_required=False)
     program.stage = "exchange"
-    values = repair_shares(values, task.targets)
+    values = repair_shares(values, task.targets, sender_count=min(len(task.senders), program.group.decoding_count))
     program.stage = CHECK_STAGE
     verify_shares([values])
     return dict(zip(task.element_counts, _split_columns(restrict_shares(values, task.targets), widths), strict=True))

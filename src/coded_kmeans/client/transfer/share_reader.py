@@ -53,7 +53,7 @@ class ShareReader:
         self._scope = TaskScope()
 
     async def read_object(self) -> Array:
-        """Decode from D + 3 shares. A job with E < 2 needs only D + 1 + E if no more arrive."""
+        """Decode from D + 3 shares. A job with E < 2 needs only D + 2 if no more arrive."""
         required_count = self._group.decoding_count
         async with self._scope as scope:
             for position in range(len(self._calls)):

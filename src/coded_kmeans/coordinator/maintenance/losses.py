@@ -19,7 +19,7 @@ def _list_lost_names(context: Context, objects: Mapping[str, LiveObject], report
         name
         for name, each in objects.items()
         if (missing_count := (masks[each.group_index] & ~locations.get(name, 0)).bit_count())
-        and cluster.group_size - missing_count < cluster.get_group(each.surplus_count).decoding_count
+        and cluster.group_size - missing_count < cluster.get_group(each.surplus_count).minimum_sender_count
     }
 
 
@@ -39,7 +39,7 @@ async def _synchronize_inventories(context: Context) -> int:
 
 
 async def find_lost_objects(context: Context, objects: Mapping[str, LiveObject]) -> set[str]:
-    """Return the `objects` of which fewer than D + 1 + E shares can still exist."""
+    """Return the `objects` of which fewer than `minimum_sender_count` shares can still exist."""
     names = _list_lost_names(context, objects, context.registry.get_responsive_mask(list(context.registry.links)))
     if names <= context.lost_objects:
         return names

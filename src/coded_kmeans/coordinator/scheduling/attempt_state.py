@@ -11,6 +11,7 @@ among them outweighs a quorum of finished workers. The first rule that applies o
     running     a worker reported a failed check or an invalid upload   none; the phase becomes collecting
     running     a quorum, or every responsive repair target, finished   Success
     running     fewer than a quorum can still take part                 Failure(lost)
+    running     a repair has lost the sender that checks the others     Failure(lost)
     running     no progress for the stall timeout                       Disconnect..., Failure(stalled)
     running     otherwise                                               the arbiter's new decisions
     collecting  VERDICT_COUNT workers reported an invalid upload        Failure(invalid)
@@ -149,6 +150,8 @@ class AttemptState:
             return [Success()]
         if not self._has_quorums(live | self.finished):
             return [Failure("lost", f"too few workers remain in group {self._plan.group_index}: {self._last_failure}")]
+        if self._has_lost_surplus_sender(responsive):
+            return [Failure("lost", f"a sender of a repair in group {self._plan.group_index} stopped responding")]
         self._advance_timeouts(tick, elapsed_seconds, live)
         if self._timeout_fraction > 1 or self._degraded_seconds > self._timeout_factor * STALL_SECONDS:
             disconnects = map(Disconnect, iterate_mask(responsive & ~build_mask(tick.progress)))
@@ -172,6 +175,11 @@ class AttemptState:
 
     def _has_quorums(self, positions: int) -> bool:
         return all((positions & mask).bit_count() >= self._group.quorum for mask in self._group_masks)
+
+    def _has_lost_surplus_sender(self, responsive: int) -> bool:
+        """Return whether a repair waits for a sender without which a new attempt could proceed."""
+        senders = build_mask(self._plan.task.senders) if isinstance(self._plan.task, RepairTask) else 0
+        return (senders & responsive).bit_count() < self._group.decoding_count <= senders.bit_count()
 
     def _is_complete(self, responsive: int) -> bool:
         if isinstance(self._plan.task, RepairTask):

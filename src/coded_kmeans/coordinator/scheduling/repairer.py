@@ -75,6 +75,11 @@ class GroupRepairer:
         progress = self._context.view.jobs.get(parse_object_name(name)[0])
         return progress.live_objects.get(name) if progress else None
 
+    def _count_needed_senders(self, name: str, live_object: LiveObject) -> int:
+        """Shares that have been inconsistent are never repaired from too few to detect it."""
+        group = self._context.cluster.get_group(live_object.surplus_count)
+        return group.decoding_count if name in self._failure_times else group.minimum_sender_count
+
     def _choose_task(
         self,
         names: Iterable[str],
@@ -105,7 +110,7 @@ class GroupRepairer:
                 continue
             if not live_object.surplus_count and now < self._failure_times.get(name, -math.inf) + GIVE_UP_DELAY_SECONDS:
                 continue
-            needed_count = context.cluster.get_group(live_object.surplus_count).decoding_count
+            needed_count = self._count_needed_senders(name, live_object)
             if locations[name].bit_count() < needed_count:
                 continue
             if chosen:  # Leave enough common senders for S of them to pause.
@@ -169,6 +174,8 @@ class GroupRepairer:
         senders, ignored_senders = self._find_senders(task, group)
         slacks = [self._get_slack(task, policy, senders, group.decoding_count)]
         omitted = policy.choose_omitted(slacks)
+        if group.minimum_sender_count < group.decoding_count:
+            task = replace(task, senders=tuple(sorted(map(members.index, senders - omitted))))
         attempt = Attempt(
             context.registry,
             group,

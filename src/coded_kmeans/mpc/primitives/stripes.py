@@ -68,11 +68,11 @@ class StripeExchange:
         messages = await self.compute(session, encode_stripes) if kings else []
         session.send(step, TO_KINGS, messages)
 
-    async def receive_as_king(self, session: Session, step: Step, pads: Pads) -> Codeword:
+    async def receive_as_king(self, session: Session, step: Step, pads: Pads, answer_count: int = 0) -> Codeword:
         """Return shares of this king's `width` uniform polynomials. An anchor has dealt them itself."""
         if pads.own_inbox:
             return Codeword(self.code, self.degree, pads.own_inbox, step.stage)
-        return await receive_codeword(session, step, TO_KINGS, self.code, self.degree)
+        return await receive_codeword(session, step, TO_KINGS, self.code, self.degree, answer_count=answer_count)
 
     async def receive_from_kings(
         self, session: Session, step: Step, hop: int = FROM_KINGS, own_inbox: Shares | None = None

@@ -5,20 +5,23 @@ computes the syndromes as further rows of the matrix product that decodes them. 
 answers. More, as from a faulty dealer, pass one receiver with probability 2**-16 in GF(2**8) and 2**-122 in F_p; the
 receivers have different quorums. A decoder never corrects, because half of all double errors look like a single one.
 
-A group with E < 2 also checks answers that arrive while its next PENDING_CHECK_COUNT inboxes are decoded.
+A group with E < 2 also checks answers that arrive while its next PENDING_CHECK_COUNT inboxes are decoded. With
+E = 0, a decoder still awaits one surplus answer below the product degree. `primitives.recomputation` checks the rest.
 """
 
 from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
+import xxhash
 
 from coded_kmeans.coding.group import SURPLUS_COUNT
 from coded_kmeans.coding.lagrange import LagrangeCode, Points, Shares
 from coded_kmeans.fields.field import Array, Buffer
-from coded_kmeans.mpc.runtime.session import ProtocolError, Session, Step
+from coded_kmeans.mpc.runtime.session import Payload, ProtocolError, Session, Step
 
 PENDING_CHECK_COUNT = 2
+CHECKSUM_BYTES = 8
 
 
 @dataclass(frozen=True)
@@ -80,6 +83,20 @@ class Codeword:
         return [values[point] for point in targets]
 
 
+def append_checksum(answer: Buffer) -> Array:
+    """Return the bytes of `answer`, followed by their checksum."""
+    data = bytes(answer)
+    return np.frombuffer(data + xxhash.xxh3_64_digest(data), np.uint8)
+
+
+def remove_checksum(payload: Payload, sender: int, stage: str) -> memoryview:
+    """Invert `append_checksum`, or raise ProtocolError with the position `sender`."""
+    answer = memoryview(payload)[:-CHECKSUM_BYTES]
+    if xxhash.xxh3_64_digest(answer) != payload[-CHECKSUM_BYTES:]:
+        raise ProtocolError(f"an answer differs from its checksum in stage {stage!r}", sender)
+    return answer
+
+
 async def receive_codeword(
     session: Session,
     step: Step,
@@ -89,16 +106,27 @@ async def receive_codeword(
     *,
     bit_transposed: bool = False,
     answer_count: int = 0,
+    has_checksums: bool = False,
 ) -> Codeword:
-    """Return the answers of `hop` once `degree + 1 + E`, and at least `answer_count`, have arrived from anyone."""
+    """Return the answers of `hop` once `answer_count` have arrived from anyone.
+
+    The default is `degree + 1 + max(E, 1)`, or Q if that is less. `has_checksums` refers to `append_checksum`.
+    """
     inbox, checked_count = session.inboxes[step.get_tag(hop)], max(degree + 1 + SURPLUS_COUNT, answer_count)
-    await inbox.wait_for_count(max(degree + 1 + session.group.surplus_count, answer_count))
-    codeword = Codeword(code, degree, dict(sorted(inbox.messages.items())[:checked_count]), step.stage, bit_transposed)
+    required_count = min(degree + 1 + max(session.group.surplus_count, 1), session.group.quorum)
+
+    def create_codeword(answers: list[tuple[int, Payload]]) -> Codeword:
+        if has_checksums:
+            answers = [(sender, remove_checksum(payload, sender, step.stage)) for sender, payload in answers]
+        return Codeword(code, degree, dict(answers), step.stage, bit_transposed)
+
+    await inbox.wait_for_count(answer_count or required_count)
+    codeword = create_codeword(sorted(inbox.messages.items())[:checked_count])
 
     def check_further_answers() -> None:
-        answers = dict(sorted(inbox.close().items()))
+        answers = sorted(inbox.close().items())
         if len(answers) > len(codeword.answers):
-            Codeword(code, degree, answers, step.stage, bit_transposed).evaluate(code.slot_points[:1])
+            create_codeword(answers).evaluate(code.slot_points[:1])
 
     if len(codeword.answers) < checked_count:
         session.pending_checks.append(check_further_answers)

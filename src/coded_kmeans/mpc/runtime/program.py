@@ -8,8 +8,9 @@ An operation is declared once, by `Program.add_operation`: its inputs, its outpu
 among the steps is its step number. The cost of a program is the sum of the declared hops.
 """
 
+import functools
 import math
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 from typing import Any, Literal, TypeAlias
 
@@ -132,12 +133,20 @@ class Operation:
 class Program:
     """Built from public parameters only, and run at most once, because it owns its dealt randomness."""
 
-    def __init__(self, group: GroupParameters) -> None:
+    def __init__(self, group: GroupParameters, verifies_products: bool = False) -> None:
         self.group = group
+        self.verifies_products = verifies_products
+        """Whether the checks of `primitives.recomputation` replace the syndromes that a group with E = 0 lacks."""
+        self.is_recomputing = False
+        """Whether the operations that are added next belong to the second computation."""
+        self.differences: list[Sharing] = []
+        """Sharings that are zero unless an answer was wrong, and that `verify_differences` has yet to test."""
         self.deal = Deal(group)
         self.operations: list[Operation] = []
         self.early_operations: list[Operation] = []
         """They run only before the wait for a deferred input. Otherwise a later operation does their work."""
+        self.read_names: dict[Sharing, Sequence[str]] = {}
+        """The objects of each read, in the order of the reads."""
         self.outputs: dict[str, Sharing] = {}
         """The results, by the name under which they are stored."""
         self.stage = "read"
@@ -159,12 +168,23 @@ class Program:
             Operation(self.stage, kind, run, inputs, outputs, hops, hop_count=hop_count, memory_bytes=memory_bytes)
         )
 
+    def prepare_input(self, values: Sharing) -> Sharing:
+        """Return the sharing that stands for the stored `values` in the computation."""
+        return values
+
     def read_objects(self, names: Sequence[str], field: Field, shape: Shape, is_required: bool = True) -> Sharing:
         """Return the stored degree-D objects `names`, joined along the last axis of `shape`.
 
         Unless they are required, a worker that lacks one holds no shares of the result.
         """
+        return self.prepare_input(self._add_read(names, field, shape, is_required))
 
+    def read_sum(self, names: Iterable[str], field: Field, shape: Shape) -> Sharing:
+        """Return the sum of the stored degree-D objects `names`, each of `shape`."""
+        objects = (self._add_read([name], field, shape, is_required=True) for name in names)
+        return self.prepare_input(functools.reduce(Sharing.__add__, objects))
+
+    def _add_read(self, names: Sequence[str], field: Field, shape: Shape, is_required: bool) -> Sharing:
         async def run(session: Session, _: Step) -> list[Array | None]:
             if session.position >= self.group.size:  # The receiving group of a transfer has no inputs.
                 return [None]
@@ -178,6 +198,7 @@ class Program:
             ]
 
         output = Sharing(self, field, self.group.degree, shape)
+        self.read_names[output] = names
         self.add_operation(run, [], [output], kind="function", memory_bytes=output.size * field.dtype.itemsize)
         return output
 
@@ -202,8 +223,9 @@ def compute(
 ) -> Sharing:
     """Return `kernel` of each worker's shares of `inputs`, which have one field.
 
-    `kernel` must be affine, or with `is_product` a sum of products of `factor_count` affine terms, and must not modify
-    its arguments. The result has the highest degree of `inputs`, or the sum of the `factor_count` highest.
+    `kernel` must be affine, or with `is_product` a sum of products of `factor_count` affine terms that is linear in the
+    last input. It must not modify its arguments. The result has the highest degree of `inputs`, or the sum of the
+    `factor_count` highest.
     """
     if len({each.field for each in inputs}) > 1:
         raise ValueError("the inputs of a local operation must have one field")
