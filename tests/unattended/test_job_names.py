@@ -8,9 +8,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from coded_kmeans.api.job_references import NameReference, parse_job_reference
+from coded_kmeans.api.job_references import NameReference, describe_job, parse_job_reference
 from coded_kmeans.api.records import JobRecord
 from coded_kmeans.client.job_file import JobSpec
+from coded_kmeans.client.result import Result
 from coded_kmeans.coordinator.state.job_names import select_current_job, select_job
 from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError
 from tests.cli.support import CommandRunner, write_inputs
@@ -138,6 +139,19 @@ def test_commands_of_a_holder_before_the_next_job_exists(cluster, tmp_path):
         assert summary[key] == getattr(status, key) > 0
     assert holder.download(reference).job == holder.find_job("early")
     assert description in runner.read_error("job", "wait", f"early@{CUTOFF + timedelta(days=1):%F}", *profile)
+
+
+def test_extensions_keep_the_date_of_a_job(cluster, tmp_path):
+    holder, reference = cluster.clients["a"], f"extended@{CUTOFF:%F}"
+    job_id = cluster.create_job(name="extended", cutoff=CUTOFF)
+    for day_count in (1, 2):
+        cluster.admin.extend_job(reference, cutoff := CUTOFF + timedelta(days=day_count))
+        with pytest.raises(NotFoundError):
+            holder.find_job(f"extended@{cutoff:%F}")
+    cluster.finish_job(job_id)
+    holder.download(reference).save(tmp_path)
+    assert json.loads((tmp_path / "result.json").read_text())["job_date"] == f"{CUTOFF:%F}"
+    assert reference in describe_job(Result.load(tmp_path).job) == describe_job(holder.get_status(reference))
 
 
 def test_seal_after_a_failed_night_leaves_the_next_job_open(cluster, tmp_path):

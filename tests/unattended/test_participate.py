@@ -4,7 +4,9 @@ import re
 import shlex
 import shutil
 import subprocess
+import threading
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -175,6 +177,110 @@ def test_second_export_never_counts_beside_the_first(cluster):
     with pytest.raises(InvalidInputError, match="already has this holder's upload 'rows' with other rows"):
         participate(cluster, job_id, NEW_ROWS)
     assert_result(participate_and_seal(cluster, job_id), job_id, ROWS["a"])
+
+
+def interrupt_upload(*_):
+    raise InterruptedError
+
+
+@pytest.mark.parametrize("method_name", ["participate", "upload"])
+def test_second_export_never_counts_beside_an_unfinished_one(cluster, tmp_path, method_name):
+    job_id, holder = cluster.create_job(holders="b", name=f"unfinished-{method_name}"), cluster.clients["a"]
+    np.save(tmp_path / "first.npy", ROWS["a"])
+    with pytest.raises(InterruptedError):
+        getattr(holder, method_name)(job_id, tmp_path / "first.npy", on_progress=interrupt_upload)
+    with pytest.raises(InvalidInputError, match=r"unfinished upload 'first\.npy' with other rows"):
+        participate_and_seal(cluster, job_id, NEW_ROWS)
+    result = participate_and_seal(cluster, job_id)  # The same rows resume it, although their default name differs.
+    assert list(result.labels_by_upload) == ["first.npy"]
+    assert_result(result, job_id, ROWS["a"])
+
+
+def test_only_one_of_several_concurrent_exports_is_saved(cluster):
+    job_id, barrier = cluster.create_job(holders="", name="concurrent"), threading.Barrier(4)
+    options = {"on_job": lambda _: barrier.wait(), "on_receipt": interrupt_upload}
+    with ThreadPoolExecutor(4) as executor:
+        futures = [executor.submit(participate, cluster, job_id, ROWS["a"][index:], **options) for index in range(4)]
+    assert Counter(type(each.exception()) for each in futures) == {InterruptedError: 1, InvalidInputError: 3}
+    assert len(cluster.clients["a"].list_uploads(job_id)) == 1
+
+
+@pytest.mark.parametrize(
+    ("saved_name", "name", "is_late"),
+    [
+        (None, "business", True),
+        ("retail", "business", True),
+        ("business", None, True),
+        ("retail", "retail", False),
+        (None, None, False),
+    ],
+)
+def test_late_upload_under_a_new_name_misses_the_cutoff(cluster, tmp_path, saved_name, name, is_late):
+    job_id = cluster.create_job(holders="", name=(job_name := f"{saved_name}-{name}"))
+    np.save(tmp_path / "saved.npy", ROWS["a"])
+    np.save(tmp_path / "new.npy", NEW_ROWS)
+    cluster.clients["a"].upload(job_id, tmp_path / "saved.npy", name=saved_name)
+    cluster.admin.seal_job(job_id)
+    expected = (MissedCutoffError, "missed the cutoff") if is_late else (UnavailableError, "waiting for an open job")
+    with pytest.raises(expected[0], match=expected[1]):
+        participate(cluster, job_name, tmp_path / "new.npy", name=name, timeout_seconds=30 if is_late else 1)
+
+
+def test_job_that_failed_at_its_cutoff_is_no_missed_cutoff(cluster):
+    expire_cutoff(cluster, cluster.create_job(holders="", name="outage", cutoff=CUTOFF))
+    with pytest.raises(CodedKMeansError, match="ended in state failed") as raised:
+        participate(cluster, "outage")
+    assert raised.type is CodedKMeansError
+    job_id = cluster.create_job(holders="b", name="outage")
+    assert_result(participate_and_seal(cluster, "outage"), job_id, ROWS["a"])
+
+
+@pytest.mark.parametrize("callback_name", ["on_job", "on_progress", "on_receipt"])
+def test_deletion_of_the_job_is_no_invalid_input(cluster, callback_name):
+    job_id = cluster.create_job(holders="", name=f"deleted-{callback_name}")
+    with pytest.raises(CodedKMeansError, match="does not exist") as raised:
+        participate(cluster, job_id, **{callback_name: lambda *_: cluster.admin.delete_job(job_id)})
+    assert raised.type is CodedKMeansError
+
+
+def test_job_is_not_skipped_while_the_export_is_unreadable(cluster, tmp_path, caplog):
+    job_id = cluster.create_job(holders="b", name="unreadable")
+    np.save(tmp_path / "part.npy", ROWS["a"])
+    cluster.clients["a"].upload(job_id, tmp_path)
+    cluster.admin.seal_job(job_id)
+    (tmp_path / "part.npy").rename(tmp_path / ".hidden")
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(participate, cluster, "unreadable", tmp_path, timeout_seconds=60)
+        wait_until(lambda: future.done() or job_id in caplog.text)
+        (tmp_path / ".hidden").rename(tmp_path / "part.npy")
+        assert_result(future.result(), job_id, ROWS["a"])
+
+
+@pytest.mark.parametrize("path", [".", "part.npy"])
+def test_export_that_vanishes_after_the_upload_is_no_invalid_input(cluster, tmp_path, path):
+    def remove_export(_):
+        (tmp_path / "part.npy").unlink()
+        cluster.admin.seal_job(job_id)
+
+    job_id = cluster.create_job(holders="", name=f"vanishing-{path}")
+    np.save(tmp_path / "part.npy", ROWS["a"])
+    with pytest.raises(CodedKMeansError, match="a repetition is safe") as raised:
+        participate(cluster, job_id, tmp_path / path, on_receipt=remove_export)
+    assert raised.type is CodedKMeansError
+
+
+def test_command_accepts_a_correction_under_another_name(cluster, tmp_path):
+    job_id, holder = cluster.create_job(holders="b", name="corrected"), cluster.clients["a"]
+    np.save(tmp_path / "a.npy", ROWS["a"])
+    options = "a.npy", "--output-directory", "out", "--profile", cluster.directory / "profiles/a.toml"
+    with CommandRunner(tmp_path).start_command("participate", job_id, *options) as process:
+        read_until(process, "Saved 90 rows")
+        holder.withdraw_upload(job_id, "a.npy")
+        np.save(tmp_path / "a.npy", NEW_ROWS)
+        holder.upload(job_id, NEW_ROWS, name="corrected")
+        cluster.admin.seal_job(job_id)
+        output, errors = process.communicate(timeout=TIMEOUT_SECONDS)
+    assert process.returncode == 0 and "Verified 89 labels of upload corrected" in output, errors
 
 
 def test_repetition_follows_a_job_that_the_operator_restarted(cluster):

@@ -14,7 +14,7 @@ import numpy as np
 import psutil
 import pytest
 
-from coded_kmeans import Client
+from coded_kmeans import Client, InvalidInputError
 from coded_kmeans.api.records import Seal, decode_record
 from coded_kmeans.client.fingerprint_key import load_fingerprint_key
 from coded_kmeans.cluster.addresses import allocate_addresses
@@ -193,6 +193,23 @@ def test_new_job_starts_from_the_shared_centers_of_a_job_of_the_release(cluster)
         result = holder.download(job_id)
     assert cluster.read_surplus_count(job_id) == 2
     assert result.cluster_centers_.tobytes() == np.load(cluster.directory / "reference/centers.npy").tobytes()
+
+
+def test_saved_rows_of_the_release_are_recognized_under_any_name(cluster):
+    def stop_participation(receipt):
+        raise InterruptedError(receipt.name)
+
+    cluster.start()
+    job_id, rows = cluster.jobs["open"], cluster.data["a"]
+    options = {"allow_unchanged": True, "on_receipt": stop_participation}
+    with Client(cluster.launcher.directory / "profiles/a.toml", TIMEOUT_SECONDS) as holder:
+        with pytest.raises(InterruptedError, match=cluster.upload_names["open"]["a"]):
+            holder.participate(job_id, rows, **options)
+        with pytest.raises(InvalidInputError, match="has the same rows"):
+            holder.participate(job_id, rows, name="second", **options)
+        with pytest.raises(InvalidInputError, match="has the same rows"):
+            holder.upload(job_id, rows, name="second")
+        assert holder.get_status(job_id).row_count == 150
 
 
 def test_fingerprint_key_is_derived_as_in_the_release(tmp_path):

@@ -41,6 +41,8 @@ class DescribedJob(Protocol):
     @property
     def cutoff(self) -> float | None: ...
     @property
+    def original_cutoff(self) -> float | None: ...
+    @property
     def created_at(self) -> float: ...
 
 
@@ -60,8 +62,8 @@ def parse_job_reference(text: object) -> NameReference | None:
 
 
 def compute_job_date(job: DescribedJob) -> date:
-    """Return the UTC date of the job's cutoff, or of its creation if it has no cutoff."""
-    return datetime.fromtimestamp(job.created_at if job.cutoff is None else job.cutoff, UTC).date()
+    """Return the UTC date of the cutoff that the job was created with, or of its creation if it has no cutoff."""
+    return datetime.fromtimestamp(job.original_cutoff or job.cutoff or job.created_at, UTC).date()
 
 
 def format_timestamp(timestamp: float) -> str:

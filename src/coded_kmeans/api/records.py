@@ -78,6 +78,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     batch_block_limit: int
     cutoff: float | None
     created_at: float
+    original_cutoff: float | None = None
+    """As `JobStatus.original_cutoff`."""
     state: Literal["open", "running", "succeeded", "failed", "cancelled"] = "open"
     reason: str | None = None
     row_count: int = 0
@@ -149,6 +151,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     column_digest: str | None = None
     content_digest: str | None = None
     minimums: HolderMinimums = NO_MINIMUMS
+    has_explicit_name: bool = False
 
     @functools.cached_property
     def upload_id(self) -> str:

@@ -67,6 +67,8 @@ class JobStatus(Message, frozen=True, kw_only=True):
     sealed_at: float | None
     """None until the job starts. A job is already running while it waits for the validation of its last uploads."""
     ended_at: float | None
+    original_cutoff: float | None = None
+    """The cutoff before the first extension, or None without one. It fixes the job's date."""
     name: str | None = None
     missing_holders: tuple[str, ...] = ()
     """The required holders that have no upload or are among `excluded_holders`, and are not excused."""
@@ -115,6 +117,7 @@ class JobSummary(Message, frozen=True, kw_only=True):
     created_at: float
     sealed_at: float | None
     ended_at: float | None
+    original_cutoff: float | None = None
 
 
 class ListJobs(Message, frozen=True):

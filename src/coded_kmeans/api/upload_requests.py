@@ -9,7 +9,8 @@ from coded_kmeans.api.messages import Encoding, Groups, Message
 from coded_kmeans.api.objects import JobId, Token
 from coded_kmeans.lloyd.parameters import JobParameters
 
-Name: TypeAlias = Annotated[str, msgspec.Meta(min_length=1, max_length=255)]
+MAXIMUM_NAME_LENGTH = 255
+Name: TypeAlias = Annotated[str, msgspec.Meta(min_length=1, max_length=MAXIMUM_NAME_LENGTH)]
 
 
 class UploadReceipt(Message, frozen=True):
@@ -23,8 +24,17 @@ class UploadReceipt(Message, frozen=True):
     """The nulls that the job's `null_value` replaced. Set like `clipped_value_count`."""
 
 
+class StoredUpload(Message, frozen=True):
+    upload_id: str
+    name: str
+    row_count: int
+    fingerprint: str
+    content_digest: str | None = None
+    has_explicit_name: bool = False
+
+
 class GetUploadSettings(Message, frozen=True):
-    """Answered by UploadSettings, whose size does not depend on the job's uploads."""
+    """Answered by UploadSettings, whose size does not grow with further uploads."""
 
     job_id: JobId
 
@@ -33,6 +43,8 @@ class UploadSettings(Message, frozen=True):
     parameters: JobParameters
     surplus_count: int
     withdrawal_count: int
+    uploads_without_digest: tuple[StoredUpload, ...] = ()
+    """The caller's uploads from release 0.1.0. They have no `content_digest`, so only the caller can compare rows."""
 
 
 class BeginUpload(Message, frozen=True):
@@ -51,6 +63,16 @@ class BeginUpload(Message, frozen=True):
     """As `fingerprint`, without name and row order. It shows only whether a holder's uploads to a job are equal."""
     allow_duplicate: bool = False
     minimums: HolderMinimums = NO_MINIMUMS
+    has_explicit_name: bool = False
+    """Whether the holder chose `name`, instead of using the default."""
+    is_exclusive: bool = False
+    """Refuse to begin if the holder has a saved or unfinished upload under another name."""
+
+    def describe_duplicate(self, other_name: str) -> str:
+        return (
+            f"upload {self.name!r} has the same rows as upload {other_name!r} to job {self.job_id}; "
+            "pass --allow-duplicate (allow_duplicate=True) if they should count twice"
+        )
 
 
 class PlannedSegment(Message, frozen=True):
@@ -98,14 +120,6 @@ class ListUploads(Message, frozen=True):
     job_id: JobId
 
 
-class StoredUpload(Message, frozen=True):
-    upload_id: str
-    name: str
-    row_count: int
-    fingerprint: str
-    content_digest: str | None = None
-
-
 class UnfinishedUpload(Message, frozen=True):
     upload_id: str
     holder: str
@@ -118,6 +132,8 @@ class UploadList(Message, frozen=True):
     uploads: tuple[StoredUpload, ...]
     """The caller's uploads, in the order of their acknowledgement."""
     unfinished: tuple[UnfinishedUpload, ...] = ()
+    pending: tuple[StoredUpload, ...] = ()
+    """Those of `unfinished` that can still be saved, as `uploads` would then list them."""
 
 
 class WithdrawUpload(Message, frozen=True):

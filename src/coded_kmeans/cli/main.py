@@ -26,6 +26,7 @@ from coded_kmeans.cli.commands import (
     synthetic,
 )
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError, MissedCutoffError
+from coded_kmeans.service.standard_streams import reserve_standard_descriptors
 
 PROGRAM_NAME = "coded-kmeans"
 INTERRUPT_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
@@ -77,6 +78,7 @@ def declare_global_options(
 
 
 def main() -> NoReturn:
+    _open_closed_streams()
     # By default, each OpenBLAS thread busy-waits for 2**28 cycles after numpy's import and after every call.
     os.environ.setdefault("OPENBLAS_THREAD_TIMEOUT", "4")
     for signal_number in INTERRUPT_SIGNALS:
@@ -102,6 +104,14 @@ def main() -> NoReturn:
     if exit_status == TYPER_INTERRUPT_STATUS:
         _exit_with_error("interrupted", 1)
     sys.exit(exit_status)
+
+
+def _open_closed_streams() -> None:
+    """Python sets a closed stream to None, and `print(file=None)` writes to stdout."""
+    reserve_standard_descriptors()
+    for descriptor, name in enumerate(("stdin", "stdout", "stderr")):
+        if getattr(sys, name) is None:
+            setattr(sys, name, os.fdopen(descriptor, "w" if descriptor else "r", errors="replace", closefd=False))
 
 
 def _raise_interrupt(_signal_number: int, _frame: FrameType | None) -> NoReturn:

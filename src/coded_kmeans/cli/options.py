@@ -1,5 +1,7 @@
 """Arguments and options that several commands share."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -14,7 +16,7 @@ JobId = Annotated[
     str,
     typer.Argument(
         metavar="JOB",
-        help="A job id, NAME@YYYY-MM-DD with the cutoff's UTC date, NAME for its newest job, or `latest`.",
+        help="A job id, NAME@YYYY-MM-DD with the original cutoff's UTC date, NAME for its newest job, or `latest`.",
     ),
 ]
 DataPaths = Annotated[
@@ -39,7 +41,11 @@ MetricsTimeout = Annotated[
 ]
 
 
-def open_client(profile: Path) -> "Client":
+@contextmanager
+def open_client(profile: Path) -> Iterator["Client"]:
+    """All calls in the block form one operation, so only the command's first request fails fast."""
+    from coded_kmeans.client.connections.operations import enter_operation
     from coded_kmeans.client.sync_client import Client
 
-    return Client(profile)
+    with enter_operation(), Client(profile) as client:
+        yield client

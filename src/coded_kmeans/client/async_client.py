@@ -6,7 +6,7 @@ import functools
 import logging
 import os
 import resource
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from datetime import datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, TypeAlias
@@ -32,6 +32,8 @@ from coded_kmeans.api.upload_requests import (
     WithdrawUpload,
 )
 from coded_kmeans.api.worker_requests import GetMetrics, WorkerMetrics
+from coded_kmeans.client.callbacks import run_callback
+from coded_kmeans.client.connections.operations import run_as_operation
 from coded_kmeans.client.connections.peers import generate_backoff_delays
 from coded_kmeans.client.connections.revocations import get_revocation_path
 from coded_kmeans.client.connections.session import ProgressCallback, Session
@@ -46,7 +48,7 @@ from coded_kmeans.client.sources.source_files import UploadData, open_job_source
 from coded_kmeans.client.transfer.download import download_result
 from coded_kmeans.client.transfer.history import download_history
 from coded_kmeans.client.transfer.share_writer import ShareWriter
-from coded_kmeans.client.transfer.upload import Uploader
+from coded_kmeans.client.transfer.upload import Uploader, select_upload_name
 from coded_kmeans.client.waiting import POLL_BACKOFF_FACTOR, describe_state, has_succeeded
 from coded_kmeans.errors import (
     CodedKMeansError,
@@ -128,6 +130,7 @@ class AsyncClient:
     def close(self) -> None:
         self._session.close()
 
+    @run_as_operation
     async def create_job(self, job: JobSpec | str | os.PathLike[str]) -> str:
         """Create a job from a JobSpec or a job.toml and return its id. For administrators.
 
@@ -197,6 +200,7 @@ class AsyncClient:
         logger.info("using %s", describe_job(job))
         return job
 
+    @run_as_operation
     async def upload(
         self,
         job_id: str,
@@ -228,6 +232,7 @@ class AsyncClient:
             logger.warning("%s, which already has this upload; nothing was added", refusal)
         return receipt
 
+    @run_as_operation
     async def participate(
         self,
         job_id: str,
@@ -270,10 +275,18 @@ class AsyncClient:
             on_status=on_status or _ignore_event,
         ).run(timeout_seconds)
 
+    @run_as_operation
     async def check_upload(
-        self, job_id: str, data: UploadData, *, allow_duplicate: bool = False, on_job: JobCallback | None = None
+        self,
+        job_id: str,
+        data: UploadData,
+        *,
+        name: str | None = None,
+        allow_duplicate: bool = False,
+        on_job: JobCallback | None = None,
     ) -> RowCheck:
         """Validate `data` as `upload` does and count the used quantization levels. Nothing about `data` is sent."""
+        select_upload_name(data, name)
         job_id, refusal = await self._resolve_upload_job(job_id, on_job)
         if refusal:
             raise RefusedError(refusal)
@@ -282,16 +295,19 @@ class AsyncClient:
         sources = await asyncio.to_thread(open_job_sources, data, status.parameters, status.column_digest)
         return await asyncio.to_thread(check_sources, sources, status.parameters, allow_duplicate=allow_duplicate)
 
+    @run_as_operation
     async def list_uploads(self, job_id: str) -> list[StoredUpload]:
         """Return this holder's uploads, in the order of their acknowledgement."""
         request = ListUploads(await self._resolve_job(job_id))
         return list((await self._coordinators.call(request, UploadList)).uploads)
 
+    @run_as_operation
     async def list_unfinished_uploads(self, job_id: str) -> list[UnfinishedUpload]:
         """Return this holder's uploads that have begun and are neither acknowledged nor expired."""
         request = ListUploads(await self._resolve_job(job_id))
         return list((await self._coordinators.call(request, UploadList)).unfinished)
 
+    @run_as_operation
     async def withdraw_upload(self, job_id: str, name: str) -> None:
         """Remove this holder's upload, even an unfinished one, from an open job. `name` can then be used again."""
         job_id = await self._resolve_job(job_id, "withdraw")
@@ -315,8 +331,9 @@ class AsyncClient:
         With `output_directory`, then save `result` with labels.parquet, which includes `id_column` of `data`.
         """
         verification = await self._prepare_verification(result, data, id_column)
-        return await asyncio.to_thread(verification.run, output_directory)
+        return await verification.run_in_thread(lambda: verification.run(output_directory))
 
+    @run_as_operation
     async def create_report(
         self,
         job_id: str,
@@ -335,10 +352,11 @@ class AsyncClient:
         if data is not None:
             result = await self.download(job_id, iteration=iteration)
             verification, iteration = await self._prepare_verification(result, data, None), result.iteration
-            upload_name, totals = await asyncio.to_thread(verification.compute_totals)
+            upload_name, totals = await verification.run_in_thread(verification.compute_totals)
         history = await download_history(self._session, job_id, iteration, on_progress or _ignore_event)
         return create_report(history, upload_name, totals)
 
+    @run_as_operation
     async def download(
         self, job_id: str, *, iteration: int | None = None, on_progress: ProgressCallback | None = None
     ) -> Result:
@@ -347,6 +365,7 @@ class AsyncClient:
         iteration = None if iteration is None else _convert_index("iteration", iteration)
         return await download_result(self._session, job_id, iteration, on_progress or _ignore_event)
 
+    @run_as_operation
     async def get_status(self, job_id: str) -> JobStatus:
         job_id = await self._resolve_job(job_id)
         return await self._coordinators.call(requests.GetJobStatus(job_id), JobStatus)
@@ -358,6 +377,7 @@ class AsyncClient:
             pages.append(await self._coordinators.call(requests.ListJobs(cursor), requests.JobList, fail_fast=False))
         return [job for page in pages for job in page.jobs]
 
+    @run_as_operation
     async def list_audit_entries(
         self, *, job_id: str | None = None, since: datetime | None = None, until: datetime | None = None
     ) -> list[AuditEntry]:
@@ -377,6 +397,7 @@ class AsyncClient:
             cursor = page.next_cursor
         return entries
 
+    @run_as_operation
     async def extend_job(self, job_id: str, cutoff: datetime) -> None:
         """Postpone a cutoff that has not passed. For administrators."""
         timestamp = _convert_time("cutoff", cutoff)
@@ -404,6 +425,7 @@ class AsyncClient:
         """Delete the job with its rows and results. For administrators."""
         await self._change_job(job_id, "delete")
 
+    @run_as_operation
     async def wait_for_job(
         self, job_id: str, *, timeout_seconds: float | None = None, on_status: StatusCallback | None = None
     ) -> JobStatus:
@@ -411,11 +433,13 @@ class AsyncClient:
 
         Raises CodedKMeansError if the job fails or is cancelled, and UnavailableError after `timeout_seconds`.
         """
-        job_id = await self._resolve_job(job_id, "read")
         status: JobStatus | None = None
         delays = generate_backoff_delays(MAXIMUM_POLL_INTERVAL_SECONDS, POLL_BACKOFF_FACTOR)
         try:
             async with asyncio.timeout(timeout_seconds) as timeout:
+                while parse_job_reference(job_id):
+                    with self._tolerate_outage():
+                        job_id = await self._resolve_job(job_id, "read")
                 while True:
                     previous_status, status = status, await self._poll_status(job_id) or status
                     if status is not None and status != previous_status:
@@ -430,11 +454,13 @@ class AsyncClient:
             detail = f"its last state was {describe_state(status)}" if status else "no coordinator responded"
             raise UnavailableError(f"job {job_id} did not end within {timeout_seconds:g} seconds; {detail}") from None
 
+    @run_as_operation
     async def list_tasks(self, job_id: str) -> list[TaskTiming]:
         """Return the timings of the job's finished tasks. For administrators."""
         job_id = await self._resolve_job(job_id)
         return list((await self._coordinators.call(requests.ListTasks(job_id), requests.TaskList)).tasks)
 
+    @run_as_operation
     async def get_cluster_status(self) -> ClusterStatus:
         status = await self._session.get_cluster_status()
         status.certificate_expiry_times.update(self._peer_certificates.get_expiry_times())  # The coordinator's own.
@@ -493,11 +519,12 @@ class AsyncClient:
             return reference, None
         job = await self.find_job(reference)
         if on_job is not None:
-            on_job(job)
+            await run_callback(on_job, job)
         if name_reference is None or name_reference.job_date or job.state == "open":
             return job.job_id, None
         return job.job_id, f"{reference!r} names no open job: the newest is {describe_job(job)}"
 
+    @run_as_operation
     async def _change_job(
         self, job_id: str, action: Literal["seal", "cancel", "retry", "delete"], excused_holders: tuple[str, ...] = ()
     ) -> None:
@@ -509,13 +536,19 @@ class AsyncClient:
             pass  # The seal depends on a validation. The coordinator delays each such response.
 
     async def _poll_status(self, job_id: str) -> JobStatus | None:
-        """Return None during an outage. A cluster that has never responded to this client is an error."""
-        try:
+        """Return None during an outage."""
+        with self._tolerate_outage():
             return await self.get_status(job_id)
+        return None
+
+    @contextlib.contextmanager
+    def _tolerate_outage(self) -> Iterator[None]:
+        """Suppress UnavailableError, unless the cluster has never responded to this client."""
+        try:
+            yield
         except UnavailableError:
             if not self._coordinators.has_responded:
                 raise
-            return None
 
 
 def _has_type(value: object, value_type: Any) -> bool:

@@ -5,27 +5,34 @@ It keeps no local state. After a restart, the holder's stored uploads show which
 
 import asyncio
 import contextlib
+import errno
 import logging
 import time
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+import msgspec
+
 from coded_kmeans.api.job_references import NIGHT_SECONDS, describe_job, parse_job_reference
 from coded_kmeans.api.requests import JobStatus, JobSummary
-from coded_kmeans.api.upload_requests import StoredUpload, UploadReceipt
+from coded_kmeans.api.upload_requests import ListUploads, StoredUpload, UploadList, UploadReceipt
+from coded_kmeans.client.callbacks import run_callback
 from coded_kmeans.client.connections.peers import generate_backoff_delays
 from coded_kmeans.client.connections.session import ProgressCallback
-from coded_kmeans.client.result import Result, report_write_errors
+from coded_kmeans.client.output_directory import check_output_directory
+from coded_kmeans.client.result import Result
 from coded_kmeans.client.scoring import read_blocks
 from coded_kmeans.client.sources.scanned_rows import ScannedRows, format_source_names
 from coded_kmeans.client.sources.source_files import UploadData, list_paths, open_job_sources
-from coded_kmeans.client.transfer.upload import ScannedUpload, Uploader
+from coded_kmeans.client.transfer.upload import ScannedUpload, Uploader, select_upload_name
 from coded_kmeans.client.verification import check_id_column
 from coded_kmeans.client.waiting import POLL_BACKOFF_FACTOR, has_succeeded
 from coded_kmeans.errors import (
+    CodedKMeansError,
+    EmptySourceError,
     InvalidInputError,
     MissedCutoffError,
     NotFoundError,
@@ -40,6 +47,8 @@ if TYPE_CHECKING:
 
 MAXIMUM_POLL_INTERVAL_SECONDS = 2.0
 MAXIMUM_RETRY_INTERVAL_SECONDS = 30.0
+PATH_ERRORS = FileNotFoundError, IsADirectoryError, NotADirectoryError, PermissionError
+"""They indicate a wrong path, unless that path has been read before."""
 
 logger = logging.getLogger(__name__)
 
@@ -64,13 +73,14 @@ class Participation:
     _job_id: str | None = None
     """Once selected, it stays through every outage."""
     _upload: ScannedUpload | None = None
-    _is_saved: bool = False
+    _receipt: UploadReceipt | None = None
     _activity: str = ""
     """Completes the message of a timeout."""
     _scans: dict[JobParameters, ScannedRows] = field(default_factory=dict)
 
     async def run(self, timeout_seconds: float | None) -> Result:
         check_id_column(self.id_column, self.output_directory)
+        select_upload_name(self.data, self.name)
         if missing_paths := [str(path) for path in list_paths(self.data) if not path.exists()]:
             raise InvalidInputError(f"{', '.join(missing_paths)}: no such file or directory")
         delays = generate_backoff_delays(MAXIMUM_RETRY_INTERVAL_SECONDS)
@@ -81,6 +91,12 @@ class Participation:
                         return await self._run_remaining_steps()
                     except UnavailableError as error:
                         logger.warning("%s; trying again", error)
+                    except InvalidInputError as error:
+                        if self._is_input_at_fault(error):
+                            raise
+                        raise CodedKMeansError(
+                            f"failed while {self._activity}: {error}; a repetition is safe"
+                        ) from error
                     await asyncio.sleep(next(delays))
         except TimeoutError:
             if not timeout.expired():
@@ -89,31 +105,44 @@ class Participation:
                 f"timed out after {timeout_seconds:g} seconds while {self._activity}; a repetition resumes"
             ) from None
 
+    def _is_input_at_fault(self, error: InvalidInputError) -> bool:
+        """Return False if the selected job was deleted or the storage failed, because a repetition may then succeed."""
+        if isinstance(error, NotFoundError):
+            return self._job_id is None
+        if isinstance(error, EmptySourceError) or isinstance(cause := _find_system_error(error), PATH_ERRORS):
+            return not self._scans
+        return cause is None
+
     async def _run_remaining_steps(self) -> Result:
         if self._job_id is None:
             self._activity = f"waiting for an open job {self.reference!r}"
             job = await self._wait_for_job_creation()
             self._job_id = job.job_id
-            self.on_job(job)
-        if not self._is_saved or self._upload is None:
+            await run_callback(self.on_job, job)
+        if self._receipt is None or self._upload is None:
             self._activity = f"uploading to job {self._job_id}"
             self._upload = self._upload or await self._prepare_upload(self._job_id)
-            self.on_receipt(await self._store_upload(self._upload))
-            self._is_saved = True
+            self._receipt = await self._store_upload(self._upload)
+            await run_callback(self.on_receipt, self._receipt)
         self._activity = f"waiting for the end of job {self._job_id}, which has the upload"
         await self._wait_for_success(self._upload)
         self._activity = f"downloading the result of job {self._job_id}"
         result = await self.client.download(self._job_id)
-        await self.client.verify_result(
+        name = await self.client.verify_result(
             result, self.data, output_directory=self.output_directory, id_column=self.id_column
         )
+        if name != self._receipt.name and not (self.allow_duplicate and self._receipt.name in result.labels_by_upload):
+            # The holder has corrected the rows meanwhile, and saved them under `name`.
+            receipt = UploadReceipt(self._receipt.holder, name, len(result.labels_by_upload[name]))
+            await run_callback(self.on_receipt, receipt)
         return result
 
     async def _wait_for_job_creation(self) -> JobSummary:
         if (reference := parse_job_reference(self.reference)) is None:
             return await self.client.find_job(self.reference)
-        previous_job_id = None
+        previous_job_id, comparison_time, loop = None, 0.0, asyncio.get_running_loop()
         delays = generate_backoff_delays(MAXIMUM_POLL_INTERVAL_SECONDS, POLL_BACKOFF_FACTOR)
+        comparison_delays = generate_backoff_delays(MAXIMUM_RETRY_INTERVAL_SECONDS)
         while True:
             today = datetime.fromtimestamp(time.time(), UTC).date()
             is_past_date = reference.job_date is not None and reference.job_date < today
@@ -121,29 +150,43 @@ class Participation:
                 job = await self.client.find_job(self.reference, action="participate")
                 if is_past_date or job.state == "open":
                     return job
-                if job.state != "cancelled" and job.job_id != previous_job_id:
-                    if reference.job_date or not await self._has_only_other_rows(job.job_id):
-                        return job
-                    logger.warning("%s has other rows of this holder; waiting for the next job", describe_job(job))
-                    previous_job_id = job.job_id
+                if job.state != "cancelled" and job.job_id != previous_job_id and loop.time() >= comparison_time:
+                    try:
+                        if reference.job_date or not await self._has_previous_export(job.job_id):
+                            return job
+                        logger.warning("%s has other rows of this holder; waiting for the next job", describe_job(job))
+                        previous_job_id = job.job_id
+                    except InvalidInputError as error:  # They are unreadable, or for other features or bounds.
+                        logger.warning("cannot compare the rows with %s: %s; trying again", describe_job(job), error)
+                        comparison_time = loop.time() + MAXIMUM_POLL_INTERVAL_SECONDS + next(comparison_delays)
                     self._scans.clear()  # The files may change during the wait.
             await asyncio.sleep(next(delays))
 
-    async def _has_only_other_rows(self, job_id: str) -> bool:
-        uploads = await self.client.list_uploads(job_id)
-        return bool(uploads) and await self._find_equal_upload(job_id, uploads) is None
+    async def _has_previous_export(self, job_id: str) -> bool:
+        """Return whether the closed job has other rows in place of these, which are then meant for the next job.
+
+        An explicit name identifies one of several uploads per job. Default names may differ from job to job.
+        """
+        uploads, name = await self._list_uploads(job_id), select_upload_name(self.data, self.name)
+        has_predecessor = any(
+            name in (None, each.name) or not (self.name or each.has_explicit_name) for each in uploads
+        )
+        return has_predecessor and await self._find_equal_upload(job_id, uploads) is None
+
+    async def _list_uploads(self, job_id: str) -> list[StoredUpload]:
+        """Include the unfinished uploads that can still be saved."""
+        listing = await self.uploader.session.coordinator_pool.call(ListUploads(job_id), UploadList)
+        return [*listing.uploads, *listing.pending]
 
     async def _find_equal_upload(self, job_id: str, uploads: list[StoredUpload]) -> StoredUpload | None:
-        """Compare the rows in any order, under the quantization of job `job_id`."""
+        """Compare the rows under the quantization of job `job_id`. Raise InvalidInputError if it would refuse them."""
         parameters = (await self.client.get_status(job_id)).parameters
         if parameters not in self._scans:
-            try:
-                sources = await asyncio.to_thread(open_job_sources, self.data, parameters)
-                self._scans[parameters] = await ScannedRows.scan_sources(sources, parameters, allow_duplicate=True)
-            except InvalidInputError:  # The rows may be for a job with other features or bounds.
-                return None
-        digest = self._scans[parameters].compute_content_fingerprint(self.uploader.fingerprint_key, job_id)
-        return next((upload for upload in uploads if upload.content_digest == digest), None)
+            sources = await asyncio.to_thread(open_job_sources, self.data, parameters)
+            self._scans[parameters] = await ScannedRows.scan_sources(sources, parameters, allow_duplicate=True)
+        return next(
+            (each for each in uploads if self.uploader.has_same_rows(job_id, each, self._scans[parameters])), None
+        )
 
     async def _prepare_upload(self, job_id: str) -> ScannedUpload:
         """Make every check that could otherwise fail only after the job."""
@@ -152,31 +195,28 @@ class Participation:
         if self.id_column is not None:
             blocks = read_blocks(upload.rows.sources[0], upload.rows.parameters, self.id_column)
             await asyncio.to_thread(lambda: next(blocks, None))
-        status, uploads = await self.client.get_status(job_id), await self.client.list_uploads(job_id)
-        if equal_upload := await self._find_equal_upload(job_id, uploads):
-            if self.name is None and equal_upload.name != upload.request.name:
-                upload = await self.uploader.scan_rows(job_id, self.data, equal_upload.name, self.allow_duplicate)
-        elif status.state == "open":
-            if uploads and self.name is None:
-                raise InvalidInputError(
-                    f"job {job_id} already has this holder's upload {uploads[0].name!r} with other rows; "
-                    "withdraw it, or pass --name (name=) to add these rows to it"
-                )
-            if not self.allow_unchanged:
-                await self._check_rows_are_new(status, upload.rows)
+        status, uploads = await self.client.get_status(job_id), await self._list_uploads(job_id)
+        equal_upload = await self._find_equal_upload(job_id, uploads)
+        if equal_upload and self.name is None and equal_upload.name != upload.request.name:
+            upload = await self.uploader.scan_rows(job_id, self.data, equal_upload.name, self.allow_duplicate)
+        is_saved = equal_upload and any(each.name == equal_upload.name for each in status.uploads)
+        if status.state == "open" and not is_saved and not self.allow_unchanged:
+            await self._check_rows_are_new(status, upload.rows)
         if self.output_directory is not None:
-            with report_write_errors(self.output_directory):
-                self.output_directory.mkdir(parents=True, exist_ok=True)
-        return upload
+            await asyncio.to_thread(check_output_directory, self.output_directory)
+        return replace(upload, request=msgspec.structs.replace(upload.request, is_exclusive=self.name is None))
 
     async def _check_rows_are_new(self, status: JobStatus, rows: ScannedRows) -> None:
         previous_job = find_previous_job(await self.client.list_jobs(), status)
         if previous_job is None:
             return
-        equal_upload = None
-        with contextlib.suppress(NotFoundError):  # The previous job has just been deleted.
+        try:
             uploads = await self.client.list_uploads(previous_job.job_id)
             equal_upload = await self._find_equal_upload(previous_job.job_id, uploads)
+        except InvalidInputError as error:
+            if isinstance(error, NotFoundError) or self._is_input_at_fault(error):
+                return  # The previous job has just been deleted, or has other features or bounds.
+            raise
         if equal_upload:
             raise InvalidInputError(
                 f"{format_source_names(rows.sources)}: the rows equal those of upload {equal_upload.name!r} to "
@@ -194,9 +234,12 @@ class Participation:
                 raise
             status = await self.client.get_status(upload.request.job_id)
             uploads = await self.client.list_uploads(status.job_id)
-            if status.state in ("open", "cancelled") or await self._find_equal_upload(status.job_id, uploads):
+            if status.state == "open" or await self._find_equal_upload(status.job_id, uploads):
                 raise
             _check_not_excluded(status)
+            # The cutoff is missed only once the job has started. One that fails instead may get a replacement.
+            if not has_succeeded(status) and status.sealed_at is None:
+                raise UnavailableError(f"{describe_job(status)} is closed and has not started yet") from error
             raise MissedCutoffError(f"missed the cutoff: {describe_job(status)} closed without these rows") from error
 
     async def _wait_for_success(self, upload: ScannedUpload) -> None:
@@ -204,7 +247,7 @@ class Participation:
         delays = generate_backoff_delays(MAXIMUM_POLL_INTERVAL_SECONDS, POLL_BACKOFF_FACTOR)
         while True:
             if (status := await self.client.get_status(upload.request.job_id)) != previous_status:
-                self.on_status(status)
+                await run_callback(self.on_status, status)
                 if status.sealed_at is not None:
                     _check_not_excluded(status)
                 if has_succeeded(status):
@@ -214,6 +257,15 @@ class Participation:
                     await self._store_upload(upload)
             previous_status = status
             await asyncio.sleep(next(delays))
+
+
+def _find_system_error(error: BaseException | None) -> OSError | None:
+    """Return the failure of a system call that led to `error`. Decompressors raise OSError without `errno`."""
+    while error is not None:
+        if isinstance(error, OSError) and error.errno not in (None, errno.EINVAL, errno.ELOOP, errno.ESPIPE):
+            return error
+        error = error.__cause__ or error.__context__
+    return None
 
 
 def _check_not_excluded(status: JobStatus) -> None:

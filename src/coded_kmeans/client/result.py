@@ -2,13 +2,15 @@
 
 import json
 import os
+import threading
 import warnings
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Self
+from types import SimpleNamespace
+from typing import TYPE_CHECKING, Any, BinaryIO, Self
 
 import msgspec
 import numpy as np
@@ -17,7 +19,8 @@ from numpy.typing import NDArray
 from coded_kmeans.api.job_references import compute_job_date
 from coded_kmeans.api.requests import JobSummary
 from coded_kmeans.client.job_file import JobSpec, load_job
-from coded_kmeans.client.saved_result import JOB_TIME_KEYS, RESULT_FORMAT_VERSION, read_saved_result
+from coded_kmeans.client.output_directory import StagedFiles, replace_files, report_write_errors
+from coded_kmeans.client.saved_result import JOB_TIME_KEYS, RESULT_FORMAT_VERSION, read_saved_result, read_summary
 from coded_kmeans.client.scoring import ScoredBlock, Scorer
 from coded_kmeans.client.sources.source_files import UploadData, list_paths, open_job_sources
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
@@ -31,6 +34,8 @@ if TYPE_CHECKING:
 
 COUNTED_LABEL_COUNT = 2**20
 """Per call of `np.bincount`, which copies its input to int64."""
+LABELS_NAME = "labels.npy"
+LABEL_DIRECTORY_NAME = "labels"
 LABEL_TABLE_NAME = "labels.parquet"
 INPUT_UNIT_CENTERS_NAME = "centers_in_input_units.npy"
 
@@ -143,24 +148,10 @@ class Result:
         sources = open_job_sources(data, self.parameters, self.column_digest)
         return Scorer(self.parameters, self.quantized_centers).score_sources(sources, id_column)
 
-    def save(self, output_directory: str | os.PathLike[str], *, label_table: Path | None = None) -> None:
-        """Write the centers, labels.npy and result.json.
-
-        The file `label_table` is moved to labels.parquet. Without it, the table of an earlier download is deleted.
-        """
-        directory = Path(output_directory)
-        uploads = [{"name": name, "row_count": len(labels)} for name, labels in self.labels_by_upload.items()]
-        times = _list_job_times(self.job) if self.job else {}
-        details = {"job_id": self.job_id, **times, "uploads": uploads, "column_digest": self.column_digest}
-        details["parameters"] = msgspec.to_builtins(self.parameters)
-        with replace_result_files(
-            directory, self.parameters, self.iteration, self.cluster_centers_, self.quantized_centers, **details
-        ):
-            if label_table:
-                label_table.replace(directory / LABEL_TABLE_NAME)
-            else:
-                (directory / LABEL_TABLE_NAME).unlink(missing_ok=True)
-            save_array(directory / "labels.npy", self.labels_)
+    def save(self, output_directory: str | os.PathLike[str]) -> None:
+        """Replace an earlier result, with its labels.parquet, by the centers, labels.npy and result.json."""
+        with replace_download_files(self, Path(output_directory)):
+            pass
 
 
 def split_labels(labels: NDArray[np.int32], row_counts: list[int]) -> list[NDArray[np.int32]]:
@@ -174,6 +165,7 @@ def create_table_metadata(result: Result) -> dict[str, str]:
 
 def _list_job_times(job: JobSummary) -> dict[str, object]:
     times = {key: getattr(job, key) for key in JOB_TIME_KEYS}
+    times |= {"original_cutoff": job.original_cutoff} if job.original_cutoff else {}
     return {"job_name": job.name, "job_date": compute_job_date(job).isoformat(), "job_state": job.state, **times}
 
 
@@ -207,11 +199,21 @@ def describe_duplicate_clusters(duplicate_clusters: list[list[int]]) -> str:
 
 
 @contextmanager
-def report_write_errors(directory: Path) -> Iterator[None]:
-    try:
-        yield
-    except OSError as error:
-        raise CodedKMeansError(f"{directory}: cannot write the result: {error.strerror or error}") from error
+def replace_download_files(
+    result: Result, directory: Path, cancellation: threading.Event | None = None
+) -> Iterator[StagedFiles]:
+    """Save `result` together with the files that the block stages."""
+    uploads = [{"name": name, "row_count": len(labels)} for name, labels in result.labels_by_upload.items()]
+    times = _list_job_times(result.job) if result.job else {}
+    details = {"job_id": result.job_id, **times, "uploads": uploads, "column_digest": result.column_digest}
+    details["parameters"] = msgspec.to_builtins(result.parameters)
+    centers = result.cluster_centers_, result.quantized_centers
+    with replace_result_files(
+        directory, result.parameters, result.iteration, *centers, cancellation, **details
+    ) as files:
+        yield files
+        with files.create_file(LABELS_NAME) as file:
+            _write_array(file, result.labels_)
 
 
 @contextmanager
@@ -221,12 +223,13 @@ def replace_result_files(
     iteration: int,
     centers: NDArray[np.float64],
     quantized_centers: NDArray[np.int64],
+    cancellation: threading.Event | None = None,
     /,
     **details: object,
-) -> Iterator[None]:
-    """Delete result.json, let the block write the labels, then write the centers and a result.json with `details`.
+) -> Iterator[StagedFiles]:
+    """Replace the result in `directory` by the labels that the block stages, the centers and a result.json.
 
-    The presence of result.json therefore means that all files are from one iteration.
+    That file includes `details`. Its presence means that all files are from one iteration.
     """
     summary = {
         "format_version": RESULT_FORMAT_VERSION,
@@ -237,20 +240,46 @@ def replace_result_files(
         "withheld_clusters": list_withheld_clusters(quantized_centers),
         "duplicate_clusters": list_duplicate_clusters(quantized_centers),
     }
-    with report_write_errors(directory):
-        directory.mkdir(parents=True, exist_ok=True)
-        (directory / "result.json").unlink(missing_ok=True)
-        yield
-        save_array(directory / "centers.npy", centers)
-        save_array(directory / "quantized_centers.npy", quantized_centers)
-        if parameters.transforms:
-            save_array(directory / INPUT_UNIT_CENTERS_NAME, invert_transforms(centers, parameters.transforms))
-        else:
-            (directory / INPUT_UNIT_CENTERS_NAME).unlink(missing_ok=True)
-        with open_atomic_file(directory / "result.json") as file:
+    arrays: dict[str, NDArray[Any]] = {"centers.npy": centers, "quantized_centers.npy": quantized_centers}
+    if parameters.transforms:
+        arrays[INPUT_UNIT_CENTERS_NAME] = invert_transforms(centers, parameters.transforms)
+    with (
+        report_write_errors(directory),
+        replace_files(directory, lambda: _list_previous_names(directory, "uploads" in details), cancellation) as files,
+    ):
+        yield files
+        for name, array in arrays.items():
+            with files.create_file(name) as file:
+                _write_array(file, array)
+        with files.create_file("result.json") as file:
             file.write(f"{json.dumps(summary | details, indent=2)}\n".encode())
+
+
+def _list_previous_names(directory: Path, is_download: bool) -> list[str]:
+    """Return the files of the result in `directory` that the next one may lack. The user's own files must stay."""
+    names = [INPUT_UNIT_CENTERS_NAME, *([LABEL_TABLE_NAME] if is_download else [])]
+    try:
+        summary = read_summary(directory)
+    except InvalidInputError:
+        return names
+    if summary.uploads:
+        return [*names, LABELS_NAME, LABEL_TABLE_NAME]
+    for path in directory.glob(f"{LABEL_DIRECTORY_NAME}/*.npy"):
+        if summary.iteration and (summary.label_files is None or escape_file_name(path.name) in summary.label_files):
+            names.append(str(path.relative_to(directory)))
+    return names
+
+
+def escape_file_name(name: str) -> str:
+    """Return valid Unicode for any name in the file system."""
+    return name.encode(errors="backslashreplace").decode()
 
 
 def save_array(path: Path, array: NDArray[Any]) -> None:
     with open_atomic_file(path) as file:
-        np.save(file, array, allow_pickle=False)
+        _write_array(file, array)
+
+
+def _write_array(file: BinaryIO, array: NDArray[Any]) -> None:
+    """Hide the descriptor from numpy, which would write through a C stream and ignore the error of its last flush."""
+    np.lib.format.write_array(SimpleNamespace(write=file.write), array, allow_pickle=False)

@@ -35,10 +35,13 @@ class ResultSummary(msgspec.Struct, kw_only=True):
     parameters: JobParameters | None = None
     column_digest: str | None = None
     uploads: tuple[_Upload, ...] = ()
+    label_files: tuple[str, ...] | None = None
+    """The names in labels/ that `simulate` or `reference` wrote. Releases before 0.4.0 do not list them."""
     job_id: str = ""
     job_name: str | None = None
     job_state: JobState | None = None
     cutoff: float | None = None
+    original_cutoff: float | None = None
     created_at: float = 0.0
     sealed_at: float | None = None
     ended_at: float | None = None
@@ -47,7 +50,7 @@ class ResultSummary(msgspec.Struct, kw_only=True):
     def job(self) -> JobSummary | None:
         if self.job_state is None:
             return None
-        times = {key: getattr(self, key) for key in JOB_TIME_KEYS}
+        times = {key: getattr(self, key) for key in (*JOB_TIME_KEYS, "original_cutoff")}
         return JobSummary(job_id=self.job_id, name=self.job_name, state=self.job_state, **times)
 
 

@@ -9,9 +9,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
+from coded_kmeans.client.output_directory import replace_files
 from coded_kmeans.client.scoring import ScoredBlock
 from coded_kmeans.errors import InvalidInputError
-from coded_kmeans.storage.files import open_atomic_file
 
 SCORE_COLUMN_NAMES = ("label", "center_distance", "own_cluster_fraction")
 
@@ -33,8 +33,7 @@ def create_score_tables(
 def write_score_tables(tables: Iterable[pa.Table], path: Path) -> int:
     """Replace `path` after the last table, and return the row count."""
     row_count, writer = 0, None
-    path.parent.mkdir(parents=True, exist_ok=True)
-    with open_atomic_file(path) as file, ExitStack() as stack:
+    with replace_files(path.parent) as files, files.create_file(path.name) as file, ExitStack() as stack:
         for table in tables:
             writer = writer or stack.enter_context(
                 pq.ParquetWriter(file, table.schema, use_dictionary=["label", "own_cluster_fraction"])

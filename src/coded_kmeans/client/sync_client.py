@@ -1,6 +1,7 @@
 """The synchronous client: `AsyncClient` over TLS, on a background thread."""
 
 import asyncio
+import atexit
 import contextlib
 import functools
 import os
@@ -8,17 +9,22 @@ import queue
 import threading
 import weakref
 from collections.abc import Callable, Coroutine
-from typing import Any, Concatenate, ParamSpec, Self, TypeAlias, TypeVar
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 import uvloop
 
 from coded_kmeans.client.async_client import DEFAULT_TIMEOUT_SECONDS, AsyncClient
+from coded_kmeans.client.callbacks import CallbackQueue, DeferredCallback
 from coded_kmeans.errors import CodedKMeansError
+from coded_kmeans.service.standard_streams import reserve_standard_descriptors
+
+CANCELLATION_INTERVAL_SECONDS = 1.0
 
 P = ParamSpec("P")
 T = TypeVar("T")
-_CallbackQueue: TypeAlias = queue.SimpleQueue[Callable[[], None] | None]
-"""Callbacks for the calling thread to run. None marks the end of the operation."""
+
+_finalizers: "weakref.WeakKeyDictionary[threading.Thread, weakref.finalize[..., Any]]" = weakref.WeakKeyDictionary()
+"""For each client's thread, the finalizer that stops its event loop."""
 
 
 def _create_blocking_method(
@@ -28,10 +34,10 @@ def _create_blocking_method(
 
     @functools.wraps(method)
     def run_method(self: "Client", /, *arguments: Any, **options: Any) -> T:
-        callbacks: _CallbackQueue = queue.SimpleQueue()
+        callbacks: CallbackQueue = queue.SimpleQueue()
         for name, value in options.items():
             if name.startswith("on_") and value is not None:
-                options[name] = _defer_callback(value, callbacks)
+                options[name] = DeferredCallback(value, callbacks)
         return self._run_operation(method(self._client, *arguments, **options), callbacks)
 
     return run_method
@@ -41,11 +47,13 @@ class Client:
     """A holder's or administrator's access to the cluster in the `profile` file. Threads may share one client.
 
     `timeout_seconds` limits each coordinator request, and the time for which a transfer may make no progress.
-    Callbacks run on the calling thread. An exception from one, or KeyboardInterrupt, cancels the operation.
+    Callbacks run on the calling thread, and an upload waits for them. An exception from one, or KeyboardInterrupt,
+    cancels the operation.
     A child process must create its own client.
     """
 
     def __init__(self, profile: str | os.PathLike[str], timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> None:
+        reserve_standard_descriptors()
         self._client = AsyncClient.load_profile(profile, timeout_seconds)
         runner = asyncio.Runner(loop_factory=uvloop.new_event_loop)
         self._loop = runner.get_loop()
@@ -55,6 +63,7 @@ class Client:
         self._thread.start()
         self._stop_event_loop = weakref.finalize(self, self._loop.call_soon_threadsafe, self._loop.stop)
         self._stop_event_loop.atexit = False
+        _finalizers[self._thread] = self._stop_event_loop
         self._close_lock = threading.Lock()
         self._process_id = os.getpid()
 
@@ -69,7 +78,7 @@ class Client:
         if os.getpid() != self._process_id:
             return
         with self._close_lock:
-            self._stop_event_loop()
+            _run_finalizer(self._stop_event_loop)
         self._thread.join()
 
     create_job = _create_blocking_method(AsyncClient.create_job)
@@ -99,33 +108,74 @@ class Client:
     add_revocations = _create_blocking_method(AsyncClient.add_revocations)
     get_worker_metrics = _create_blocking_method(AsyncClient.get_worker_metrics)
 
-    def _run_operation(self, operation: Coroutine[Any, Any, T], callbacks: _CallbackQueue) -> T:
+    def _run_operation(self, operation: Coroutine[Any, Any, T], callbacks: CallbackQueue) -> T:
         if os.getpid() != self._process_id:  # A forked child has no event loop thread, and may inherit a held lock.
             operation.close()
             raise CodedKMeansError(
                 f"this Client was inherited from process {self._process_id} through fork; "
                 "create a new Client in the child process"
             )
-        with self._close_lock:
-            if not self._stop_event_loop.alive:
+        tasks: list[asyncio.Task[T]] = []
+        has_ended = threading.Event()
+
+        def start_task() -> None:
+            tasks.append(task := self._loop.create_task(operation))
+            task.add_done_callback(lambda _: has_ended.set())
+            task.add_done_callback(lambda _: callbacks.put(None))
+
+        def cancel_task() -> None:
+            if tasks:
+                tasks[0].cancel()
+            else:
+                operation.close()
+                has_ended.set()
+
+        try:
+            if not self._schedule_call(start_task):
                 operation.close()
                 raise CodedKMeansError("the client is closed")
-            future = asyncio.run_coroutine_threadsafe(operation, self._loop)
-        try:
-            future.add_done_callback(lambda _: callbacks.put(None))
             for callback in iter(callbacks.get, None):
                 callback()
-            if future.cancelled():
-                raise CodedKMeansError("the client was closed during the operation, whose outcome is unknown")
-            return future.result()
-        finally:
-            future.cancel()
+        except BaseException:
+            # The caller's next statement must not race with the operation.
+            while self._schedule_call(cancel_task) and not has_ended.wait(CANCELLATION_INTERVAL_SECONDS):
+                pass
+            if tasks and tasks[0].done() and not tasks[0].cancelled():
+                tasks[0].exception()  # Otherwise asyncio logs it as never retrieved.
+            raise
+        if tasks[0].cancelled():
+            raise CodedKMeansError("the client was closed during the operation, whose outcome is unknown")
+        return tasks[0].result()
 
-
-def _defer_callback(callback: Callable[..., None], callbacks: _CallbackQueue) -> Callable[..., None]:
-    return lambda *arguments: callbacks.put(functools.partial(callback, *arguments))
+    def _schedule_call(self, function: Callable[[], None]) -> bool:
+        """Let the event loop call `function` before it stops. Return False if the client is closed."""
+        with self._close_lock:
+            if is_open := self._stop_event_loop.alive:
+                self._loop.call_soon_threadsafe(function)
+            return is_open
 
 
 def _run_event_loop(runner: asyncio.Runner, client: AsyncClient) -> None:
-    with contextlib.closing(client), runner:
-        runner.get_loop().run_forever()
+    with contextlib.closing(client):
+        try:
+            runner.get_loop().run_forever()
+        finally:
+            # At exit, Python 3.12 refuses to start the thread that joins the executor, which has ended by then.
+            with contextlib.suppress(RuntimeError):
+                runner.close()
+
+
+def _run_finalizer(finalizer: "weakref.finalize[..., Any]") -> None:
+    """Calling `finalizer` itself would do nothing after the exit handler of `weakref` has run."""
+    if detached := finalizer.detach():
+        _, function, arguments, _ = detached
+        function(*arguments)
+
+
+@atexit.register
+def _stop_threads() -> None:
+    """A thread that is inside pyarrow when the interpreter finalizes aborts the process."""
+    for thread, finalizer in list(_finalizers.items()):
+        if thread.is_alive():  # False in a forked child.
+            _run_finalizer(finalizer)
+            thread.join()

@@ -1,12 +1,13 @@
 """Verification of a download against the holder's rows, and labels.parquet, which maps labels back to those rows."""
 
+import asyncio
 import os
-import tempfile
-from collections.abc import Sequence
+import threading
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -14,7 +15,14 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from coded_kmeans.api.upload_requests import StoredUpload
-from coded_kmeans.client.result import LABEL_TABLE_NAME, Result, create_table_metadata, report_write_errors
+from coded_kmeans.client.output_directory import check_cancellation
+from coded_kmeans.client.result import (
+    LABEL_TABLE_NAME,
+    Result,
+    create_table_metadata,
+    escape_file_name,
+    replace_download_files,
+)
 from coded_kmeans.client.scoring import DistanceTotals, ScoredBlock, Scorer
 from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sources.scanned_rows import (
@@ -25,7 +33,6 @@ from coded_kmeans.client.sources.scanned_rows import (
 )
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 from coded_kmeans.lloyd.layout import WITHHELD
-from coded_kmeans.storage.files import create_synced_file
 
 LABEL_COLUMN_NAMES = (
     "cluster_label",
@@ -36,6 +43,8 @@ LABEL_COLUMN_NAMES = (
     "own_cluster_fraction",
 )
 DICTIONARY_COLUMN_NAMES = ["cluster_label", "source_file", "own_cluster_fraction"]
+
+T = TypeVar("T")
 
 
 def check_id_column(id_column: str | None, output_directory: str | os.PathLike[str] | None) -> None:
@@ -50,20 +59,25 @@ class Verification:
     uploads: Sequence[StoredUpload]
     fingerprint_key: bytes
     id_column: str | None
+    cancellation: threading.Event = field(default_factory=threading.Event)
+
+    async def run_in_thread(self, method: Callable[[], T]) -> T:
+        """`method` uses this verification. If the caller is cancelled, it stops at the next block and saves nothing."""
+        try:
+            return await asyncio.to_thread(method)
+        finally:
+            self.cancellation.set()
 
     def run(self, output_directory: str | os.PathLike[str] | None) -> str:
         """Return the name of the upload that has the rows. `output_directory` changes only after the verification."""
         check_id_column(self.id_column, output_directory)
         if output_directory is None:
             return self._verify_rows(None, None)
-        with report_write_errors(Path(output_directory)):
-            Path(output_directory).mkdir(parents=True, exist_ok=True)
-            with tempfile.TemporaryDirectory(prefix=".", dir=output_directory) as directory:
-                table_path = Path(directory, LABEL_TABLE_NAME)
-                with create_synced_file(table_path) as file:
-                    upload_name = self._verify_rows(file, None)
-                self.result.save(output_directory, label_table=table_path)
-        return upload_name
+        with (
+            replace_download_files(self.result, Path(output_directory), self.cancellation) as files,
+            files.create_file(LABEL_TABLE_NAME) as file,
+        ):
+            return self._verify_rows(file, None)
 
     def compute_totals(self) -> tuple[str, DistanceTotals]:
         """Verify as `run` does. Return the upload's name and the totals of its rows whose center is released."""
@@ -83,6 +97,7 @@ class Verification:
         hasher, digest, end, writer = RowHasher(), b"", 0, None
         with ExitStack() as stack:
             for block in scorer.score_sources(self.sources, self.id_column):
+                check_cancellation(self.cancellation)
                 digest, labels = hasher.add_rows(block.quantized_rows), block.labels
                 start, end = end, end + len(labels)
                 downloaded = downloaded_labels[start:end]
@@ -115,11 +130,12 @@ class Verification:
             return self.result.labels_
         hasher, digest, row_count = RowHasher(), b"", 0
         for _, quantized_rows in read_quantized_chunks(self.sources, self.result.parameters):
+            check_cancellation(self.cancellation)
             digest, row_count = hasher.add_rows(quantized_rows), row_count + len(quantized_rows)
         return self.result.labels_by_upload[self._find_upload(digest, row_count)]
 
     def _build_table(self, block: ScoredBlock, is_withheld: NDArray[np.bool_]) -> pa.Table:
-        names = pa.repeat(block.source_name.encode(errors="backslashreplace").decode(), len(block.labels))
+        names = pa.repeat(escape_file_name(block.source_name), len(block.labels))
         row_indexes, fractions = block.row_index + np.arange(len(block.labels)), self.result.own_cluster_fractions
         values = block.labels, names, row_indexes, block.distances, is_withheld, fractions[block.labels]
         id_columns = {} if self.id_column is None else {self.id_column: block.ids}

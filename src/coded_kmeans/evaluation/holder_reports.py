@@ -56,7 +56,7 @@ def verify_holder(job_id: str, job: JobSpec, data: SyntheticData, holder: Holder
         def store_result(iteration: int, result: Result) -> tuple[list[list[int]], int, int]:
             reference, centers = references[iteration], result.quantized_centers
             reference.quantized_centers = centers
-            result.labels_.astype(LABEL_DTYPE, copy=False).tofile(label_files[iteration - 1])
+            label_files[iteration - 1].write(result.labels_.astype(LABEL_DTYPE, copy=False).data)
             return centers.tolist(), count_center_mismatches(reference, result), len(result.labels_)
 
         results = holder.download_iterations(job_id, range(1, len(references)))

@@ -4,13 +4,13 @@ import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 import numpy as np
 from numpy.typing import NDArray
 
 from coded_kmeans.client.job_file import JobSpec, load_job
-from coded_kmeans.client.result import replace_result_files
+from coded_kmeans.client.result import LABEL_DIRECTORY_NAME, escape_file_name, replace_result_files
 from coded_kmeans.client.sources.chunking import rechunk_rows
 from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sources.scanned_rows import count_upload_rows
@@ -19,7 +19,6 @@ from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.evaluation.comparison import read_chunks
 from coded_kmeans.evaluation.progress import ProgressDisplay
 from coded_kmeans.lloyd.quantization import check_rows
-from coded_kmeans.storage.files import open_atomic_file
 
 LABEL_DTYPE = np.dtype("<i4")
 
@@ -49,7 +48,7 @@ def load_inputs(
     data_paths_by_labels_path: dict[Path, Path] = {}
     for path in data_paths:
         stem = Path(os.path.abspath(path)).name if path.is_dir() else path.stem
-        labels_path = output_directory / "labels" / f"{stem}.npy"
+        labels_path = output_directory / LABEL_DIRECTORY_NAME / f"{stem}.npy"
         if other_path := data_paths_by_labels_path.get(labels_path):
             raise InvalidInputError(
                 f"{other_path} and {path} have the same file stem, so both would write {labels_path}; rename one"
@@ -79,7 +78,7 @@ def compute_column_digest(job: JobSpec, inputs: Sequence[HolderInput]) -> str | 
 
 def create_output_directory(output_directory: Path) -> None:
     try:
-        (output_directory / "labels").mkdir(parents=True, exist_ok=True)
+        (output_directory / LABEL_DIRECTORY_NAME).mkdir(parents=True, exist_ok=True)
     except OSError as error:
         raise InvalidInputError(f"cannot create output directory {error.filename}: {error.strerror}") from error
 
@@ -101,9 +100,11 @@ def save_results(
         centers,
         quantized_centers,
         column_digest=column_digest,
-    ):
+        label_files=[escape_file_name(holder_input.labels_path.name) for holder_input in inputs],
+    ) as files:
         for holder_input, chunks in zip(inputs, label_chunks, strict=True):
-            _save_labels(holder_input, chunks)
+            with files.create_file(str(holder_input.labels_path.relative_to(output_directory))) as file:
+                _save_labels(file, holder_input, chunks)
 
 
 def _count_valid_rows(job: JobSpec, sources: Sequence[RowSource]) -> int:
@@ -116,10 +117,9 @@ def _count_valid_rows(job: JobSpec, sources: Sequence[RowSource]) -> int:
     return row_count or count_upload_rows(sources, job.parameters)
 
 
-def _save_labels(holder_input: HolderInput, chunks: Iterable[NDArray[Any]]) -> None:
-    with open_atomic_file(holder_input.labels_path) as file:
-        header = {"descr": LABEL_DTYPE.str, "fortran_order": False, "shape": (holder_input.row_count,)}
-        np.lib.format.write_array_header_1_0(file, header)
-        byte_count = sum(file.write(np.ascontiguousarray(chunk, LABEL_DTYPE).data) for chunk in chunks)
-        if byte_count != holder_input.row_count * LABEL_DTYPE.itemsize:
-            raise InvalidInputError(f"{holder_input.name}: the row count changed while the file was being read")
+def _save_labels(file: BinaryIO, holder_input: HolderInput, chunks: Iterable[NDArray[Any]]) -> None:
+    header = {"descr": LABEL_DTYPE.str, "fortran_order": False, "shape": (holder_input.row_count,)}
+    np.lib.format.write_array_header_1_0(file, header)
+    byte_count = sum(file.write(np.ascontiguousarray(chunk, LABEL_DTYPE).data) for chunk in chunks)
+    if byte_count != holder_input.row_count * LABEL_DTYPE.itemsize:
+        raise InvalidInputError(f"{holder_input.name}: the row count changed while the file was being read")

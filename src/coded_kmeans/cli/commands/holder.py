@@ -45,7 +45,7 @@ def upload_rows(
     files = csv_options.describe_files(data_paths)
     if is_dry_run:
         with open_client(profile) as client, show_progress("Validating the rows"):
-            check = client.check_upload(job_id, files, allow_duplicate=allow_duplicate, on_job=announce_job)
+            check = client.check_upload(job_id, files, name=name, allow_duplicate=allow_duplicate, on_job=announce_job)
         print_table([("FILE", "ROWS"), *check.row_counts.items()])
         print()
         headings = "FEATURE", "AVAILABLE LEVELS", "USED LEVELS", "CLIPPED VALUES", "NULL VALUES"

@@ -7,6 +7,7 @@ from typing import Generic, TypeVar
 from coded_kmeans.api.cluster_requests import AddRevocations, ReadmitWorker, ReplaceWorker
 from coded_kmeans.api.requests import ChangeJob, CoordinatorRequest, CreateJob, ExtendJob
 from coded_kmeans.api.upload_requests import CommitUpload, WithdrawUpload
+from coded_kmeans.client.connections.operations import get_operation
 from coded_kmeans.client.connections.peers import Peer, generate_backoff_delays
 from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.errors import CodedKMeansError, RefusedError, UnavailableError
@@ -27,7 +28,9 @@ class CoordinatorPool:
         self._timeout_seconds = timeout_seconds
 
     async def call(self, request: CoordinatorRequest, response_type: type[R], *, fail_fast: bool = True) -> R:
-        """Return the first response. `fail_fast` enables UNREACHABLE_TIMEOUT_SECONDS."""
+        """Return the first response. With `fail_fast`, an operation's first request has UNREACHABLE_TIMEOUT_SECONDS."""
+        operation = get_operation()
+        fail_fast = fail_fast and not operation.has_response
         async with TaskScope() as scope:
             call = _CoordinatorCall(request, response_type, tuple(self._coordinators), scope)
             scope.start_task(call.start_attempts())
@@ -42,7 +45,7 @@ class CoordinatorPool:
             raise call.create_timeout_error(self._timeout_seconds)
         coordinator, response = call.responses[0]
         self._coordinators.sort(key=lambda other: other is not coordinator)
-        self.has_responded = True
+        self.has_responded = operation.has_response = True
         if isinstance(response, CodedKMeansError):
             raise call.translate_refusal(response)
         return response

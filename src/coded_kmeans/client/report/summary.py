@@ -10,17 +10,16 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from coded_kmeans.client.output_directory import replace_files, report_write_errors
 from coded_kmeans.client.result import (
     describe_duplicate_clusters,
     list_duplicate_clusters,
     list_withheld_clusters,
-    report_write_errors,
 )
 from coded_kmeans.client.scoring import DistanceTotals
 from coded_kmeans.client.transfer.history import History
 from coded_kmeans.lloyd.layout import WITHHELD
 from coded_kmeans.lloyd.quantization import compute_step
-from coded_kmeans.storage.files import open_atomic_file
 
 REPORT_FORMAT_VERSION = 1
 
@@ -88,11 +87,9 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
             "convergence.svg": draw_convergence(self),
             "report.json": msgspec.json.format(msgspec.json.encode(self)) + b"\n",
         }
-        with report_write_errors(directory := Path(output_directory)):
-            directory.mkdir(parents=True, exist_ok=True)
-            (directory / "report.json").unlink(missing_ok=True)
+        with report_write_errors(directory := Path(output_directory)), replace_files(directory) as files:
             for name, content in contents.items():
-                with open_atomic_file(directory / name) as file:
+                with files.create_file(name) as file:
                     file.write(content)
 
 

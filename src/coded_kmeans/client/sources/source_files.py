@@ -87,7 +87,7 @@ def _open_files(
         with suppress(*([EmptySourceError] if len(files) > 1 else [])):
             sources.append(open_source(file, feature_names, nullable_indexes, csv_context))
     if not sources:
-        raise InvalidInputError(f"{', '.join(map(str, paths))}: there are no rows")
+        raise EmptySourceError(f"{', '.join(map(str, paths))}: there are no rows")
     return sources
 
 

@@ -2,6 +2,8 @@
 
 import asyncio
 import functools
+import hashlib
+import os
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -10,17 +12,20 @@ import msgspec
 from coded_kmeans.api.holder_minimums import HolderMinimums
 from coded_kmeans.api.messages import Encoding
 from coded_kmeans.api.upload_requests import (
+    MAXIMUM_NAME_LENGTH,
     BeginUpload,
     CommitUpload,
     GetUploadSettings,
     MissingSegments,
     Name,
     PlannedSegment,
+    StoredUpload,
     UploadPlan,
     UploadReceipt,
     UploadSettings,
     ValidationPending,
 )
+from coded_kmeans.client.callbacks import run_callback
 from coded_kmeans.client.connections.session import ProgressCallback, Session
 from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.client.sources.scanned_rows import ScannedRows, compute_fingerprint, compute_mac
@@ -35,6 +40,7 @@ PIPELINE_BYTES = 1280 * 2**20
 """The memory for segments that do not have their quorum yet."""
 MAXIMUM_PIPELINE_DEPTH = 8
 MAXIMUM_COMMIT_ATTEMPTS = 4
+SHORTENED_NAME_LENGTH = 100
 BLOCKED_SECONDS = 5.0
 """How long a validation may lack the workers that hold a segment before the segment is stored again."""
 
@@ -58,10 +64,7 @@ class Uploader:
     minimums: HolderMinimums
 
     async def scan_rows(self, job_id: str, data: UploadData, name: str | None, allow_duplicate: bool) -> ScannedUpload:
-        if name is None:
-            name = get_default_name(data)
-        if name is not None:
-            _check_name(name)
+        has_explicit_name, name = name is not None, select_upload_name(data, name)
         settings = await self.session.coordinator_pool.call(GetUploadSettings(job_id), UploadSettings)
         self.minimums.check_job(job_id, settings.parameters)
         sources = await asyncio.to_thread(open_job_sources, data, settings.parameters)
@@ -78,9 +81,22 @@ class Uploader:
             rows.compute_content_fingerprint(self.fingerprint_key, job_id),
             allow_duplicate,
             self.minimums,
+            has_explicit_name,
         )
+        if not allow_duplicate and all(each.name != name for each in settings.uploads_without_digest):
+            for other in settings.uploads_without_digest:
+                if self.has_same_rows(job_id, other, rows):
+                    raise InvalidInputError(request.describe_duplicate(other.name))
         layout = ShareLayout(self.session.cluster.get_group(settings.surplus_count), settings.parameters)
         return ScannedUpload(request, rows, layout)
+
+    def has_same_rows(self, job_id: str, upload: StoredUpload, rows: ScannedRows) -> bool:
+        """The row order matters only if `upload` has no `content_digest`."""
+        if upload.content_digest is None:
+            return upload.fingerprint == compute_fingerprint(
+                self.fingerprint_key, job_id, upload.name, rows.digests[-1]
+            )
+        return upload.content_digest == rows.compute_content_fingerprint(self.fingerprint_key, job_id)
 
     async def store_rows(self, upload: ScannedUpload, on_progress: ProgressCallback) -> UploadReceipt:
         """Call this within `Session.watch_revocations`. It may be repeated."""
@@ -147,7 +163,7 @@ class _Upload:
     ) -> dict[str, Encoding]:
         """Store the segments whose entry in `encodings` is None, and return their new encodings."""
         self._stored_row_count = sum(segment.row_count for segment in plan.segments if encodings[segment.key])
-        self._on_progress(self._stored_row_count, self._rows.row_count)
+        await run_callback(self._on_progress, self._stored_row_count, self._rows.row_count)
         segment_rows = self._rows.read_segments(plan.segments[0].row_count)
         pipeline_depth = self._compute_pipeline_depth(plan.segments[0].row_count)
         stored_encodings: dict[str, StoredEncoding] = {}
@@ -158,7 +174,7 @@ class _Upload:
             worker_indexes = plan.groups[segment.group_index]
             stored_encodings[segment.key] = await writer.store_encoding(segment.key, worker_indexes, encode, commit)
             self._stored_row_count += segment.row_count
-            self._on_progress(self._stored_row_count, self._rows.row_count)
+            await run_callback(self._on_progress, self._stored_row_count, self._rows.row_count)
 
         async with TaskScope() as pipeline:
             planned_segments = iter(plan.segments)
@@ -178,8 +194,16 @@ class _Upload:
         return max(1, min(PIPELINE_BYTES // segment_bytes, MAXIMUM_PIPELINE_DEPTH))
 
 
-def _check_name(name: str) -> None:
+def select_upload_name(data: UploadData, name: str | None) -> str | None:
+    """Return the valid `name`, or else the default. That is None for data in memory, whose name depends on its rows."""
+    if name is None:
+        if (name := get_default_name(data)) is None:
+            return None
+        if len(name) > MAXIMUM_NAME_LENGTH:
+            suffix = f"...{hashlib.sha256(os.fsencode(name)).hexdigest()[:32]}"
+            name = name[: SHORTENED_NAME_LENGTH - len(suffix)] + suffix
     try:
         msgspec.convert(name, Name).encode()
     except (msgspec.ValidationError, UnicodeEncodeError) as error:
         raise InvalidInputError(f"invalid upload name {name!r}: {error}; pass another name") from None
+    return name

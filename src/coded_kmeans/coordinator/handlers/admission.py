@@ -27,6 +27,20 @@ def check_minimums(progress: JobProgress, holder: str, upload: BeginUpload) -> N
         )
 
 
+def check_exclusivity(progress: JobProgress, holder: str, upload: BeginUpload) -> None:
+    """Unfinished uploads count, so at most one of several concurrent requests with `is_exclusive` begins."""
+    if not upload.is_exclusive or progress.find_manifest(holder, upload.name):
+        return
+    kinds = {each.upload.name: "unfinished upload" for each in progress.active_stagings if each.holder == holder}
+    kinds |= {each.name: "upload" for each in progress.manifests if each.holder == holder}
+    for name, kind in kinds.items():
+        if name != upload.name:
+            raise InvalidInputError(
+                f"job {progress.job.job_id} already has this holder's {kind} {name!r} with other rows; "
+                "withdraw it, or pass --name (name=) to add these rows to it"
+            )
+
+
 def check_admission(progress: JobProgress, holder: str, upload: BeginUpload) -> None:
     """Compare `upload` with the job's other uploads. One that is being validated counts as if it were valid."""
     check_minimums(progress, holder, upload)
@@ -60,10 +74,7 @@ def check_admission(progress: JobProgress, holder: str, upload: BeginUpload) -> 
             if (each.holder, each.upload.content_digest) == (holder, upload.content_digest)
         ]
         if names:
-            raise InvalidInputError(
-                f"upload {name!r} has the same rows as upload {names[0]!r} to job {job.job_id}; "
-                "pass --allow-duplicate (allow_duplicate=True) if they should count twice"
-            )
+            raise InvalidInputError(upload.describe_duplicate(names[0]))
 
 
 def _count_held_bytes(context: Context, holder: str, group_index: int) -> int:

@@ -16,11 +16,8 @@ from coded_kmeans.api.upload_requests import (
     CommitUpload,
     GetUploadSettings,
     ListUploads,
-    StoredUpload,
-    UploadList,
     UploadPlan,
     UploadReceipt,
-    UploadSettings,
     ValidationPending,
     WithdrawUpload,
 )
@@ -30,7 +27,7 @@ from coded_kmeans.coordinator.handlers.creation import create_job
 from coded_kmeans.coordinator.handlers.job_queries import JobQueries
 from coded_kmeans.coordinator.handlers.replacement import readmit_worker, replace_worker
 from coded_kmeans.coordinator.handlers.revocations import add_revocations
-from coded_kmeans.coordinator.handlers.upload_status import list_unfinished_uploads
+from coded_kmeans.coordinator.handlers.upload_status import get_upload_settings, list_own_uploads
 from coded_kmeans.coordinator.handlers.uploads import UploadService
 from coded_kmeans.coordinator.handlers.withdrawals import withdraw_upload
 from coded_kmeans.coordinator.recovery.reconciliation import Recovery
@@ -88,20 +85,13 @@ class RequestHandler:
             case "holder" | "admin", ListAuditEntries() as query:
                 return await audit.read_page(context, peer, query)
             case "holder" | "admin", GetUploadSettings(job_id):
-                job, _ = await lifecycle.read_current_job(context, job_id)
-                return UploadSettings(job.parameters, job.surplus_count, len(job.withdrawals))
+                return get_upload_settings(await lifecycle.read_progress(context, job_id), peer)
             case "holder", BeginUpload() as upload:
                 return await self._uploads.begin_upload(peer.name, upload)
             case "holder", CommitUpload() as commit:
                 return await self._uploads.commit_upload(peer.name, commit)
             case "holder", ListUploads(job_id):
-                progress = await lifecycle.read_progress(context, job_id)
-                own = [each for each in progress.manifests if each.holder == peer.name]
-                stored = tuple(
-                    StoredUpload(each.upload_id, each.name, each.row_count, each.fingerprint, each.content_digest)
-                    for each in own
-                )
-                return UploadList(stored, list_unfinished_uploads(progress, peer))
+                return list_own_uploads(await lifecycle.read_progress(context, job_id), peer)
             case "holder", WithdrawUpload() as withdrawal:
                 await withdraw_upload(context, peer.name, withdrawal)
                 return Done()

@@ -1,6 +1,7 @@
-"""The parts of a job's status that concern unfinished uploads and lost shares. A holder sees only its own names."""
+"""What responses say about a job's uploads and lost shares. A holder sees only its own names."""
 
-from coded_kmeans.api.upload_requests import UnfinishedUpload
+from coded_kmeans.api.records import Manifest
+from coded_kmeans.api.upload_requests import BeginUpload, StoredUpload, UnfinishedUpload, UploadList, UploadSettings
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.net.interface import Identity
@@ -14,6 +15,31 @@ def list_unfinished_uploads(progress: JobProgress, peer: Identity) -> tuple[Unfi
         UnfinishedUpload(each.upload_id, each.holder, each.upload.name, each.upload.row_count, each.state)
         for each in progress.active_stagings
         if each.state != "discarded" and (peer.role == "admin" or each.holder == peer.name)
+    )
+
+
+def list_own_uploads(progress: JobProgress, peer: Identity) -> UploadList:
+    stagings = progress.active_stagings if progress.job.accepts_uploads else progress.validating_stagings
+    return UploadList(
+        tuple(_describe_upload(each.upload_id, each) for each in progress.manifests if each.holder == peer.name),
+        list_unfinished_uploads(progress, peer),
+        tuple(_describe_upload(each.upload_id, each.upload) for each in stagings if each.holder == peer.name),
+    )
+
+
+def get_upload_settings(progress: JobProgress, peer: Identity) -> UploadSettings:
+    job = progress.job
+    uploads_without_digest = tuple(
+        _describe_upload(each.upload_id, each)
+        for each in progress.manifests
+        if each.content_digest is None and peer == Identity("holder", each.holder)
+    )
+    return UploadSettings(job.parameters, job.surplus_count, len(job.withdrawals), uploads_without_digest)
+
+
+def _describe_upload(upload_id: str, upload: Manifest | BeginUpload) -> StoredUpload:
+    return StoredUpload(
+        upload_id, upload.name, upload.row_count, upload.fingerprint, upload.content_digest, upload.has_explicit_name
     )
 
 

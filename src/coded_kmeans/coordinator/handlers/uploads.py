@@ -22,7 +22,12 @@ from coded_kmeans.api.upload_requests import (
     ValidationPending,
 )
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.coordinator.handlers.admission import allocate_segments, check_admission, check_minimums
+from coded_kmeans.coordinator.handlers.admission import (
+    allocate_segments,
+    check_admission,
+    check_exclusivity,
+    check_minimums,
+)
 from coded_kmeans.coordinator.maintenance.losses import find_lost_objects
 from coded_kmeans.coordinator.maintenance.validation import list_blocked_validations, plan_validations
 from coded_kmeans.coordinator.state.lifecycle import check_before_cutoff, end_stagings, read_progress
@@ -51,6 +56,8 @@ class UploadService:
             manifest, staging = _find_upload(progress, holder, upload)
             if progress.job.accepts_uploads:  # A repetition must not appear to apply new minimums.
                 check_minimums(progress, holder, upload)
+                if staging and staging.state == "storing" and not staging.upload.is_exclusive:
+                    check_exclusivity(progress, holder, upload)
             if staging:
                 return self._create_plan(progress, staging, is_resumed)
             if manifest and not await self._is_lost(progress, manifest):
@@ -71,6 +78,7 @@ class UploadService:
         _check_open(job, upload)
         check_before_cutoff(context, job)
         check_admission(progress, holder, upload)
+        check_exclusivity(progress, holder, upload)
         used_ids = job.withdrawn_ids
         if lost := progress.find_manifest(holder, upload.name):
             used_ids.add(lost.upload_id)

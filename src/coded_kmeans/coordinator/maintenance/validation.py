@@ -98,6 +98,7 @@ async def acknowledge_upload(context: Context, progress: JobProgress, staging: S
         column_digest=upload.column_digest,
         content_digest=upload.content_digest,
         minimums=upload.minimums,
+        has_explicit_name=upload.has_explicit_name,
     )
     job = replace(job, row_count=job.row_count + upload.row_count, upload_count=job.upload_count + 1)
     if lost := progress.find_manifest(staging.holder, upload.name):

@@ -30,7 +30,7 @@ def select_job(jobs: list[JobRecord], reference: NameReference, action: JobActio
     """Return the newest match. Raise InvalidInputError if `action` could also be meant for an earlier one."""
     if not (matches := list_matching_jobs(jobs, reference)):
         others = list_matching_jobs(jobs, NameReference(reference.name, None))
-        hint = f"; a job's date is that of its cutoff in UTC, and other dates have {_describe_jobs(others)}"
+        hint = f"; a job's date is that of its original cutoff in UTC, and other dates have {_describe_jobs(others)}"
         raise NotFoundError(f"no job has the id or name '{reference}'{hint if others else ''}")
     newest, *earlier = matches
     # LATEST_JOB_NAME states which job is meant, unless it is a job's own name.

@@ -316,7 +316,8 @@ async def extend_job(context: Context, actor: Identity, job_id: str, cutoff: flo
             current = datetime.fromtimestamp(job.cutoff, UTC).isoformat(timespec="seconds")
             raise InvalidInputError(f"the new cutoff must be later than that of job {job_id}, which is {current}")
         entry = create_entry(context, actor, "extend", job_id, previous_cutoff=job.cutoff, cutoff=cutoff)
-        extended = replace(job, cutoff=cutoff, state_version=job.state_version + 1)
+        original_cutoff = job.original_cutoff or job.cutoff
+        extended = replace(job, cutoff=cutoff, original_cutoff=original_cutoff, state_version=job.state_version + 1)
         if await context.catalog.write_job(extended, revision, entry):
             return
 

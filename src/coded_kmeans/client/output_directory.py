@@ -1,0 +1,135 @@
+"""Replacement of a set of output files as a whole (journal/output-directories.md).
+
+A writer stages its files in a hidden subdirectory, and renames them while it holds the output directory's lock.
+"""
+
+import fcntl
+import os
+import shutil
+import tempfile
+import threading
+import time
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+from typing import BinaryIO
+
+from coded_kmeans.errors import CodedKMeansError
+from coded_kmeans.storage.files import create_synced_file, sync_directory
+
+LOCK_FILE_NAME = ".coded-kmeans.lock"
+STAGING_PREFIX = ".coded-kmeans-staging-"
+LOCK_TIMEOUT_SECONDS = 30.0
+LOCK_POLL_SECONDS = 0.01
+
+
+class StagedFiles:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.names: list[str] = []
+
+    @contextmanager
+    def create_file(self, name: str) -> Iterator[BinaryIO]:
+        """`name` is relative to the output directory."""
+        if (path := self.directory / name).parent != self.directory:
+            path.parent.mkdir(exist_ok=True)
+        with create_synced_file(path) as file:
+            yield file
+        self.names.append(name)
+
+
+@contextmanager
+def report_write_errors(directory: Path) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise CodedKMeansError(f"{directory}: cannot write the result: {error.strerror or error}") from error
+
+
+def check_output_directory(directory: Path) -> None:
+    """Create `directory`, and raise CodedKMeansError unless it is writable."""
+    with report_write_errors(directory):
+        directory.mkdir(parents=True, exist_ok=True)
+        tempfile.TemporaryFile(dir=directory).close()
+
+
+def check_cancellation(cancellation: threading.Event | None) -> None:
+    if cancellation is not None and cancellation.is_set():
+        raise CodedKMeansError("the operation was cancelled")
+
+
+@contextmanager
+def replace_files(
+    directory: Path,
+    list_previous_names: Callable[[], Iterable[str]] = tuple,
+    cancellation: threading.Event | None = None,
+) -> Iterator[StagedFiles]:
+    """Replace the files of `list_previous_names` by the staged ones, if the block succeeds and is not cancelled.
+
+    The last staged file marks the set as complete: it is absent while any other one changes.
+    """
+    directory.mkdir(parents=True, exist_ok=True)
+    with ExitStack() as stack:
+        with _lock_output_directory(directory, cancellation):
+            _delete_abandoned_files(directory)
+            files = StagedFiles(Path(tempfile.mkdtemp(prefix=STAGING_PREFIX, dir=directory)))
+            stack.callback(shutil.rmtree, files.directory, ignore_errors=True)
+            stack.enter_context(_lock_path(files.directory, os.O_RDONLY))
+        yield files
+        with _lock_output_directory(directory, cancellation):
+            check_cancellation(cancellation)  # Under the lock, so a write that starts after a cancellation prevails.
+            _publish_files(files, directory, set(list_previous_names()) - set(files.names))
+
+
+def _publish_files(files: StagedFiles, directory: Path, obsolete_names: set[str]) -> None:
+    *names, marker_name = files.names
+    if names:
+        (directory / marker_name).unlink(missing_ok=True)
+        sync_directory(directory)
+    for name in obsolete_names:
+        (directory / name).unlink(missing_ok=True)
+    for batch in (names, [marker_name]):
+        for name in batch:
+            (directory / name).parent.mkdir(exist_ok=True)
+            (files.directory / name).replace(directory / name)
+        for parent in {(directory / name).parent for name in batch}:
+            sync_directory(parent)
+
+
+def _delete_abandoned_files(directory: Path) -> None:
+    """A running writer holds the lock of its staging directory, and a killed one does not."""
+    for path in directory.glob(f"{STAGING_PREFIX}*"):
+        with suppress(OSError), _lock_path(path, os.O_RDONLY | os.O_DIRECTORY):
+            shutil.rmtree(path)
+
+
+@contextmanager
+def _lock_path(path: Path, flags: int) -> Iterator[int]:
+    """Yield the descriptor. Raise BlockingIOError if `path` is locked, even by another thread of this process."""
+    descriptor = os.open(path, flags, 0o666)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+@contextmanager
+def _lock_output_directory(directory: Path, cancellation: threading.Event | None) -> Iterator[None]:
+    """The holder deletes the lock file before it unlocks, so only a lock on the file that is still linked counts."""
+    path, deadline = directory / LOCK_FILE_NAME, time.monotonic() + LOCK_TIMEOUT_SECONDS
+    while True:
+        with ExitStack() as stack:
+            is_acquired = False
+            with suppress(BlockingIOError):
+                descriptor = stack.enter_context(_lock_path(path, os.O_RDWR | os.O_CREAT))
+                with suppress(FileNotFoundError):
+                    is_acquired = os.path.samestat(os.fstat(descriptor), path.stat())
+            if is_acquired:
+                stack.callback(path.unlink, missing_ok=True)
+                yield
+                return
+        check_cancellation(cancellation)
+        if time.monotonic() >= deadline:
+            raise TimeoutError(f"another writer has held {LOCK_FILE_NAME} for {LOCK_TIMEOUT_SECONDS:g} seconds")
+        time.sleep(LOCK_POLL_SECONDS)

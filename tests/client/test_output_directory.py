@@ -1,0 +1,116 @@
+"""An output directory holds one complete result, whatever happens to its writers."""
+
+import json
+import resource
+import signal
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from coded_kmeans import CodedKMeansError, Result
+from tests.cli.support import CommandRunner, write_inputs
+from tests.client.test_result import create_result
+from tests.support.guides import ROOT
+
+RESULT_FILES = ["centers.npy", "labels.npy", "quantized_centers.npy", "result.json"]
+KILLED_PROGRAM = """
+import os, signal, sys
+import pyarrow.parquet as pq
+from tests.client.test_result import ROWS, create_result, verify_second_upload
+pq.ParquetWriter.close = lambda _: os.kill(os.getpid(), signal.SIGKILL)
+"""
+LARGE_RESULT_PROGRAM = """
+import sys
+from tests.client.test_result import create_result
+create_result([], {"rows": [1] * 100_340}).save(sys.argv[1])
+"""
+
+
+def list_files(directory):
+    return sorted(str(path.relative_to(directory)) for path in directory.rglob("*") if path.is_file())
+
+
+def save_during_another_save(directory, monkeypatch, pause_seconds):
+    """Save iteration 2 while the writer of iteration 1 pauses after renaming labels.npy. Return both futures."""
+    is_paused, is_resumed, rename_path = threading.Event(), threading.Event(), Path.replace
+
+    def rename_and_pause(path, target):
+        rename_path(path, target)
+        if target.name == "labels.npy" and not is_paused.is_set():
+            is_paused.set()
+            is_resumed.wait(pause_seconds)
+
+    monkeypatch.setattr(Path, "replace", rename_and_pause)
+    with ThreadPoolExecutor() as executor:
+        first = executor.submit(create_result([], {"rows": [1]}).save, directory)
+        assert is_paused.wait(120)
+        second = executor.submit(replace(create_result([], {"rows": [2]}), iteration=2).save, directory)
+        second.add_done_callback(lambda _: is_resumed.set())
+    return first, second
+
+
+def test_concurrent_writers_never_mix_their_files(tmp_path, monkeypatch):
+    for future in save_during_another_save(tmp_path, monkeypatch, pause_seconds=0.5):
+        future.result()
+    result = Result.load(tmp_path)
+    assert (result.iteration, result.labels_.tolist(), list_files(tmp_path)) == (2, [2], RESULT_FILES)
+
+
+def test_paused_writer_makes_another_one_fail(tmp_path, monkeypatch):
+    monkeypatch.setattr("coded_kmeans.client.output_directory.LOCK_TIMEOUT_SECONDS", 0.1)
+    _, second = save_during_another_save(tmp_path, monkeypatch, pause_seconds=120)
+    with pytest.raises(CodedKMeansError, match="another writer"):
+        second.result()
+    assert Result.load(tmp_path).labels_.tolist() == [1]
+
+
+def test_failure_in_the_last_bytes_keeps_the_earlier_result(tmp_path):
+    create_result([], {"rows": [2]}).save(tmp_path)
+    limit = 128 + 4 * 100_340 - 10
+    program = f"import resource; resource.setrlimit({resource.RLIMIT_FSIZE}, ({limit}, {limit})){LARGE_RESULT_PROGRAM}"
+    completed = subprocess.run([sys.executable, "-Bc", program, tmp_path], cwd=ROOT, capture_output=True, text=True)
+    assert "cannot write the result: File too large" in completed.stderr
+    assert (Result.load(tmp_path).labels_.tolist(), list_files(tmp_path)) == ([2], RESULT_FILES)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "verify_second_upload(create_result([]), sys.argv[1])",
+        "create_result([]).save_scores(ROWS['first'], sys.argv[1] + '/scores.parquet')",
+    ],
+)
+def test_next_writer_deletes_the_files_of_a_killed_one(tmp_path, statement):
+    assert subprocess.call([sys.executable, "-c", KILLED_PROGRAM + statement, tmp_path], cwd=ROOT) == -signal.SIGKILL
+    assert list_files(tmp_path)
+    create_result([]).save(tmp_path)
+    assert list_files(tmp_path) == RESULT_FILES
+
+
+def test_result_replaces_all_labels_of_an_earlier_one_and_no_other_file(tmp_path):
+    def run_reference(*paths):
+        runner.run_command("reference", "job.toml", *paths, "--output-directory", directory)
+
+    def list_label_files():
+        return [name for name in list_files(directory) if name.startswith("labels")]
+
+    runner, directory = CommandRunner(tmp_path), tmp_path / "out"
+    write_inputs(tmp_path)
+    create_result([]).save(directory)
+    run_reference("a.npy", "b.parquet")
+    np.save(directory / "labels/own.npy", [0])
+    run_reference("a.npy")
+    assert list_label_files() == ["labels/a.npy", "labels/own.npy"]
+
+    (directory / "labels/own.npy").unlink()
+    summary = json.loads((directory / "result.json").read_text())
+    del summary["label_files"]  # As release 0.3.0 wrote it.
+    (directory / "result.json").write_text(json.dumps(summary))
+    create_result([]).save(directory)
+    assert list_label_files() == ["labels.npy"]
