@@ -96,6 +96,8 @@ class SimulatedConnection:
         self.remote = None
         self.is_closed = False
         self.queued_bytes = 0
+        self.transferred_bytes = 0
+        """Constant, because a simulated frame arrives at once."""
         self._fabric = network.fabric
         self._link = format_host(self.identity), format_host(peer)
         self._is_mesh = self.identity.role == peer.role == "worker"

@@ -10,6 +10,7 @@ import itertools
 import logging
 import os
 import socket
+import struct
 import weakref
 from collections.abc import Callable, Sequence
 
@@ -30,6 +31,8 @@ IO_THREAD_COUNT = 2
 """On loopback, 1, 2 and 3 threads move 430, 680 and 780 MB/s each way. The third costs 8% more CPU per byte."""
 MAXIMUM_UNDELIVERED_BYTES = 16 * 2**20
 """The I/O threads pause while more than this waits for the event loop."""
+TCP_BYTE_COUNTERS = struct.Struct("120xQQ")
+"""`tcpi_bytes_acked` and `tcpi_bytes_received` of `struct tcp_info` in <linux/tcp.h>."""
 
 logger = logging.getLogger(__name__)
 
@@ -54,6 +57,13 @@ class TlsConnection:
     @property
     def queued_bytes(self) -> int:
         return self._stream.get_queued_bytes()
+
+    @property
+    def transferred_bytes(self) -> int:
+        if self.is_closed:
+            return 0
+        tcp_info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_BYTE_COUNTERS.size)
+        return sum(TCP_BYTE_COUNTERS.unpack(tcp_info))
 
     def start(self, on_frame: Callable[[bytes, Buffer], None], on_close: Callable[[], None]) -> None:
         self._attach_stream()

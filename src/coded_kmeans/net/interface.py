@@ -29,6 +29,10 @@ class Connection(Protocol):
     def queued_bytes(self) -> int:
         """Bytes accepted by `send` that the operating system has not taken yet."""
 
+    @property
+    def transferred_bytes(self) -> int:
+        """Bytes received, and sent bytes that the peer's host has acknowledged. Partial frames count. 0 once closed."""
+
     def start(self, on_frame: Callable[[bytes, Buffer], None], on_close: Callable[[], None]) -> None:
         """Begin delivery. `on_frame` owns its payload; an exception from it closes the connection.
 

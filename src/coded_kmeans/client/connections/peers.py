@@ -11,6 +11,8 @@ from coded_kmeans.net.rpc import RpcClient
 
 INITIAL_BACKOFF_SECONDS = 0.02
 MAXIMUM_BACKOFF_SECONDS = 1.0
+MAXIMUM_TRANSMISSION_COUNT = 5
+"""The bytes of a request that was sent more often are no progress, since it may never complete."""
 
 
 def generate_backoff_delays(maximum_seconds: float = MAXIMUM_BACKOFF_SECONDS, factor: float = 2.0) -> Iterator[float]:
@@ -27,13 +29,15 @@ class Peer:
         self._connection: Connection | None = None
         self._rpc_client: RpcClient | None = None
         self._connect_lock = asyncio.Lock()
+        self._loop: asyncio.AbstractEventLoop | None = None
 
-    @property
-    def queued_bytes(self) -> int:
-        return self._connection.queued_bytes if self._connection else 0
+    def get_byte_counts(self) -> tuple[int, int]:
+        """Return a value that changes while the connection moves bytes."""
+        return (self._connection.transferred_bytes, self._connection.queued_bytes) if self._connection else (0, 0)
 
     async def connect(self) -> RpcClient:
         """Return the open connection, or a new one."""
+        self._bind_running_loop()
         async with self._connect_lock:
             if self._rpc_client is None or self._rpc_client.is_closed:
                 self._connection = await self._network.connect(self._address, self._identity)
@@ -43,6 +47,15 @@ class Peer:
     def close(self) -> None:
         if self._rpc_client is not None:
             self._rpc_client.close()
+
+    def _bind_running_loop(self) -> None:
+        """The connection and the lock work only on the event loop that first used them."""
+        if (loop := asyncio.get_running_loop()) is self._loop:
+            return
+        if self._loop is not None and self._loop.is_running():
+            raise CodedKMeansError("this AsyncClient is in use on another running event loop; create one for each loop")
+        self.close()
+        self._loop, self._connect_lock = loop, asyncio.Lock()
 
 
 class WorkerCall:
@@ -54,6 +67,9 @@ class WorkerCall:
         self.response_payload: Buffer | None = None
         self.error: CodedKMeansError | None = None
         """The error of the latest failed attempt."""
+        self._rpc_client: RpcClient | None = None
+        """The connection on which an attempt awaits its response."""
+        self._transmission_count = 0
 
     @property
     def has_succeeded(self) -> bool:
@@ -66,6 +82,12 @@ class WorkerCall:
     @property
     def is_first_attempt_pending(self) -> bool:
         return not self.has_succeeded and self.error is None
+
+    def get_progress(self) -> tuple[int, int] | None:
+        """Return a value that changes while the request or its response moves."""
+        if self._rpc_client is None or self._transmission_count > MAXIMUM_TRANSMISSION_COUNT:
+            return None
+        return self.worker.get_byte_counts()
 
     def copy_payload(self) -> None:
         """Stop referencing the buffer that the payload is part of, even from an attempt that awaits its response."""
@@ -82,13 +104,16 @@ class WorkerCall:
         for delay_seconds in generate_backoff_delays():
             rpc_client = None
             try:
-                rpc_client = await self.worker.connect()
+                rpc_client = self._rpc_client = await self.worker.connect()
+                self._transmission_count += 1
                 _, self.response_payload = await rpc_client.call(request, Done, self._payload)
                 return
             except CodedKMeansError as error:
                 is_internal = rpc_client is not None and type(error) is CodedKMeansError
                 # The traceback references this frame, and the cycle would keep the payload allocated.
                 self.error = (UnavailableError if is_internal else type(error))(str(error))
+            finally:
+                self._rpc_client = None
             if self.is_refused:
                 return
             on_retry()

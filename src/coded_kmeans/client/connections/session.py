@@ -9,7 +9,7 @@ from typing import TypeAlias
 from coded_kmeans.api.cluster_requests import ClusterStatus, GetClusterStatus
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.client.connections.coordinators import CoordinatorPool
-from coded_kmeans.client.connections.peers import Peer
+from coded_kmeans.client.connections.peers import Peer, WorkerCall, is_quorum_decided
 from coded_kmeans.client.connections.revocations import Revocations
 from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
@@ -99,6 +99,20 @@ class Session:
                 f"the profile's cluster file does not match the cluster: {', '.join(differences)}; "
                 "confirm the values with the operator"
             )
+
+    async def wait_for_quorum(
+        self, scope: TaskScope, calls: Sequence[WorkerCall], required_count: int, get_progress: Callable[[], object]
+    ) -> None:
+        """Return once the quorum is decided, or `get_progress` has not changed for `timeout_seconds`."""
+        if not await scope.wait_while_progressing(
+            lambda: is_quorum_decided(calls, required_count), get_progress, self.timeout_seconds
+        ):
+            self.close_worker_connections()
+
+    def close_worker_connections(self) -> None:
+        """Call this after a timeout: a proxy can stall connections and keep them open. Pending requests reconnect."""
+        for worker in self._workers:
+            worker.close()
 
     def close(self) -> None:
         for peer in self._workers + self._coordinators:

@@ -10,7 +10,7 @@ import numpy as np
 
 from coded_kmeans.api.requests import ResultLocation
 from coded_kmeans.api.worker_requests import ReadCenters, ReadLabels
-from coded_kmeans.client.connections.peers import WorkerCall, check_quorum, is_quorum_decided
+from coded_kmeans.client.connections.peers import WorkerCall, check_quorum
 from coded_kmeans.client.connections.session import Session
 from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.coding.error_location import find_wrong_positions
@@ -42,7 +42,7 @@ class ShareReader:
         share_format: ObjectFormat,
         decode: Callable[[Shares], Array],
     ) -> None:
-        self._request, self._format, self._decode = request, share_format, decode
+        self._session, self._request, self._format, self._decode = session, request, share_format, decode
         self._group, self._timeout_seconds = session.cluster.get_group(location.surplus_count), session.timeout_seconds
         self._worker_indexes, self._unverified_workers = location.groups[group_index], location.unverified_workers
         self._operation = f"read iteration {request.iteration} from group {group_index}"
@@ -58,9 +58,7 @@ class ShareReader:
         async with self._scope as scope:
             for position in range(len(self._calls)):
                 scope.start_task(self._read_share(position))
-            await scope.wait_while_progressing(
-                lambda: is_quorum_decided(self._calls, required_count), self._shares.__len__, self._timeout_seconds
-            )
+            await self._session.wait_for_quorum(scope, self._calls, required_count, self._get_progress)
             check_quorum(self._calls, required_count, self._operation)
             await self._wait_for_optional_shares(self._checked_count)
             with contextlib.suppress(UnavailableError):
@@ -77,8 +75,10 @@ class ShareReader:
             positions = await asyncio.to_thread(find_wrong_positions, code, shares, self._group.degree)
             if positions is not None:
                 break
-            await self._wait_for_shares(len(shares) + 1, self._timeout_seconds)
+            await self._wait_for_shares(len(shares) + 1, self._get_progress, self._timeout_seconds)
             if len(self._shares) == len(shares):
+                if self._scope.task_count:
+                    self._session.close_worker_connections()
                 raise UnavailableError(
                     f"cannot {self._operation}: the shares of {len(shares)} of {len(self._calls)} workers are "
                     "inconsistent, and too few agree to identify the wrong ones"
@@ -101,16 +101,22 @@ class ShareReader:
 
     async def _wait_for_optional_shares(self, share_count: int) -> None:
         timeout_seconds = min(QUORUM_TIMEOUT_SECONDS, self._timeout_seconds)
-        await self._wait_for_shares(min(share_count, self._group.quorum), timeout_seconds)
-        await self._wait_for_shares(share_count, SURPLUS_TIMEOUT_SECONDS)
+        await self._wait_for_shares(min(share_count, self._group.quorum), self._get_progress, timeout_seconds)
+        await self._wait_for_shares(share_count, self._shares.__len__, SURPLUS_TIMEOUT_SECONDS)
 
-    async def _wait_for_shares(self, share_count: int, timeout_seconds: float) -> None:
-        """Return once there are `share_count` shares, every worker has answered, or none has for `timeout_seconds`."""
+    async def _wait_for_shares(
+        self, share_count: int, get_progress: Callable[[], object], timeout_seconds: float
+    ) -> None:
+        """Return once there are `share_count` shares, every worker has answered, or `get_progress` stays constant."""
         await self._scope.wait_while_progressing(
             lambda: len(self._shares) >= share_count or self._scope.task_count == 0,
-            self._shares.__len__,
+            get_progress,
             timeout_seconds,
         )
+
+    def _get_progress(self) -> object:
+        """Include moving bytes, because on a slow link all shares arrive in parallel and complete late."""
+        return len(self._shares), [call.get_progress() for call in self._calls]
 
     async def _read_share(self, position: int) -> None:
         call = self._calls[position]

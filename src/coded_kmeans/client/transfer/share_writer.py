@@ -9,7 +9,7 @@ from typing import Literal
 
 from coded_kmeans.api.messages import Encoding
 from coded_kmeans.api.worker_requests import StoreShare
-from coded_kmeans.client.connections.peers import WorkerCall, check_quorum, is_quorum_decided
+from coded_kmeans.client.connections.peers import WorkerCall, check_quorum
 from coded_kmeans.client.connections.session import Session
 from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.fields.field import Array
@@ -72,9 +72,7 @@ class ShareWriter:
             request = StoreShare(self._job_id, self._kind, key, encoding_id, commitment.tobytes())
             self._pending_writes[call] = self._scope.start_task(self._write_share(call, request))
         quorum = self._session.group.quorum
-        await self._scope.wait_while_progressing(
-            lambda: is_quorum_decided(calls, quorum), self._get_progress, self._session.timeout_seconds
-        )
+        await self._session.wait_for_quorum(self._scope, calls, quorum, self._get_progress)
         check_quorum(calls, quorum, f"store the {self._kind} of job {self._job_id}")
         for call in calls:
             if call in self._pending_writes:
@@ -108,7 +106,6 @@ class ShareWriter:
         self._background_bytes.pop(call, None)
         return self._pending_writes.pop(call)
 
-    def _get_progress(self) -> tuple[int, int]:
-        """Include unsent bytes, because on a slow link the first receipt can take longer than the timeout."""
-        unsent_bytes = sum(call.worker.queued_bytes for call in self._pending_writes if call.is_first_attempt_pending)
-        return self._receipt_count, unsent_bytes
+    def _get_progress(self) -> object:
+        """Include moving bytes, because on a slow link the first receipt can take longer than the timeout."""
+        return self._receipt_count, list(filter(None, (call.get_progress() for call in self._pending_writes)))
