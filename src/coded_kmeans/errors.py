@@ -25,6 +25,10 @@ class PermissionDeniedError(RefusedError):
     """The certificate's role or identity does not authorize the request."""
 
 
+class StaleRequestError(RefusedError):
+    """A later request has preceded this copy of a request. The client may send it with a new revision."""
+
+
 class MissedCutoffError(RefusedError):
     """`participate` found its job closed without the holder's rows. The CLI exits with status 3."""
 

@@ -13,7 +13,7 @@ from coded_kmeans import (
 from coded_kmeans.api import requests
 from coded_kmeans.api.cluster_requests import ClusterStatus, GetClusterStatus
 from coded_kmeans.api.config import CoordinatorConfig, Profile, WorkerConfig, load_config
-from coded_kmeans.api.messages import Done
+from coded_kmeans.api.messages import Done, GetRevision, Revision
 from coded_kmeans.api.objects import compute_token
 from coded_kmeans.api.upload_requests import (
     BeginUpload,
@@ -176,6 +176,8 @@ class MockService:
         match request:
             case requests.GetJobStatus():
                 return self.status
+            case GetRevision():
+                return Revision("", 0)
             case GetUploadSettings():
                 return UploadSettings(self.job.parameters, self.status.surplus_count, 0)
             case GetClusterStatus():

@@ -92,3 +92,12 @@ def test_coordinator_serves_no_metrics_before_it_has_the_revocations(tmp_path):
         cluster.start_processes(except_workers=[3])
         wait_until(lambda: get_metrics_status(address, directory) == 200)
         assert get_metrics_status(address, tmp_path / "leaked") == 403
+
+
+def test_revocation_of_the_only_coordinator_is_confirmed_with_every_other_id_on_a_quorum():
+    with start_cluster() as cluster:
+        [certificate] = load_certificates(cluster.directory / "coordinators/0/identity.crt")
+        revocation_ids = [compute_key_revocation_id(certificate.serial_number), "0" * 32, "f" * 32]
+        cluster.admin.add_revocations(revocation_ids)
+        copy_counts = [len(cluster.list_objects(index, "cluster", "revocation")) for index in range(4)]
+        assert copy_counts.count(len(revocation_ids)) >= cluster.config.group.quorum

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from coded_kmeans.api import control, requests
 from coded_kmeans.api.audit import ListAuditEntries
 from coded_kmeans.api.cluster_requests import AddRevocations, GetClusterStatus, ReadmitWorker, ReplaceWorker
-from coded_kmeans.api.messages import Encoding
+from coded_kmeans.api.messages import Encoding, GetRevision
 from coded_kmeans.api.requests import (
     ChangeJob,
     CreateJob,
@@ -34,7 +34,14 @@ from coded_kmeans.api.upload_requests import (
     UploadReceipt,
     WithdrawUpload,
 )
-from coded_kmeans.api.worker_requests import GetMetrics, ReadCenters, ReadLabels, StoreShare, WorkerRequest
+from coded_kmeans.api.worker_requests import (
+    ConfirmRevocations,
+    GetMetrics,
+    ReadCenters,
+    ReadLabels,
+    StoreShare,
+    WorkerRequest,
+)
 from coded_kmeans.cluster.certificates import CertificateAuthority
 from coded_kmeans.errors import InvalidInputError, PermissionDeniedError, RefusedError, UnavailableError
 from coded_kmeans.lloyd.commitment import count_commitment_elements
@@ -95,6 +102,7 @@ def build_request_matrix(cluster, job_id):
         (COORDINATOR, GetClusterStatus(), clients),
         (COORDINATOR, GetJobStatus(job_id), clients),
         (COORDINATOR, ListJobs(), clients),
+        (COORDINATOR, GetRevision(), clients),
         (COORDINATOR, LocateResult(job_id), holder),
         (COORDINATOR, FindJob("latest"), clients),
         (COORDINATOR, GetUploadSettings(job_id), clients),
@@ -115,6 +123,7 @@ def build_request_matrix(cluster, job_id):
         (WORKER, ReadCenters(job_id, 1), holder),
         (WORKER, ReadLabels(job_id, 1, list_segment_names(cluster, HOLDER_A, job_id)), holder),
         (WORKER, GetMetrics(), admin),
+        (WORKER, ConfirmRevocations(()), admin),
     ]
 
 

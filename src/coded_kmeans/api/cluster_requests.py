@@ -4,7 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-from coded_kmeans.api.messages import Groups, Message
+from coded_kmeans.api.messages import Groups, Message, Revision
 from coded_kmeans.api.objects import Token
 
 
@@ -46,12 +46,14 @@ class ReplaceWorker(Message, frozen=True):
     """Answered by ClusterStatus. Gives the worker's position to a spare, permanently."""
 
     worker_index: int
+    revision: Revision | None = None
 
 
 class ReadmitWorker(Message, frozen=True):
     """Answered by ClusterStatus. Ends the exclusion of a worker whose hardware has been fixed."""
 
     worker_index: int
+    revision: Revision | None = None
 
 
 class AddRevocations(Message, frozen=True):
@@ -60,3 +62,5 @@ class AddRevocations(Message, frozen=True):
     revocation_ids: Annotated[tuple[Token, ...], msgspec.Meta(max_length=1024)]
     subjects: dict[Token, Annotated[str, msgspec.Meta(max_length=256)]] = msgspec.field(default_factory=dict)
     """For the audit log, whose key or identity each id denotes. An id is a digest, so this is not verified."""
+    waits_for_copies: bool = True
+    """False if a coordinator is revoked, and the client therefore asks the workers itself."""

@@ -19,6 +19,17 @@ class Done(Message, frozen=True):
     pass
 
 
+class Revision(Message, frozen=True):
+    """The state of the metadata before a change was first sent. No copy of that change follows a later one."""
+
+    generation_id: Annotated[str, msgspec.Meta(max_length=64)]
+    number: int
+
+
+class GetRevision(Message, frozen=True):
+    """Answered by Revision."""
+
+
 class Encoding(Message, frozen=True):
     """One encoding of a segment or of the initial centers, stored under `StoreShare.encoding_id`."""
 

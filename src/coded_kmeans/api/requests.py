@@ -11,7 +11,7 @@ from coded_kmeans.api.audit import ListAuditEntries
 from coded_kmeans.api.cluster_requests import AddRevocations, GetClusterStatus, ReadmitWorker, ReplaceWorker
 from coded_kmeans.api.holder_minimums import MAXIMUM_HOLDER_COUNT, HolderCount
 from coded_kmeans.api.job_references import IDENTIFIER_PATTERN, JobAction, JobName
-from coded_kmeans.api.messages import Encoding, Groups, Message
+from coded_kmeans.api.messages import Encoding, GetRevision, Groups, Message, Revision
 from coded_kmeans.api.objects import JobId, Token
 from coded_kmeans.api.upload_requests import UnfinishedUpload, UploadReceipt, UploadRequest
 from coded_kmeans.lloyd.layout import ReleaseKind
@@ -184,6 +184,7 @@ class CreateJob(Message, frozen=True):
     minimum_holder_count: HolderCount = 1
     column_digest: Token | None = None
     """The `BeginUpload.column_digest` that `initial_centers` require, if they come from a download."""
+    revision: Revision | None = None
 
 
 INITIAL_CENTERS_KEY = "0" * 32
@@ -196,6 +197,7 @@ class ChangeJob(Message, frozen=True):
     action: Literal["seal", "cancel", "retry", "delete"]
     excused_holders: HolderNames = ()
     """For a seal: the required or excluded holders to start without. The job may have failed for their lack."""
+    revision: Revision | None = None
 
 
 class ExtendJob(Message, frozen=True):
@@ -203,6 +205,7 @@ class ExtendJob(Message, frozen=True):
 
     job_id: JobId
     cutoff: float
+    revision: Revision | None = None
 
 
 class ListTasks(Message, frozen=True):
@@ -229,6 +232,7 @@ JobQuery: TypeAlias = GetJobStatus | FindJob | ListJobs | LocateResult | ListTas
 CoordinatorRequest: TypeAlias = (
     JobQuery
     | UploadRequest
+    | GetRevision
     | CreateJob
     | ChangeJob
     | ExtendJob

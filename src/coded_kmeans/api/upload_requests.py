@@ -5,7 +5,7 @@ from typing import Annotated, Literal, TypeAlias
 import msgspec
 
 from coded_kmeans.api.holder_minimums import NO_MINIMUMS, HolderMinimums
-from coded_kmeans.api.messages import Encoding, Groups, Message
+from coded_kmeans.api.messages import Encoding, Groups, Message, Revision
 from coded_kmeans.api.objects import JobId, Token
 from coded_kmeans.lloyd.parameters import JobParameters
 
@@ -67,6 +67,7 @@ class BeginUpload(Message, frozen=True):
     """Whether the holder chose `name`, instead of using the default."""
     is_exclusive: bool = False
     """Refuse to begin if the holder has a saved or unfinished upload under another name."""
+    revision: Revision | None = None
 
     def describe_duplicate(self, other_name: str) -> str:
         return (
@@ -141,6 +142,7 @@ class WithdrawUpload(Message, frozen=True):
 
     job_id: JobId
     upload_id: Token
+    revision: Revision | None = None
 
 
 UploadRequest: TypeAlias = GetUploadSettings | BeginUpload | CommitUpload | ListUploads | WithdrawUpload

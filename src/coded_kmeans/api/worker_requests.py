@@ -35,6 +35,12 @@ class ReadLabels(Message, frozen=True):
     segment_names: Annotated[tuple[str, ...], msgspec.Meta(min_length=1, max_length=256)]
 
 
+class ConfirmRevocations(Message, frozen=True):
+    """Answered by Done, to administrators only. UnavailableError until the worker has stored all of them."""
+
+    revocation_ids: Annotated[tuple[Token, ...], msgspec.Meta(max_length=1024)]
+
+
 class GetMetrics(Message, frozen=True):
     """Answered by WorkerMetrics, to administrators only."""
 
@@ -58,4 +64,4 @@ class WorkerMetrics(Message, frozen=True):
     """Differs between two snapshots if the process was restarted."""
 
 
-WorkerRequest: TypeAlias = StoreShare | ReadCenters | ReadLabels | GetMetrics
+WorkerRequest: TypeAlias = StoreShare | ReadCenters | ReadLabels | ConfirmRevocations | GetMetrics

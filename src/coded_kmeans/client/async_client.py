@@ -16,7 +16,7 @@ import numpy as np
 
 from coded_kmeans.api import requests
 from coded_kmeans.api.audit import AuditEntry, AuditPage, ListAuditEntries
-from coded_kmeans.api.cluster_requests import AddRevocations, ClusterStatus, ReadmitWorker, ReplaceWorker
+from coded_kmeans.api.cluster_requests import ClusterStatus, ReadmitWorker, ReplaceWorker
 from coded_kmeans.api.config import ClusterConfig, Profile, load_config
 from coded_kmeans.api.holder_minimums import NO_MINIMUMS, HolderMinimums
 from coded_kmeans.api.job_references import IDENTIFIER_RULE, JobAction, describe_job, parse_job_reference
@@ -35,6 +35,7 @@ from coded_kmeans.api.worker_requests import GetMetrics, WorkerMetrics
 from coded_kmeans.client.callbacks import run_callback
 from coded_kmeans.client.connections.operations import run_as_operation
 from coded_kmeans.client.connections.peers import generate_backoff_delays
+from coded_kmeans.client.connections.revocation_copies import store_revocations
 from coded_kmeans.client.connections.revocations import get_revocation_path
 from coded_kmeans.client.connections.session import ProgressCallback, Session
 from coded_kmeans.client.connections.task_scope import TaskScope
@@ -157,7 +158,7 @@ class AsyncClient:
             job.minimum_holder_count,
             job.column_digest,
         )
-        status = await self._coordinators.call(request, JobStatus, fail_fast=False)
+        status = await self._coordinators.call_in_order(request, JobStatus, fail_fast=False)
         if job.initial_centers_from_job is not None:
             await self._wait_for_copy(status, job.initial_centers_from_job)
         return job_id
@@ -316,7 +317,7 @@ class AsyncClient:
         upload_ids |= {upload.name: upload.upload_id for upload in listing.uploads}
         if name not in upload_ids:
             raise NotFoundError(f"job {job_id} has no upload named {name!r}; this holder's are {list(upload_ids)}")
-        await self._coordinators.call(WithdrawUpload(job_id, upload_ids[name]), Done, fail_fast=False)
+        await self._coordinators.call_in_order(WithdrawUpload(job_id, upload_ids[name]), Done, fail_fast=False)
 
     async def verify_result(
         self,
@@ -401,7 +402,8 @@ class AsyncClient:
     async def extend_job(self, job_id: str, cutoff: datetime) -> None:
         """Postpone a cutoff that has not passed. For administrators."""
         timestamp = _convert_time("cutoff", cutoff)
-        await self._coordinators.call(requests.ExtendJob(await self._resolve_job(job_id, "extend"), timestamp), Done)
+        request = requests.ExtendJob(await self._resolve_job(job_id, "extend"), timestamp)
+        await self._coordinators.call_in_order(request, Done)
 
     async def seal_job(self, job_id: str, *, without: Sequence[str] = ()) -> None:
         """Close the job to uploads and start it. For administrators.
@@ -469,13 +471,14 @@ class AsyncClient:
     async def replace_worker(self, worker_index: int) -> ClusterStatus:
         """Permanently give the worker's position to a spare. For administrators."""
         request = ReplaceWorker(_convert_index("worker_index", worker_index))
-        return await self._coordinators.call(request, ClusterStatus)
+        return await self._coordinators.call_in_order(request, ClusterStatus)
 
     async def readmit_worker(self, worker_index: int) -> ClusterStatus:
         """Let a worker that was excluded for wrong shares take part again. For administrators."""
         request = ReadmitWorker(_convert_index("worker_index", worker_index))
-        return await self._coordinators.call(request, ClusterStatus)
+        return await self._coordinators.call_in_order(request, ClusterStatus)
 
+    @run_as_operation
     async def add_revocations(
         self, revocation_ids: Sequence[str], *, subjects: Mapping[str, str] | None = None
     ) -> None:
@@ -483,7 +486,7 @@ class AsyncClient:
 
         `subjects` describes ids for the audit log.
         """
-        await self._coordinators.call(AddRevocations(tuple(revocation_ids), dict(subjects or {})), Done)
+        await store_revocations(self._session, self._peer_certificates, revocation_ids, subjects or {})
 
     async def get_worker_metrics(self) -> dict[int, WorkerMetrics]:
         """Return the metrics of the responsive workers by worker index. For administrators."""
@@ -530,9 +533,8 @@ class AsyncClient:
     ) -> None:
         job_id = await self._resolve_job(job_id, action)
         response_type: Any = Done | ValidationPending
-        while (
-            await self._coordinators.call(requests.ChangeJob(job_id, action, excused_holders), response_type) != Done()
-        ):
+        request = requests.ChangeJob(job_id, action, excused_holders)
+        while await self._coordinators.call_in_order(request, response_type) != Done():
             pass  # The seal depends on a validation. The coordinator delays each such response.
 
     async def _poll_status(self, job_id: str) -> JobStatus | None:

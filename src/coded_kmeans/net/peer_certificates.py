@@ -77,6 +77,10 @@ class PeerCertificates:
             role, name = certificate.identity
             raise PermissionDeniedError(f"the certificate of {role} {name!r} is revoked")
 
+    def get_revocation_ids(self, role: Role) -> set[str]:
+        """Return the ids that would revoke the certificate which a peer of `role` presented last."""
+        return {each for peer, latest in self._latest.items() if peer.role == role for each in latest.revocation_ids}
+
     def get_expiry_times(self) -> dict[str, float]:
         """Return the expiry of the certificate that each peer presented last, by `<role> <name>`."""
         certificates = self._latest.copy()  # The caller may be another thread.

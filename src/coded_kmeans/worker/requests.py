@@ -21,8 +21,16 @@ from coded_kmeans.api.objects import (
     parse_object_name,
     parse_staged_byte_count,
 )
-from coded_kmeans.api.records import Commit, Seal, decode_record, format_commit_name, list_batches
+from coded_kmeans.api.records import (
+    Commit,
+    Seal,
+    decode_record,
+    format_commit_name,
+    format_revocation_name,
+    list_batches,
+)
 from coded_kmeans.api.worker_requests import (
+    ConfirmRevocations,
     GetMetrics,
     ReadCenters,
     ReadLabels,
@@ -74,6 +82,10 @@ class RequestHandler:
                 payload = await self._read_labels(peer.name, job_id, iteration, segment_names)
                 self._log_first_read(peer.name, "labels", job_id, iteration)
                 return Done(), payload
+            case "admin", ConfirmRevocations(revocation_ids):
+                if not all(format_revocation_name(each) in self._store.names for each in revocation_ids):
+                    raise UnavailableError("the worker has not stored every revocation")
+                return Done(), b""
             case "admin", GetMetrics():
                 return await asyncio.to_thread(self._measure_process), b""
             case "holder", StoreShare(kind="centers"):

@@ -1,16 +1,26 @@
 """Requests to whichever coordinator answers."""
 
 import asyncio
+import contextlib
 from collections.abc import Sequence
-from typing import Generic, TypeVar
+from typing import Generic, TypeAlias, TypeVar
+
+from msgspec.structs import replace
 
 from coded_kmeans.api.cluster_requests import AddRevocations, ReadmitWorker, ReplaceWorker
+from coded_kmeans.api.messages import GetRevision, Revision
 from coded_kmeans.api.requests import ChangeJob, CoordinatorRequest, CreateJob, ExtendJob
-from coded_kmeans.api.upload_requests import CommitUpload, WithdrawUpload
+from coded_kmeans.api.upload_requests import BeginUpload, CommitUpload, WithdrawUpload
 from coded_kmeans.client.connections.operations import get_operation
 from coded_kmeans.client.connections.peers import Peer, generate_backoff_delays
 from coded_kmeans.client.connections.task_scope import TaskScope
-from coded_kmeans.errors import CodedKMeansError, RefusedError, UnavailableError
+from coded_kmeans.errors import (
+    CodedKMeansError,
+    PermissionDeniedError,
+    RefusedError,
+    StaleRequestError,
+    UnavailableError,
+)
 
 FAILOVER_SECONDS = 1.0
 """A request that is unanswered after this time is also sent to the next coordinator."""
@@ -18,6 +28,9 @@ UNREACHABLE_TIMEOUT_SECONDS = 3.0
 """The timeout while every connection attempt fails."""
 
 R = TypeVar("R")
+OrderedRequest: TypeAlias = (
+    BeginUpload | WithdrawUpload | CreateJob | ChangeJob | ExtendJob | ReplaceWorker | ReadmitWorker
+)
 
 
 class CoordinatorPool:
@@ -50,6 +63,13 @@ class CoordinatorPool:
             raise call.translate_refusal(response)
         return response
 
+    async def call_in_order(self, request: OrderedRequest, response_type: type[R], *, fail_fast: bool = True) -> R:
+        """As `call`, but no delayed copy of `request` takes effect after a later request about the same subject."""
+        while True:
+            revision = await self.call(GetRevision(), Revision, fail_fast=fail_fast)
+            with contextlib.suppress(StaleRequestError):
+                return await self.call(replace(request, revision=revision), response_type, fail_fast=False)
+
 
 class _CoordinatorCall(Generic[R]):
     def __init__(
@@ -60,6 +80,8 @@ class _CoordinatorCall(Generic[R]):
         self._coordinators, self._scope = coordinators, scope
         self._errors: dict[Peer, CodedKMeansError] = {}
         self._sent_count = 0
+        is_change = isinstance(request, OrderedRequest | CommitUpload | AddRevocations)
+        self._is_change = is_change and not isinstance(request, BeginUpload)
 
     @property
     def is_unreachable(self) -> bool:
@@ -83,25 +105,22 @@ class _CoordinatorCall(Generic[R]):
         if self.is_unreachable:
             return UnavailableError(f"no coordinator is reachable; check that the cluster is running: {causes}")
         summary = f"{type(self._request).__name__} did not complete within {timeout_seconds:g} seconds"
-        if self._sent_count and isinstance(
-            self._request,
-            CommitUpload
-            | CreateJob
-            | ChangeJob
-            | ExtendJob
-            | ReplaceWorker
-            | ReadmitWorker
-            | WithdrawUpload
-            | AddRevocations,
-        ):
+        if self._sent_count and self._is_change:
             summary += ", and its outcome is unknown"
         return UnavailableError(f"{summary}: {causes}")
 
     def translate_refusal(self, error: CodedKMeansError) -> CodedKMeansError:
         """Return the error to raise. An unanswered attempt of a state change may succeed in another state."""
         request = self._request
-        is_repeated_change = self._sent_count > 1 and isinstance(request, ChangeJob | ReplaceWorker)
-        if not is_repeated_change or type(error) is not RefusedError:
+        if isinstance(error, StaleRequestError):  # With a new revision, only these could take effect a second time.
+            is_ambiguous = isinstance(request, ReadmitWorker) or (
+                isinstance(request, ChangeJob) and request.action in ("cancel", "retry")
+            )
+        elif isinstance(error, PermissionDeniedError):  # The certificate may have been revoked between the attempts.
+            is_ambiguous = self._is_change
+        else:
+            is_ambiguous = type(error) is RefusedError and isinstance(request, ChangeJob | ReplaceWorker)
+        if self._sent_count == 1 or not is_ambiguous:
             return error
         return UnavailableError(
             f"the outcome of {type(request).__name__} is unknown: an unanswered attempt may have succeeded, "

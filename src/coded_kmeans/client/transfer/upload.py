@@ -31,7 +31,7 @@ from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.client.sources.scanned_rows import ScannedRows, compute_fingerprint, compute_mac
 from coded_kmeans.client.sources.source_files import UploadData, check_column_names, get_default_name, open_job_sources
 from coded_kmeans.client.transfer.share_writer import ShareWriter, StoredEncoding
-from coded_kmeans.errors import InvalidInputError, UnavailableError
+from coded_kmeans.errors import InvalidInputError, PermissionDeniedError, UnavailableError
 from coded_kmeans.fields.field import Array
 from coded_kmeans.lloyd.commitment import compute_commitments
 from coded_kmeans.lloyd.layout import ShareLayout, encode_rows
@@ -119,19 +119,31 @@ class _Upload:
     ) -> None:
         self._session, self._request, self._rows, self._on_progress = session, request, rows, on_progress
         self._layout, self._stored_row_count = layout, 0
+        self._is_submitted = False
 
     async def run(self) -> UploadReceipt:
+        try:
+            return await self._store_and_commit()
+        except PermissionDeniedError as error:
+            if not self._is_submitted:
+                raise
+            raise UnavailableError(f"the outcome of upload {self._request.name!r} is unknown: {error}") from error
+
+    async def _store_and_commit(self) -> UploadReceipt:
         pool = self._session.coordinator_pool
         encodings: dict[str, Encoding | None] = {}  # By segment key. None means that it must be stored.
         for _ in range(MAXIMUM_COMMIT_ATTEMPTS):
             # A repetition returns the current groups, in which a worker may have been replaced.
-            plan: UploadReceipt | UploadPlan = await pool.call(self._request, _BEGIN_RESPONSE_TYPE, fail_fast=False)
+            plan: UploadReceipt | UploadPlan = await pool.call_in_order(
+                self._request, _BEGIN_RESPONSE_TYPE, fail_fast=False
+            )
             if isinstance(plan, UploadReceipt):
                 return plan
             encodings = {segment.key: encodings.get(segment.key, segment.stored) for segment in plan.segments}
             async with TaskScope() as write_scope:  # A worker that resumes during the validation still gets its shares.
                 writer = ShareWriter(self._session, write_scope, self._request.job_id, "upload")
                 encodings |= await self._store_segments(writer, plan, encodings)
+                self._is_submitted = True
                 outcome = await self._wait_for_verdict(
                     CommitUpload(self._request, tuple(filter(None, encodings.values())))
                 )

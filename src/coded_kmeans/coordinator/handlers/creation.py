@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 
+from coded_kmeans.api.messages import Revision
 from coded_kmeans.api.objects import format_uploaded_name
 from coded_kmeans.api.records import JobRecord
 from coded_kmeans.api.requests import INITIAL_CENTERS_KEY, CreateJob
@@ -14,13 +15,14 @@ from coded_kmeans.coordinator.state.catalog import (
     TOMBSTONE_PREFIX,
 )
 from coded_kmeans.coordinator.state.lifecycle import check_new_cutoff, read_current_job
+from coded_kmeans.coordinator.state.request_fences import format_name_fence_key, read_request_fence
 from coded_kmeans.coordinator.state.uploads.storage_checks import (
     check_free_disk,
     find_missing_objects,
     has_receipt_quorum,
 )
 from coded_kmeans.coordinator.state.warm_start import plan_warm_start
-from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError
+from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError, StaleRequestError, UnavailableError
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.limits import check_job_limits
 from coded_kmeans.net.interface import Identity
@@ -34,7 +36,9 @@ async def create_job(context: Context, creator: Identity, request: CreateJob) ->
     if await catalog.store.get(key):
         return
     try:
-        await insert_job(context, creator, await _build_record(context, creator, request))
+        await insert_job(context, creator, await _build_record(context, creator, request), request.revision)
+    except StaleRequestError:
+        raise
     except (InvalidInputError, RefusedError):
         await catalog.write({key: 0, tombstone_key: 0}, {tombstone_key: context.get_time()})
         if not await catalog.store.get(key):  # Otherwise a duplicate of this request has succeeded.
@@ -77,6 +81,8 @@ async def _build_record(context: Context, creator: Identity, request: CreateJob)
         context, [(index, names[index], each) for index, each in enumerate(encodings)]
     ):
         await _check_name(context, job_id, request.name)  # An earlier refusal of this request releases the centers.
+        if unreachable := [index for index in missing if not context.has_quorum(index)]:
+            raise UnavailableError(context.describe_missing_quorum(unreachable[0]))
         raise RefusedError(f"groups {missing} do not hold initial center shares of {byte_count} bytes on a quorum")
     batch_block_limit = await asyncio.to_thread(choose_batch_block_limit, cluster, parameters)
     segment_block_count = await asyncio.to_thread(choose_segment_block_count, layout, batch_block_limit)
@@ -115,17 +121,22 @@ async def _check_name(context: Context, job_id: str, name: str | None) -> None:
         raise RefusedError(f"job {other_id} is open and has the name {name!r}; seal or cancel it, or use another name")
 
 
-async def insert_job(context: Context, creator: Identity, job: JobRecord) -> None:
+async def insert_job(
+    context: Context, creator: Identity, job: JobRecord, request_revision: Revision | None = None
+) -> None:
     """Write a new job, unless its id exists or has existed, or its name is in use."""
     catalog, key, tombstone_key = context.catalog, JOB_PREFIX + job.job_id, TOMBSTONE_PREFIX + job.job_id
     details = {"name": job.name, "cutoff": job.cutoff, "required_holders": job.required_holders}
     details |= {"source_job_id": job.warm_start.source_job_id} if job.warm_start else {}
     details |= {"minimum_holder_count": job.minimum_holder_count} if job.minimum_holder_count > 1 else {}
     while True:
+        fence = await read_request_fence(context, format_name_fence_key(job.name or ""), request_revision)
         _, revision = await catalog.read(CREATION_KEY, float)
         await _check_name(context, job.job_id, job.name)
         conditions = {key: 0, tombstone_key: 0} | ({CREATION_KEY: revision} if job.name else {})
         entry = create_entry(context, creator, "create", job.job_id, **details)
+        if job.name:
+            conditions, entry = conditions | fence.conditions, entry | fence.create_records()
         is_written = await catalog.write(conditions, {key: job, CREATION_KEY: job.created_at, **entry})
         if is_written or await catalog.store.get(key):
             return

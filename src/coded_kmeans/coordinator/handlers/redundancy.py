@@ -15,7 +15,7 @@ LISTED_JOB_COUNT = 20
 def _iterate_confirmed_objects(context: Context, group_index: int) -> Iterator[tuple[str, int, int]]:
     """Yield the job id, the location mask and the share count for a repair, of each input and committed result."""
     for job_id, progress in context.view.jobs.items():
-        needed_count = progress.layout.group.decoding_count
+        needed_count = progress.layout.group.minimum_sender_count
         names: set[str | None] = set(progress.list_irreplaceable_inputs())
         for commit in progress.commits:
             names.update(commit.centers, commit.releases, commit.labels, [commit.counts])

@@ -4,11 +4,13 @@ from collections import Counter
 from collections.abc import Sequence
 
 from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.messages import Revision
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.handlers.redundancy import check_redundancy
 from coded_kmeans.coordinator.state.audit import create_entry
 from coded_kmeans.coordinator.state.catalog import PLACEMENT_KEY, Placement
 from coded_kmeans.coordinator.state.cluster.suspects import format_suspect_key
+from coded_kmeans.coordinator.state.request_fences import format_worker_fence_key, read_request_fence
 from coded_kmeans.errors import InvalidInputError, RefusedError
 from coded_kmeans.net.interface import Identity
 
@@ -52,20 +54,30 @@ def _check_worker_index(context: Context, worker_index: int) -> None:
         raise InvalidInputError(f"workers are 0 to {len(context.cluster.worker_addresses) - 1}, not {worker_index}")
 
 
-async def readmit_worker(context: Context, actor: Identity, worker_index: int) -> None:
+async def readmit_worker(
+    context: Context, actor: Identity, worker_index: int, request_revision: Revision | None
+) -> None:
     """Repair restores what the worker has missed. If it is still faulty, it is excluded again."""
     _check_worker_index(context, worker_index)
     key = format_suspect_key(worker_index)
-    while stored := await context.catalog.store.get(key):
-        entry = create_entry(context, actor, "readmit_worker", worker_index=worker_index)
-        if await context.catalog.write({key: stored.revision}, {key: None, **entry}):
+    while True:
+        fence = await read_request_fence(context, format_worker_fence_key(worker_index), request_revision)
+        if stored := await context.catalog.store.get(key):
+            entry = create_entry(context, actor, "readmit_worker", worker_index=worker_index)
+            records = {key: None, **entry, **fence.create_records()}
+            if await context.catalog.write({key: stored.revision, **fence.conditions}, records):
+                return
+        elif await fence.block_earlier_requests():
             return
 
 
-async def replace_worker(context: Context, actor: Identity, worker_index: int) -> None:
+async def replace_worker(
+    context: Context, actor: Identity, worker_index: int, request_revision: Revision | None
+) -> None:
     """A replaced worker never becomes a spare: it may still hold the shares of its position."""
     _check_worker_index(context, worker_index)
     while True:
+        fence = await read_request_fence(context, format_worker_fence_key(worker_index), request_revision)
         placement, revision = await context.catalog.read_placement(context.cluster)
         if worker_index in placement.spare_workers:
             raise InvalidInputError(f"worker {worker_index} is a spare")
@@ -77,6 +89,6 @@ async def replace_worker(context: Context, actor: Identity, worker_index: int) -
         conditions = {PLACEMENT_KEY: revision, **await check_redundancy(context, placement, worker_index)}
         [spare_index] = set(placement.spare_workers) - set(changed.spare_workers)
         entry = create_entry(context, actor, "replace_worker", worker_index=worker_index, spare_index=spare_index)
-        records = {PLACEMENT_KEY: changed, format_suspect_key(worker_index): None, **entry}
-        if await context.catalog.write(conditions, records):
+        records = {PLACEMENT_KEY: changed, format_suspect_key(worker_index): None, **entry, **fence.create_records()}
+        if await context.catalog.write(conditions | fence.conditions, records):
             return

@@ -2,7 +2,7 @@
 
 from coded_kmeans.api.audit import ListAuditEntries
 from coded_kmeans.api.cluster_requests import AddRevocations, GetClusterStatus, ReadmitWorker, ReplaceWorker
-from coded_kmeans.api.messages import Done, Message
+from coded_kmeans.api.messages import Done, GetRevision, Message
 from coded_kmeans.api.requests import (
     ChangeJob,
     CoordinatorRequest,
@@ -33,6 +33,7 @@ from coded_kmeans.coordinator.handlers.withdrawals import withdraw_upload
 from coded_kmeans.coordinator.recovery.reconciliation import Recovery
 from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
 from coded_kmeans.coordinator.state import audit, lifecycle
+from coded_kmeans.coordinator.state.request_fences import read_revision
 from coded_kmeans.errors import PermissionDeniedError, UnavailableError
 from coded_kmeans.net.interface import Buffer, Connection, Identity
 
@@ -69,7 +70,7 @@ class RequestHandler:
                 await self._publisher.wait_for_copies(job_id, selection=())
             case (GetJobStatus() | ListUploads() | LocateResult() | CreateJob() | ChangeJob() | ExtendJob()) as each, _:
                 await self._publisher.wait_for_copies(each.job_id)
-            case AddRevocations(), _:
+            case AddRevocations(waits_for_copies=True), _:
                 if not await self._publisher.wait_for_copies(job_id=""):
                     raise UnavailableError("too few workers have stored the revocations")
             case ReplaceWorker(), _:
@@ -82,6 +83,8 @@ class RequestHandler:
         match peer.role, request:
             case "holder" | "admin", GetClusterStatus():
                 return await get_cluster_status(context, peer, self._recovery)
+            case "holder" | "admin", GetRevision():
+                return await read_revision(context)
             case "holder" | "admin", ListAuditEntries() as query:
                 return await audit.read_page(context, peer, query)
             case "holder" | "admin", GetUploadSettings(job_id):
@@ -98,24 +101,24 @@ class RequestHandler:
             case "admin", CreateJob(job_id) as creation:
                 await create_job(context, peer, creation)
                 return self._jobs.describe_job(peer, await self._jobs.get_progress(job_id))
-            case "admin", ChangeJob(job_id, "delete"):
-                await lifecycle.delete_job(context, job_id, actor=peer)
+            case "admin", ChangeJob(job_id, "delete", revision=revision):
+                await lifecycle.delete_job(context, job_id, actor=peer, request_revision=revision)
                 return Done()
-            case "admin", ChangeJob(job_id, "seal" | "cancel" | "retry" as action, excused_holders):
+            case "admin", ChangeJob(job_id, "seal" | "cancel" | "retry" as action, excused_holders, revision):
                 if action == "seal":
-                    await lifecycle.record_pending_seal(context, peer, job_id, excused_holders)
+                    await lifecycle.record_pending_seal(context, peer, job_id, excused_holders, revision)
                     if await self._uploads.is_seal_pending(job_id, excused_holders):
                         return ValidationPending(())
-                await lifecycle.change_job(context, peer, job_id, action, excused_holders)
+                await lifecycle.change_job(context, peer, job_id, action, excused_holders, revision)
                 return Done()
-            case "admin", ExtendJob(job_id, cutoff):
-                await lifecycle.extend_job(context, peer, job_id, cutoff)
+            case "admin", ExtendJob(job_id, cutoff, revision):
+                await lifecycle.extend_job(context, peer, job_id, cutoff, revision)
                 return Done()
-            case "admin", ReplaceWorker(worker_index):
-                await replace_worker(context, peer, worker_index)
+            case "admin", ReplaceWorker(worker_index, revision):
+                await replace_worker(context, peer, worker_index, revision)
                 return await get_cluster_status(context, peer, self._recovery)
-            case "admin", ReadmitWorker(worker_index):
-                await readmit_worker(context, peer, worker_index)
+            case "admin", ReadmitWorker(worker_index, revision):
+                await readmit_worker(context, peer, worker_index, revision)
                 return await get_cluster_status(context, peer, self._recovery)
             case "admin", AddRevocations() as revocations:
                 await add_revocations(context, peer, revocations)

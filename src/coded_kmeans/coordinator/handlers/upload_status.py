@@ -4,6 +4,7 @@ from coded_kmeans.api.records import Manifest
 from coded_kmeans.api.upload_requests import BeginUpload, StoredUpload, UnfinishedUpload, UploadList, UploadSettings
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.progress import JobProgress
+from coded_kmeans.coordinator.state.uploads.missing_shares import list_awaited_workers, list_unrepairable_objects
 from coded_kmeans.net.interface import Identity
 
 LISTED_LOSS_COUNT = 20
@@ -43,6 +44,22 @@ def _describe_upload(upload_id: str, upload: Manifest | BeginUpload) -> StoredUp
     )
 
 
+def _format_upload_name(holder: str, name: str, peer: Identity) -> str:
+    is_visible = peer.role == "admin" or holder == peer.name
+    return f"upload {name!r} of holder {holder}" if is_visible else f"an upload of holder {holder}"
+
+
+def _describe_blocked_uploads(context: Context, progress: JobProgress, peer: Identity) -> str:
+    """Return clauses to append to a reason."""
+    blocked = [each for each in progress.validating_stagings if list_unrepairable_objects(context, progress, each)]
+    clauses = ""
+    for staging in blocked[:LISTED_LOSS_COUNT]:
+        workers = list_awaited_workers(context, progress, staging)
+        condition = f"waits for workers {workers}, until they return or are replaced" if workers else "has lost shares"
+        clauses += f"; {_format_upload_name(staging.holder, staging.upload.name, peer)} {condition}"
+    return clauses and f"{clauses}; `job seal --without HOLDER` discards such an upload"
+
+
 def _describe_losses(context: Context, progress: JobProgress, peer: Identity) -> str | None:
     job = progress.job
     lost_names = context.lost_objects and context.lost_objects & progress.live_objects.keys()
@@ -51,9 +68,7 @@ def _describe_losses(context: Context, progress: JobProgress, peer: Identity) ->
     are_centers_lost = not progress.commits and not lost_names.isdisjoint(progress.start.list_irreplaceable_inputs())
     items = ["the initial centers"] if are_centers_lost else []
     items += [
-        f"upload {manifest.name!r} of holder {manifest.holder}"
-        if peer.role == "admin" or manifest.holder == peer.name
-        else f"an upload of holder {manifest.holder}"
+        _format_upload_name(manifest.holder, manifest.name, peer)
         for manifest in progress.manifests
         if any(segment.object_name in lost_names for segment in manifest.segments)
     ]
@@ -76,5 +91,6 @@ def describe_job_condition(context: Context, progress: JobProgress, peer: Identi
     if losses := _describe_losses(context, progress, peer):
         return losses
     if progress.job.is_closed and (count := len(progress.validating_stagings)):
-        return f"the job takes no more uploads, and starts when the validation of {count} uploads has ended"
+        reason = f"the job takes no more uploads, and starts when the validation of {count} uploads has ended"
+        return reason + _describe_blocked_uploads(context, progress, peer)
     return None

@@ -33,9 +33,11 @@ from coded_kmeans.coordinator.maintenance.validation import list_blocked_validat
 from coded_kmeans.coordinator.state.lifecycle import check_before_cutoff, end_stagings, read_progress
 from coded_kmeans.coordinator.state.participants import select_participants
 from coded_kmeans.coordinator.state.progress import JobProgress
+from coded_kmeans.coordinator.state.request_fences import RequestFence, read_job_fence
+from coded_kmeans.coordinator.state.uploads.missing_shares import list_awaited_workers
 from coded_kmeans.coordinator.state.uploads.staging import STAGING_ID_LENGTH, Staging, Validation, discard_staging
 from coded_kmeans.coordinator.state.uploads.storage_checks import find_missing_objects, has_receipt_quorum
-from coded_kmeans.errors import InvalidInputError, RefusedError, UnavailableError
+from coded_kmeans.errors import CodedKMeansError, InvalidInputError, RefusedError, UnavailableError
 from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
 
 VERDICT_WAIT_SECONDS = 0.5
@@ -52,6 +54,7 @@ class UploadService:
     async def begin_upload(self, holder: str, upload: BeginUpload) -> UploadReceipt | UploadPlan:
         context, is_resumed = self._context, True
         while True:
+            fence = await read_job_fence(context, upload.job_id, upload.revision, holder, upload.name)
             progress = await read_progress(context, upload.job_id)
             manifest, staging = _find_upload(progress, holder, upload)
             if progress.job.accepts_uploads:  # A repetition must not appear to apply new minimums.
@@ -59,13 +62,17 @@ class UploadService:
                 if staging and staging.state == "storing" and not staging.upload.is_exclusive:
                     check_exclusivity(progress, holder, upload)
             if staging:
-                return self._create_plan(progress, staging, is_resumed)
+                if not is_resumed or await fence.block_earlier_requests():
+                    return self._create_plan(progress, staging, is_resumed)
+                continue
             if manifest and not await self._is_lost(progress, manifest):
-                return _create_receipt(manifest)
+                if not progress.job.accepts_uploads or await fence.block_earlier_requests():
+                    return _create_receipt(manifest)
+                continue
             async with self._lock:
                 progress = await read_progress(context, upload.job_id)
                 if _find_upload(progress, holder, upload) == (manifest, None):
-                    await self._create_staging(progress, holder, upload)
+                    await self._create_staging(progress, holder, upload, fence)
                     is_resumed = False
 
     async def _is_lost(self, progress: JobProgress, manifest: Manifest) -> bool:
@@ -73,7 +80,9 @@ class UploadService:
         objects = {each.object_name: progress.describe_segment(each) for each in manifest.segments}
         return progress.job.accepts_uploads and bool(await find_lost_objects(self._context, objects))
 
-    async def _create_staging(self, progress: JobProgress, holder: str, upload: BeginUpload) -> None:
+    async def _create_staging(
+        self, progress: JobProgress, holder: str, upload: BeginUpload, fence: RequestFence
+    ) -> None:
         context, job = self._context, progress.job
         _check_open(job, upload)
         check_before_cutoff(context, job)
@@ -94,7 +103,9 @@ class UploadService:
         records: dict[str, object | None] = {each.format_key(): None for each in tombstones[:-RETAINED_TOMBSTONE_COUNT]}
         replaced = progress.find_staging(holder, upload.name)
         records |= {staging.format_key(): staging, **(discard_staging(replaced) if replaced else {})}
-        await end_stagings(context, progress, job, [replaced] if replaced else [], records)
+        await end_stagings(
+            context, progress, job, [replaced] if replaced else [], records | fence.create_records(), fence.conditions
+        )
 
     def _create_plan(self, progress: JobProgress, staging: Staging, is_resumed: bool) -> UploadPlan:
         """Include the encodings that are being validated, or else those that a quorum holds."""
@@ -228,6 +239,8 @@ class UploadService:
                     f"the validation of upload {staging.upload.name!r} needs {context.cluster.group.quorum} workers of "
                     f"group {group_index}, and {context.count_responsive(group_index)} are responsive"
                 )
+        if not progress.job.accepts_uploads and (workers := list_awaited_workers(context, progress, staging)):
+            raise UnavailableError(f"the validation of upload {staging.upload.name!r} waits for workers {workers}")
         blocked = self._list_replaceable_validations(progress, staging)
         return ValidationPending(tuple(index for each in blocked for index in each.segment_indexes))
 
@@ -285,6 +298,12 @@ def _find_upload(progress: JobProgress, holder: str, upload: BeginUpload) -> tup
         raise InvalidInputError(
             f"job {job.job_id} already has an upload named {upload.name!r} with other rows; "
             "withdraw it or use another name"
+        )
+    if job.state == "cancelled" and any(
+        (each.holder, each.upload.fingerprint) == (holder, upload.fingerprint) for each in progress.retained_stagings
+    ):
+        raise CodedKMeansError(
+            f"job {job.job_id} is cancelled; upload {upload.name!r} is complete, and `job retry` resumes its validation"
         )
     if staging and (staging.upload.fingerprint, staging.upload.row_count) != identity:
         staging = None

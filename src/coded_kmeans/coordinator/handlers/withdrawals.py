@@ -13,6 +13,7 @@ from coded_kmeans.coordinator.state.audit import create_entry
 from coded_kmeans.coordinator.state.catalog import format_manifest_key
 from coded_kmeans.coordinator.state.lifecycle import check_before_cutoff, end_stagings, read_progress
 from coded_kmeans.coordinator.state.progress import JobProgress
+from coded_kmeans.coordinator.state.request_fences import read_job_fence
 from coded_kmeans.coordinator.state.uploads.staging import discard_staging
 from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError
 from coded_kmeans.net.interface import Identity
@@ -42,6 +43,8 @@ async def withdraw_upload(context: Context, holder: str, request: WithdrawUpload
         if len(own) >= max(WITHDRAWAL_CAPACITY - len(job.withdrawals), 1):
             raise InvalidInputError(f"holder {holder!r} has reached its limit of {len(own)} withdrawals from this job")
         records = create_entry(context, Identity("holder", holder), "withdraw", job.job_id, name=name)
+        fence = await read_job_fence(context, job.job_id, request.revision, holder, name)
+        records |= fence.create_records()
         if manifest := progress.find_manifest(holder, name):
             job = replace(job, row_count=job.row_count - manifest.row_count).add_withdrawal(Withdrawal.create(manifest))
             records[format_manifest_key(job.job_id, holder, name)] = None
@@ -49,5 +52,5 @@ async def withdraw_upload(context: Context, holder: str, request: WithdrawUpload
             upload = staging.upload
             job = job.add_withdrawal(Withdrawal(staging.upload_id, holder, upload.fingerprint, upload.row_count))
             records |= discard_staging(staging)
-        if await end_stagings(context, progress, job, [staging] if staging else [], records):
+        if await end_stagings(context, progress, job, [staging] if staging else [], records, fence.conditions):
             return

@@ -1,6 +1,6 @@
 """The transitions that no request causes: acknowledgements, delayed seals, expiry, and the reaction to lost shares.
 
-Every coordinator runs them. Each write is conditional, so they need no lease.
+Every coordinator runs them. Each write is conditional, so only the expiry of an upload needs a lease.
 """
 
 import asyncio
@@ -8,21 +8,24 @@ import logging
 from collections import Counter
 
 from coded_kmeans.api.control import DeleteObjects
+from coded_kmeans.api.messages import Groups
 from coded_kmeans.api.objects import is_staged_name, parse_object_name
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.maintenance.losses import find_lost_objects
-from coded_kmeans.coordinator.maintenance.validation import acknowledge_upload, list_blocked_validations
+from coded_kmeans.coordinator.maintenance.validation import acknowledge_upload
 from coded_kmeans.coordinator.state import lifecycle
-from coded_kmeans.coordinator.state.catalog import JOB_PREFIX, BatchCopy, TaskResult, format_copy_key
+from coded_kmeans.coordinator.state.catalog import JOB_PREFIX, LEASE_PREFIX, BatchCopy, TaskResult, format_copy_key
+from coded_kmeans.coordinator.state.cluster.leases import format_group_resource
 from coded_kmeans.coordinator.state.progress import JobProgress
-from coded_kmeans.coordinator.state.uploads.staging import discard_staging, parse_staging_id
+from coded_kmeans.coordinator.state.uploads.missing_shares import list_unrepairable_objects
+from coded_kmeans.coordinator.state.uploads.staging import Staging, discard_staging, parse_staging_id
 
 SCAN_SECONDS = 1.0
 MAXIMUM_DELETIONS = 10_000
 IDLE_TIMEOUT_SECONDS = 3600.0
-"""An upload expires after this time without a new share, unless its validation can proceed."""
+"""An upload expires after this time without a new share, unless it is complete and enough of its shares may exist."""
 BLOCKED_TIMEOUT_SECONDS = 600.0
-"""The total time for which a closed job waits for workers that hold a segment which no repair can restore."""
+"""The total time for which a closed job waits for disks to return, once its workers report a segment as lost."""
 
 logger = logging.getLogger(__name__)
 
@@ -32,6 +35,7 @@ class JobMaintenance:
         self._context = context
         self._loop = asyncio.get_running_loop()
         self._scanned_at = self._loop.time()
+        self._groups: Groups | None = None
         self._idle_timers: dict[str, tuple[int | None, float]] = {}
         """By staging id: the number of staged objects, which is None in a closed job, and the seconds at that value."""
 
@@ -56,7 +60,7 @@ class JobMaintenance:
             await lifecycle.seal_closed_job(self._context, progress)
 
     def _list_unused_names(self, staged_names: list[str]) -> set[str]:
-        stagings = (each for progress in self._context.view.jobs.values() for each in progress.active_stagings)
+        stagings = (each for progress in self._context.view.jobs.values() for each in progress.retained_stagings)
         active_ids = {(staging.upload.job_id, staging.staging_id) for staging in stagings}
         return {name for name in staged_names if (parse_object_name(name)[0], parse_staging_id(name)) not in active_ids}
 
@@ -72,23 +76,39 @@ class JobMaintenance:
                 context.registry.links[index].send(DeleteObjects(names[:MAXIMUM_DELETIONS]))
 
     async def _expire_stagings(self, staged_names: list[str], elapsed_seconds: float) -> None:
+        """Only the owner of the lease on the group of an upload's first segment discards it."""
         context, object_counts, timers, expired = self._context, Counter(map(parse_staging_id, staged_names)), {}, []
-        for progress in context.view.jobs.values():
+        follows_replacement = self._groups not in (None, context.view.placement.groups)  # That disk never returns.
+        self._groups = context.view.placement.groups
+        blocked_timeout_seconds = 0.0 if follows_replacement else BLOCKED_TIMEOUT_SECONDS
+        for progress in list(context.view.jobs.values()):
             is_closed = progress.job.is_closed
             for staging in progress.active_stagings:
+                resource = format_group_resource(staging.segments[0][0])
+                if not (lease := context.view.leases.get(resource)) or lease.coordinator_index != context.index:
+                    continue
                 count = None if is_closed else object_counts[staging.staging_id]
                 previous_count, seconds = self._idle_timers.get(staging.staging_id, (-1, 0.0))
                 if count != previous_count:
                     seconds = 0.0
-                elif staging.state == "storing" or list_blocked_validations(context, progress, staging):
+                elif await self._needs_holder(progress, staging):
                     seconds += elapsed_seconds
+                    if seconds > (blocked_timeout_seconds if is_closed else IDLE_TIMEOUT_SECONDS):
+                        expired.append((progress, staging, {LEASE_PREFIX + resource: lease.revision}))
                 timers[staging.staging_id] = count, seconds
-                if seconds > (BLOCKED_TIMEOUT_SECONDS if is_closed else IDLE_TIMEOUT_SECONDS):
-                    expired.append((progress, staging))
         self._idle_timers = timers
-        for progress, staging in expired:
-            if await lifecycle.end_stagings(context, progress, progress.job, [staging], discard_staging(staging)):
+        for progress, staging, fence in expired:
+            if await lifecycle.end_stagings(
+                context, progress, progress.job, [staging], discard_staging(staging), fence
+            ):
                 logger.info("job %s: an unfinished upload of holder %s expired", progress.job.job_id, staging.holder)
+
+    async def _needs_holder(self, progress: JobProgress, staging: Staging) -> bool:
+        """Return whether the inventories show that only new shares can advance `staging`."""
+        context = self._context
+        if staging.state == "storing":
+            return all(map(context.has_quorum, {group_index for group_index, _ in staging.segments}))
+        return bool(await find_lost_objects(context, list_unrepairable_objects(context, progress, staging)))
 
     async def _handle_losses(self) -> None:
         context = self._context

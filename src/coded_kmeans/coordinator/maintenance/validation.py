@@ -12,12 +12,13 @@ from coded_kmeans.api.requests import Segment
 from coded_kmeans.api.tasks import ValidateTask
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.audit import create_entry
-from coded_kmeans.coordinator.state.catalog import format_manifest_key
+from coded_kmeans.coordinator.state.catalog import PLACEMENT_KEY, REVOCATION_PREFIX, format_manifest_key
 from coded_kmeans.coordinator.state.lifecycle import end_stagings
 from coded_kmeans.coordinator.state.progress import JobProgress
-from coded_kmeans.coordinator.state.uploads.staging import Staging, Validation
+from coded_kmeans.coordinator.state.uploads.staging import Staging, Validation, discard_staging
 from coded_kmeans.mpc.runtime.messages import build_mask
 from coded_kmeans.net.interface import Identity
+from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
 from coded_kmeans.planning.sizing import choose_validation_block_limit
 
 
@@ -82,11 +83,20 @@ def _is_on_quorum(context: Context, segment: Segment) -> bool:
 
 
 async def acknowledge_upload(context: Context, progress: JobProgress, staging: Staging) -> bool:
-    """Replace `staging` by a manifest if Q workers hold each validated segment. Return whether that was attempted."""
+    """Replace `staging` by a manifest if Q workers hold each validated segment. Return whether a write was attempted.
+
+    The upload of a removed holder is discarded.
+    """
+    holder = Identity("holder", staging.holder)
+    revocation_id = compute_identity_revocation_id(holder)
+    if revocation_id in context.view.revocation_ids:
+        await end_stagings(context, progress, progress.job, [staging], discard_staging(staging))
+        return True
     if not all(validation.number in progress.finished_validations for validation in staging.validations):
         return False
     job, upload, segments = progress.job, staging.upload, staging.list_validated_segments(progress.layout)
-    if not all(_is_on_quorum(context, segment) for segment in segments):
+    placement, placement_revision = await context.catalog.read_placement(context.cluster)
+    if placement != context.view.placement or not all(_is_on_quorum(context, segment) for segment in segments):
         return False
     manifest = Manifest(
         holder=staging.holder,
@@ -105,7 +115,7 @@ async def acknowledge_upload(context: Context, progress: JobProgress, staging: S
         job = replace(job, row_count=job.row_count - lost.row_count)
         job = job.add_withdrawal(Withdrawal.create(lost, is_superseded=True))
     records = {staging.format_key(): None, format_manifest_key(job.job_id, staging.holder, upload.name): manifest}
-    holder = Identity("holder", staging.holder)
     entry = create_entry(context, holder, "upload", job.job_id, name=upload.name, row_count=upload.row_count)
-    await end_stagings(context, progress, job, [staging], {**records, **entry})
+    fence = {PLACEMENT_KEY: placement_revision, REVOCATION_PREFIX + revocation_id: 0}
+    await end_stagings(context, progress, job, [staging], {**records, **entry}, fence)
     return True

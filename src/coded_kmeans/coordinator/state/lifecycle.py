@@ -10,6 +10,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from coded_kmeans.api.messages import Revision
 from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.records import WITHDRAWAL_CAPACITY, JobRecord, Manifest, Withdrawal, list_group_segments
 from coded_kmeans.api.requests import MAXIMUM_CUTOFF_DAYS
@@ -27,6 +28,8 @@ from coded_kmeans.coordinator.state.catalog import (
 )
 from coded_kmeans.coordinator.state.participants import Participants, list_excluded_holders, select_participants
 from coded_kmeans.coordinator.state.progress import JobProgress, ReadyTask
+from coded_kmeans.coordinator.state.request_fences import format_fence_prefix, read_job_fence
+from coded_kmeans.coordinator.state.uploads.missing_shares import list_unrepairable_objects
 from coded_kmeans.coordinator.state.uploads.staging import Staging, discard_staging
 from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError, UnavailableError
 from coded_kmeans.net.interface import Identity
@@ -186,8 +189,11 @@ async def reject_upload(context: Context, ready: ReadyTask, reason: str, fence: 
             return  # Another coordinator has the group's lease.
 
 
-def _add_excused_holders(job: JobRecord, excused_holders: Sequence[str], manifests: Sequence[Manifest]) -> JobRecord:
+def _add_excused_holders(
+    job: JobRecord, excused_holders: Sequence[str], manifests: Sequence[Manifest], validating_holders: Iterable[str]
+) -> JobRecord:
     known_holders = {*job.required_holders, *job.excused_holders, *list_excluded_holders(job, manifests)}
+    known_holders.update(validating_holders)
     if unknown := sorted(set(excused_holders) - known_holders):
         raise InvalidInputError(f"job {job.job_id} does not require these holders: {', '.join(unknown)}")
     if added := tuple(sorted(set(excused_holders) - set(job.excused_holders))):
@@ -195,21 +201,26 @@ def _add_excused_holders(job: JobRecord, excused_holders: Sequence[str], manifes
     return job
 
 
-async def record_pending_seal(context: Context, actor: Identity, job_id: str, excused_holders: Sequence[str]) -> None:
+async def record_pending_seal(
+    context: Context, actor: Identity, job_id: str, excused_holders: Sequence[str], request_revision: Revision | None
+) -> None:
     """Store `excused_holders` in a closed job that can then start if its uploads in validation are valid.
 
     The seal request waits for those verdicts. Without this record, the job would fail when they arrive.
     """
     while excused_holders:
+        fence = await read_job_fence(context, job_id, request_revision)
         progress = await read_progress(context, job_id)
         job, stagings = progress.job, progress.validating_stagings
         if job.state != "open" or not job.is_closed or not stagings:
             return
-        changed = _add_excused_holders(job, excused_holders, progress.manifests)
+        changed = _add_excused_holders(job, excused_holders, progress.manifests, [each.holder for each in stagings])
         if changed is job or not select_participants(changed, [*progress.manifests, *stagings]).is_sufficient:
             return
         entry = _create_change_entry(context, actor, "seal", job, changed)
-        if await context.catalog.write_job(changed, progress.revision, entry):
+        if await context.catalog.write_job(
+            changed, progress.revision, entry | fence.create_records(), fence.conditions
+        ):
             return
 
 
@@ -225,13 +236,13 @@ async def _apply_seal(context: Context, job: JobRecord, excused_holders: Sequenc
     Only acknowledged uploads count, so no later verdict can fail a job whose seal has succeeded.
     """
     manifests = await context.catalog.read_manifests(job.job_id)
-    changed = _add_excused_holders(job, excused_holders, manifests)
+    progress = context.view.jobs.get(job.job_id)
+    validating_holders = {staging.holder for staging in progress.validating_stagings} if progress else set()
+    changed = _add_excused_holders(job, excused_holders, manifests, validating_holders)
     is_closed = job.state == "open" and job.is_closed
     outcome = "cannot start" if is_closed else f"stays {job.state}"
     participants = select_participants(changed, manifests)
     missing = tuple(holder for holder in participants.missing_holders if holder not in participants.excluded_holders)
-    progress = context.view.jobs.get(job.job_id)
-    validating_holders = {staging.holder for staging in progress.validating_stagings} if progress else set()
     if not job.row_count and not (missing and validating_holders):
         raise RefusedError(f"job {job.job_id} has no uploads, so it {outcome}")
     if participants.missing_count and job.row_count:
@@ -267,6 +278,10 @@ async def _apply_action(context: Context, job: JobRecord, action: str, excused_h
             return _change_state(job, "cancelled", ended_at=context.get_time())
         case "retry", "failed" | "cancelled" if is_sealed:
             return _change_state(job, "running", ended_at=None)
+        case "retry", "cancelled" if job.is_closed:
+            return _change_state(job, "open", ended_at=None)
+        case "retry", "open" if job.is_closed:
+            return job
         case ("cancel", "cancelled" | "failed") | ("retry", "running" | "succeeded"):
             return job
     detail = "" if is_sealed or job.state == "open" else " and was never sealed"
@@ -288,24 +303,43 @@ async def change_job(
     job_id: str,
     action: Literal["seal", "cancel", "retry"],
     excused_holders: Sequence[str],
+    request_revision: Revision | None = None,
 ) -> None:
     """Seal, cancel or retry a job. Repeating an action that has taken effect does nothing."""
     while True:
-        job, revision = await read_current_job(context, job_id)
+        fence = await read_job_fence(context, job_id, request_revision)
+        progress = await read_progress(context, job_id)
+        job, revision = progress.job, progress.revision
         changed = await _apply_action(context, job, action, excused_holders)
+        blocked = [
+            each
+            for each in progress.validating_stagings
+            if each.holder in excused_holders and list_unrepairable_objects(context, progress, each)
+        ][: TRANSACTION_SIZE // 2]
+        if changed is job and not blocked:
+            if await fence.block_earlier_requests():
+                return
+            continue
+        records = fence.create_records() | _create_change_entry(context, actor, action, job, changed)
+        for staging in blocked:
+            records |= discard_staging(staging)
         if job.suspect_sequences and changed.state == "running":
             await _delete_uncommitted_results(context, job, revision)
-        entry = _create_change_entry(context, actor, action, job, changed)
-        if changed is job or await context.catalog.write_job(changed, revision, entry):
+        if await end_stagings(context, progress, changed, blocked, records, fence.conditions):
             return
 
 
-async def extend_job(context: Context, actor: Identity, job_id: str, cutoff: float) -> None:
-    """A cutoff only increases, so a delayed request cannot undo a later one. Repeating a request does nothing."""
+async def extend_job(
+    context: Context, actor: Identity, job_id: str, cutoff: float, request_revision: Revision | None = None
+) -> None:
+    """A cutoff only increases. Repeating a request does nothing."""
     while True:
+        fence = await read_job_fence(context, job_id, request_revision)
         job, revision = await read_current_job(context, job_id)
         if job.cutoff == cutoff:
-            return
+            if await fence.block_earlier_requests():
+                return
+            continue
         if job.cutoff is None:
             raise RefusedError(f"job {job_id} has no cutoff")
         if not job.accepts_uploads:
@@ -318,7 +352,7 @@ async def extend_job(context: Context, actor: Identity, job_id: str, cutoff: flo
         entry = create_entry(context, actor, "extend", job_id, previous_cutoff=job.cutoff, cutoff=cutoff)
         original_cutoff = job.original_cutoff or job.cutoff
         extended = replace(job, cutoff=cutoff, original_cutoff=original_cutoff, state_version=job.state_version + 1)
-        if await context.catalog.write_job(extended, revision, entry):
+        if await context.catalog.write_job(extended, revision, entry | fence.create_records(), fence.conditions):
             return
 
 
@@ -352,26 +386,37 @@ async def commit_iteration(context: Context, progress: JobProgress, fence: Mappi
         logger.info("job %s: committed iteration %d", job.job_id, commit.iteration)
 
 
-async def delete_job(context: Context, job_id: str, revision: int | None = None, actor: Identity | None = None) -> None:
+async def delete_job(
+    context: Context,
+    job_id: str,
+    revision: int | None = None,
+    actor: Identity | None = None,
+    request_revision: Revision | None = None,
+) -> None:
     """Replace the job by a tombstone, which releases its objects on the workers. `revision` makes it conditional.
 
     A job that was never created can be deleted too, if a worker holds shares under `job_id`.
     """
     catalog, key, tombstone_key = context.catalog, JOB_PREFIX + job_id, TOMBSTONE_PREFIX + job_id
-    # The tombstone is read second, so that a concurrent deletion cannot be missed.
-    is_stored, (_, tombstone_revision) = await catalog.store.get(key), await catalog.read(tombstone_key, float)
-    if not tombstone_revision:
+    while True:
+        fence = await read_job_fence(context, job_id, request_revision)
+        # The tombstone is read second, so that a concurrent deletion cannot be missed.
+        is_stored, (_, tombstone_revision) = await catalog.store.get(key), await catalog.read(tombstone_key, float)
+        if tombstone_revision:
+            break
         if not is_stored and not any(parse_object_name(name)[0] == job_id for name in context.registry.location_masks):
             raise NotFoundError(f"job {job_id} does not exist")
         conditions = {tombstone_key: 0} if revision is None else {key: revision}
         records = {key: None, tombstone_key: context.get_time(), **create_entry(context, actor, "delete", job_id)}
-        if await catalog.write(conditions, records) is None:
+        if await catalog.write(conditions | fence.conditions, records | fence.create_records()):
+            break
+        if revision is not None:
             return
     await delete_job_data(context, job_id)
 
 
 async def delete_job_data(context: Context, job_id: str) -> None:
     """Delete the remaining records of a job that has a tombstone."""
-    prefixes = format_data_prefix(job_id), format_throttle_prefix(job_id)
+    prefixes = format_data_prefix(job_id), format_throttle_prefix(job_id), format_fence_prefix(job_id)
     keys = [entry.key for prefix in prefixes for entry in await context.catalog.store.get_range(prefix)]
     await context.catalog.write_in_chunks({}, dict.fromkeys(keys))

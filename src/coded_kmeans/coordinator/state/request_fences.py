@@ -1,0 +1,69 @@
+"""Keeps a delayed copy of a request from taking effect twice, or after a later request (journal/request-order.md).
+
+A client reads the store's revision before it first sends a change. Every change, even one that finds nothing to do,
+writes its subject's fence key. A request is stale once that key is newer than the revision in the request.
+"""
+
+from dataclasses import dataclass, replace
+
+from coded_kmeans.api.messages import Revision
+from coded_kmeans.api.objects import compute_token
+from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.state.audit import Records
+from coded_kmeans.coordinator.state.catalog import TOMBSTONE_PREFIX, VERSION_KEY
+from coded_kmeans.errors import StaleRequestError
+
+
+def format_fence_prefix(job_id: str) -> str:
+    return f"request/job/{job_id}/"
+
+
+def format_name_fence_key(job_name: str) -> str:
+    return f"request/name/{job_name}"
+
+
+def format_worker_fence_key(worker_index: int) -> str:
+    return f"request/worker/{worker_index}"
+
+
+@dataclass(frozen=True)
+class RequestFence:
+    """Read it before the records that the request decides on, so that they include every change that it reflects."""
+
+    context: Context
+    key: str
+    conditions: dict[str, int]
+    is_stale: bool
+
+    def create_records(self) -> Records:
+        """Return what the request's transaction must write, under `conditions`."""
+        if self.is_stale:
+            raise StaleRequestError("another request or a recovery of the metadata has followed this request's start")
+        return {self.key: True}
+
+    async def block_earlier_requests(self) -> bool:
+        """For a request that needs no change. Return False if it must decide again."""
+        return self.is_stale or bool(await self.context.catalog.write(self.conditions, self.create_records()))
+
+
+async def read_request_fence(context: Context, key: str, revision: Revision | None) -> RequestFence:
+    _, key_revision = await context.catalog.read(key, bool)
+    is_stale = revision is not None and (
+        key_revision > revision.number or revision.generation_id != context.view.generation.generation_id
+    )
+    return RequestFence(context, key, {key: key_revision}, is_stale)
+
+
+async def read_job_fence(
+    context: Context, job_id: str, revision: Revision | None, holder: str = "", upload_name: str = ""
+) -> RequestFence:
+    """Return the fence of one upload, or by default that of the administrator's changes. It ends with the job."""
+    fence = await read_request_fence(
+        context, format_fence_prefix(job_id) + compute_token(holder, upload_name), revision
+    )
+    return replace(fence, conditions=fence.conditions | {TOMBSTONE_PREFIX + job_id: 0})
+
+
+async def read_revision(context: Context) -> Revision:
+    generation_id, entry = context.view.generation.generation_id, await context.catalog.store.get(VERSION_KEY)
+    return Revision(generation_id, entry.revision if entry else 0)

@@ -1,0 +1,39 @@
+"""The shares that a complete upload needs for its acknowledgement, and that its group cannot repair now."""
+
+from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.state.progress import JobProgress, LiveObject
+from coded_kmeans.coordinator.state.uploads.staging import Staging
+from coded_kmeans.lloyd.commitment import get_staged_format
+from coded_kmeans.mpc.runtime.messages import build_mask
+
+
+def list_unrepairable_objects(context: Context, progress: JobProgress, staging: Staging) -> dict[str, LiveObject]:
+    """Return the staged or validated segments that too few usable workers hold, although their group has a quorum."""
+    objects: dict[str, LiveObject] = {}
+    group, locations = progress.layout.group, context.registry.location_masks
+    for validation in staging.validations:
+        group_index, task = progress.validation_tasks[validation.number]
+        if validation.number in progress.finished_validations:
+            objects |= {name: progress.live_objects[name] for name in task.outputs}
+        else:
+            objects |= {
+                name: LiveObject(group_index, get_staged_format(progress.layout, row_count), group.surplus_count)
+                for name, row_count in zip(task.inputs, task.row_counts, strict=True)
+            }
+    usable = [build_mask(context.list_usable_workers(index)) for index in range(context.cluster.group_count)]
+    return {
+        name: each
+        for name, each in objects.items()
+        if usable[each.group_index].bit_count() >= group.quorum
+        and (locations.get(name, 0) & usable[each.group_index]).bit_count() < group.minimum_sender_count
+    }
+
+
+def list_awaited_workers(context: Context, progress: JobProgress, staging: Staging) -> list[int]:
+    """Return the unresponsive or excluded workers that may hold the shares without which `staging` cannot advance."""
+    group_indexes = {each.group_index for each in list_unrepairable_objects(context, progress, staging).values()}
+    return sorted(
+        worker_index
+        for index in group_indexes
+        for worker_index in set(context.get_members(index)).difference(context.list_usable_workers(index))
+    )
