@@ -135,6 +135,8 @@ async def insert_job(
         await _check_name(context, job.job_id, job.name)
         conditions = {key: 0, tombstone_key: 0} | ({CREATION_KEY: revision} if job.name else {})
         entry = create_entry(context, creator, "create", job.job_id, **details)
+        if fence.is_stale and await catalog.store.get(key):
+            return
         if job.name:
             conditions, entry = conditions | fence.conditions, entry | fence.create_records()
         is_written = await catalog.write(conditions, {key: job, CREATION_KEY: job.created_at, **entry})
