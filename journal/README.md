@@ -77,6 +77,7 @@ Each file records one design decision: the problem, the options with their figur
 
 ## Operation
 
+- [request-order.md](request-order.md): Keeping a delayed copy of a request from undoing a later one
 - [metadata-store.md](metadata-store.md): Conditional transactions whose responses may be lost
 - [metadata-restore.md](metadata-restore.md): Recovering from a loss of the metadata
 - [etcd-recovery.md](etcd-recovery.md): Two lost etcd members of five, and releases without TLS 1.3

@@ -4,8 +4,11 @@ import contextlib
 
 import pytest
 
+from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.client.sync_client import Client
-from coded_kmeans.errors import RefusedError, UnavailableError
+from coded_kmeans.coordinator.handlers.replacement import assign_spare
+from coded_kmeans.coordinator.state.catalog import Placement
+from coded_kmeans.errors import InvalidInputError, RefusedError, UnavailableError
 from tests.cli.support import wait_until
 from tests.coordinator.support import start_cluster
 
@@ -59,3 +62,20 @@ def test_group_that_lost_4_of_6_hosts_is_rebuilt_after_its_jobs_are_deleted(clus
     cluster.admin.replace_worker(2)
     assert cluster.admin.replace_worker(3).groups == ((6, 7, 8, 9, 4, 5),)
     cluster.finish_job(cluster.create_job())
+
+
+def test_spellings_that_an_earlier_release_stored_are_one_operator():
+    config = ClusterConfig(
+        cluster_id="0",
+        privacy_threshold=1,
+        fault_threshold=1,
+        group_size=4,
+        group_count=1,
+        worker_addresses=tuple(f"worker{index}:1" for index in range(5)),
+        coordinator_addresses=("coordinator:1",),
+        worker_operators=("North Bank", "b", "c", "d", "north  bank"),
+    )
+    with pytest.raises(RefusedError, match="privacy threshold"):
+        assign_spare(Placement.create_initial(config), config, 1, [4])
+    with pytest.raises(InvalidInputError, match="'north bank' has 2 workers"):
+        config.check_members([0, 4, 2, 3])

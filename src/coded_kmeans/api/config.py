@@ -1,5 +1,6 @@
 """Configuration files. Relative paths in a file are relative to that file's directory."""
 
+import unicodedata
 from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import replace
@@ -21,6 +22,11 @@ class Config(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 
     def validate(self) -> None:
         """Raise InvalidInputError for a value that its type allows but the system does not."""
+
+
+def normalize_operator(operator: str) -> str:
+    """Return the same name for all spellings that differ only in case, spacing or Unicode form."""
+    return " ".join(unicodedata.normalize("NFKC", operator).casefold().split())
 
 
 class ClusterConfig(Config, frozen=True, kw_only=True):
@@ -89,9 +95,12 @@ class ClusterConfig(Config, frozen=True, kw_only=True):
                 f"worker_operators must have 0 or {worker_count} entries, got {len(self.worker_operators)}"
             )
         for start in range(0, self.group_count * self.group_size, self.group_size):
-            self.check_members(range(start, start + self.group_size))
+            # A file of release 0.2.0 may spell one operator in two ways. It must load, for the replacement of a worker.
+            self.check_members(range(start, start + self.group_size), normalize=str)
 
-    def check_members(self, worker_indexes: Sequence[int]) -> None:
+    def check_members(
+        self, worker_indexes: Sequence[int], normalize: Callable[[str], str] = normalize_operator
+    ) -> None:
         """Raise InvalidInputError if `worker_indexes` gives a worker 2 shares or an operator more than T."""
         if not len(set(worker_indexes)) == len(worker_indexes) == self.group_size:
             raise InvalidInputError(f"a group must have {self.group_size} distinct workers, got {list(worker_indexes)}")
@@ -101,7 +110,8 @@ class ClusterConfig(Config, frozen=True, kw_only=True):
                 f"{len(self.worker_addresses)} workers; update that file"
             )
         if self.worker_operators:
-            [(operator, count)] = Counter(self.worker_operators[index] for index in worker_indexes).most_common(1)
+            operators = (normalize(self.worker_operators[index]) for index in worker_indexes)
+            [(operator, count)] = Counter(operators).most_common(1)
             if count > self.privacy_threshold:
                 raise InvalidInputError(
                     f"operator {operator!r} has {count} workers of one group, "

@@ -2,7 +2,6 @@
 
 import ipaddress
 import re
-import unicodedata
 from collections import Counter
 from collections.abc import Sequence
 from pathlib import PurePosixPath
@@ -10,7 +9,7 @@ from typing import Annotated
 
 import msgspec
 
-from coded_kmeans.api.config import Config
+from coded_kmeans.api.config import Config, normalize_operator
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.errors import InvalidInputError
 
@@ -61,8 +60,7 @@ class Host(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
 
     @property
     def operator_name(self) -> str:
-        """Equal for all spellings of `operator` that differ only in case, spacing or Unicode form."""
-        return " ".join(unicodedata.normalize("NFKC", self.operator).casefold().split()) or self.address
+        return normalize_operator(self.operator) or self.address
 
 
 class Inventory(Config, frozen=True, kw_only=True):

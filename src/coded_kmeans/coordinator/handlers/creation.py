@@ -81,8 +81,13 @@ async def _build_record(context: Context, creator: Identity, request: CreateJob)
         context, [(index, names[index], each) for index, each in enumerate(encodings)]
     ):
         await _check_name(context, job_id, request.name)  # An earlier refusal of this request releases the centers.
-        if unreachable := [index for index in missing if not context.has_quorum(index)]:
-            raise UnavailableError(context.describe_missing_quorum(unreachable[0]))
+        registry = context.registry
+        lacking_masks = (
+            registry.get_responsive_mask(context.get_members(index)) & ~registry.location_masks.get(names[index], 0)
+            for index in missing
+        )
+        if all(mask.bit_count() <= cluster.fault_threshold for mask in lacking_masks):
+            raise UnavailableError(f"too few workers of groups {missing} are responsive to confirm the initial centers")
         raise RefusedError(f"groups {missing} do not hold initial center shares of {byte_count} bytes on a quorum")
     batch_block_limit = await asyncio.to_thread(choose_batch_block_limit, cluster, parameters)
     segment_block_count = await asyncio.to_thread(choose_segment_block_count, layout, batch_block_limit)

@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Sequence
 
-from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.config import ClusterConfig, normalize_operator
 from coded_kmeans.api.messages import Revision
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.handlers.redundancy import check_redundancy
@@ -23,7 +23,7 @@ def assign_spare(
     Former members count, because they may still hold their shares.
     """
     group_index = next(index for index, members in enumerate(placement.groups) if worker_index in members)
-    if operators := cluster.worker_operators:
+    if operators := list(map(normalize_operator, cluster.worker_operators)):
         former_members = [worker for index, worker in placement.former_members if index == group_index]
         worker_counts = Counter(operators[worker] for worker in (*placement.groups[group_index], *former_members))
         candidates = [spare for spare in candidates if worker_counts[operators[spare]] < cluster.privacy_threshold]
