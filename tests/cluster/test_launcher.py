@@ -162,3 +162,10 @@ def test_address_in_use_is_reported(cluster):
 def test_other_directory_is_refused(tmp_path):
     with pytest.raises(InvalidInputError, match="not a cluster directory"):
         LocalCluster(tmp_path)
+
+
+def test_process_that_cannot_be_spawned_does_not_keep_the_others_stopped(cluster):
+    (cluster.directory / "workers/0/data").touch()
+    with pytest.raises(FileExistsError):
+        cluster.start(detach=False)
+    assert [status.state for status in get_statuses(cluster)] == ["stopped", "running", "running", "running"]

@@ -83,7 +83,7 @@ class LocalCluster:
             }
             try:
                 self._start_processes(commands, process_group)
-            except CodedKMeansError:
+            except (CodedKMeansError, OSError):
                 self._restart_members(members, process_group)  # A failed worker must not keep a member stopped.
                 raise
             try:
@@ -218,16 +218,26 @@ class LocalCluster:
             return False
 
         pending = list(commands)
+        errors: list[Exception] = []
+
+        def is_pending(process: LocalProcess) -> bool:
+            try:
+                return not advance_process(process)
+            except (CodedKMeansError, OSError) as error:  # It is raised once the other processes have started.
+                errors.append(error)
+                return False
 
         def are_ready() -> bool:
-            pending[:] = [process for process in pending if not advance_process(process)]
+            pending[:] = filter(is_pending, pending)
             return not pending
 
         timeout_seconds = _START_TIMEOUT_SECONDS + _START_TIMEOUT_SECONDS_PER_PROCESS * len(commands)
         if not _wait_until(are_ready, timeout_seconds):
             problem = f"did not listen on {pending[0].listen_address} within {timeout_seconds:.0f} seconds"
-            raise _create_start_error(pending[0], problem)
+            errors.append(_create_start_error(pending[0], problem))
         self._reap_children()
+        if errors:
+            raise errors[0]
 
 
 def _create_start_error(process: LocalProcess, problem: str) -> CodedKMeansError:
