@@ -6,6 +6,7 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psutil
 import pytest
@@ -165,7 +166,9 @@ def test_other_directory_is_refused(tmp_path):
 
 
 def test_process_that_cannot_be_spawned_does_not_keep_the_others_stopped(cluster):
-    (cluster.directory / "workers/0/data").touch()
+    data_directory = Path(get_statuses(cluster)[0].data_directory)
+    data_directory.rmdir()
+    data_directory.touch()
     with pytest.raises(FileExistsError):
         cluster.start(detach=False)
     assert [status.state for status in get_statuses(cluster)] == ["stopped", "running", "running", "running"]
