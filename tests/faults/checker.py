@@ -380,7 +380,12 @@ class JobChecker:
             group_count = len({task["group_index"] for task in tasks})
             self._report.counts["jobs with several batches per group"] += len(tasks) > group_count
         is_cancelled = state == "cancelled" and bool(select_operations(self._operations, "cancel_job"))
-        has_ended = state == "succeeded" or is_cancelled or (state == "failed" and not self._included)
+        is_empty_at_cutoff = (
+            (state, status["reason"]) == ("failed", "no rows were uploaded before the cutoff")
+            and self._job["cutoff"] is not None
+            and not self._included
+        )
+        has_ended = state == "succeeded" or is_cancelled or is_empty_at_cutoff
         description = f"state {state} at iteration {committed}: {status['reason']}"
         self._check(5, has_ended, f"the job did not finish; {description}")
         is_lost = state == "failed" and "lost" in (status["reason"] or "")

@@ -165,3 +165,18 @@ def test_centers_of_fewer_rows_than_the_release_size_must_be_withheld(tmp_path):
 def test_mask_must_serve_one_attempt(second_attempt_id, expected_promises, tmp_path):
     events = [("mask_use", {"attempt_id": each, "names": ["m"]}) for each in ("first", second_attempt_id)]
     assert list(check_steps(tmp_path / "history", {}, events=events).violations) == expected_promises
+
+
+@pytest.mark.parametrize(
+    ("reason", "cutoff", "is_explained"),
+    [
+        ("no rows were uploaded before the cutoff", 1.0, True),
+        ("no rows were uploaded before the cutoff", None, False),
+        ("a check failed", 1.0, False),
+    ],
+)
+def test_failed_job_needs_a_cause_in_the_history(reason, cutoff, is_explained, tmp_path):
+    status = create_status("failed", 0, (), is_sealed=False)
+    status[2]["reason"] = reason
+    report = check_steps(tmp_path / "history", dict.fromkeys(STEPS, status), job=JOB | {"cutoff": cutoff})
+    assert any("did not finish" in message for message in report.violations[5]) != is_explained
