@@ -21,11 +21,14 @@ class SimulatedDisk:
     def write(self, name, data):
         if self.objects.get(name) is not None:
             return
-        if self.full_count:
-            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        self.probe_write(len(data))
         self._snapshots.append(dict(self.objects))
         self.objects[name] = bytes(data)
         self._on_write(name, self.objects[name])
+
+    def probe_write(self, byte_count):
+        if self.full_count:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
     def read(self, name):
         if (data := self.objects.get(name)) is None:

@@ -16,6 +16,7 @@ from coded_kmeans.worker.attempt import WorkerAttempt
 from coded_kmeans.worker.shares import ShareStore
 from tests.masks.test_simulation import MaskedRun, create_scenario
 from tests.simulation.disk import SimulatedDisk
+from tests.simulation.scheduler import ProcessLoop
 from tests.simulation.slicing import use_smallest_slices
 
 SEGMENT_COUNT = 4
@@ -28,7 +29,7 @@ def is_rows_name(name):
 
 def delay_disk(monkeypatch, method_name, get_delay_seconds):
     """Make each call of `method_name` occupy its thread for `get_delay_seconds(name)` of virtual time."""
-    method, to_thread, delays = getattr(SimulatedDisk, method_name), asyncio.to_thread, []
+    method, run_in_executor, delays = getattr(SimulatedDisk, method_name), ProcessLoop.run_in_executor, []
 
     def record_delay(disk, name, *arguments):
         delays.append(get_delay_seconds(name))
@@ -38,13 +39,13 @@ def delay_disk(monkeypatch, method_name, get_delay_seconds):
         delays.clear()
         return function(*arguments), sum(delays)
 
-    async def run_slowly(function, *arguments):
-        result, delay_seconds = await to_thread(measure_call, function, *arguments)
+    async def run_slowly(loop, executor, function, *arguments):
+        result, delay_seconds = await run_in_executor(loop, executor, measure_call, function, *arguments)
         await asyncio.sleep(delay_seconds)
         return result
 
     monkeypatch.setattr(SimulatedDisk, method_name, record_delay)
-    monkeypatch.setattr(asyncio, "to_thread", run_slowly)
+    monkeypatch.setattr(ProcessLoop, "run_in_executor", lambda loop, *each: loop.create_task(run_slowly(loop, *each)))
     # A simulated thread runs at one instant, so only separate calls can advance at separate times.
     monkeypatch.setattr(shares, "OBJECTS_PER_READ", 1)
     monkeypatch.setattr(shares, "READ_THREAD_COUNT", 1)

@@ -93,3 +93,20 @@ def test_pause_of_the_process_does_not_count_as_idle_time(monkeypatch):
     with pytest.raises(InterruptedError):
         asyncio.run(heap.manage_heap(get_sent_bytes, 2**50))
     assert len(polls) > 50
+
+
+def test_heap_is_managed_without_a_free_file_descriptor():
+    script = """
+import asyncio, resource
+from coded_kmeans.worker.heap import POLL_SECONDS, manage_heap
+
+async def exhaust_descriptors():
+    task = asyncio.create_task(manage_heap(int, 2**40))
+    await asyncio.sleep(0)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (0, 0))
+    await asyncio.sleep(3 * POLL_SECONDS)
+    assert not task.done(), task
+
+asyncio.run(exhaust_descriptors())
+"""
+    subprocess.run([sys.executable, "-c", script], check=True)

@@ -97,7 +97,7 @@ class Heartbeat(Message, frozen=True):
     free_mask_bytes: int = 0
     """The unused part of the disk budget for masks. Masks count as free in `free_bytes`, since they yield."""
     write_error: str | None = None
-    """The system's message if the worker's latest write, other than of a mask, has failed."""
+    """Why the worker cannot store shares: its disk is hung, or a write has failed and no probe has succeeded since."""
     local_progress: dict[bytes, int] = msgspec.field(default_factory=dict)
     """For each attempt, a count of kernels and disk operations. It defers a stall, but shows no use of the links."""
 

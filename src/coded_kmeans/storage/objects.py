@@ -22,6 +22,7 @@ import xxhash
 
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 from coded_kmeans.storage.files import create_synced_file, sync_directory
+from coded_kmeans.storage.mounts import find_mount_point, is_volume_absent
 from coded_kmeans.storage.reserve import DiskReserve
 
 FORMAT_VERSION = 1
@@ -34,6 +35,8 @@ _NAME_PATTERN = re.compile(r"[a-z0-9-]{1,80}/[a-z0-9-]{1,128}")
 _MARKER_NAME = "owner.marker"
 _TEMPORARY_SUFFIX = ".tmp"
 _WRITE_ATTEMPT_COUNT = 3
+_RESOURCE_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
+"""They say nothing about the file."""
 
 
 class ObjectStore:
@@ -49,12 +52,13 @@ class ObjectStore:
         self._header = fields + xxhash.xxh3_64_digest(fields)
         self._name_locks = [threading.Lock() for _ in range(256)]
         self._directory_lock = threading.Lock()
+        self._opening_lock = threading.Lock()
         self._descriptor: int | None = None
+        self._opened_status: os.stat_result | None = None
+        """Of the directory whose lock is held and whose owner has been checked."""
+        self._mount_point = find_mount_point(directory)
         try:
-            self._lock_directory()
-            for path in directory.glob(f"*{_TEMPORARY_SUFFIX}"):
-                path.unlink()
-            self._check_owner()
+            self._open_directory()
         except BaseException:
             self.close()
             raise
@@ -68,22 +72,42 @@ class ObjectStore:
                     self._restore_directory()
                     if self._read_or_remove(name, path) is None:
                         self._write_object(name, path, data)
-                    # Also for an existing object: its writer may have crashed before these calls.
-                    sync_directory(path.parent)
-                    sync_directory(self._directory)
+                    else:  # Its writer may have crashed before this call.
+                        self._sync_entry(path)
                     return
                 except FileNotFoundError:  # The directory was removed during the write.
                     if attempt == _WRITE_ATTEMPT_COUNT:
                         raise
 
+    def probe_write(self, byte_count: int) -> None:
+        """Raise OSError unless an object of `byte_count` bytes can be stored beside the reserve."""
+        self._restore_directory()
+        if self._get_reserve_fraction:
+            self._reserve.allocate_space()
+        path = self._directory / f"probe{_TEMPORARY_SUFFIX}"
+        self._write_file(path, bytes(_DATA_OFFSET + byte_count))
+        path.unlink()
+
     def read(self, name: str) -> memoryview | None:
-        """Return the read-only, 8-byte aligned data, or None if it is missing or damaged. Remove a damaged file."""
+        """Return the read-only, 8-byte aligned data, or None if it is missing, unreadable or damaged.
+
+        Only a damaged file is removed: a read error may be transient.
+        """
         path = self._get_path(name)
         with self._get_name_lock(name):
             return self._read_or_remove(name, path)
 
     def list_names(self) -> list[str]:
-        """Return the sorted object names, without verifying checksums."""
+        """Return the sorted object names, without verifying checksums. An absent or foreign volume has none."""
+        try:
+            self._restore_directory()
+        except OSError as error:
+            if error.errno in _RESOURCE_ERRNOS:
+                raise
+            return []
+        return self._list_files()
+
+    def _list_files(self) -> list[str]:
         names = (
             f"{os.path.basename(job_directory)}/{file_name}"
             for job_directory, _, file_names in os.walk(self._directory)
@@ -93,13 +117,19 @@ class ObjectStore:
         return sorted(filter(_NAME_PATTERN.fullmatch, names))
 
     def delete(self, names: Iterable[str]) -> None:
-        """Remove the objects that exist. A power loss may undo the removal."""
-        paths = [self._get_path(name) for name in names]
+        """Remove the objects that exist, and then raise the first error. A power loss may undo the removal."""
+        paths, errors = [self._get_path(name) for name in names], []
+        self._restore_directory()
         for path in paths:
-            path.unlink(missing_ok=True)
+            try:
+                path.unlink(missing_ok=True)
+            except OSError as error:
+                errors.append(error)
         for job_directory in {path.parent for path in paths}:
             with self._directory_lock, suppress(OSError):  # It is not empty, or does not exist.
                 job_directory.rmdir()
+        if errors:
+            raise errors[0]
 
     def delete_durably(self, names: Iterable[str]) -> None:
         """Remove the objects that exist, so that no power loss brings them back. `names` is consumed lazily."""
@@ -123,6 +153,7 @@ class ObjectStore:
 
     def close(self) -> None:
         """Release the directory lock."""
+        self._opened_status = None
         if self._descriptor is not None:
             os.close(self._descriptor)
             self._descriptor = None
@@ -141,13 +172,21 @@ class ObjectStore:
         return checksum.digest()
 
     def _read_or_remove(self, name: str, path: Path) -> memoryview | None:
-        content = _read_file(path)
-        if _parse_owner_digest(path, content) == self._owner_digest:
+        if (content := _read_file(path)) is None:
+            return None
+        if (owner_digest := _parse_owner_digest(path, content)) == self._owner_digest:
             data = memoryview(content)[_DATA_OFFSET:]
             if content[_HEADER_BYTES:_DATA_OFFSET] == self._compute_checksum(name, data):
                 return data
-        path.unlink(missing_ok=True)
+        elif owner_digest:  # Another worker's volume may have been mounted here.
+            return None
+        with suppress(OSError):  # The disk may be read-only.
+            path.unlink()
         return None
+
+    def _sync_entry(self, path: Path) -> None:
+        sync_directory(path.parent)
+        sync_directory(self._directory)
 
     def _write_object(self, name: str, path: Path, data: bytes | bytearray | memoryview) -> None:
         write = functools.partial(self._write_file, path, self._header, self._compute_checksum(name, data), data)
@@ -155,6 +194,11 @@ class ObjectStore:
             self._reserve.run_write(write, len(data), self._get_reserve_fraction(name))
         else:
             write()
+        try:
+            self._sync_entry(path)
+        except OSError:
+            path.unlink(missing_ok=True)  # `list_names` must not report an object that is not durable.
+            raise
 
     def _write_file(self, path: Path, *parts: bytes | bytearray | memoryview) -> None:
         temporary_path = self._directory / (secrets.token_hex(16) + _TEMPORARY_SUFFIX)
@@ -167,7 +211,7 @@ class ObjectStore:
         finally:
             temporary_path.unlink(missing_ok=True)
 
-    def _lock_directory(self) -> None:
+    def _lock_directory(self) -> os.stat_result:
         with self._directory_lock:
             self._directory.mkdir(parents=True, exist_ok=True)
             self.close()
@@ -178,12 +222,13 @@ class ObjectStore:
                 raise CodedKMeansError(f"data directory {self._directory} is in use by another process") from None
             os.fchmod(self._descriptor, 0o700)
             sync_directory(self._directory.parent)
+            return os.fstat(self._descriptor)
 
     def _check_owner(self) -> None:
         """Refuse another owner's directory. Without an intact marker, the object headers identify the owner."""
         marker_path = self._directory / _MARKER_NAME
         marker_digests = _read_owner_digests([marker_path])
-        digests = marker_digests or _read_owner_digests(self._directory / name for name in self.list_names())
+        digests = marker_digests or _read_owner_digests(self._directory / name for name in self._list_files())
         if digests and self._owner_digest not in digests:
             raise InvalidInputError(f"data directory {self._directory} belongs to another owner than {self._owner!r}")
         if not marker_digests:
@@ -191,14 +236,35 @@ class ObjectStore:
                 self._write_file(marker_path, self._header)
 
     def _restore_directory(self) -> None:
-        """Recreate the directory, its lock and its marker if they were removed."""
-        if not (self._directory / _MARKER_NAME).exists():
-            self._lock_directory()
-            self._check_owner()
+        """Open the directory again if it was removed, emptied or replaced, for example by a mount."""
+        if self._is_opened() and (self._directory / _MARKER_NAME).exists():
+            return
+        with self._opening_lock:
+            if is_volume_absent(self._directory, self._mount_point):
+                raise OSError(errno.ENODEV, "Data volume is not mounted")
+            try:
+                if self._is_opened():
+                    self._check_owner()
+                else:
+                    self._open_directory()
+            except CodedKMeansError as error:
+                self.close()
+                raise OSError(errno.EACCES, "Data directory belongs to another process or release") from error
+
+    def _is_opened(self) -> bool:
+        status = self._opened_status
+        return status is not None and self._directory.exists() and os.path.samestat(status, self._directory.stat())
+
+    def _open_directory(self) -> None:
+        status = self._lock_directory()
+        for path in self._directory.glob(f"*{_TEMPORARY_SUFFIX}"):
+            path.unlink(missing_ok=True)
+        self._check_owner()
+        self._opened_status, self._mount_point = status, find_mount_point(self._directory)
 
 
-def _read_file(path: Path, byte_count: int | None = None) -> bytes:
-    """Return no bytes for a file that is missing or on an unreadable sector.
+def _read_file(path: Path, byte_count: int | None = None) -> bytes | None:
+    """Return None for a file that is missing or unreadable.
 
     Each system call releases the GIL, and a file object would make more than twice as many.
     """
@@ -212,9 +278,9 @@ def _read_file(path: Path, byte_count: int | None = None) -> bytes:
         finally:
             os.close(descriptor)
     except OSError as error:
-        if error.errno not in (errno.ENOENT, errno.EIO):
+        if error.errno in _RESOURCE_ERRNOS:
             raise
-        return b""
+        return None
 
 
 def _parse_owner_digest(path: Path, content: bytes) -> bytes | None:
@@ -229,4 +295,4 @@ def _parse_owner_digest(path: Path, content: bytes) -> bytes | None:
 
 
 def _read_owner_digests(paths: Iterable[Path]) -> set[bytes]:
-    return {digest for path in paths if (digest := _parse_owner_digest(path, _read_file(path, _HEADER_BYTES)))}
+    return set(filter(None, (_parse_owner_digest(path, _read_file(path, _HEADER_BYTES) or b"") for path in paths)))

@@ -7,11 +7,12 @@ unless the worker is idle or near its budget: the gaps between large arrays woul
 
 import asyncio
 import ctypes
+import functools
 import mmap
+import os
 import resource
 import time
 from collections.abc import Callable
-from pathlib import Path
 
 IDLE_SECONDS = 30.0
 POLL_SECONDS = 0.25
@@ -41,8 +42,14 @@ def retain_heap() -> bool:
     return True
 
 
+@functools.cache
+def _open_memory_status(process_id: int) -> int:
+    """The descriptor stays open, because none may be available later. `process_id` is the cache key."""
+    return os.open("/proc/self/statm", os.O_RDONLY)
+
+
 def read_resident_bytes() -> int:
-    return int(Path("/proc/self/statm").read_text().split()[1]) * resource.getpagesize()
+    return int(os.pread(_open_memory_status(os.getpid()), 256, 0).split()[1]) * resource.getpagesize()
 
 
 def _allocate_free_blocks() -> list[tuple[int, int]]:
@@ -84,6 +91,7 @@ async def manage_heap(get_sent_bytes: Callable[[], int], budget_bytes: int) -> N
     """
     if not retain_heap():
         return
+    _open_memory_status(os.getpid())
     sent_bytes, released_bytes, released_at, idle_seconds = get_sent_bytes(), 0, time.monotonic(), 0.0
     while True:
         await asyncio.sleep(POLL_SECONDS)

@@ -6,6 +6,7 @@ from pathlib import Path
 from coded_kmeans.api.config import ClusterConfig, WorkerConfig, load_config
 from coded_kmeans.net.tls import TlsNetwork
 from coded_kmeans.service.process import run_service, start_monitoring
+from coded_kmeans.storage.mounts import check_mount_point
 from coded_kmeans.storage.objects import ObjectStore
 from coded_kmeans.worker.heap import manage_heap
 from coded_kmeans.worker.service import Worker
@@ -15,6 +16,7 @@ from coded_kmeans.worker.shares import get_reserve_fraction
 def run_worker(config_path: Path) -> None:
     config = load_config(config_path, WorkerConfig)
     cluster = load_config(config.cluster, ClusterConfig)
+    check_mount_point(config.data_directory, config_path.with_name(f"worker-{config.index}.mount-point"))
     owner = f"worker {config.index} of cluster {cluster.cluster_id}"
     objects = ObjectStore(config.data_directory, owner, get_reserve_fraction)
     network = TlsNetwork(config.ca_certificate, config.certificate, config.private_key)

@@ -5,21 +5,24 @@ import contextlib
 import errno
 import logging
 import weakref
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator, Sequence
 from typing import Any, TypeVar
 
 from coded_kmeans.api.control import InventoryChange
 from coded_kmeans.api.objects import is_mask_name, is_staged_name, parse_object_name
 from coded_kmeans.api.records import is_record_name
+from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.net.interface import Buffer
 from coded_kmeans.storage.objects import ObjectStore
 from coded_kmeans.storage.reserve import is_disk_full
+from coded_kmeans.worker.disk_threads import HUNG_MESSAGE, DiskThreads
 
 SCAN_SECONDS = 5.0
 SCRUB_BYTES_PER_SCAN = 8 * 2**20
 SCRUB_OBJECTS_PER_SCAN = 64
 READ_THREAD_COUNT, OBJECTS_PER_READ = 4, 16
-"""A batch has hundreds of objects. They share thread switches, and leave threads for the leaders of other batches."""
+"""A batch has hundreds of objects. They share thread switches, and leave threads for other operations."""
+MAXIMUM_PROBE_BYTES = 4 * 2**20
 
 Result = TypeVar("Result")
 
@@ -65,13 +68,26 @@ class ShareStore:
         """Includes the objects that are being written."""
         self.free_bytes = objects.get_free_bytes()
         """Includes the space of the masks, which yield it to any other object."""
-        self.write_error: str | None = None
-        """Of the latest write other than of a mask. `free_bytes` shows no quota and no read-only file system."""
+        self._failed_write: tuple[str, int] | None = None
+        """The error and the size of a failed write other than of a mask, until a share or a probe is written."""
+        self._unreadable_names: set[str] = set()
+        """Files that exist, but return to `names` only after a successful read or write."""
+        self._unverified_names: list[str] = []
+        self._retried_names: list[str] = []
+        """What remains of the current round of the scrub, and of the retries of unreadable files."""
+        self._threads = DiskThreads()
         self._added = asyncio.Event()
         self._read_threads = asyncio.Semaphore(READ_THREAD_COUNT)
         self._queued_reads: list[Callable[[], None]] = []
         """The `on_progress` of each range that waits for a thread. It advances when a range ahead of it completes."""
         self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
+
+    @property
+    def write_error(self) -> str | None:
+        """Why this worker cannot store shares. `free_bytes` shows no quota, no read-only and no hung file system."""
+        if self._threads.poll_is_hung():
+            return HUNG_MESSAGE
+        return self._failed_write[0] if self._failed_write else None
 
     @property
     def mask_bytes(self) -> int:
@@ -92,12 +108,20 @@ class ShareStore:
             self._mask_sizes.pop(name, None)
         self._on_change(InventoryChange(removed=names))
 
+    def _record_added(self, names: list[str]) -> None:
+        self.names.update(names)
+        self.staged_names.update(filter(is_staged_name, names))
+        self._unreadable_names.difference_update(names)
+        self._on_change(InventoryChange(added=names))
+        self._added.set()
+        self._added = asyncio.Event()
+
     async def _write_or_evict(self, name: str, data: Buffer) -> None:
         """On a full disk, delete masks until `data` fits. All workers delete in one order, so few masks are lost."""
         eviction_count = 1
         while True:
             try:
-                return await asyncio.to_thread(self._objects.write, name, data)
+                return await self._threads.run_operation(lambda: self._objects.write(name, data), is_write=True)
             except OSError as error:
                 masks = sorted(self.names.intersection(self._mask_sizes))[-eviction_count:]
                 if not is_disk_full(error) or is_mask_name(name) or not masks:
@@ -106,28 +130,27 @@ class ShareStore:
             eviction_count *= 2
 
     async def _write_and_record(self, name: str, data: Buffer) -> None:
-        write_error = None
         try:
             async with self._get_lock(name):
                 await self._write_or_evict(name, data)
-            self.names.add(name)
+            if not (is_mask_name(name) or is_record_name(name)):
+                self._failed_write = None
+            self._record_added([name])
         except OSError as error:
-            write_error = error.strerror
+            if not is_mask_name(name):
+                self._failed_write = str(error.strerror), len(data)
             raise
         finally:
-            if not is_mask_name(name) and (write_error or not is_record_name(name)):
-                self.write_error = write_error
             if name not in self.names:
                 self.staged_names.discard(name)
                 self._mask_sizes.pop(name, None)
-            elif is_staged_name(name):
-                self.staged_names.add(name)
-        self._on_change(InventoryChange(added=[name]))
-        self._added.set()
-        self._added = asyncio.Event()
 
     async def write(self, name: str, data: Buffer) -> None:
         """Store `data` durably. The inventory learns of it even if the caller is cancelled."""
+        if (
+            self._get_lock(name).locked() and self._threads.poll_is_hung()
+        ):  # Repeated writes must not accumulate in memory.
+            raise OSError(errno.ETIMEDOUT, HUNG_MESSAGE)
         if is_staged_name(name):
             self.staged_names.add(name)
         if not is_mask_name(name):
@@ -158,7 +181,7 @@ class ShareStore:
         async def read_range(start: int) -> list[memoryview | None]:
             range_names = _iterate_with_progress(names[start : start + OBJECTS_PER_READ], on_progress)
             async with self._reserve_read_thread(on_progress):
-                return await asyncio.to_thread(list, map(self._objects.read, range_names))
+                return await self._threads.run_operation(lambda: list(map(self._objects.read, range_names)))
 
         ranges = await asyncio.gather(*map(read_range, range(0, len(names), OBJECTS_PER_READ)))
         return [data for each in ranges for data in each]
@@ -175,7 +198,8 @@ class ShareStore:
             try:
                 objects = zip(names, await self._read_concurrently(names, on_progress), strict=True)
                 masks = {name: data for name, data in objects if data is not None}
-                await asyncio.to_thread(self._objects.delete_durably, _iterate_with_progress(names, on_progress))
+                deleted_names = _iterate_with_progress(names, on_progress)
+                await self._threads.run_operation(lambda: self._objects.delete_durably(deleted_names))
                 return masks if len(masks) == len(names) else None
             finally:
                 self._record_missing(list(names))
@@ -183,12 +207,16 @@ class ShareStore:
         return await _run_shielded(take_and_record()) if names else {}
 
     async def read(self, name: str) -> memoryview | None:
-        """Return None if the object is missing or damaged."""
+        """Return None if the object is missing, unreadable or damaged."""
         async with self._get_lock(name):
-            data = await asyncio.to_thread(self._objects.read, name)
+            data = await self._threads.run_operation(lambda: self._objects.read(name))
         if data is None and name in self.names:
-            logger.warning("object %s is missing or damaged", name)
+            logger.warning("object %s is missing, unreadable or damaged", name)
             self._record_missing([name])
+            if not is_mask_name(name):
+                self._unreadable_names.add(name)
+        elif data is not None and name in self._unreadable_names:
+            self._record_added([name])
         return data
 
     async def wait_and_read(self, name: str) -> memoryview:
@@ -209,29 +237,81 @@ class ShareStore:
             for name, data in zip(_iterate_with_progress(names, on_progress), objects, strict=True)
         ]
 
-    async def delete(self, names: list[str]) -> None:
+    @contextlib.asynccontextmanager
+    async def _lock_names(self, names: Iterable[str]) -> AsyncIterator[None]:
         async with contextlib.AsyncExitStack() as locks:
             for name in sorted(set(names)):
                 await locks.enter_async_context(self._get_lock(name))
-            await asyncio.to_thread(self._objects.delete, names)
+            yield
+
+    async def _list_files(self) -> set[str]:
+        return set(await self._threads.run_operation(self._objects.list_names))
+
+    async def delete(self, names: list[str]) -> None:
+        """If this raises OSError, the objects that could not be deleted stay in the inventory."""
+        async with self._lock_names(names):
+            try:
+                await self._threads.run_operation(lambda: self._objects.delete(names))
+            except OSError:
+                self._record_missing(sorted(set(names) - await self._list_files()))
+                raise
         self._record_missing(names)
 
+    async def _compare_inventory(self) -> None:
+        """Report the files that were removed, and those that have returned, for example with their volume."""
+        files = await self._list_files()
+        for name in sorted(self.names - files):
+            await self.read(name)
+        self._unreadable_names &= files
+        unknown_names = sorted(files.difference(self.names, self._unreadable_names, self._mask_sizes))
+        returned_names = {name for name in unknown_names if not (is_mask_name(name) or self._get_lock(name).locked())}
+        if returned_names:
+            async with self._lock_names(returned_names):  # A deletion may have followed the first listing.
+                if added := sorted(returned_names & await self._list_files()):
+                    self._record_added(added)
+        if old_masks := list(filter(is_mask_name, unknown_names)):
+            await self._threads.run_operation(lambda: self._objects.delete(old_masks))
+
+    async def _measure_free_bytes(self) -> None:
+        self.free_bytes = await self._threads.run_operation(self._objects.get_free_bytes) + self.mask_bytes
+
+    async def _probe_writes(self) -> None:
+        """Clear the write error if its cause has ended. No repair is sent to a worker that reports one."""
+        if failed_write := self._failed_write:
+            byte_count = min(failed_write[1], MAXIMUM_PROBE_BYTES)
+            with contextlib.suppress(OSError):
+                await self._threads.run_operation(lambda: self._objects.probe_write(byte_count), is_write=True)
+                if self._failed_write is failed_write:
+                    self._failed_write = None
+
+    async def _scrub_objects(self) -> None:
+        if not self._unverified_names:
+            self._unverified_names = sorted(self.names.difference(self._mask_sizes))
+        byte_count = 0
+        for _ in range(min(len(self._unverified_names), SCRUB_OBJECTS_PER_SCAN)):
+            if byte_count < SCRUB_BYTES_PER_SCAN:
+                byte_count += len(await self.read(self._unverified_names.pop()) or b"")
+
+    async def _retry_unreadable_objects(self) -> None:
+        """Only failed reads count towards the limit of a scan, so a disk that has recovered returns at once."""
+        self._retried_names = self._retried_names or sorted(self._unreadable_names)
+        failure_count = 0
+        while self._retried_names and failure_count < SCRUB_OBJECTS_PER_SCAN:
+            failure_count += await self.read(self._retried_names.pop()) is None
+
     async def scan_forever(self) -> None:
-        """Detect removed files at once and damaged ones by a rate-limited scrub, so that repair replaces them."""
-        unverified: list[str] = []
+        """Keep the inventory equal to the readable objects, so that repair replaces the others."""
+        steps = (
+            self._compare_inventory,
+            self._measure_free_bytes,
+            self._probe_writes,
+            self._retry_unreadable_objects,
+            self._scrub_objects,
+        )
         while True:
             await asyncio.sleep(SCAN_SECONDS)
-            try:
-                names = await asyncio.to_thread(self._objects.list_names)
-                if old_masks := [name for name in names if is_mask_name(name) and name not in self._mask_sizes]:
-                    await asyncio.to_thread(self._objects.delete, old_masks)
-                self.free_bytes = await asyncio.to_thread(self._objects.get_free_bytes) + self.mask_bytes
-                for name in sorted(self.names.difference(names)):
-                    await self.read(name)
-                unverified = unverified or sorted(self.names.difference(self._mask_sizes))
-                byte_count = 0
-                for _ in range(min(len(unverified), SCRUB_OBJECTS_PER_SCAN)):
-                    if byte_count < SCRUB_BYTES_PER_SCAN:
-                        byte_count += len(await self.read(unverified.pop()) or b"")
-            except OSError as error:
-                logger.warning("cannot scan the data directory: %s", error)
+            for step in steps:
+                try:
+                    await step()
+                except (OSError, CodedKMeansError) as error:
+                    logger.warning("cannot scan the data directory: %s", error)
