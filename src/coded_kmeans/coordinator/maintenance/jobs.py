@@ -11,7 +11,8 @@ from coded_kmeans.api.control import DeleteObjects
 from coded_kmeans.api.messages import Groups
 from coded_kmeans.api.objects import is_staged_name, parse_object_name
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.coordinator.maintenance.losses import find_lost_objects
+from coded_kmeans.coordinator.maintenance.losses import find_lost_objects, find_unreachable_results
+from coded_kmeans.coordinator.maintenance.totals import ObsoleteTotals
 from coded_kmeans.coordinator.maintenance.validation import acknowledge_upload
 from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.catalog import JOB_PREFIX, LEASE_PREFIX, BatchCopy, TaskResult, format_copy_key
@@ -32,7 +33,7 @@ logger = logging.getLogger(__name__)
 
 class JobMaintenance:
     def __init__(self, context: Context) -> None:
-        self._context = context
+        self._context, self._totals = context, ObsoleteTotals(context)
         self._loop = asyncio.get_running_loop()
         self._scanned_at = self._loop.time()
         self._groups: Groups | None = None
@@ -51,6 +52,7 @@ class JobMaintenance:
             # A long gap means that this process was paused, or that no request could succeed.
             await self._expire_stagings(staged_names, min(elapsed_seconds, 2 * SCAN_SECONDS))
             await self._handle_losses()
+            self._delete_objects(await self._totals.find_names())
 
     async def _advance_open_job(self, progress: JobProgress) -> None:
         for staging in progress.validating_stagings:
@@ -70,10 +72,13 @@ class JobMaintenance:
         if not self._list_unused_names(staged_names):
             return
         await context.view.refresh()  # After the inventories: a staging precedes its objects.
-        unused_names = self._list_unused_names(staged_names) if context.view.is_reconciled else set()
-        for index in context.registry.get_responsive_workers(list(context.registry.links)):
-            if names := sorted(unused_names & context.registry.links[index].objects):
-                context.registry.links[index].send(DeleteObjects(names[:MAXIMUM_DELETIONS]))
+        self._delete_objects(self._list_unused_names(staged_names) if context.view.is_reconciled else set())
+
+    def _delete_objects(self, names: set[str]) -> None:
+        registry = self._context.registry
+        for index in registry.get_responsive_workers(list(registry.links)):
+            if held_names := sorted(names & registry.links[index].objects):
+                registry.links[index].send(DeleteObjects(held_names[:MAXIMUM_DELETIONS]))
 
     async def _expire_stagings(self, staged_names: list[str], elapsed_seconds: float) -> None:
         """Only the owner of the lease on the group of an upload's first segment discards it."""
@@ -121,11 +126,19 @@ class JobMaintenance:
             if lost_names and not lost_names.isdisjoint(progress.list_irreplaceable_inputs()):
                 await lifecycle.fail_job_for_loss(context, progress)
                 continue
-            for result in progress.list_unusable_results(lost_names):
-                await self._delete_record(progress, result.key.format_key(), result)
+            await self._delete_unusable_results(progress, lost_names)
             for copy in progress.copies.values():
                 if copy.object_name in lost_names:
                     await self._delete_record(progress, format_copy_key(progress.job.job_id, copy.batch_index), copy)
+
+    async def _delete_unusable_results(self, progress: JobProgress, lost_names: set[str]) -> None:
+        context = self._context
+        if results := progress.list_unusable_results(lost_names) or await find_unreachable_results(context, progress):
+            await context.view.refresh()  # After the inventories: the totals that an update has released are not lost.
+            current = context.view.jobs.get(progress.job.job_id)
+            if current and progress.live_objects.keys() <= current.live_objects.keys():
+                for result in results:
+                    await self._delete_record(progress, result.key.format_key(), result)
 
     async def _delete_record(self, progress: JobProgress, key: str, record: TaskResult | BatchCopy) -> None:
         """Have the task run again. Its new outputs share the same values, so the later results remain valid."""

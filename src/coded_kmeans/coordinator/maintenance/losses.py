@@ -5,7 +5,9 @@ import secrets
 from collections.abc import Mapping
 
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.coordinator.state.progress import LiveObject
+from coded_kmeans.coordinator.state.catalog import TaskResult
+from coded_kmeans.coordinator.state.progress import JobProgress, LiveObject
+from coded_kmeans.coordinator.state.results import get_member_mask, list_objects_without_quorum
 from coded_kmeans.mpc.runtime.messages import build_mask
 
 CONFIRMATION_TIMEOUT_SECONDS = 2.0
@@ -36,6 +38,28 @@ async def _synchronize_inventories(context: Context) -> int:
         for link, response in zip(links, responses, strict=True)
         if isinstance(response, bytes) and context.registry.links.get(link.index) is link
     )
+
+
+def _list_unreachable_results(context: Context, progress: JobProgress, reporting_workers: int) -> list[TaskResult]:
+    group, locations = progress.layout.group, context.registry.location_masks
+    masks = [get_member_mask(context, index) & reporting_workers for index in range(context.cluster.group_count)]
+    names = {name for ready in progress.ready_tasks for name in ready.task.inputs}
+    names.update(list_objects_without_quorum(context, progress.next_commit) if progress.next_commit else ())
+    unreachable_names = {
+        name
+        for name in names & progress.live_objects.keys()
+        if (mask := masks[progress.live_objects[name].group_index]).bit_count() >= group.quorum
+        and (mask & locations.get(name, 0)).bit_count() < group.minimum_sender_count
+    }
+    results = progress.list_unusable_results(unreachable_names)
+    return [each for each in results if each.key.kind in ("assign", "gather", "update", "scatter")]
+
+
+async def find_unreachable_results(context: Context, progress: JobProgress) -> list[TaskResult]:
+    """Return the results that the job waits for, and that a responsive quorum can recompute but not repair."""
+    if _list_unreachable_results(context, progress, context.registry.get_responsive_mask(list(context.registry.links))):
+        return _list_unreachable_results(context, progress, await _synchronize_inventories(context))
+    return []
 
 
 async def find_lost_objects(context: Context, objects: Mapping[str, LiveObject]) -> set[str]:

@@ -15,8 +15,8 @@ from coded_kmeans.coordinator.state.audit import create_entry
 from coded_kmeans.coordinator.state.catalog import PLACEMENT_KEY, REVOCATION_PREFIX, format_manifest_key
 from coded_kmeans.coordinator.state.lifecycle import end_stagings
 from coded_kmeans.coordinator.state.progress import JobProgress
+from coded_kmeans.coordinator.state.results import get_member_mask, get_writable_mask
 from coded_kmeans.coordinator.state.uploads.staging import Staging, Validation, discard_staging
-from coded_kmeans.mpc.runtime.messages import build_mask
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
 from coded_kmeans.planning.sizing import choose_validation_block_limit
@@ -51,8 +51,8 @@ async def plan_validations(
 
 
 def get_input_holders(context: Context, group_index: int, task: ValidateTask) -> int:
-    """Return the mask of the usable workers that hold every input of `task`."""
-    workers = build_mask(context.list_usable_workers(group_index))
+    """Return the mask of the usable workers that hold every input of `task`, and can store its outputs."""
+    workers = get_writable_mask(context, group_index)
     for name in task.inputs:
         workers &= context.registry.location_masks.get(name, 0)
     return workers
@@ -71,13 +71,13 @@ def list_blocked_validations(context: Context, progress: JobProgress, staging: S
             is_blocked = not context.lost_objects.isdisjoint(task.outputs)
         else:
             is_blocked = not has_input_quorum(context, group_index, task)
-        if is_blocked and context.has_quorum(group_index):
+        if is_blocked and get_writable_mask(context, group_index).bit_count() >= context.cluster.group.quorum:
             blocked.append(validation)
     return blocked
 
 
 def _is_on_quorum(context: Context, segment: Segment) -> bool:
-    members = build_mask(context.get_members(segment.group_index)) & ~build_mask(context.suspects.excluded_workers)
+    members = get_member_mask(context, segment.group_index)
     locations = context.registry.location_masks.get(segment.object_name, 0)
     return (locations & members).bit_count() >= context.cluster.group.quorum
 

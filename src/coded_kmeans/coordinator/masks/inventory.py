@@ -8,7 +8,8 @@ from coded_kmeans.api.requests import MaskStatus
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.progress import JobProgress
-from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.coordinator.state.results import get_writable_mask
+from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
 from coded_kmeans.planning.masks import MAXIMUM_OBJECTS_PER_GROUP, MaskPlan, plan_masks
 
 CATCH_UP_SECONDS = 60.0
@@ -48,7 +49,8 @@ class Members(NamedTuple):
 
 
 def get_members(context: Context, group_index: int) -> Members:
-    present = context.registry.get_responsive_workers(context.get_members(group_index), CATCH_UP_SECONDS)
+    recent = context.registry.get_responsive_workers(context.get_members(group_index), CATCH_UP_SECONDS)
+    present = [index for index in recent if not context.registry.links[index].heartbeat.write_error]
     responsive = build_mask(context.list_usable_workers(group_index))
     return Members(context.cluster.group, responsive, build_mask(set(present) - context.suspects.excluded_workers))
 
@@ -76,7 +78,8 @@ def measure_supply(context: Context, progress: JobProgress, plan: MaskPlan, grou
     if not plan.fits_batch(sum(block_counts)):
         return MaskSupply(set(), needed_count, 0)
     names = find_usable_objects(context, job.job_id, group_index)
-    free_sizes = sorted(links[index].heartbeat.free_mask_bytes for index in context.list_usable_workers(group_index))
+    writable_workers = iterate_mask(get_writable_mask(context, group_index))
+    free_sizes = sorted(links[index].heartbeat.free_mask_bytes for index in writable_workers)
     free_bytes = min(free_sizes[count_tolerated_workers(layout.group) :], default=0)
     free_count = free_bytes // plan.mask_format.count_maximum_bytes(layout.group)
     return MaskSupply(names, needed_count, min(free_count, MAXIMUM_OBJECTS_PER_GROUP - len(names)))

@@ -1,6 +1,7 @@
 """Prepares one group's masks while it has nothing else to do, hands them to batches, and deletes the useless ones."""
 
 import asyncio
+import contextlib
 import logging
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -25,8 +26,10 @@ from coded_kmeans.coordinator.scheduling.admission import admits_batch
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure
 from coded_kmeans.coordinator.scheduling.group_memory import GroupMemory
+from coded_kmeans.coordinator.state.cluster.leases import format_group_resource
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.waiting import POLL_SECONDS
+from coded_kmeans.errors import UnavailableError
 from coded_kmeans.mpc.runtime.leader_load import LeaderPool
 from coded_kmeans.mpc.runtime.messages import build_mask
 from coded_kmeans.planning.sizing import predict_task_cost
@@ -99,13 +102,24 @@ class MaskPool:
             while True:
                 await asyncio.sleep(PERIOD_SECONDS)
                 self._cancel_preparations()
-                if self._loop.time() >= self._next_collection_time:
-                    self._next_collection_time = self._loop.time() + COLLECTION_SECONDS
-                    self._delete_useless_objects()
-                for progress in self.list_open_jobs() if self._can_start() else ():
-                    if preparation := self._create_preparation(progress):
-                        self._preparations[preparation] = tasks.create_task(self._run_preparation(preparation))
-                        break
+                with contextlib.suppress(UnavailableError):
+                    if self._loop.time() >= self._next_collection_time:
+                        self._next_collection_time = self._loop.time() + COLLECTION_SECONDS
+                        await self._delete_useless_objects()
+                    if self._can_start() and await self._confirm_lease():
+                        self._start_preparation(tasks)
+
+    async def _confirm_lease(self) -> bool:
+        """A coordinator that is cut off from the metadata keeps its drivers, although another may have taken over."""
+        await (view := self._context.view).refresh()
+        lease = view.leases.get(format_group_resource(self._group_index))
+        return view.is_reconciled and lease is not None and lease.revision == self._fence
+
+    def _start_preparation(self, tasks: asyncio.TaskGroup) -> None:
+        for progress in self.list_open_jobs():
+            if preparation := self._create_preparation(progress):
+                self._preparations[preparation] = tasks.create_task(self._run_preparation(preparation))
+                return
 
     def list_open_jobs(self) -> list[JobProgress]:
         """Return the jobs to prepare masks for: none while any job runs that is not paused."""
@@ -194,22 +208,36 @@ class MaskPool:
         self._next_start_time = max(self._next_start_time, self._loop.time() + self._delay_seconds)
 
     async def _wait_for_members(self, attempt: Attempt) -> None:
-        """Keep the attempt's messages queued for paused members, so that they obtain the masks too."""
+        """Keep the attempt's messages queued for paused members, so that they obtain the masks too.
+
+        The attempt keeps its memory, so a slow member delays the group's tasks no longer than a silent one.
+        """
+        preemption_time = self._loop.time() + CATCH_UP_SECONDS
         plan, registry, progress, progressed_at = attempt.plan, self._context.registry, -1, self._loop.time()
         while self._loop.time() < progressed_at + CATCH_UP_SECONDS:
             ended = attempt.list_workers(attempt.state.finished | attempt.state.failed)
             awaited = set(registry.get_responsive_workers(plan.workers, CATCH_UP_SECONDS)).difference(ended)
             heartbeats = [registry.links[index].heartbeat for index in awaited]
             counters = [
-                each.progress.get(plan.attempt_id, 0) for each in heartbeats if each.incarnation in plan.incarnations
+                each.progress.get(plan.attempt_id, 0)
+                for each in heartbeats
+                if each.incarnation in plan.incarnations and not each.write_error
             ]
-            if not counters:
+            if not counters or (self._loop.time() > preemption_time and self._has_tasks()):
                 return
             if sum(counters) != progress:
                 progress, progressed_at = sum(counters), self._loop.time()
             await asyncio.sleep(POLL_SECONDS)
 
-    def _delete_useless_objects(self) -> None:
+    async def _delete_useless_objects(self) -> None:
+        if not (names := self._find_useless_objects()) or not await self._confirm_lease():
+            return
+        names &= self._find_useless_objects()  # The view now has the job of each of `names`.
+        for index in self._context.list_usable_workers(self._group_index):
+            if held_names := sorted(names & (link := self._context.registry.links[index]).objects):
+                link.send(DeleteObjects(held_names[:MAXIMUM_DELETIONS]))
+
+    def _find_useless_objects(self) -> set[str]:
         """A running job keeps its masks until it ends: a worker that was paused may still need one for an attempt."""
         context, now, group = self._context, self._loop.time(), self._context.cluster.group
         usable_workers, locations = context.list_usable_workers(self._group_index), context.registry.location_masks
@@ -220,7 +248,7 @@ class MaskPool:
         self._spent_names.intersection_update(locations)
         if not context.view.is_reconciled or len(usable_workers) < group.quorum:
             self._unusable_since.clear()
-            return
+            return set()
         previous_times, self._unusable_since, useless_names = self._unusable_since, {}, set()
         for name in [
             name for name, holders in locations.items() if holders & members.responsive and is_mask_name(name)
@@ -233,6 +261,4 @@ class MaskPool:
             elif name not in pending and not members.can_use(locations[name]):
                 self._unusable_since[name] = previous_times.get(name, now)
         useless_names.update(name for name, since in self._unusable_since.items() if now > since + DISCARD_SECONDS)
-        for link in map(context.registry.links.__getitem__, usable_workers if useless_names else ()):
-            if names := sorted(useless_names & link.objects):
-                link.send(DeleteObjects(names[:MAXIMUM_DELETIONS]))
+        return useless_names

@@ -36,6 +36,8 @@ STALL_SECONDS = 8.0
 """How long an attempt may go without progress when waiting cannot help, for example after a lost message."""
 PAUSED_STALL_SECONDS = 60.0
 """The same when a silent member may still resume and deliver what the others are waiting for."""
+DEGRADED_DECAY_RATE = 0.5
+"""An attempt whose own members lack a quorum for under a third of the time is kept."""
 TAKEOVER_SECONDS = 1.5
 """For this long, the first messages of a further run of a slice are no progress. Its first completed step is."""
 MAXIMUM_TICK_GAP_SECONDS = 0.5
@@ -201,6 +203,8 @@ class AttemptState:
         # rotating pauses such an attempt advances by one hop per rotation, and a new one would not wait at all.
         if self._has_quorums(tick.timely) and not self._has_quorums(tick.timely & live):
             self._degraded_seconds += elapsed_seconds
+        elif self._has_quorums(tick.timely & live):
+            self._degraded_seconds = max(self._degraded_seconds - DEGRADED_DECAY_RATE * elapsed_seconds, 0.0)
 
     def _describe_stall(self, responsive: int) -> Failure:
         workers, group_index = self._plan.workers, self._plan.group_index

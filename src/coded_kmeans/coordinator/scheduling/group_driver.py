@@ -20,6 +20,7 @@ from coded_kmeans.coordinator.scheduling.validation_merger import ValidationMerg
 from coded_kmeans.coordinator.state import lifecycle, warm_start
 from coded_kmeans.coordinator.state.catalog import TOMBSTONE_PREFIX, TaskKey, TaskResult
 from coded_kmeans.coordinator.state.progress import ReadyTask
+from coded_kmeans.coordinator.state.results import write_while_running
 from coded_kmeans.coordinator.waiting import (
     POLL_SECONDS,
     ChangeSignal,
@@ -392,8 +393,10 @@ class GroupDriver:
         async def write_result() -> None:
             if result.key.kind == "copy":
                 await warm_start.record_copy(context, result, self._fence)
-            else:
+            elif result.key.kind == "validate":
                 await context.catalog.write(conditions, records)
+            else:
+                await write_while_running(context, result.key.job_id, conditions, records)
             await context.view.refresh()
 
         await retry_until_available(write_result)

@@ -16,8 +16,9 @@ from coded_kmeans.api.tasks import TransferPart, TransferTask
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Success
-from coded_kmeans.coordinator.state.catalog import TOMBSTONE_PREFIX, BatchCopy, TaskResult, format_copy_key
+from coded_kmeans.coordinator.state.catalog import BatchCopy, TaskResult, format_copy_key
 from coded_kmeans.coordinator.state.progress import JobProgress, can_copy_batches
+from coded_kmeans.coordinator.state.results import write_while_running
 from coded_kmeans.coordinator.state.start import HOME_GROUP_INDEX
 from coded_kmeans.coordinator.state.uploads.storage_checks import check_free_disk
 from coded_kmeans.coordinator.waiting import repeat_forever, retry_until_available
@@ -147,7 +148,7 @@ class BatchMover:
         context, key = self._context, format_copy_key(job_id, copy.batch_index)
 
         async def write_copy() -> None:
-            if await context.catalog.write({key: 0, TOMBSTONE_PREFIX + job_id: 0, **self._fence}, {key: copy}):
+            if await write_while_running(context, job_id, {key: 0, **self._fence}, {key: copy}):
                 logger.info("job %s: copied batch %d to group %d", job_id, copy.batch_index, copy.group_index)
             await context.view.refresh()
 

@@ -1,15 +1,17 @@
 """Chooses and runs the repairs of one group: first what tasks need, then the least redundant objects.
 
-Staged shares are repaired only if their validation lacks a quorum. They are evidence against no worker, and the
-repaired ones are staged too, so the validation still checks every share.
+Staged shares are repaired only if their validation lacks a quorum or is overdue. They are evidence against no worker,
+and the repaired ones are staged too, so the validation still checks every share.
 """
 
 import asyncio
+import functools
 import logging
 import math
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
+from typing import cast
 
 from msgspec.structs import replace
 
@@ -21,9 +23,11 @@ from coded_kmeans.coordinator.maintenance.validation import has_input_quorum
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Success
 from coded_kmeans.coordinator.scheduling.fault_handler import FaultHandler
+from coded_kmeans.coordinator.scheduling.repair_runner import Repair, RepairRunner
 from coded_kmeans.coordinator.scheduling.retry_policy import GiveUp, RetryPolicy, Slack
 from coded_kmeans.coordinator.state.catalog import TaskKey
-from coded_kmeans.coordinator.state.progress import LiveObject, ReadyTask
+from coded_kmeans.coordinator.state.progress import JobProgress, LiveObject, ReadyTask
+from coded_kmeans.coordinator.state.results import get_writable_mask, list_objects_without_quorum
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.lloyd.commitment import get_staged_format
 from coded_kmeans.mpc.runtime.messages import build_mask
@@ -41,6 +45,10 @@ BACKGROUND_BYTES_PER_SECOND = 16 * 2**20
 MAXIMUM_REPAIR_BYTES = 32 * 2**20
 MAXIMUM_REPAIR_OBJECTS = 256
 FAILED_TARGET_DELAY_SECONDS = 5.0
+MAXIMUM_TARGET_DELAY_SECONDS = 300.0
+"""The delay doubles with each consecutive failure of a target, but only for the repairs that no task needs."""
+OVERDUE_VALIDATION_SECONDS = 10.0
+"""From its first attempt. A worker that holds its inputs may have a hung disk, a slow link or no peers."""
 GIVE_UP_DELAY_SECONDS = 60.0
 """Unvalidated shares that no quorum could repair are tried again after this time."""
 
@@ -57,7 +65,8 @@ class GroupRepairer:
         self._loop = asyncio.get_running_loop()
         self._needed: Counter[str] = Counter()
         self._blocking: Counter[str] = Counter()
-        self._retry_times: dict[int, float] = {}
+        self._target_failures: dict[int, tuple[float, float]] = {}
+        """By worker index: the time of the latest failure, and the delay of background repairs."""
         self._failure_times: dict[str, float] = {}
         """When each object's repair last failed its checks with no remedy left, for example on a faulty target."""
 
@@ -80,24 +89,48 @@ class GroupRepairer:
         group = self._context.cluster.get_group(live_object.surplus_count)
         return group.decoding_count if name in self._failure_times else group.minimum_sender_count
 
+    def _get_eligible_targets(self, is_background: bool) -> int:
+        """Return the mask of the usable workers that can store shares, and have not failed recently."""
+        context, now = self._context, self._loop.time()
+        delayed_workers = build_mask(
+            index
+            for index, (failed_at, delay_seconds) in self._target_failures.items()
+            if now < failed_at + (delay_seconds if is_background else FAILED_TARGET_DELAY_SECONDS)
+        )
+        return get_writable_mask(context, self._group_index) & ~delayed_workers
+
+    def _record_target_outcomes(self, attempt: Attempt, task: RepairTask) -> None:
+        for index in attempt.list_workers(attempt.state.finished & build_mask(task.targets)):
+            self._target_failures.pop(index, None)
+        for index in attempt.list_workers(attempt.state.failed):
+            _, delay_seconds = self._target_failures.get(index, (0.0, FAILED_TARGET_DELAY_SECONDS / 2))
+            self._target_failures[index] = self._loop.time(), min(2 * delay_seconds, MAXIMUM_TARGET_DELAY_SECONDS)
+
     def _choose_task(
         self,
+        runner: RepairRunner,
         names: Iterable[str],
         missing_since: dict[str, float],
         delay: float,
         staged_objects: Mapping[str, LiveObject] = {},
+        is_background: bool = False,
     ) -> RepairTask | None:
         """Return a repair of live or `staged_objects` that the same senders hold. Update `missing_since`."""
         context, group, now = self._context, self._context.cluster.group, self._loop.time()
         members = context.get_members(self._group_index)
         responsive = build_mask(context.list_usable_workers(self._group_index))
-        eligible = responsive & ~build_mask(index for index, time in self._retry_times.items() if time > now)
+        eligible = self._get_eligible_targets(is_background)
         masks = context.registry.location_masks
         locations = {name: mask & responsive for name in names if (mask := masks.get(name, 0)) & eligible != eligible}
         missing = {name: missing_since.get(name, now) for name in locations}
         missing_since.clear()
         missing_since.update(missing)
-        due = [name for name, since in missing.items() if name in self._blocking or now - since >= delay]
+        eligible &= ~runner.get_busy_workers()
+        due = [
+            name
+            for name, since in missing.items()
+            if eligible & ~locations[name] and (name in self._blocking or now - since >= delay)
+        ]
         due.sort(
             key=lambda name: (self._failure_times.get(name, 0), name not in self._blocking, locations[name].bit_count())
         )
@@ -105,6 +138,7 @@ class GroupRepairer:
         chosen: dict[str, LiveObject] = {}
         senders, byte_count = responsive, 0
         byte_limit = min(MAXIMUM_REPAIR_BYTES, context.cluster.worker_memory_budget_bytes // 32)
+        byte_limit >>= len(runner.repairs)  # Concurrent repairs share the workers' memory.
         for name in due:
             if not (live_object := staged_objects.get(name) or self._get_live_object(name)):
                 continue
@@ -160,23 +194,27 @@ class GroupRepairer:
             context.list_dispensable_workers(group_index),
         )
 
-    async def _run_task(
-        self, task: RepairTask, policy: RetryPolicy | None, validation: ReadyTask | None = None
-    ) -> RetryPolicy | None:
-        """Run one attempt. `policy` and the result are those of a series of failed repairs, or None outside one.
+    async def _start_task(self, runner: RepairRunner, task: RepairTask, validation: ReadyTask | None = None) -> None:
+        targets = build_mask(map(self._context.get_members(self._group_index).__getitem__, task.targets))
+        await runner.run_repair(
+            targets, functools.partial(self._run_task, task, validation), validation.key if validation else None
+        )
+
+    async def _run_task(self, task: RepairTask, validation: ReadyTask | None, repair: Repair) -> RetryPolicy | None:
+        """Run one attempt. Return the policy of a series of failed repairs, or None outside one.
 
         If the objects are the inputs of `validation`, and stay inconsistent, its upload is refused.
         """
         context, members = self._context, self._context.get_members(self._group_index)
         group, is_validated = context.cluster.get_group(task.surplus_count), task.surplus_count > 0 and not validation
-        if policy is None or policy.is_validated != is_validated:
+        if (policy := repair.policy) is None or policy.is_validated != is_validated:
             policy = self._faults.create_policy(group, is_validation=bool(validation))
         senders, ignored_senders = self._find_senders(task, group)
         slacks = [self._get_slack(task, policy, senders, group.decoding_count)]
         omitted = policy.choose_omitted(slacks)
         if group.minimum_sender_count < group.decoding_count:
             task = replace(task, senders=tuple(sorted(map(members.index, senders - omitted))))
-        attempt = Attempt(
+        repair.attempt = attempt = Attempt(
             context.registry,
             group,
             task=replace(task, targets=tuple(target for target in task.targets if members[target] not in omitted)),
@@ -192,9 +230,9 @@ class GroupRepairer:
             outcome = await attempt.run()
         finally:
             attempt.end()
+            repair.attempt = None
         if isinstance(outcome, Success) or outcome.kind != "inconsistent":
-            retry_time = self._loop.time() + FAILED_TARGET_DELAY_SECONDS
-            self._retry_times |= dict.fromkeys(attempt.list_workers(attempt.state.failed), retry_time)
+            self._record_target_outcomes(attempt, task)
         if isinstance(outcome, Success):
             for name in task.element_counts:
                 self._failure_times.pop(name, None)
@@ -204,7 +242,8 @@ class GroupRepairer:
         logger.warning("repair abandoned: %s", outcome.reason)
         verdict = await self._faults.handle_failure(policy, outcome, slacks, omitted, group, task.element_counts)
         if verdict == GiveUp() and validation:
-            await self._faults.reject_upload(validation, outcome.reason)
+            if self._is_blocked(validation):
+                await self._faults.reject_upload(validation, outcome.reason)
         elif verdict == GiveUp() or (is_validated and outcome.kind == "inconsistent" and not policy.is_sweeping):
             self._failure_times = {
                 name: time for name, time in self._failure_times.items() if self._get_live_object(name)
@@ -215,63 +254,88 @@ class GroupRepairer:
         await asyncio.sleep(policy.delay_seconds)
         return policy
 
+    def _iterate_uncommittable_objects(self) -> Iterator[str]:
+        """Yield this group's objects for whose repair a commit waits."""
+        for progress in self._context.view.jobs.values():
+            if progress.next_commit:
+                for name in list_objects_without_quorum(self._context, progress.next_commit):
+                    if progress.live_objects[name].group_index == self._group_index:
+                        yield name
+
     async def repair_needed_forever(self) -> None:
         missing_since: dict[str, float] = {}
-        policy, scanned_at = None, -math.inf
-        while True:
-            if not (self._blocking or missing_since) and self._loop.time() < scanned_at + IDLE_SCAN_SECONDS:
-                await asyncio.sleep(NEEDED_SCAN_SECONDS)
-                continue
-            scanned_at = self._loop.time()
-            if task := self._choose_task([*self._blocking, *self._needed], missing_since, NEEDED_DELAY_SECONDS):
-                policy = await self._run_task(task, policy)
-            else:
-                policy = policy if missing_since else None
+        async with asyncio.TaskGroup() as tasks:
+            runner, scanned_at = RepairRunner(tasks), -math.inf
+            while True:
+                if not (self._blocking or missing_since) and self._loop.time() < scanned_at + IDLE_SCAN_SECONDS:
+                    await asyncio.sleep(NEEDED_SCAN_SECONDS)
+                    continue
+                scanned_at = self._loop.time()
+                with self.prioritize(self._iterate_uncommittable_objects(), is_blocking=True):
+                    names = [*self._blocking, *self._needed]
+                    task = self._choose_task(runner, names, missing_since, NEEDED_DELAY_SECONDS)
+                if task:
+                    await self._start_task(runner, task)
+                    continue
+                if not missing_since:
+                    runner.policies.clear()
                 await asyncio.sleep(NEEDED_SCAN_SECONDS)
 
-    def _list_blocked_inputs(self) -> Iterator[tuple[ReadyTask, dict[str, LiveObject]]]:
-        """Yield each validation of this group that too few workers can run, with its inputs."""
-        for progress in self._context.view.jobs.values():
-            for ready in progress.ready_tasks if progress.validating_stagings else ():
-                task = ready.task
-                if (
-                    ready.group_index == self._group_index
-                    and isinstance(task, ValidateTask)
-                    and not has_input_quorum(self._context, ready.group_index, task)
-                ):
-                    formats = [get_staged_format(progress.layout, row_count) for row_count in task.row_counts]
-                    objects = [LiveObject(ready.group_index, each, ready.group.surplus_count) for each in formats]
-                    yield ready, dict(zip(task.inputs, objects, strict=True))
+    def _is_blocked(self, validation: ReadyTask) -> bool:
+        return not has_input_quorum(self._context, validation.group_index, cast(ValidateTask, validation.task))
+
+    def _get_staged_objects(self, progress: JobProgress, validation: ReadyTask) -> dict[str, LiveObject]:
+        task = cast(ValidateTask, validation.task)
+        formats = [get_staged_format(progress.layout, row_count) for row_count in task.row_counts]
+        objects = [LiveObject(self._group_index, each, validation.group.surplus_count) for each in formats]
+        return dict(zip(task.inputs, objects, strict=True))
 
     async def repair_staged_forever(self) -> None:
         """Each repair serves one validation, so that a failure is attributed to one upload."""
-        states: dict[TaskKey, tuple[dict[str, float], RetryPolicy | None]] = {}
-        while True:
-            blocked = list(self._list_blocked_inputs())
-            states = {ready.key: states.get(ready.key, ({}, None)) for ready, _ in blocked}
-            for ready, objects in blocked:
-                missing_since, policy = states[ready.key]
-                if task := self._choose_task(objects, missing_since, NEEDED_DELAY_SECONDS, objects):
-                    states[ready.key] = missing_since, await self._run_task(task, policy, ready)
-            await asyncio.sleep(STAGED_SCAN_SECONDS)
+        missing_since: dict[TaskKey, dict[str, float]] = {}
+        overdue_times: dict[TaskKey, float] = {}
+        async with asyncio.TaskGroup() as tasks:
+            runner = RepairRunner(tasks)
+            while True:
+                validations = [
+                    (progress, ready)
+                    for progress in self._context.view.jobs.values()
+                    for ready in (progress.ready_tasks if progress.validating_stagings else ())
+                    if ready.group_index == self._group_index and ready.key.kind == "validate"
+                ]
+                missing_since = {ready.key: missing_since.get(ready.key, {}) for _, ready in validations}
+                overdue_times = {key: time for key, time in overdue_times.items() if key in missing_since}
+                runner.policies = {key: each for key, each in runner.policies.items() if key in missing_since}
+                for progress, ready in validations:
+                    if ready.task.inputs[0] in self._needed:  # It has an attempt, perhaps a merged one.
+                        overdue_times.setdefault(ready.key, self._loop.time() + OVERDUE_VALIDATION_SECONDS)
+                    if self._loop.time() > overdue_times.get(ready.key, math.inf) or self._is_blocked(ready):
+                        objects, times = self._get_staged_objects(progress, ready), missing_since[ready.key]
+                        if task := self._choose_task(runner, objects, times, NEEDED_DELAY_SECONDS, objects):
+                            await self._start_task(runner, task, ready)
+                await asyncio.sleep(STAGED_SCAN_SECONDS)
 
     async def repair_background_forever(self) -> None:
         missing_since: dict[str, float] = {}
-        policy = None
-        while True:
-            names = (
-                name
-                for progress in self._context.view.jobs.values()
-                for name, live_object in progress.live_objects.items()
-                if live_object.group_index == self._group_index
-                and name not in self._blocking
-                and name not in self._needed
-            )
-            if task := self._choose_task(names, missing_since, BACKGROUND_DELAY_SECONDS):
-                byte_count = _count_bytes(sum(task.element_counts.values()), task.is_binary)
-                next_time = self._loop.time() + byte_count / BACKGROUND_BYTES_PER_SECOND
-                policy = await self._run_task(task, policy)
-                await asyncio.sleep(max(next_time - self._loop.time(), NEEDED_SCAN_SECONDS))
-            else:
-                policy = policy if missing_since else None
-                await asyncio.sleep(BACKGROUND_SCAN_SECONDS)
+        async with asyncio.TaskGroup() as tasks:
+            runner = RepairRunner(tasks)
+            while True:
+                names = (
+                    name
+                    for progress in self._context.view.jobs.values()
+                    for name, live_object in progress.live_objects.items()
+                    if live_object.group_index == self._group_index
+                    and name not in self._blocking
+                    and name not in self._needed
+                )
+                if task := self._choose_task(
+                    runner, names, missing_since, BACKGROUND_DELAY_SECONDS, is_background=True
+                ):
+                    byte_count = _count_bytes(sum(task.element_counts.values()), task.is_binary)
+                    next_time = self._loop.time() + byte_count / BACKGROUND_BYTES_PER_SECOND
+                    await self._start_task(runner, task)
+                    await asyncio.sleep(max(next_time - self._loop.time(), NEEDED_SCAN_SECONDS))
+                    continue
+                if not missing_since:
+                    runner.policies.clear()
+                await runner.changed.wait(BACKGROUND_SCAN_SECONDS)

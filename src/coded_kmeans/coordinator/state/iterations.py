@@ -140,7 +140,7 @@ class JobIterations:
                 number = self._compute_gather_number(group_index, list(totals))
                 inputs = _require_all(list(totals.values()))
                 home_totals.append(self._get_output(pass_index, "gather", number, "totals") if inputs else None)
-                if inputs:
+                if inputs and not self._list_update_parts():
                     part = TransferPart("totals", inputs, holder_count=rule.holder_count)
                     gather = TransferTask(job.parameters, (part,), HOME_GROUP_INDEX)
                     yield create_task("gather", number, group_index, gather)

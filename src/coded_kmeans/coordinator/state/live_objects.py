@@ -8,6 +8,7 @@ from typing import TypeAlias
 
 from coded_kmeans.api.objects import format_object_name
 from coded_kmeans.api.requests import Segment
+from coded_kmeans.coordinator.state.catalog import TaskKey
 from coded_kmeans.coordinator.state.job_records import JobRecords
 from coded_kmeans.coordinator.state.start import HOME_GROUP_INDEX, JobStart
 from coded_kmeans.coordinator.state.uploads.validation_tasks import (
@@ -61,6 +62,12 @@ def _iterate_rows(records: JobRecords, validation_tasks: ValidationTasks) -> _Ob
         yield copy.object_name, copy.group_index, layout.get_format("rows", records.batches[index].block_count)
 
 
+def has_update(records: JobRecords, pass_index: int) -> bool:
+    """Return whether the totals of the pass have been consumed. If the update's result is lost, the pass runs again."""
+    key = TaskKey(records.job.job_id, pass_index, "update", HOME_GROUP_INDEX)
+    return pass_index < records.job.committed_iteration or key in records.results
+
+
 def _iterate_task_outputs(records: JobRecords) -> _Objects:
     job, get_format = records.job, records.layout.get_format
     for (_, pass_index, kind, number), result in records.results.items():
@@ -70,7 +77,11 @@ def _iterate_task_outputs(records: JobRecords) -> _Objects:
             yield format_name("release"), number, get_format("release")
         if kind == "update" and records.stores_counts(pass_index):
             yield format_name("counts"), number, get_format("counts")
-        if kind in ("assign", "gather") and pass_index < job.parameters.iteration_count:
+        if (
+            kind in ("assign", "gather")
+            and pass_index < job.parameters.iteration_count
+            and not has_update(records, pass_index)
+        ):
             totals_format = get_format("totals", holder_count=records.get_release_rule(pass_index).holder_count)
             yield format_name("totals"), HOME_GROUP_INDEX if kind == "gather" else result.group_index, totals_format
         if kind == "assign" and pass_index:

@@ -70,6 +70,10 @@ class JobProgress(JobRecords):
         return JobIterations(self, self.start).build_next_commit()
 
     @functools.cached_property
+    def next_commit(self) -> Commit | None:
+        return self.build_next_commit() if self.job.state == "running" else None
+
+    @functools.cached_property
     def live_objects(self) -> dict[str, LiveObject]:
         return list_live_objects(self, self.start, self.validation_tasks)
 
