@@ -139,6 +139,13 @@ def test_attempt_that_needs_an_omitted_worker_is_abandoned():
     assert [failure.kind for failure in instructions] == ["stalled"]
 
 
+def test_advancing_attempt_survives_occasional_late_heartbeats_beside_an_omitted_worker():
+    state = Machine().state
+    for count in range(1, 4000):
+        timely = 0b111111 if count % 10 else 0b111101
+        assert not state.handle_event(Tick(count * TICK_SECONDS, 0b111110, 0b111110, timely, {1: count}))
+
+
 def test_stall_disconnects_the_workers_that_lack_the_plan():
     instructions = Machine().run_until_instructions(progress=dict.fromkeys([0, 1, 2, 3], 0))
     assert instructions[:-1] == [Disconnect(4), Disconnect(5)]

@@ -216,7 +216,7 @@ def predict_job(
         full_pass_bytes_per_row=traffic.full_pass / row_count,
         peak_worker_bytes=memory_bytes,
         paused_peak_worker_bytes=memory_bytes,
-        worker_disk_bytes=sizing.count_disk_bytes(layout, workload.block_count),
+        worker_disk_bytes=sizing.count_disk_bytes(layout, workload.block_count, sum(workload.batches.values())),
         mask_coverage=job.mask_coverage,
         mask_worker_bytes=job.mask_bytes,
         preparation_seconds=seconds.preparation,

@@ -7,6 +7,7 @@ from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.uploads.storage_checks import check_free_disk
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import check_job_limits
+from coded_kmeans.planning.sizing import count_batches
 
 UPLOAD_CAPACITY = 8192
 """Per job. A holder may use as many as remain for the others, so at most half."""
@@ -104,5 +105,7 @@ def allocate_segments(
     for group_index, (load, previous_load) in enumerate(zip(loads, previous_loads, strict=True)):
         if added_count := load - previous_load:
             held_bytes = _count_held_bytes(context, holder, group_index) + layout.count_segment_bytes(added_count)
-            check_free_disk(context, group_index, layout, layout.count_blocks(added_count), held_bytes)
+            block_count, segment_block_count = map(layout.count_blocks, (added_count, segment_row_count))
+            batch_count = count_batches(block_count, segment_block_count, progress.job.batch_block_limit)
+            check_free_disk(context, group_index, layout, block_count, held_bytes, batch_count)
     return tuple(segments)

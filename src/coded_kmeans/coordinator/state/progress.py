@@ -66,12 +66,9 @@ class JobProgress(JobRecords):
         tasks = JobIterations(self, self.start).iterate_early_batches() if self.job.state == "running" else ()
         return [task for task in tasks if task.key not in self.results]
 
-    def build_next_commit(self) -> Commit | None:
-        return JobIterations(self, self.start).build_next_commit()
-
     @functools.cached_property
     def next_commit(self) -> Commit | None:
-        return self.build_next_commit() if self.job.state == "running" else None
+        return JobIterations(self, self.start).build_next_commit() if self.job.state == "running" else None
 
     @functools.cached_property
     def live_objects(self) -> dict[str, LiveObject]:

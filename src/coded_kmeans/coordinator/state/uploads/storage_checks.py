@@ -18,13 +18,13 @@ INVENTORY_WAIT_SECONDS = 5.0
 
 
 def check_free_disk(
-    context: Context, group_index: int, layout: ShareLayout, block_count: int, held_bytes: int = 0
+    context: Context, group_index: int, layout: ShareLayout, block_count: int, held_bytes: int = 0, batch_count: int = 1
 ) -> None:
     """Refuse `block_count` blocks and their results if more than S workers are known to lack the space.
 
     `held_bytes` is the size of all rows of their holder. As much must remain free, and it covers the staged copy.
     """
-    byte_count = count_disk_bytes(layout, block_count) + held_bytes + RESERVED_DISK_BYTES
+    byte_count = count_disk_bytes(layout, block_count, batch_count) + held_bytes + RESERVED_DISK_BYTES
     links = [context.registry.links.get(index) for index in context.get_members(group_index)]
     full_workers = [link.index for link in links if link and link.heartbeat.free_bytes < byte_count]
     if len(full_workers) > context.cluster.fault_threshold:
@@ -53,7 +53,8 @@ def _is_stored(context: Context, group_index: int, name: str, encoding: Encoding
     confirmed_count = sum(name in links[index].objects for index in members if index in links)
     claimed_count = sum(receipts >> position & 1 for position, index in enumerate(members) if index not in links)
     return (
-        confirmed_count >= max(group.decoding_count, minimum_count) and confirmed_count + claimed_count >= group.quorum
+        confirmed_count >= max(group.minimum_sender_count, minimum_count)
+        and confirmed_count + claimed_count >= group.quorum
     )
 
 
