@@ -130,7 +130,7 @@ def commit_before_storage(monkeypatch):
 
 
 def disable_repair(monkeypatch):
-    monkeypatch.setattr(GroupRepairer, "_choose_task", lambda *_: None)
+    monkeypatch.setattr(GroupRepairer, "_choose_task", lambda *_, **options: None)
 
 
 def hide_pauses(monkeypatch):
