@@ -56,7 +56,7 @@ def test_job_finishes_despite_a_worker_that_makes_others_look_wrong(kind, seed):
 
 @pytest.mark.parametrize("seed", [100003, 100004, 100007])
 def test_healthy_suspect_keeps_a_copy_that_the_repair_of_a_wrong_one_needs(seed):
-    """Of 6 workers, worker 5 is down and worker 0 has wrong rows. In 4 attempts, dealer 2 makes worker 1 look wrong."""
+    """Of 6 workers, worker 5 is down. Dealer 2 makes worker 1 a suspect, and from then on worker 0 has wrong rows."""
     scenario = draw_scenario(seed)
     assert (scenario.cluster.group_size, scenario.cluster.group_count) == (6, 1)
     uploads = (replace(scenario.uploads[0], rows=scenario.uploads[0].rows[:4]),)
@@ -65,19 +65,25 @@ def test_healthy_suspect_keeps_a_copy_that_the_repair_of_a_wrong_one_needs(seed)
 
     def prepare_cluster(cluster, injector):
         injectors.append(injector)
-        deal_count, stopped_worker = 0, cluster.workers[5]
+        stopped_worker, check_transaction = cluster.workers[5], cluster.on_transaction
+
+        def observe_transaction(writes):
+            was_suspect = 1 in injector.suspect_workers
+            check_transaction(writes)
+            if 1 in injector.suspect_workers and not was_suspect:  # Before it can discard its copy.
+                next(injector.corrupt_stored_shares(0))
+
+        def is_flip_due(stage, peer):
+            return (stage, peer) == ("deal", 1) and 1 not in injector.suspect_workers
 
         def observe_phase(description):
-            nonlocal deal_count
-            deal_count += description == "protocol:assign/deal"
             if description == "seal" and stopped_worker.is_up:
                 stopped_worker.kill()
-                next(injector.corrupt_stored_shares(0))
-                injector._conditions["sent", 2] = lambda stage, peer: (stage, peer) == ("deal", 1) and deal_count <= 4
+                injector._conditions["sent", 2] = is_flip_due
             elif description == "download" and not stopped_worker.is_up:
                 stopped_worker.start()
 
-        cluster.on_phase = observe_phase
+        cluster.on_phase, cluster.on_transaction = observe_phase, observe_transaction
 
     assert not run_scenario(scenario, seed, prepare_cluster=prepare_cluster).violations
     assert injectors[0].suspect_workers == {0, 1}
