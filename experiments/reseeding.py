@@ -11,7 +11,7 @@ from contextlib import ExitStack
 import numpy as np
 
 from coded_kmeans import Client, JobSpec
-from coded_kmeans.api.tasks import PackTask, ReseedTask, SampleTask, UpdateTask
+from coded_kmeans.api.tasks import OrderTask, PackTask, PerturbTask, ReseedTask, SampledRows, SampleTask, UpdateTask
 from coded_kmeans.cluster.temporary import start_temporary_cluster
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.lloyd.reference import Reference
@@ -52,11 +52,14 @@ def compare_quality():
 
 def print_hops():
     """At the consortium's size: 40 uploads of 15 million rows."""
+    rows = SampledRows((), 4120, ((0, 4120),))
     for task in (
         SampleTask(PARAMETERS, ("",), 4000, tuple(range(6)), None),
         SampleTask(PARAMETERS, ("",), 4000, tuple(range(6)), 0),
-        PackTask(PARAMETERS, ("",), ((0, 4120),), (15_000_000,) * 40, is_reseeding=True),
-        ReseedTask(PARAMETERS, 4120, "", "", "", "release", False),
+        OrderTask(PARAMETERS, rows, ((40, 103),)),
+        PackTask(PARAMETERS, rows, 0, 80),
+        ReseedTask(PARAMETERS, 4120, (), "", "", "release", False),
+        PerturbTask(PARAMETERS, 4120, (), "", 0, 64, "release"),
         UpdateTask(PARAMETERS, 600_000_000, ("",), "", None, ReleaseRule(2**16, 2**16)),
     ):
         print(type(task).__name__, build_program(GroupParameters(150, 15, 15, 2), task).predict_cost())

@@ -1,14 +1,19 @@
 """Compare the inertia after k-means++ on the sample with scikit-learn's on all rows, and with one holder's start.
 
-The service's centers equal the reference's, so this runs the reference. Usage: python experiments/seeding_quality.py
+The service's centers equal the reference's, so this runs the reference.
+
+Usage: python experiments/seeding_quality.py [versions]. `versions` compares the seeding versions instead.
 """
 
+import sys
 from unittest import mock
 
+import msgspec
 import numpy as np
 from sklearn.cluster import KMeans
 
 from coded_kmeans import JobSpec, fit_initial_centers
+from coded_kmeans.lloyd.parameters import SEEDING_VERSION
 from coded_kmeans.lloyd.reference import Reference
 from coded_kmeans.lloyd.seeding.plan import SeedingPlan
 
@@ -29,10 +34,11 @@ def create_holder_rows(seed, row_count, cluster_count, feature_count, rare_fract
     return holder_rows
 
 
-def measure_inertia(holder_rows, cluster_count, seed, initial_centers=None):
+def measure_inertia(holder_rows, cluster_count, seed, initial_centers=None, seeding_version=SEEDING_VERSION):
     rows = np.concatenate(holder_rows)
     bounds = {"lower_bounds": rows.min(axis=0) - 1, "upper_bounds": rows.max(axis=0) + 1}
     parameters = JobSpec.create(cluster_count=cluster_count, iteration_count=1, seed=seed, **bounds).parameters
+    parameters = msgspec.structs.replace(parameters, seeding_version=seeding_version)
     if initial_centers is None:
         reference = Reference.create_from_uploads(parameters, [(len(each), [each]) for each in holder_rows], 2)
     else:
@@ -59,10 +65,20 @@ def compare_starts(cluster_count, **options):
         print(f"  {name:16} median {np.median(excesses):+.1%}, worst {excesses.max():+.1%}", flush=True)
 
 
+def compare_versions(cluster_count, **options):
+    holder_rows = create_holder_rows(cluster_count=cluster_count, **options)
+    old, new = (
+        np.array([measure_inertia(holder_rows, cluster_count, seed, None, version) for seed in range(SEED_COUNT)])
+        for version in (1, SEEDING_VERSION)
+    )
+    print(cluster_count, options, f"mean {new.mean() / old.mean() - 1:+.2%}, worst seed {(new / old).max() - 1:+.2%}")
+
+
 if __name__ == "__main__":
-    compare_starts(16, seed=1, row_count=300_000, feature_count=8)
-    compare_starts(64, seed=2, row_count=300_000, feature_count=32)
-    compare_starts(64, seed=3, row_count=300_000, feature_count=32, rare_fraction=1e-4)
-    compare_starts(64, seed=4, row_count=300_000, feature_count=32, rare_fraction=1e-4, rare_distance=5)
-    compare_starts(64, seed=5, row_count=300_000, feature_count=32, rare_fraction=2e-5, rare_distance=10)
-    compare_starts(64, seed=6, row_count=300_000, feature_count=32, rare_fraction=1e-5, rare_distance=50)
+    compare = compare_versions if "versions" in sys.argv else compare_starts
+    compare(16, seed=1, row_count=300_000, feature_count=8)
+    compare(64, seed=2, row_count=300_000, feature_count=32)
+    compare(64, seed=3, row_count=300_000, feature_count=32, rare_fraction=1e-4)
+    compare(64, seed=4, row_count=300_000, feature_count=32, rare_fraction=1e-4, rare_distance=5)
+    compare(64, seed=5, row_count=300_000, feature_count=32, rare_fraction=2e-5, rare_distance=10)
+    compare(64, seed=6, row_count=300_000, feature_count=32, rare_fraction=1e-5, rare_distance=50)

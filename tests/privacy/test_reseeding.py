@@ -31,7 +31,8 @@ def record_reseeding(data_set_index, key, group=SMALLEST_GROUP, faults=NO_FAULTS
     recorder = Recorder(IdealRandomness((data_set_index, key)))
     runner = scenarios.create_task_runner(recorder, group, faults, create_job(2, 1, 1).parameters)
     rows, centers, counts = map(np.array, DATA_SETS[data_set_index])
-    _, outputs = run_reseeding(runner, [rows], centers, counts, np.zeros(2, int), recorder.upload_shares)[-1]
+    flags = np.zeros(2, int)
+    _, outputs = run_reseeding(runner, [rows], centers, counts, flags, recorder.upload_shares, is_perturbed=False)[-1]
     for name in outputs.values():
         recorder.record_shares(runner.objects[name])
     return recorder, runner.networks, runner.layout.decode_release(runner.objects[outputs["release"]])
@@ -71,7 +72,8 @@ def test_traffic_and_the_coordinators_view_do_not_depend_on_the_empty_centers():
 
 def test_new_center_is_released_only_without_its_flag(monkeypatch):
     def reseed_without_flags(sample, centers, flags, *arguments):
-        return reseeding.reseed_centers(sample, centers, flags, *arguments)[0], flags
+        centers, _, state = reseeding.reseed_centers(sample, centers, flags, *arguments)
+        return centers, flags, state
 
     assert record_reseeding(1, 0)[2].tolist() == [[0], [-1]]
     monkeypatch.setattr(seeding, "reseed_centers", reseed_without_flags)

@@ -10,7 +10,7 @@ from coded_kmeans.api.tasks import CopyTask, SampleTask
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.layout import encode_rows
-from coded_kmeans.lloyd.seeding import plan, rounds, sample
+from coded_kmeans.lloyd.seeding import order, plan, rounds, sample
 from coded_kmeans.lloyd.seeding.reference import choose_centers
 from coded_kmeans.mpc.primitives.opening import _broadcast
 from coded_kmeans.mpc.primitives.reshare import reshare
@@ -89,7 +89,7 @@ def small_rounds(monkeypatch):
     monkeypatch.setattr(plan.SeedingPlan, "trial_count", 2)
     for module in (plan, rounds):
         monkeypatch.setattr(module, "DRAW_BITS", 3)
-    for module in (plan, sample):
+    for module in (plan, order):
         monkeypatch.setattr(module, "COMPARABLE_BITS", 6)
 
 
@@ -97,7 +97,11 @@ def record_seeding(data_set_index, key, group=SMALLEST_GROUP, faults=NO_FAULTS, 
     recorder = Recorder(IdealRandomness((data_set_index, key)))
     runner = scenarios.create_task_runner(recorder, group, faults, create_job(cluster_count, 1, 1).parameters)
     uploads = list(map(np.array, DATA_SETS[data_set_index]))
-    for _, outputs in run_seeding(runner, uploads, 1, lambda rows: recorder.upload_shares(encode_rows, rows, group)):
+
+    def store_rows(rows):
+        return recorder.upload_shares(encode_rows, rows, group)
+
+    for _, outputs in run_seeding(runner, uploads, 1, store_rows, is_perturbed=False):
         for name in outputs.values():
             recorder.record_shares(runner.objects[name])
     return recorder, runner.networks
@@ -114,7 +118,7 @@ def test_only_more_than_t_workers_distinguish_two_runs(small_rounds):
     assert "stored" in find_distinguishable_stages(executions, (0, 1), SMALLEST_GROUP)
 
 
-@pytest.mark.parametrize("module", [sample, rounds], ids=["order_of_the_uploads", "chosen_rows"])
+@pytest.mark.parametrize("module", [order, rounds], ids=["order_of_the_uploads", "chosen_rows"])
 def test_opened_comparisons_distinguish_two_runs(monkeypatch, small_rounds, module):
     find_positive = module.find_positive
 

@@ -3,13 +3,15 @@
 import itertools
 import operator
 
+import msgspec
 import numpy as np
 
 from coded_kmeans import JobSpec
-from coded_kmeans.api.tasks import PackTask, ReseedTask, SampleTask, SeedTask
+from coded_kmeans.api.tasks import PerturbTask, ReseedTask, SampleTask, SeedTask
 from coded_kmeans.lloyd.layout import encode_centers, encode_rows
 from coded_kmeans.lloyd.reference import Reference
 from coded_kmeans.lloyd.seeding.plan import choose_sampled_rows
+from coded_kmeans.planning.sample_tasks import SampleTasks
 from tests.support.lloyd_cases import iterate_reference
 
 JOB_TIMEOUT_SECONDS = 600
@@ -40,7 +42,10 @@ def create_reference(parameters, uploads, holder_count=None):
 
 
 def run_sampling(runner, uploads, store_rows=None, is_reseeding=False):
-    """Extract and pack the sample on a TaskRunner, with one batch per upload. Return each task with its outputs."""
+    """Extract, order and pack the sample on a TaskRunner, with one batch per upload.
+
+    Return each task with its outputs, and the first arguments of the tasks that read the sample.
+    """
     parameters, uploads, history = runner.parameters, sorted(uploads, key=len), []
     row_counts = tuple(map(len, uploads))
     for rows in uploads:
@@ -50,32 +55,56 @@ def run_sampling(runner, uploads, store_rows=None, is_reseeding=False):
             parameters, (runner.store_shares(shares),), runner.layout.count_blocks(len(rows)), indexes, None
         )
         history.append((task, runner.run_task(task)))
-    ranges = tuple(itertools.pairwise(itertools.accumulate((len(task.row_indexes) for task, _ in history), initial=0)))
-    task = PackTask(parameters, tuple(outputs["sample"] for _, outputs in history), ranges, row_counts, is_reseeding)
-    return [*history, (task, runner.run_task(task))]
+    starts = itertools.accumulate((len(task.row_indexes) for task, _ in history), initial=0)
+    later_tasks = SampleTasks(runner.layout, row_counts, [[each] for each in itertools.pairwise(starts)], 1)
+
+    def run_tasks(tasks):
+        history.extend(results := [(task, runner.run_task(task)) for task in tasks])
+        return tuple(outputs["sample"] for _, outputs in results)
+
+    extracted = tuple(outputs["sample"] for _, outputs in history)
+    packed = run_tasks(later_tasks.list_pack_tasks(extracted, run_tasks(later_tasks.list_order_tasks(extracted))))
+    return history, (parameters, later_tasks.plan.row_count, packed)
 
 
-def run_seeding(runner, uploads, round_count=2, store_rows=None):
-    """As `run_sampling`, followed by the rounds of k-means++."""
-    parameters, history, state = runner.parameters, run_sampling(runner, uploads, store_rows), None
-    packing, packed = history[-1]
-    for first in range(0, parameters.cluster_count, round_count):
-        end = min(first + round_count, parameters.cluster_count)
-        task = SeedTask(parameters, packing.ranges[-1][1], packed["sample"], state, first, end)
+def run_perturbation(runner, history, sample, center_count):
+    """Extend `history`, whose last task has stored the seed points."""
+    cluster_count, release = runner.parameters.cluster_count, history[-1][1].get("release")
+    for first in range(0, cluster_count, center_count) if runner.parameters.seeding_version > 1 else ():
+        task = PerturbTask(*sample, history[-1][1]["seeding"], first, min(first + center_count, cluster_count), release)
         history.append((task, runner.run_task(task)))
-        state = history[-1][1].get("seeding")
     return history
 
 
-def run_reseeding(runner, uploads, centers, counts, flags, call_encoder=operator.call):
-    """As `run_sampling`, followed by the reseeding of a source with these quantized `centers`, `counts` and `flags`."""
-    history = run_sampling(runner, uploads, lambda rows: call_encoder(encode_rows, rows, runner.group), True)
-    (packing, packed), release = history[-1], np.column_stack([centers * (1 - flags[:, None]), flags])
+def run_seeding(runner, uploads, round_count=2, store_rows=None, is_perturbed=True):
+    """Return each task of k-means++ with its outputs."""
+    history, sample = run_sampling(runner, uploads, store_rows)
+    cluster_count, state = runner.parameters.cluster_count, None
+    for first in range(0, cluster_count, round_count):
+        task = SeedTask(*sample, state, first, min(first + round_count, cluster_count))
+        history.append((task, runner.run_task(task)))
+        state = history[-1][1].get("seeding")
+    return run_perturbation(runner, history, sample, round_count + 1) if is_perturbed else history
+
+
+def run_reseeding(runner, uploads, centers, counts, flags, call_encoder=operator.call, is_perturbed=True):
+    """As `run_seeding`, for a warm start from a source with these quantized `centers`, `counts` and `flags`."""
+    history, sample = run_sampling(runner, uploads, lambda rows: call_encoder(encode_rows, rows, runner.group), True)
+    release = np.column_stack([centers * (1 - flags[:, None]), flags])
     names = [
         runner.store_shares(call_encoder(encode_centers, each, runner.group)) for each in (centers, counts, release)
     ]
-    task = ReseedTask(runner.parameters, packing.ranges[-1][1], packed["sample"], *names, False)
-    return [*history, (task, runner.run_task(task))]
+    task = ReseedTask(*sample, *names, False)
+    history.append((task, runner.run_task(task)))
+    return run_perturbation(runner, history, sample, center_count=7) if is_perturbed else history
+
+
+def get_last_outputs(history):
+    return {kind: name for _, outputs in history for kind, name in outputs.items()}
+
+
+def set_seeding_version(parameters, seeding_version):
+    return msgspec.structs.replace(parameters, seeding_version=seeding_version)
 
 
 def start_job(cluster, job_id, uploads):

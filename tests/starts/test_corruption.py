@@ -5,7 +5,7 @@ import functools
 import numpy as np
 import pytest
 
-from coded_kmeans.api.tasks import CopyTask, PackTask, ReseedTask, SampleTask, SeedTask
+from coded_kmeans.api.tasks import CopyTask, OrderTask, PackTask, PerturbTask, ReseedTask, SampleTask, SeedTask
 from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.fields.prime import PRIME_FIELD
 from tests.corruption.attempts import Scenario
@@ -30,7 +30,7 @@ def run_start():
     history.append((copy, runner.run_task(copy)))
     centers = runner.layout.decode_centers(runner.objects[history[-1][1]["centers"]])
     np.testing.assert_array_equal(centers, create_reference(parameters, uploads).quantized_centers)
-    history.append(run_reseeding(runner, uploads, centers[[0, 0]], np.array([18, 0]), np.zeros(2, int))[-1])
+    history += run_reseeding(runner, uploads, centers[[0, 0]], np.array([18, 0]), np.zeros(2, int))[-2:]
     return runner, {type(task).__name__: (task, outputs) for task, outputs in history}
 
 
@@ -51,7 +51,10 @@ class StartScenario(Scenario):
 
 @pytest.mark.parametrize(
     ("task_type", "down_count"),
-    [(SampleTask, 0), (SampleTask, 1), (CopyTask, 1), (PackTask, 1), (SeedTask, 1), (ReseedTask, 1)],
+    [
+        (SampleTask, 0),
+        *((each, 1) for each in (SampleTask, CopyTask, OrderTask, PackTask, SeedTask, ReseedTask, PerturbTask)),
+    ],
 )
 def test_no_worker_stores_a_wrong_output(task_type, down_count):
     scenario = StartScenario(GROUP, task_type.__name__, down_count)

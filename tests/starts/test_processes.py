@@ -63,7 +63,8 @@ def test_chosen_row_that_is_never_recomputed_stays_withheld(cluster):
     reference = finish_job(
         cluster, cluster.admin.create_job(job), uploads, create_reference(job.parameters, uploads.values())
     )
-    assert reference.quantized_centers[reference.is_withheld].tolist() == [[250, 240]]
+    assert reference.cluster_counts[reference.is_withheld].tolist() == [1]
+    assert np.linalg.norm(reference.quantized_centers[reference.is_withheld] - [250, 240]) > 30
 
 
 def restart_worker_without_disk(cluster, job_id):

@@ -5,7 +5,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from coded_kmeans.api.tasks import SeedTask
+from coded_kmeans.api.tasks import OrderTask, SeedTask
 from coded_kmeans.circuits.shallow_conversion import build_shallow_conversion_circuit
 from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import GroupParameters
@@ -14,9 +14,17 @@ from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import RandomStream
 from coded_kmeans.lloyd.seeding import plan
 from coded_kmeans.lloyd.seeding.comparison import decompose_values
+from coded_kmeans.planning import seeding
 from coded_kmeans.planning.programs import build_program
 from tests.circuits.test_circuits import evaluate_circuit
-from tests.starts.support import create_job, create_reference, create_uploads, run_seeding
+from tests.starts.support import (
+    create_job,
+    create_reference,
+    create_uploads,
+    run_sampling,
+    run_seeding,
+    set_seeding_version,
+)
 from tests.support.protocol import ALL_FAULTS, NO_FAULTS, Faults, Network, stop_first_pivot_owners
 from tests.support.tasks import TaskRunner
 
@@ -42,9 +50,11 @@ def check_seeding(group, parameters, uploads, faults=NO_FAULTS, configure_networ
     row_counts=st.lists(st.sampled_from([1, 2, 9, 30]), min_size=1, max_size=5),
     seed=st.integers(0, 2**63 - 1),
     round_count=st.integers(1, 3),
+    seeding_version=st.sampled_from([2, 2, 1]),
 )
-def test_any_job(cluster_count, feature_count, precision_bits, row_counts, seed, round_count):
+def test_any_job(cluster_count, feature_count, precision_bits, row_counts, seed, round_count, seeding_version):
     parameters = create_job(cluster_count, feature_count, precision_bits, seed=seed).parameters
+    parameters = set_seeding_version(parameters, seeding_version)
     check_seeding(PACKED_GROUP, parameters, create_uploads(parameters, row_counts, seed), round_count=round_count)
 
 
@@ -70,6 +80,36 @@ def test_sample_of_several_runs_of_equally_long_uploads(monkeypatch):
     check_seeding(PACKED_GROUP, parameters, create_uploads(parameters, [50, 9, 31, 9, 20, 31, 9, 50, 50, 50]))
 
 
+@pytest.mark.parametrize("row_count", [1, 700])
+def test_uploads_are_sorted_by_their_first_difference(row_count):
+    """700 rows take three steps of the search. Two uploads are equal, and the others differ in single values."""
+    parameters = create_job(precision_bits=24).parameters
+    uploads = np.tile(create_uploads(parameters, [row_count])[0].clip(1, 2**24 - 2), (8, 1, 1))
+    for upload, row_index, change in zip(uploads, [0, -1, row_count // 2] * 2, [1] * 3 + [-1] * 3, strict=False):
+        upload[row_index, row_index % 2] += change
+    runner = TaskRunner(PACKED_GROUP, parameters)
+    (name,) = (outputs["sample"] for task, outputs in run_sampling(runner, uploads)[0] if isinstance(task, OrderTask))
+    values = get_code(PRIME_FIELD, PACKED_GROUP).decode(runner.objects[name], PACKED_GROUP.degree)[0]
+    assert values.reshape(2, -1).T.reshape(uploads.shape).tolist() == sorted(uploads.tolist())
+
+
+def test_uploads_with_equal_linear_keys_depend_on_their_order_only_in_version_1():
+    parameters = create_job(2, precision_bits=24).parameters
+    first = np.random.default_rng(0).integers(2**22, 2**24 - 2**22, (100, 2))
+    second = first + plan.generate_sort_coefficients(parameters, 100).astype(int).reshape(-1, 2)[:, ::-1] * [1, -1]
+    orders = [first, second], [second, first]
+    assert np.array_equal(*(check_seeding(PACKED_GROUP, parameters, uploads) for uploads in orders))
+    old_parameters = set_seeding_version(parameters, 1)
+    assert not np.array_equal(*(check_seeding(PACKED_GROUP, old_parameters, uploads) for uploads in orders))
+
+
+def test_sample_that_several_tasks_order_and_pack(monkeypatch):
+    monkeypatch.setattr(seeding, "MINIMUM_TASK_SCORE_COUNT", 400)
+    monkeypatch.setattr("coded_kmeans.planning.sample_tasks.ORDER_PAIR_COUNT", 2)
+    parameters = create_job(2, precision_bits=27).parameters
+    check_seeding(PACKED_GROUP, parameters, create_uploads(parameters, [9, 4, 7, 2, 9, 4, 2, 9]))
+
+
 @pytest.mark.parametrize("faults", [ALL_FAULTS, Faults(stopped_positions=frozenset([0]))], ids=["all", "stopped"])
 def test_faults_do_not_change_the_centers(faults):
     parameters = create_job(2).parameters
@@ -83,6 +123,8 @@ def test_pivot_owner_that_stops_does_not_change_the_centers():
     def stop_owner(network):
         if len(network.objects) == 3:  # The rows and both samples: this is the attempt of the rounds.
             stopped_owners.append(stop_first_pivot_owners(network))
+        elif stopped_owners:  # It has no share of the state.
+            network.stopped_positions.update(*stopped_owners)
 
     stopped_owners = []
     check_seeding(CHECKED_GROUP, parameters, uploads, configure_network=stop_owner)
@@ -119,6 +161,6 @@ def test_shallow_adders_of_the_consortiums_code():
 
 def test_rounds_at_the_consortiums_size_fit_half_of_five_minutes():
     """At 13 ms per hop and 200 MB/s. The other half is for the deals, the agreements and paused workers."""
-    task = SeedTask(create_job(64, 32, 16).parameters, 32800, "sample", "state", 8, 16)
+    task = SeedTask(create_job(64, 32, 16).parameters, 32800, (), "state", 8, 16)
     cost = build_program(CONSORTIUM_GROUP, task).predict_cost()
     assert 8 * (cost.hop_count * 0.013 + cost.sent_bytes / 200e6) < 150

@@ -11,24 +11,30 @@ from sklearn.cluster import KMeans
 
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.seeding.plan import SAMPLE_ROW_COUNT, SeedingPlan, choose_sampled_rows
-from coded_kmeans.lloyd.seeding.reference import choose_centers
+from coded_kmeans.lloyd.seeding.reference import choose_centers, encrypt_blocks
 from experiments.seeding_quality import create_holder_rows, measure_inertia
-from tests.starts.support import create_job, create_reference, create_uploads
+from tests.starts.support import create_job, create_reference, create_uploads, set_seeding_version
 
 
 def test_centers_of_a_seed_never_change():
     """A resumed job, and a reference of another release, rely on this. The values pin the expansion of the seed."""
     parameters = create_job(3, seed=7).parameters
     uploads = [np.arange(count)[:, None] * [step, 101] % 256 for count, step in [(30000, 3), (30000, 5), (11, 7)]]
-    assert create_reference(parameters, uploads).quantized_centers.tolist() == [[113, 135], [132, 4], [168, 168]]
+    old, new = (create_reference(set_seeding_version(parameters, version), uploads) for version in (1, 2))
+    assert old.quantized_centers.tolist() == [[113, 135], [132, 4], [168, 168]]
+    assert new.quantized_centers.tolist() == [[92, 152], [167, 68], [182, 228]]
 
 
-def test_centers_are_rows_that_depend_on_the_seed_and_not_on_the_order_of_the_uploads():
+def test_cipher_gives_the_published_test_vector():
+    key = np.array([0x03020100, 0x0B0A0908, 0x13121110, 0x1B1A1918], np.uint32)
+    assert encrypt_blocks(key, np.uint32(0x656B696C), np.uint32(0x20646E75)) == (0x44C8FC20, 0xB9DFA07A)
+
+
+def test_centers_depend_on_the_seed_and_not_on_the_order_of_the_uploads():
     parameters = create_job().parameters
     uploads = create_uploads(parameters, [20000, 20000, 20000, 50])
     reference = create_reference(parameters, uploads)
     assert reference.is_withheld.all()
-    assert set(map(tuple, reference.quantized_centers)) <= set(map(tuple, np.concatenate(uploads)))
     for permuted in itertools.permutations(uploads):
         np.testing.assert_array_equal(
             create_reference(parameters, permuted).quantized_centers, reference.quantized_centers

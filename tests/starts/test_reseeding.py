@@ -9,7 +9,14 @@ from coded_kmeans.api.tasks import ReseedTask, SeedTask
 from coded_kmeans.lloyd.reference import Reference
 from coded_kmeans.lloyd.seeding import plan
 from coded_kmeans.planning.programs import build_program
-from tests.starts.support import create_job, create_uploads, list_chunked_uploads, run_reseeding
+from tests.starts.support import (
+    create_job,
+    create_uploads,
+    get_last_outputs,
+    list_chunked_uploads,
+    run_reseeding,
+    set_seeding_version,
+)
 from tests.starts.test_programs import CHECKED_GROUP, CONSORTIUM_GROUP, PACKED_GROUP
 from tests.support.protocol import ALL_FAULTS, NO_FAULTS
 from tests.support.tasks import TaskRunner
@@ -22,7 +29,7 @@ def check_reseeding(parameters, uploads, centers, counts, flags=None, group=PACK
     reference = Reference.create_from_state(parameters, centers, flags, 2)
     reference.reseed_centers(counts, list_chunked_uploads(uploads))
     runner = TaskRunner(group, parameters, faults=faults)
-    _, outputs = run_reseeding(runner, uploads, centers, counts, flags)[-1]
+    outputs = get_last_outputs(run_reseeding(runner, uploads, centers, counts, flags))
     centers, release = (runner.objects[outputs[kind]] for kind in ("centers", "release"))
     np.testing.assert_array_equal(runner.layout.decode_centers(centers), reference.quantized_centers)
     np.testing.assert_array_equal(runner.layout.decode_release(release), reference.released_quantized_centers)
@@ -36,9 +43,11 @@ def check_reseeding(parameters, uploads, centers, counts, flags=None, group=PACK
     precision_bits=st.sampled_from([1, 2, 8, 16, 27]),
     row_counts=st.lists(st.sampled_from([1, 2, 9]), min_size=1, max_size=3),
     seed=st.integers(0, 2**63 - 1),
+    seeding_version=st.sampled_from([2, 2, 1]),
 )
-def test_any_job(cluster_count, feature_count, precision_bits, row_counts, seed):
+def test_any_job(cluster_count, feature_count, precision_bits, row_counts, seed, seeding_version):
     parameters = create_job(cluster_count, feature_count, precision_bits, seed=seed).parameters
+    parameters = set_seeding_version(parameters, seeding_version)
     centers, *uploads = create_uploads(parameters, [cluster_count, *row_counts], seed)
     generator = np.random.default_rng(seed)
     counts, flags = generator.choice([0, 0, 0, 1, 2**40], cluster_count), generator.random(cluster_count) < 0.3
@@ -50,7 +59,8 @@ def test_center_is_replaced_only_if_it_is_empty_in_both_the_source_and_the_sampl
     rows, centers = np.array([[100], [100], [140]]), [[0], [100], [100], [250], [255]]
     reference = check_reseeding(create_job(5, 1).parameters, [rows], centers, [0, 0, 0, 1, 7])
     assert reference.released_quantized_centers[:, 0].tolist() == [-1, 100, -1, 250, 255]
-    assert reference.quantized_centers[[0, 2], 0].tolist() == [140, 0]
+    errors = abs(reference.quantized_centers[[0, 2], 0] - [140, 0]) / [40, 100]
+    assert ((errors > 0.15) & (errors <= 0.5)).all()
 
 
 def test_first_four_empty_centers_take_distinct_rows_under_faults(monkeypatch):
@@ -66,6 +76,6 @@ def test_first_four_empty_centers_take_distinct_rows_under_faults(monkeypatch):
 def test_cost_at_the_consortiums_size_is_below_that_of_a_task_of_k_means_plus_plus(cluster_count):
     parameters = create_job(cluster_count, 32, 16).parameters
     row_count = 40 * plan.count_sampled_rows(parameters, 15_000_000, 600_000_000, is_reseeding=True)
-    tasks = ReseedTask(parameters, row_count, "", "", "", None, False), SeedTask(parameters, 32800, "", None, 0, 8)
+    tasks = ReseedTask(parameters, row_count, (), "", "", None, False), SeedTask(parameters, 32800, (), None, 0, 8)
     reseeding, seeding = (build_program(CONSORTIUM_GROUP, task).predict_cost() for task in tasks)
     assert reseeding.hop_count < seeding.hop_count and reseeding.sent_bytes < seeding.sent_bytes / 3

@@ -43,8 +43,8 @@ def run_source(cluster, uploads=SOURCE_ROWS, **options):
 def continue_reference(job, source, uploads, flags_all_centers=False):
     is_withheld = source.is_withheld | flags_all_centers
     reference = Reference.create_from_state(job.parameters, source.quantized_centers, is_withheld, len(uploads))
-    if source.cluster_counts.any():  # A source of an earlier release has none.
-        reference.reseed_centers(source.cluster_counts, list_chunked_uploads(uploads.values()))
+    counts = source.cluster_counts if source.cluster_counts.any() else None  # A source of an earlier release has none.
+    reference.reseed_centers(counts, list_chunked_uploads(uploads.values()))
     return reference
 
 
@@ -98,7 +98,8 @@ def test_empty_center_becomes_a_row_that_is_withheld(cluster, minimum_cluster_si
     wait_for_deletion(cluster, source_id)
     finish_job(cluster, job_id, SOURCE_ROWS, expected)
     assert expected.cluster_counts.tolist() == [10, 1, 10]
-    assert expected.quantized_centers[expected.is_withheld].tolist() == [[250, 240]]
+    assert expected.is_withheld.tolist() == [False, True, False]
+    assert (expected.quantized_centers[1].tolist() == [250, 240]) == (minimum_cluster_size == 1)
 
 
 def test_reference_reseeds_from_a_state_unless_an_earlier_release_saved_it(tmp_path):

@@ -81,24 +81,47 @@ class SampleTask(Message, frozen=True, tag="sample"):
     receiving_group_index: int | None
 
 
-class PackTask(Message, frozen=True, tag="pack"):
-    """Orders and packs the rows that the SampleTasks of a job have extracted."""
+class SampledRows(msgspec.Struct, frozen=True):
+    """Rows that SampleTasks and OrderTasks have stored."""
+
+    inputs: tuple[str, ...]
+    input_row_count: int
+    ranges: tuple[tuple[int, int], ...]
+    """The start and the end of each part of the rows, in the concatenation of `inputs`."""
+
+
+class OrderTask(Message, frozen=True, tag="order"):
+    """Sorts the samples of equally long uploads."""
 
     parameters: JobParameters
-    inputs: tuple[str, ...]
-    ranges: tuple[tuple[int, int], ...]
-    """The start and the end of each part of the sample in the concatenation of `inputs`, upload by upload."""
-    upload_row_counts: tuple[int, ...]
-    """Ascending."""
-    is_reseeding: bool = False
+    rows: SampledRows
+    runs: tuple[tuple[int, int], ...]
+    """For each set of uploads that is sorted: their number, and the sampled rows of each."""
+
+    @property
+    def inputs(self) -> tuple[str, ...]:
+        return self.rows.inputs
+
+
+class PackTask(Message, frozen=True, tag="pack"):
+    """Packs the ordered sample into slots, and stores a range of its columns."""
+
+    parameters: JobParameters
+    rows: SampledRows
+    first_column: int
+    end_column: int
+
+    @property
+    def inputs(self) -> tuple[str, ...]:
+        return self.rows.inputs
 
 
 class SeedTask(Message, frozen=True, tag="seed"):
-    """Runs rounds of k-means++. It stores their state, or after the last round the centers."""
+    """Runs rounds of k-means++. It stores their state, or after the last round of seeding version 1 the centers."""
 
     parameters: JobParameters
     sample_row_count: int
-    sample: str
+    sample: tuple[str, ...]
     state: str | None
     """None before the first round."""
     first_round: int
@@ -106,24 +129,45 @@ class SeedTask(Message, frozen=True, tag="seed"):
 
     @property
     def inputs(self) -> tuple[str, ...]:
-        return (self.sample, *filter(None, [self.state]))
+        return (*self.sample, *filter(None, [self.state]))
 
 
 class ReseedTask(Message, frozen=True, tag="reseed"):
-    """Replaces the empty ones of a warm start's `centers` by sampled rows. It stores the centers and their release."""
+    """Replaces the empty ones of a warm start's `centers` by sampled rows.
+
+    It stores their release, and a state like that after the last SeedTask, or in seeding version 1 the centers.
+    """
 
     parameters: JobParameters
     sample_row_count: int
-    sample: str
+    sample: tuple[str, ...]
     centers: str
-    counts: str
+    counts: str | None
+    """Without them, no center is empty."""
     release: str | None
     flags_all_centers: bool
     """Both as in UpdateTask."""
 
     @property
     def inputs(self) -> tuple[str, ...]:
-        return (self.sample, self.centers, self.counts, *filter(None, [self.release]))
+        return (*self.sample, self.centers, *filter(None, [self.counts, self.release]))
+
+
+class PerturbTask(Message, frozen=True, tag="perturb"):
+    """Appends initial centers to the seed points of `state`. It stores that state, or finally the centers."""
+
+    parameters: JobParameters
+    sample_row_count: int
+    sample: tuple[str, ...]
+    state: str
+    first_center: int
+    end_center: int
+    release: str | None
+    """In a warm start, that of its ReseedTask. A center without a flag is not perturbed."""
+
+    @property
+    def inputs(self) -> tuple[str, ...]:
+        return (*self.sample, self.state, *filter(None, [self.release]))
 
 
 class CopyTask(Message, frozen=True, tag="copy"):
@@ -165,6 +209,6 @@ class RepairTask(Message, frozen=True, tag="repair"):
 
 
 SlicedTask: TypeAlias = AssignTask | ValidateTask | PrepareTask
-StartTask: TypeAlias = SampleTask | PackTask | SeedTask | ReseedTask | CopyTask
+StartTask: TypeAlias = SampleTask | OrderTask | PackTask | SeedTask | ReseedTask | PerturbTask | CopyTask
 JobTask: TypeAlias = AssignTask | UpdateTask | TransferTask | ValidateTask | StartTask
 Task: TypeAlias = JobTask | PrepareTask | RepairTask

@@ -37,6 +37,16 @@ def build_one_or_two_circuit(bit_count: int) -> Circuit:
 
 
 @functools.lru_cache(8)
+def build_first_nonzero_circuit(word_count: int, bit_count: int) -> Circuit:
+    """Return for each word whether it is the first that is not zero."""
+    builder = CircuitBuilder(word_count * bit_count)
+    is_zero = [is_word_zero(builder, word) for word in builder.split_inputs(bit_count)]
+    is_nonzero = list(map(builder.add_not, is_zero))
+    is_first = [is_word_zero(builder, [*is_nonzero[:index], is_zero[index]]) for index in range(word_count)]
+    return compile_circuit(builder, is_first)
+
+
+@functools.lru_cache(8)
 def build_division_circuit(
     bit_count: int, quotient_bits: int, minimum_divisor: int, flag_divisor: int, marked_flag_divisor: int
 ) -> Circuit:

@@ -65,6 +65,5 @@ def load_state(
     sizes = parameters.get_release_size(len(holders)), source_size
     is_withheld = np.array(state.is_withheld) | (not keeps_source_flags(*sizes, holders, state.holders))
     reference = Reference.create_from_state(parameters, np.array(state.quantized_centers), is_withheld, len(holders))
-    if state.cluster_counts is not None:
-        reference.reseed_centers(np.array(state.cluster_counts), uploads)
+    reference.reseed_centers(None if state.cluster_counts is None else np.array(state.cluster_counts), uploads)
     return reference, column_digest or state.column_digest

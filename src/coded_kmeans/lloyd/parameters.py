@@ -6,6 +6,8 @@ import msgspec
 
 DEFAULT_MAXIMUM_CLIPPED_FRACTION = 0.01
 DEFAULT_MINIMUM_RELEASE_SIZE = 10
+SEEDING_VERSION = 2
+"""Of every new job. In version 1, initial centers are rows, which holders can recover."""
 
 
 class FeatureTransform(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -42,6 +44,8 @@ class JobParameters(msgspec.Struct, frozen=True, kw_only=True):
     """One per feature, or empty. Only clients apply them, with `RowTransformer`; `Reference` takes transformed rows."""
     seed: int = 0
     """Of k-means++. It has no effect on a job that starts from other centers."""
+    seeding_version: int = 1
+    """Of k-means++ and of warm starts. The default is that of the jobs of releases before 0.4.0, which record none."""
 
     @property
     def feature_count(self) -> int:

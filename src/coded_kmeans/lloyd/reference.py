@@ -18,7 +18,13 @@ from numpy.typing import NDArray
 
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.parameters import JobParameters
-from coded_kmeans.lloyd.seeding.reference import Upload, choose_centers, choose_replacements, draw_sample
+from coded_kmeans.lloyd.seeding.reference import (
+    Upload,
+    choose_centers,
+    choose_replacements,
+    draw_sample,
+    perturb_points,
+)
 
 MAX_THREAD_COUNT = 8
 BLOCK_VALUE_COUNT = 1 << 20
@@ -71,18 +77,21 @@ class Reference:
 
     @classmethod
     def create_from_uploads(cls, parameters: JobParameters, uploads: Sequence[Upload], holder_count: int) -> Self:
-        """Start from k-means++ over `uploads`, in any order. Its centers are rows, so all of them are withheld."""
+        """Start from k-means++ over `uploads`, in any order. All its centers are withheld."""
         centers = np.zeros((parameters.cluster_count, parameters.feature_count), np.int64)
         reference = cls.create_from_state(parameters, centers, np.ones(len(centers), bool), holder_count)
         sample = draw_sample(parameters, uploads, reference._quantize_rows)
-        reference.quantized_centers = choose_centers(parameters, sample)
+        reference.quantized_centers = perturb_points(parameters, sample, choose_centers(parameters, sample))
         return reference
 
-    def reseed_centers(self, source_counts: NDArray[np.int64], uploads: Sequence[Upload]) -> None:
-        """Replace empty centers by withheld rows, as a warm start from a job with these `cluster_counts`."""
+    def reseed_centers(self, source_counts: NDArray[np.int64] | None, uploads: Sequence[Upload]) -> None:
+        """Replace empty centers and perturb withheld ones, as a warm start from a job with these `cluster_counts`."""
         sample = draw_sample(self._parameters, uploads, self._quantize_rows, is_reseeding=True)
-        indexes, rows = choose_replacements(self._parameters, sample, self.quantized_centers, source_counts)
-        self.quantized_centers[indexes], self.is_withheld[indexes] = rows, True
+        if source_counts is not None:
+            indexes, rows = choose_replacements(self._parameters, sample, self.quantized_centers, source_counts)
+            self.quantized_centers[indexes], self.is_withheld[indexes] = rows, True
+        perturbed = perturb_points(self._parameters, sample, self.quantized_centers, is_reseeding=True)
+        self.quantized_centers[self.is_withheld] = perturbed[self.is_withheld]
 
     @property
     def centers(self) -> NDArray[np.float64]:

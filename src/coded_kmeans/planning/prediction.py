@@ -174,7 +174,10 @@ def predict_job(
     seconds = job.predict_seconds(machine, _create_pauses(cluster, 0))
     paused, fast = (job.predict_seconds(each, pauses) for each in (machine, machine.replace_link()))
     upload_seconds, validation_seconds = _predict_upload_seconds(workload, machine)
-    seeding_cost, seeding_task_count = workload.predict_seeding()
+    seeding_seconds, reseeding_seconds = (
+        sum(task_count * machine.predict_lockstep_seconds(cost) for cost, task_count in stages)
+        for stages in (workload.predict_seeding(), workload.predict_reseeding())
+    )
 
     worker_count = cluster.group_count * cluster.group_size
     row_pass_count = row_count * (workload.parameters.iteration_count + 1)
@@ -198,8 +201,8 @@ def predict_job(
         bottleneck=machine.find_bottleneck(job.passes[0]),
         upload_seconds=upload_seconds,
         validation_seconds=validation_seconds,
-        seeding_seconds=seeding_task_count * machine.predict_lockstep_seconds(seeding_cost),
-        reseeding_seconds=machine.predict_lockstep_seconds(workload.predict_reseeding()),
+        seeding_seconds=seeding_seconds,
+        reseeding_seconds=reseeding_seconds,
         pass_seconds=seconds.full_pass,
         last_pass_seconds=seconds.last_pass,
         update_seconds=seconds.update,

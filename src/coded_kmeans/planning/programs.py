@@ -12,7 +12,9 @@ from coded_kmeans.api.objects import ObjectKind
 from coded_kmeans.api.tasks import (
     AssignTask,
     CopyTask,
+    OrderTask,
     PackTask,
+    PerturbTask,
     PrepareTask,
     RepairTask,
     ReseedTask,
@@ -28,9 +30,11 @@ from coded_kmeans.api.tasks import (
 from coded_kmeans.circuits.library import (
     build_conversion_circuit,
     build_division_circuit,
+    build_first_nonzero_circuit,
     build_one_or_two_circuit,
 )
 from coded_kmeans.circuits.shallow_conversion import build_shallow_conversion_circuit
+from coded_kmeans.circuits.simon import build_simon_circuit
 from coded_kmeans.circuits.tournament import build_argmin_circuit, build_masked_argmin_circuit
 from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import GroupParameters
@@ -163,6 +167,8 @@ def clear_caches() -> None:
         build_masked_argmin_circuit,
         build_division_circuit,
         build_one_or_two_circuit,
+        build_first_nonzero_circuit,
+        build_simon_circuit,
     ):
         cached.cache_clear()
 
@@ -178,7 +184,7 @@ def build_program(group: GroupParameters, task: Task, format_name: Callable[[Obj
             outputs = _add_update(program, task)
         case TransferTask():
             outputs = _add_transfer(program, task)
-        case SampleTask() | PackTask() | SeedTask() | ReseedTask() | CopyTask():
+        case SampleTask() | OrderTask() | PackTask() | SeedTask() | ReseedTask() | PerturbTask() | CopyTask():
             outputs = _add_start(program, task)
         case PrepareTask():
             masks = prepare_masks(program, task.mask_format, task.object_count)

@@ -1,12 +1,27 @@
-"""The programs of the tasks that make a job's initial centers, and the number of k-means++ rounds in one task."""
+"""The programs of the tasks that make a job's initial centers, and the sizes of these tasks."""
+
+import itertools
 
 import numpy as np
 
 from coded_kmeans.api.objects import ObjectKind
-from coded_kmeans.api.tasks import CopyTask, PackTask, ReseedTask, SampleTask, SeedTask, StartTask, UpdateTask
+from coded_kmeans.api.tasks import (
+    CopyTask,
+    OrderTask,
+    PackTask,
+    PerturbTask,
+    ReseedTask,
+    SampledRows,
+    SampleTask,
+    SeedTask,
+    StartTask,
+    UpdateTask,
+)
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.layout import ShareKind, ShareLayout
 from coded_kmeans.lloyd.release import build_release
+from coded_kmeans.lloyd.seeding.order import sort_samples
+from coded_kmeans.lloyd.seeding.perturbation import perturb_points
 from coded_kmeans.lloyd.seeding.plan import SeedingPlan
 from coded_kmeans.lloyd.seeding.reseeding import reseed_centers
 from coded_kmeans.lloyd.seeding.rounds import (
@@ -17,7 +32,7 @@ from coded_kmeans.lloyd.seeding.rounds import (
     get_sample_format,
     get_state_format,
 )
-from coded_kmeans.lloyd.seeding.sample import extract_rows, order_sample, pack_sample
+from coded_kmeans.lloyd.seeding.sample import extract_rows, pack_sample
 from coded_kmeans.mpc.primitives.reshare import reshare
 from coded_kmeans.mpc.primitives.sources import encode_constant
 from coded_kmeans.mpc.runtime.program import Program, Sharing, concatenate, rearrange
@@ -26,35 +41,94 @@ MAXIMUM_ROUND_COUNT = 8
 """A task stores its state, so a failed attempt loses at most this many rounds."""
 SCORES_PER_TRIAL_ROW = 6
 """One sampled row in one trial causes about as much traffic as this many scores of a batch."""
+MINIMUM_TASK_SCORE_COUNT = 2**17
+"""A packing or a perturbation is not split below the memory of this many scores per slot."""
+SCORES_PER_CENTER_VALUE = 40
+"""The cipher and the division of one coordinate, in each slot."""
+
+
+def _count_batch_scores(layout: ShareLayout, batch_block_limit: int) -> int:
+    return batch_block_limit * layout.group.block_row_count * layout.parameters.cluster_count
+
+
+def _count_task_scores(layout: ShareLayout, batch_block_limit: int) -> int:
+    """Return the size of a packing or a perturbation, in scores per slot."""
+    return max(_count_batch_scores(layout, batch_block_limit) // layout.group.slot_count, MINIMUM_TASK_SCORE_COUNT)
 
 
 def choose_round_count(layout: ShareLayout, plan: SeedingPlan, batch_block_limit: int) -> int:
     """Return how many rounds fit the memory of one batch, and at least one."""
-    score_count = batch_block_limit * layout.group.block_row_count * layout.parameters.cluster_count
+    score_count = _count_batch_scores(layout, batch_block_limit)
     return min(max(score_count // (SCORES_PER_TRIAL_ROW * plan.trial_count * plan.row_count), 1), MAXIMUM_ROUND_COUNT)
 
 
+def choose_pack_column_count(layout: ShareLayout, plan: SeedingPlan, batch_block_limit: int) -> int:
+    """Return how many columns of the sample one task packs. Dropping bits converts each remaining bit to F_p."""
+    column_score_count = plan.parameters.feature_count * (plan.parameters.precision_bits if plan.dropped_bits else 1)
+    return max(_count_task_scores(layout, batch_block_limit) // column_score_count, 1)
+
+
+def choose_perturbed_center_count(layout: ShareLayout, plan: SeedingPlan, batch_block_limit: int) -> int:
+    """Return how many centers one task perturbs. Only the comparisons with the sample use all slots."""
+    parameters, column_count = plan.parameters, get_sample_format(layout.group, plan).shape[1]
+    comparison_count = column_count + parameters.cluster_count + 2 * len(plan.list_roots())
+    score_count = SCORES_PER_TRIAL_ROW // 2 * comparison_count + SCORES_PER_CENTER_VALUE * parameters.feature_count
+    return min(max(_count_task_scores(layout, batch_block_limit) // score_count, 1), parameters.cluster_count)
+
+
+def _read_rows(program: Program, rows: SampledRows, feature_count: int) -> Sharing:
+    """Return rows[row, feature]."""
+    values = program.read_objects(rows.inputs, PRIME_FIELD, (feature_count, rows.input_row_count))
+    return rearrange(lambda shares: np.concatenate([shares.T[start:end] for start, end in rows.ranges]), values)
+
+
+def _add_ordering(program: Program, task: OrderTask) -> Sharing:
+    rows = _read_rows(program, task.rows, task.parameters.feature_count)
+    starts = itertools.accumulate((upload_count * row_count for upload_count, row_count in task.runs), initial=0)
+    runs = [
+        rows[start:end].reshape(upload_count, -1)
+        for (start, end), (upload_count, _) in zip(itertools.pairwise(starts), task.runs, strict=True)
+    ]
+    return sort_samples(runs, task.parameters).reshape(*rows.shape).swap_axes(0, 1)
+
+
 def _add_packing(program: Program, task: PackTask) -> Sharing:
-    plan = SeedingPlan(task.parameters, sum(end - start for start, end in task.ranges))
-    values = program.read_objects(task.inputs, PRIME_FIELD, (task.parameters.feature_count, plan.row_count))
-    rows = rearrange(lambda shares: np.concatenate([shares.T[start:end] for start, end in task.ranges]), values)
-    return pack_sample(order_sample(rows, task.upload_row_counts, task.parameters, task.is_reseeding), plan)
+    rows = _read_rows(program, task.rows, task.parameters.feature_count)
+    return pack_sample(rows, SeedingPlan(task.parameters, len(rows)), range(task.first_column, task.end_column))
+
+
+def _read_state(sample: Sharing, name: str, plan: SeedingPlan, center_count: int) -> SeedingState:
+    stored = sample.program.read_objects([name], *get_state_format(sample.program.group, plan, center_count))
+    return SeedingState.split(stored[0], sample.shape[1])
 
 
 def _add_rounds(program: Program, task: SeedTask) -> dict[ObjectKind, Sharing]:
     plan, rounds = SeedingPlan(task.parameters, task.sample_row_count), range(task.first_round, task.end_round)
-    sample = program.read_objects([task.sample], *get_sample_format(program.group, plan))
-    if task.state is None:
-        state = create_initial_state(program, plan)
-    else:
-        stored = program.read_objects([task.state], *get_state_format(program.group, plan, rounds.start))
-        state = SeedingState.split(stored[0], sample.shape[1])
+    sample = program.read_objects(task.sample, *get_sample_format(program.group, plan))
+    state = _read_state(sample, task.state, plan, rounds.start) if task.state else create_initial_state(program, plan)
     draws = derive_draws(sample, plan, rounds)
     for index in range(len(rounds)):
         state = choose_center(sample, state, draws[index], plan)
-    if rounds.stop < task.parameters.cluster_count:
+    if rounds.stop < task.parameters.cluster_count or task.parameters.seeding_version > 1:
         return {"seeding": concatenate(state)}
     return {"centers": state.centers * (1 << plan.dropped_bits)}
+
+
+def _add_perturbation(program: Program, task: PerturbTask) -> dict[ObjectKind, Sharing]:
+    parameters, indexes = task.parameters, range(task.first_center, task.end_center)
+    plan, cluster_count = SeedingPlan(parameters, task.sample_row_count), parameters.cluster_count
+    sample = program.read_objects(task.sample, *get_sample_format(program.group, plan))
+    state = _read_state(sample, task.state, plan, cluster_count + indexes.start)
+    perturbed = perturb_points(sample, state, indexes, plan, is_reseeding=task.release is not None)
+    state = state._replace(centers=concatenate([state.centers, perturbed.reshape(-1)]))
+    if indexes.stop < cluster_count:
+        return {"seeding": concatenate(state)}
+    centers = state.centers.reshape(2, cluster_count, -1)[1] * (1 << plan.dropped_bits)
+    if task.release is None:
+        return {"centers": centers}
+    program.stage = "replace"
+    release = program.read_objects([task.release], *ShareLayout(program.group, parameters).get_format("release"))
+    return {"centers": reshare(centers * release[:, -1:] + release[:, :-1])}
 
 
 def read_flags(program: Program, task: UpdateTask | ReseedTask) -> Sharing:
@@ -67,11 +141,16 @@ def read_flags(program: Program, task: UpdateTask | ReseedTask) -> Sharing:
 
 def _add_reseeding(program: Program, task: ReseedTask) -> dict[ObjectKind, Sharing]:
     plan, layout = SeedingPlan(task.parameters, task.sample_row_count), ShareLayout(program.group, task.parameters)
-    sample = program.read_objects([task.sample], *get_sample_format(program.group, plan))
+    sample = program.read_objects(task.sample, *get_sample_format(program.group, plan))
     centers = program.read_objects([task.centers], *layout.get_format("centers"))
-    counts = program.read_objects([task.counts], *layout.get_format("counts"))[:, 0]
-    centers, flags = reseed_centers(sample, centers, read_flags(program, task), counts, plan)
-    return {"centers": centers, "release": build_release(centers, flags)}
+    if task.counts is None:
+        counts = encode_constant(program, PRIME_FIELD, 1, len(centers))
+    else:
+        counts = program.read_objects([task.counts], *layout.get_format("counts"))[:, 0]
+    centers, flags, state = reseed_centers(sample, centers, read_flags(program, task), counts, plan)
+    if task.parameters.seeding_version == 1:
+        return {"centers": centers, "release": build_release(centers, flags)}
+    return {"seeding": concatenate(state), "release": build_release(centers, flags)}
 
 
 def _add_copy(program: Program, task: CopyTask) -> dict[ObjectKind, Sharing]:
@@ -89,11 +168,15 @@ def add_start_task(program: Program, task: StartTask) -> dict[ObjectKind, Sharin
         case SampleTask():
             rows_format = ShareLayout(program.group, task.parameters).get_format("rows", task.block_count)
             return {"sample": extract_rows(program.read_objects(task.inputs, *rows_format), task.row_indexes)}
+        case OrderTask():
+            return {"sample": _add_ordering(program, task)}
         case PackTask():
             return {"sample": _add_packing(program, task)}
         case SeedTask():
             return _add_rounds(program, task)
         case ReseedTask():
             return _add_reseeding(program, task)
+        case PerturbTask():
+            return _add_perturbation(program, task)
         case CopyTask():
             return _add_copy(program, task)

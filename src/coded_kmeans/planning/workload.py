@@ -12,6 +12,7 @@ from coded_kmeans.api.frames import MESSAGE_OVERHEAD_BYTES
 from coded_kmeans.api.tasks import (
     AssignTask,
     JobTask,
+    PerturbTask,
     PrepareTask,
     ReseedTask,
     SeedTask,
@@ -29,7 +30,7 @@ from coded_kmeans.mpc.runtime.cost import Cost
 from coded_kmeans.planning import sizing
 from coded_kmeans.planning.masks import MAXIMUM_OBJECTS_PER_GROUP, MaskPlan, plan_masks
 from coded_kmeans.planning.programs import build_program
-from coded_kmeans.planning.seeding import choose_round_count
+from coded_kmeans.planning.seeding import choose_perturbed_center_count, choose_round_count
 from coded_kmeans.planning.timing import Attempts
 
 MAXIMUM_BATCH_COUNT = 1_000_000
@@ -108,18 +109,24 @@ class Workload:
         counts, row_count = self.holder_row_counts, sum(self.holder_row_counts)
         return sum(count_sampled_rows(self.parameters, each, row_count, is_reseeding) for each in counts)
 
-    def predict_reseeding(self) -> Cost:
-        """Return the task that replaces the empty centers of a warm start."""
-        sample_row_count = self._count_sampled_rows(is_reseeding=True)
-        return self._predict_cost(ReseedTask(self.parameters, sample_row_count, "", "", "", None, False))
+    def _predict_perturbation(self, plan: SeedingPlan, release: str | None) -> tuple[Cost, float]:
+        center_count = choose_perturbed_center_count(self.layout, plan, self._block_limit)
+        task = PerturbTask(self.parameters, plan.row_count, (), "", 0, center_count, release)
+        return self._predict_cost(task), self.parameters.cluster_count / center_count
 
-    def predict_seeding(self) -> tuple[Cost, float]:
-        """Return the first task of k-means++, and the number of such tasks. They run in sequence, in one group."""
+    def predict_reseeding(self) -> list[tuple[Cost, float]]:
+        """As `predict_seeding`, for a warm start."""
+        plan = SeedingPlan(self.parameters, self._count_sampled_rows(is_reseeding=True))
+        task = ReseedTask(self.parameters, plan.row_count, (), "", "", None, False)
+        return [(self._predict_cost(task), 1), self._predict_perturbation(plan, "")]
+
+    def predict_seeding(self) -> list[tuple[Cost, float]]:
+        """Return the first task of each stage of k-means++, and the number of such tasks. They run in sequence."""
         parameters = self.parameters
         plan = SeedingPlan(parameters, self._count_sampled_rows(is_reseeding=False))
         round_count = min(choose_round_count(self.layout, plan, self._block_limit), parameters.cluster_count)
-        task = SeedTask(parameters, plan.row_count, "", None, 0, round_count)
-        return self._predict_cost(task), parameters.cluster_count / round_count
+        cost = self._predict_cost(SeedTask(parameters, plan.row_count, (), None, 0, round_count))
+        return [(cost, parameters.cluster_count / round_count), self._predict_perturbation(plan, None)]
 
     def predict_validation(self, block_count: int) -> Attempts:
         attempt_count = -(-block_count // sizing.choose_validation_block_limit(self.layout, self._block_limit))

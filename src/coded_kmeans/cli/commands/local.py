@@ -1,9 +1,10 @@
 """Commands that need no existing cluster: `demo`, `simulate`, `reference`, `fit-centers` and `benchmark`."""
 
-from dataclasses import fields
+from dataclasses import fields, replace
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 
 from coded_kmeans.cli import options
@@ -17,6 +18,7 @@ from coded_kmeans.cli.option_groups import (
 )
 from coded_kmeans.cli.output.formatting import announce_withheld_clusters, format_value
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
+from coded_kmeans.lloyd.parameters import SEEDING_VERSION
 
 LOCAL_BENCHMARK_PARAMETERS = (*(field.name for field in fields(ClusterOptions)), "paused_worker_count", "pause_seconds")
 
@@ -73,6 +75,9 @@ def compute_reference(
     state_file: Annotated[
         Path | None, typer.Option("--save-state", help="Save the final centers, withheld ones too, for --source-state.")
     ] = None,
+    seeding_version: Annotated[
+        int, typer.Option(min=1, max=SEEDING_VERSION, help="1 reproduces a job that a release before 0.4.0 created.")
+    ] = SEEDING_VERSION,
 ) -> None:
     """Run a job with centralized Lloyd on the plaintext rows."""
     from coded_kmeans.cli.output.progress import show_progress
@@ -86,6 +91,7 @@ def compute_reference(
     from coded_kmeans.evaluation.reference_state import load_state, save_state
 
     job, inputs = load_inputs(job_file, data_paths, output_directory, show_progress, csv_options.describe_files)
+    job = replace(job, parameters=msgspec.structs.replace(job.parameters, seeding_version=seeding_version))
     if source_file and job.initial_centers_from_job is None:
         raise InvalidInputError(f"--source-state needs initial_centers_from_job in {job_file}")
     holders = [holder_input.labels_path.stem for holder_input in inputs]

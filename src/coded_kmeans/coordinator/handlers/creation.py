@@ -25,6 +25,7 @@ from coded_kmeans.coordinator.state.warm_start import plan_warm_start
 from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError, StaleRequestError, UnavailableError
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.limits import check_job_limits
+from coded_kmeans.lloyd.parameters import SEEDING_VERSION
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
 from coded_kmeans.planning.sizing import choose_batch_block_limit, choose_segment_block_count
@@ -63,6 +64,8 @@ async def _build_record(context: Context, creator: Identity, request: CreateJob)
     encodings = request.initial_centers
     if encodings and request.initial_centers_from_job is not None:
         raise InvalidInputError("initial_centers_from_job excludes stored initial_centers")
+    if not encodings and parameters.seeding_version != SEEDING_VERSION:
+        raise InvalidInputError(f"seeding_version must be {SEEDING_VERSION}, got {parameters.seeding_version}")
     warm_start = await plan_warm_start(context, request)
     if len(encodings) not in (0, cluster.group_count) or not all(
         has_receipt_quorum(cluster, each) for each in encodings

@@ -3,14 +3,15 @@
 Centers from a file are in every group before the job exists. Otherwise the home group obtains them: it copies another
 job's while the job is open, or runs k-means++ after the seal. A `start` transfer then takes them to each other group.
 
-k-means++ has one `sample` task per batch. Each `seed` task has the number of centers that exist after it: task 0 packs
-the sample, and the others continue from the latest stored state. All have pass index 0, and can be recomputed.
+k-means++ has one `sample` task per batch, followed by `order` and `pack` tasks. Each `seed` task continues from the
+latest stored state, and has the number of points in its own: first the k seed points, and then their k centers. All
+have pass index 0, and can be recomputed.
 
-A warm start whose source has stored its counts samples and packs likewise, and then runs one `reseed` task.
+A warm start gets its seed points from one `reseed` task instead. In seeding version 1, the seed points are the centers.
 """
 
 import functools
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -22,7 +23,7 @@ from coded_kmeans.api.requests import TaskKind
 from coded_kmeans.api.tasks import (
     CopyTask,
     JobTask,
-    PackTask,
+    PerturbTask,
     ReseedTask,
     SampleTask,
     SeedTask,
@@ -33,9 +34,10 @@ from coded_kmeans.coordinator.state.catalog import TaskKey, TaskResult
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.layout import ObjectFormat, ShareKind, ShareLayout
 from coded_kmeans.lloyd.release import keeps_source_flags
-from coded_kmeans.lloyd.seeding.plan import SeedingPlan, choose_sampled_rows
-from coded_kmeans.lloyd.seeding.rounds import get_sample_format, get_state_format
-from coded_kmeans.planning.seeding import choose_round_count
+from coded_kmeans.lloyd.seeding.plan import choose_sampled_rows
+from coded_kmeans.lloyd.seeding.rounds import get_state_format
+from coded_kmeans.planning.sample_tasks import SampleTasks
+from coded_kmeans.planning.seeding import choose_perturbed_center_count, choose_round_count
 
 HOME_GROUP_INDEX = 0
 
@@ -49,9 +51,7 @@ class PlacedTask(NamedTuple):
 class _Sample(NamedTuple):
     tasks: dict[int, SampleTask]
     """By batch index. A batch may have no sampled row."""
-    ranges: tuple[tuple[int, int], ...]
-    """As in PackTask."""
-    plan: SeedingPlan
+    later_tasks: SampleTasks
 
 
 @dataclass(frozen=True)
@@ -66,7 +66,11 @@ class JobStart:
 
     @property
     def _is_reseeding(self) -> bool:
-        return bool(self.job.warm_start and self.job.warm_start.counts)
+        return bool(self.job.warm_start and (self.job.warm_start.counts or self._is_perturbing))
+
+    @property
+    def _is_perturbing(self) -> bool:
+        return self.job.parameters.seeding_version > 1
 
     def _get_output(self, kind: TaskKind, number: int, object_kind: ObjectKind) -> str | None:
         result = self.results.get(TaskKey(self.job.job_id, 0, kind, number))
@@ -78,6 +82,9 @@ class JobStart:
             return self.job.initial_centers[group_index]
         if group_index != HOME_GROUP_INDEX:
             return self._get_output("start", group_index, "centers")
+        if self._is_perturbing:
+            has_flags = not self._is_reseeding or self._get_output("reseed", 0, "release")
+            return self._get_output("seed", 2 * self.job.parameters.cluster_count, "centers") if has_flags else None
         if self._is_reseeding:
             return self._get_output("reseed", 0, "centers")
         return self._list_copies().get("centers") or self._get_output(
@@ -102,7 +109,7 @@ class JobStart:
         return self._list_copies().get("release"), self._flags_all_centers()
 
     def _flags_all_centers(self) -> bool:
-        """The centers of k-means++ are records (leak), and those of a file are not."""
+        """The centers of k-means++ have not passed the release rule (leak). Those of a file need not."""
         if not (source := self.job.warm_start):
             return not self.job.initial_centers
         holders = (manifest.holder for manifest in self.manifests)
@@ -115,7 +122,8 @@ class JobStart:
         """Return how many centers k-means++ has chosen, or None unless it is running."""
         job = self.job
         is_seeding = job.state == "running" and not job.committed_iteration and job.start == "k-means++"
-        return self._count_chosen_centers() if is_seeding and not self.get_centers(HOME_GROUP_INDEX) else None
+        chosen_count = min(self._count_chosen_centers(), job.parameters.cluster_count)
+        return chosen_count if is_seeding and not self.get_centers(HOME_GROUP_INDEX) else None
 
     def list_irreplaceable_inputs(self) -> tuple[str, ...]:
         return self.job.initial_centers or tuple(self._list_copies().values())
@@ -146,37 +154,65 @@ class JobStart:
             if names:
                 receiver = None if batch.group_index == HOME_GROUP_INDEX else HOME_GROUP_INDEX
                 tasks[batch.index] = SampleTask(job.parameters, tuple(names), block_count, tuple(rows), receiver)
-        return _Sample(tasks, tuple(map(ranges.__getitem__, segment_rows)), SeedingPlan(job.parameters, row_count))
+        upload_ranges = [
+            [ranges[each.object_name] for each in upload.segments if each.object_name in ranges]
+            for upload in self._uploads
+        ]
+        row_counts = [upload.row_count for upload in self._uploads]
+        return _Sample(tasks, SampleTasks(self.layout, row_counts, upload_ranges, job.batch_block_limit))
 
     def _create_task(
         self, kind: TaskKind, number: int, task: JobTask, group_index: int = HOME_GROUP_INDEX
     ) -> PlacedTask:
         return PlacedTask(TaskKey(self.job.job_id, 0, kind, number), group_index, task)
 
-    def _create_seed_task(self, packed: str) -> PlacedTask:
-        job, plan, first = self.job, self._sample.plan, self._count_chosen_centers()
+    def _list_outputs(self, kind: TaskKind, numbers: Iterable[int]) -> tuple[str, ...] | None:
+        """Return the samples that these tasks have stored, or None if one is missing."""
+        names = [self._get_output(kind, number, "sample") for number in numbers]
+        return tuple(filter(None, names)) if all(names) else None
+
+    def _create_seed_task(self, packed: tuple[str, ...]) -> PlacedTask:
+        job, plan, first = self.job, self._sample.later_tasks.plan, self._count_chosen_centers()
         end = min(first + choose_round_count(self.layout, plan, job.batch_block_limit), job.parameters.cluster_count)
         state = self._get_output("seed", first, "seeding") if first else None
         return self._create_task("seed", end, SeedTask(job.parameters, plan.row_count, packed, state, first, end))
 
-    def _create_reseed_task(self, packed: str) -> PlacedTask:
-        copies, row_count = self._list_copies(), self._sample.plan.row_count
+    def _create_reseed_task(self, packed: tuple[str, ...]) -> PlacedTask:
+        copies, row_count = self._list_copies(), self._sample.later_tasks.plan.row_count
         flags = copies.get("release"), self._flags_all_centers()
-        task = ReseedTask(self.job.parameters, row_count, packed, copies["centers"], copies["counts"], *flags)
+        task = ReseedTask(self.job.parameters, row_count, packed, copies["centers"], copies.get("counts"), *flags)
         return self._create_task("reseed", 0, task)
 
+    def _create_next_task(self, packed: tuple[str, ...]) -> PlacedTask:
+        job, plan, cluster_count = self.job, self._sample.later_tasks.plan, self.job.parameters.cluster_count
+        release, first = self._get_output("reseed", 0, "release"), max(self._count_chosen_centers() - cluster_count, 0)
+        if self._is_reseeding and not release:
+            return self._create_reseed_task(packed)
+        state = self._get_output("seed", cluster_count + first, "seeding") or self._get_output("reseed", 0, "seeding")
+        if not state:
+            return self._create_seed_task(packed)
+        end = min(first + choose_perturbed_center_count(self.layout, plan, job.batch_block_limit), cluster_count)
+        task = PerturbTask(job.parameters, plan.row_count, packed, state, first, end, release)
+        return self._create_task("seed", cluster_count + end, task)
+
+    def _list_first_pending(self, kind: TaskKind, tasks: Sequence[JobTask]) -> list[PlacedTask]:
+        """These tasks run one at a time, because lockstep tasks reserve no memory."""
+        placed = (self._create_task(kind, number, task) for number, task in enumerate(tasks))
+        return [each for each in placed if each.key not in self.results][:1]
+
     def _iterate_seeding_tasks(self) -> Iterator[PlacedTask]:
-        job, sample = self.job, self._sample
-        if packed := self._get_output("seed", 0, "sample"):
-            yield self._create_reseed_task(packed) if self._is_reseeding else self._create_seed_task(packed)
+        tasks, later_tasks = self._sample
+        if packed := self._list_outputs("pack", range(len(later_tasks.pack_columns))):
+            yield self._create_next_task(packed)
             return
-        for index, task in sample.tasks.items():
+        for index, task in tasks.items():
             yield self._create_task("sample", index, task, self.batches[index].group_index)
-        names = tuple(filter(None, (self._get_output("sample", index, "sample") for index in sample.tasks)))
-        if len(names) == len(sample.tasks):
-            row_counts = tuple(upload.row_count for upload in self._uploads)
-            packing = PackTask(job.parameters, names, sample.ranges, row_counts, self._is_reseeding)
-            yield self._create_task("seed", 0, packing)
+        if (extracted := self._list_outputs("sample", tasks)) is None:
+            return
+        orderings = later_tasks.list_order_tasks(extracted)
+        yield from self._list_first_pending("order", orderings)
+        if (ordered := self._list_outputs("order", range(len(orderings)))) is not None:
+            yield from self._list_first_pending("pack", later_tasks.list_pack_tasks(extracted, ordered))
 
     def iterate_tasks(self) -> Iterator[PlacedTask]:
         """Yield the tasks whose inputs exist. Some may have a result already."""
@@ -202,11 +238,16 @@ class JobStart:
         )
         yield self._get_output("reseed", 0, "release"), HOME_GROUP_INDEX, self.layout.get_format("release")
         for _, _, kind, number in () if self.get_centers(HOME_GROUP_INDEX) else self.results:
-            if kind == "sample":
-                shape = job.parameters.feature_count, len(self._sample.tasks[number].row_indexes)
-                yield self._get_output(kind, number, "sample"), HOME_GROUP_INDEX, ObjectFormat(PRIME_FIELD, shape)
-            elif kind == "seed" and not number:
-                yield self._get_output(kind, 0, "sample"), HOME_GROUP_INDEX, get_sample_format(group, self._sample.plan)
-            elif kind == "seed":
-                state_format = get_state_format(group, self._sample.plan, number)
+            if kind in ("sample", "order", "pack"):
+                yield self._get_output(kind, number, "sample"), HOME_GROUP_INDEX, self._get_sample_format(kind, number)
+            elif kind == "reseed" or (kind == "seed" and number):
+                plan, point_count = self._sample.later_tasks.plan, number or job.parameters.cluster_count
+                state_format = get_state_format(group, plan, point_count)
                 yield self._get_output(kind, number, "seeding"), HOME_GROUP_INDEX, state_format
+
+    def _get_sample_format(self, kind: TaskKind, number: int) -> ObjectFormat:
+        (tasks, later_tasks), feature_count = self._sample, self.job.parameters.feature_count
+        if kind == "pack":
+            return ObjectFormat(PRIME_FIELD, (feature_count + 1, len(later_tasks.pack_columns[number])))
+        row_count = later_tasks.count_ordered_rows(number) if kind == "order" else len(tasks[number].row_indexes)
+        return ObjectFormat(PRIME_FIELD, (feature_count, row_count))

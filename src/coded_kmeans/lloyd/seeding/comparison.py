@@ -9,8 +9,8 @@ from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
-from coded_kmeans.mpc.primitives.sources import generate_constants
-from coded_kmeans.mpc.runtime.program import Sharing, pad_rows
+from coded_kmeans.mpc.primitives.sources import encode_constant, generate_constants
+from coded_kmeans.mpc.runtime.program import Sharing, concatenate, pad_rows
 
 
 def decompose_in_binary(values: Sharing, bit_count: int, first_bit: int = 0) -> Sharing:
@@ -18,6 +18,13 @@ def decompose_in_binary(values: Sharing, bit_count: int, first_bit: int = 0) -> 
     code = get_conversion_code(values.program.group, is_prime=True)
     build_circuit = functools.partial(build_shallow_conversion_circuit, first_bit=first_bit)
     return convert_to_binary(pad_rows(values, LANE_COUNT), bit_count, code, build_circuit)
+
+
+def decompose_words(words: Sharing, bit_count: int) -> Sharing:
+    """Return the inputs[word, bit, unit] of a circuit that runs once per column of words[word, column]."""
+    padding = encode_constant(words.program, words.field, 0, len(words), -words.shape[1] % LANE_COUNT)
+    bits = decompose_in_binary(concatenate([words, padding], axis=1), bit_count)
+    return bits.reshape(bit_count, len(words), -1).swap_axes(0, 1)
 
 
 def decompose_values(values: Sharing, bit_count: int, first_bit: int = 0) -> Sharing:

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from coded_kmeans.circuits.simon import KEY_WORD_COUNT
 from coded_kmeans.lloyd.parameters import JobParameters
 
 SAMPLE_ROW_COUNT = 2**15
@@ -22,6 +23,10 @@ RESEEDING_ROUND_COUNT = 4
 COMPARABLE_BITS = 53
 """A difference takes one more bit, and the highest privacy threshold 7 guard bits of the field's 61."""
 DRAW_BITS = 20
+OFFSET_BITS = 12
+"""The random bits in the magnitude of each coordinate of an offset."""
+ROOT_BITS = 3
+"""The leading bits of a square root that an offset's amplitude depends on."""
 MAXIMUM_SORTED_UPLOAD_COUNT = 128
 """Of uploads with one row count. Sorting compares all pairs, so more of them keep the order of their names."""
 
@@ -61,7 +66,7 @@ def list_tied_uploads(upload_row_counts: Sequence[int]) -> list[range]:
 
 
 def generate_sort_coefficients(parameters: JobParameters, sampled_row_count: int) -> NDArray[np.uint64]:
-    """Return coefficients[row * feature]. Their inner product with an upload's sample is its key in the sort."""
+    """Return coefficients[row * feature]. Their inner product with an upload's sample is its key in version 1."""
     count = sampled_row_count * parameters.feature_count
     bit_count = COMPARABLE_BITS - parameters.precision_bits - count.bit_length()
     return _expand_seed(parameters.seed, "order", 0, count) >> np.uint64(64 - bit_count)
@@ -88,6 +93,10 @@ class SeedingPlan:
         return max(-((COMPARABLE_BITS - self.parameters.score_bits - self.row_count.bit_length()) // 2), 0)
 
     @property
+    def coordinate_bits(self) -> int:
+        return self.parameters.precision_bits - self.dropped_bits
+
+    @property
     def distance_bits(self) -> int:
         return self.parameters.score_bits - 2 * self.dropped_bits
 
@@ -100,6 +109,26 @@ class SeedingPlan:
     def potential_bits(self) -> int:
         """A potential is the sum of the rows' squared distances to their nearest centers."""
         return self.distance_bits + self.row_count.bit_length()
+
+    @property
+    def offset_divisor(self) -> int:
+        """An offset is its amplitude times its factors over this, so its norm is at most half of the amplitude."""
+        return 4 * math.isqrt(self.parameters.feature_count << 2 * OFFSET_BITS)
+
+    def list_roots(self) -> NDArray[np.int64]:
+        """Return the ascending integers of at most ROOT_BITS significant bits whose squares fit a potential."""
+        roots = np.unique(np.arange(1 << ROOT_BITS)[:, None] << np.arange(self.potential_bits // 2 + 1))
+        return roots[roots**2 < 1 << self.potential_bits]
+
+    def generate_key_coefficients(self) -> NDArray[np.uint64]:
+        """Return coefficients[word, feature + row] of the sample's sums by feature and by row, for the offsets' key.
+
+        The sum of all values, which selects the draws, has few enough candidates to enumerate (leak).
+        """
+        feature_count = self.parameters.feature_count
+        bit_count = COMPARABLE_BITS - 1 - self.coordinate_bits - (self.row_count * feature_count).bit_length()
+        words = _expand_seed(self.parameters.seed, "key", 0, KEY_WORD_COUNT * (feature_count + self.row_count))
+        return words.reshape(KEY_WORD_COUNT, -1) >> np.uint64(64 - bit_count)
 
     def generate_draw_matrix(self, rounds: range) -> NDArray[np.uint8]:
         """Return the F_2 matrix that maps a 1 and the bits of the secret key to draws[round * trial * bit].

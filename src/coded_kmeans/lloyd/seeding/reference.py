@@ -1,14 +1,19 @@
 """Greedy k-means++ on plaintext rows. It shares only the public values of `plan` with the coded path."""
 
+import functools
+import math
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from coded_kmeans.circuits.simon import KEY_SCHEDULE_CONSTANTS
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.seeding.plan import (
     DRAW_BITS,
+    OFFSET_BITS,
+    ROOT_BITS,
     SeedingPlan,
     choose_sampled_rows,
     generate_sort_coefficients,
@@ -43,8 +48,10 @@ def draw_sample(
         for (_, chunks), each in zip(uploads, indexes, strict=True)
     ]
 
-    def compute_key(sample: NDArray[np.int64]) -> int:
-        return int(sample.ravel() @ generate_sort_coefficients(parameters, len(sample)).astype(np.int64))
+    def compute_key(sample: NDArray[np.int64]) -> list[int]:
+        if parameters.seeding_version > 1:
+            return sample.ravel().tolist()
+        return [int(sample.ravel() @ generate_sort_coefficients(parameters, len(sample)).astype(np.int64))]
 
     for run in list_tied_uploads(row_counts):
         samples[run.start : run.stop] = sorted(samples[run.start : run.stop], key=compute_key)
@@ -72,7 +79,7 @@ def _run_rounds(
 
 
 def choose_centers(parameters: JobParameters, sample: NDArray[np.int64]) -> NDArray[np.int64]:
-    """Return the quantized centers[center, feature] of k-means++."""
+    """Return the quantized seed points[center, feature] of k-means++."""
     plan = SeedingPlan(parameters, len(sample))
     return _run_rounds(plan, sample, np.full(len(sample), plan.initial_distance), parameters.cluster_count)
 
@@ -86,3 +93,64 @@ def choose_replacements(
     distances = np.stack([((rows - center) ** 2).sum(axis=1) for center in centers >> plan.dropped_bits])
     indexes = np.setdiff1d(np.flatnonzero(source_counts == 0), distances.argmin(axis=0))[: len(plan.reseeding_rounds)]
     return indexes, _run_rounds(plan, sample, distances.min(axis=0), len(indexes))
+
+
+Words = NDArray[np.uint32]
+
+
+def _rotate_left(words: Words, count: int) -> Words:
+    return words << np.uint32(count) | words >> np.uint32(32 - count)
+
+
+def encrypt_blocks(key: Words, left: Words, right: Words) -> tuple[Words, Words]:
+    """Return Simon64/128 of the blocks (x, y) = (`left`, `right`), under the key words k_0 to k_3."""
+    keys = list(key)
+    for constant in KEY_SCHEDULE_CONSTANTS:
+        mixed = _rotate_left(keys[-1], 29) ^ keys[-3]
+        keys.append(keys[-4] ^ mixed ^ _rotate_left(mixed, 31) ^ constant)
+    for round_key in keys:
+        left, right = right ^ _rotate_left(left, 1) & _rotate_left(left, 8) ^ _rotate_left(left, 2) ^ round_key, left
+    return left, right
+
+
+def derive_factors(plan: SeedingPlan, rows: NDArray[np.int64]) -> NDArray[np.int64]:
+    """Return the offsets' factors[center, feature] for the sampled `rows`, which lack the dropped bits."""
+    words = plan.generate_key_coefficients().astype(np.int64) @ np.append(rows.sum(axis=0), rows.sum(axis=1))
+    counters = np.arange(plan.parameters.cluster_count * rows.shape[1], dtype=np.uint32).reshape(-1, rows.shape[1])
+    bits = encrypt_blocks((words ^ words >> 32).astype(np.uint32), counters, np.zeros_like(counters))[0]
+    magnitudes = (1 << OFFSET_BITS) + bits.astype(np.int64) % (1 << OFFSET_BITS)
+    return np.where(bits >> OFFSET_BITS & 1, -magnitudes, magnitudes)
+
+
+def _compute_root(value: int) -> int:
+    shift = max((root := math.isqrt(value)).bit_length() - ROOT_BITS, 0)
+    return root >> shift << shift
+
+
+def perturb_points(
+    parameters: JobParameters, sample: NDArray[np.int64], points: NDArray[np.int64], is_reseeding: bool = False
+) -> NDArray[np.int64]:
+    """Return the quantized initial center of each of the quantized seed `points`."""
+    if parameters.seeding_version == 1:
+        return points
+    plan = SeedingPlan(parameters, len(sample))
+    rows, points, limit = sample >> plan.dropped_bits, points >> plan.dropped_bits, 1 << plan.coordinate_bits
+    norms, factors, centers = (rows**2).sum(axis=1), derive_factors(plan, rows), np.zeros_like(points)
+
+    def compute_distances(point: NDArray[np.int64]) -> NDArray[np.int64]:
+        return np.asarray(norms + point @ point - 2 * (rows @ point))
+
+    distances = functools.reduce(np.minimum, map(compute_distances, points))
+    for index, point in enumerate(points):
+        cell = rows[compute_distances(point) == distances]
+        if is_reseeding and not len(cell):
+            cell = point[None]
+        if len(cell):
+            gap = np.delete(((points - point) ** 2).sum(axis=1), index).min(initial=plan.initial_distance)
+            error = int(((cell - point) ** 2).sum())
+            amplitude = _compute_root(error) * (_compute_root(len(cell)) + 3) + _compute_root(len(cell) * int(gap))
+            divisor = len(cell) * plan.offset_divisor
+            numerators = cell.sum(axis=0) * plan.offset_divisor + amplitude * factors[index]
+            values = (numerators + divisor // 2) // divisor % (2 * limit)
+            centers[index] = np.minimum(values, 2 * limit - 1 - values)
+    return centers << plan.dropped_bits

@@ -55,8 +55,8 @@ def _select_first(is_empty: Sharing, round_count: int) -> Sharing:
 
 def reseed_centers(
     sample: Sharing, centers: Sharing, flags: Sharing, source_counts: Sharing, plan: SeedingPlan
-) -> tuple[Sharing, Sharing]:
-    """Return the degree-D centers[center, feature] and flags[center, 1].
+) -> tuple[Sharing, Sharing, SeedingState]:
+    """Return the degree-D centers[center, feature], their flags[center, 1], and the state that has them as seed points.
 
     source_counts[center] are those of the source's final update. A new center is a row, so it is flagged (leak).
     """
@@ -70,11 +70,16 @@ def reseed_centers(
     bits = decompose_values(concatenate([counts, sums[-1:]]), COMPARABLE_BITS + 1)
     state = SeedingState(distances, compute_fractions(bits[:-1, -1:])[0], encode_constant(program, PRIME_FIELD, 0, 0))
     draws = derive_draws(sample, plan, rounds)
+    gains = []
     for index in rounds:
-        state = choose_center(sample, state, draws[index], plan)
+        previous, state = state, choose_center(sample, state, draws[index], plan)
+        gains.append((previous.distances - state.distances)[None])
     selection = _select_first(1 - bits[-1, :-1], len(rounds))
     program.stage = "replace"
-    rows = state.centers.reshape(len(rounds), -1) * (1 << plan.dropped_bits)
-    is_replaced, copied = selection.sum(axis=1)[:, None], concatenate([centers, flags], axis=1)
-    result = reshare(concatenate([selection @ rows, is_replaced], axis=1) + copied * (1 - is_replaced))
-    return result[:, :-1], result[:, -1:]
+    rows, is_replaced = selection @ state.centers.reshape(len(rounds), -1), selection.sum(axis=1)[:, None]
+    replacements = concatenate([rows, rows * (1 << plan.dropped_bits), is_replaced], axis=1)
+    result = reshare(replacements + concatenate([coarse_centers, centers, flags], axis=1) * (1 - is_replaced))
+    # A replaced center was the nearest of no row, so only the rounds whose rows are used change a distance.
+    distances -= reshare(selection.sum(axis=0)[None] @ concatenate(gains))[0]
+    state = state._replace(distances=distances, centers=result[:, : centers.shape[1]].reshape(-1))
+    return result[:, centers.shape[1] : -1], result[:, -1:], state

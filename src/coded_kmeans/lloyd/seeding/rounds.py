@@ -57,11 +57,16 @@ def get_state_format(group: GroupParameters, plan: SeedingPlan, center_count: in
     return ObjectFormat(PRIME_FIELD, (1, column_count + DRAW_BITS + center_count * plan.parameters.feature_count))
 
 
+def encode_row_values(program: Program, plan: SeedingPlan, values: Array) -> Sharing:
+    """Return the public values[:, row] as values[:, column] of the packed sample, with 0 for padding."""
+    slot_count = program.group.slot_count
+    slots = np.pad(values, ((0, 0), (0, -plan.row_count % slot_count))).reshape(len(values), slot_count, -1)
+    return encode_public(program, PRIME_FIELD, np.concatenate(list(slots), axis=1)).reshape(len(values), -1)
+
+
 def encode_row_weights(program: Program, plan: SeedingPlan) -> Sharing:
     """Return weights[column] of the packed sample: 1 for a row, and 0 for padding."""
-    slot_count, column_count = program.group.slot_count, get_sample_format(program.group, plan).shape[1]
-    is_row = np.arange(slot_count * column_count).reshape(slot_count, -1) < plan.row_count
-    return encode_public(program, PRIME_FIELD, is_row.astype(np.uint64))
+    return encode_row_values(program, plan, np.ones((1, plan.row_count), np.uint64))[0]
 
 
 def create_initial_state(program: Program, plan: SeedingPlan) -> SeedingState:

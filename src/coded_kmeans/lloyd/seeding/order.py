@@ -1,0 +1,132 @@
+"""The sort of equally long uploads' samples by their content, on shares. No comparison is opened (leak).
+
+The result of k-means++ then depends neither on names nor on arrival times. All runs of a task share their hops.
+"""
+
+import functools
+import itertools
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from coded_kmeans.circuits.library import build_first_nonzero_circuit
+from coded_kmeans.fields.field import Array
+from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.lloyd.seeding.comparison import decompose_words, find_positive, subtract_pairs
+from coded_kmeans.lloyd.seeding.plan import COMPARABLE_BITS, generate_sort_coefficients
+from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
+from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
+from coded_kmeans.mpc.primitives.reshare import reshare
+from coded_kmeans.mpc.primitives.sources import generate_constants, sample_challenge
+from coded_kmeans.mpc.runtime.program import Sharing, compute, concatenate, rearrange
+
+FIRST_BLOCK_COUNT, LATER_BLOCK_COUNT = 32, 8
+"""The search for a pair's first difference cuts the remaining values into this many blocks per step."""
+
+
+def _split_arrays(flat: Sharing, arrays: Sequence[Sharing]) -> list[Sharing]:
+    starts = itertools.accumulate((array.size for array in arrays), initial=0)
+    return [flat[start : start + each.size].reshape(*each.shape) for start, each in zip(starts, arrays, strict=False)]
+
+
+def _join_arrays(arrays: Sequence[Sharing]) -> Sharing:
+    return concatenate([array.reshape(-1) for array in arrays])
+
+
+def _compare_keys(runs: Sequence[Sharing], parameters: JobParameters) -> list[Sharing]:
+    """Return is_after[upload, other upload] of each run, in the order of seeding version 1."""
+    differences = []
+    for run in runs:
+        generate = functools.partial(generate_sort_coefficients, parameters, run.shape[1] // parameters.feature_count)
+        differences.append(subtract_pairs((run * generate_constants(run.program, PRIME_FIELD, generate)).sum(axis=1)))
+    return _split_arrays(find_positive(_join_arrays(differences), COMPARABLE_BITS), differences)
+
+
+def _cut_blocks(values: Sharing, block_count: int) -> Sharing:
+    """Return values[row, :] as blocks[row, block, :], padded with zeros."""
+    padding_shape = len(values), -values.shape[1] % block_count
+    padded = rearrange(lambda shares: np.hstack([shares, np.zeros(padding_shape, shares.dtype)]), values)
+    return padded.reshape(len(values), block_count, -1)
+
+
+def _compute_fingerprints(blocks: Sharing) -> Sharing:
+    """Return a linear form of each block, whose coefficients are drawn anew for each attempt."""
+    coefficients = sample_challenge(blocks.program, PRIME_FIELD, blocks.shape[-1])
+    return (blocks * coefficients).sum(axis=2)
+
+
+def _find_first_nonzero(fingerprints: Sequence[Sharing]) -> list[Sharing]:
+    """Mark the first nonzero one of each pair's fingerprints[pair, block], which are zero or uniform.
+
+    The conversion of a uniform element yields only zero bits with probability at most 2**-52.
+    """
+    words = concatenate(fingerprints).swap_axes(0, 1)
+    bits, words.program.stage = decompose_words(words, COMPARABLE_BITS), "order"
+    is_first = convert_to_prime(evaluate_circuit(build_first_nonzero_circuit(len(words), COMPARABLE_BITS), bits))
+    words.program.stage = "order"
+    return _split_arrays(is_first[:, : words.shape[1]].swap_axes(0, 1).reshape(-1), fingerprints)
+
+
+def _subtract_upper_pairs(values: Array) -> Array:
+    return PRIME_FIELD.subtract(*(values[indexes] for indexes in np.triu_indices(len(values), 1)))
+
+
+def _select_pair_differences(selection: Array, blocks: Array) -> Array:
+    """Return each pair's difference in its selected block. The differences of all blocks would not fit the memory."""
+    pairs = zip(selection, itertools.combinations(blocks, 2), strict=True)
+    return np.concatenate([PRIME_FIELD.matmul(row[None], PRIME_FIELD.subtract(*pair)) for row, pair in pairs])
+
+
+def _find_first_differences(runs: Sequence[Sharing]) -> list[Sharing]:
+    """Return for each pair i < j of each run the first nonzero value of `run[i] - run[j]`, or 0."""
+    block_count = min(max(run.shape[1] for run in runs), FIRST_BLOCK_COUNT)
+    blocks = [_cut_blocks(run, block_count) for run in runs]
+    fingerprints = [
+        compute(_subtract_upper_pairs, _compute_fingerprints(each), shape=(math.comb(len(each), 2), block_count))
+        for each in blocks
+    ]
+    products = [
+        compute(_select_pair_differences, selection, each, shape=(len(selection), each.shape[2]), is_product=True)
+        for selection, each in zip(_find_first_nonzero(fingerprints), blocks, strict=True)
+    ]
+    while (width := max(each.shape[1] for each in products)) > 1:
+        differences = _split_arrays(reshare(_join_arrays(products)), products)
+        blocks = [_cut_blocks(each, min(width, LATER_BLOCK_COUNT)) for each in differences]
+        selections = _find_first_nonzero(list(map(_compute_fingerprints, blocks)))
+        products = [(each * row[..., None]).sum(axis=1) for row, each in zip(selections, blocks, strict=True)]
+    return _split_arrays(reshare(_join_arrays(products)), products)
+
+
+def _expand_order(upload_count: int, is_greater: Array) -> Array:
+    """Return is_after[upload, other upload] from is_greater[pair, 1]. Equal samples keep their order."""
+    is_after, (first, second) = np.zeros((upload_count, upload_count), np.uint64), np.triu_indices(upload_count, 1)
+    is_after[first, second], is_after[second, first] = is_greater[:, 0], PRIME_FIELD.subtract(1, is_greater[:, 0])
+    return is_after
+
+
+def _compare_lexicographically(runs: Sequence[Sharing], parameters: JobParameters) -> list[Sharing]:
+    """Return is_after[upload, other upload] of each run."""
+    differences = _find_first_differences(runs)
+    is_greater = _split_arrays(find_positive(_join_arrays(differences), parameters.precision_bits), differences)
+    return [
+        compute(functools.partial(_expand_order, len(run)), each, shape=(len(run), len(run)))
+        for run, each in zip(runs, is_greater, strict=True)
+    ]
+
+
+def sort_samples(runs: Sequence[Sharing], parameters: JobParameters) -> Sharing:
+    """Sort the uploads of each of the runs[upload, row * feature]. Return the flat concatenation of the results."""
+    program, excesses = runs[0].program, []
+    program.stage = "order"
+    compare_samples = _compare_keys if parameters.seeding_version == 1 else _compare_lexicographically
+    for is_after in compare_samples(runs, parameters):
+        limits = generate_constants(program, PRIME_FIELD, functools.partial(np.arange, len(is_after) + 1))
+        excesses.append(is_after.sum(axis=1)[None] + 1 - limits[:, None])
+    rank_bits = max(map(len, runs)).bit_length()
+    # Entry [i, upload] says whether the upload's rank is at least i.
+    reaches = _split_arrays(find_positive(_join_arrays(excesses), rank_bits), excesses)
+    products = [(each[:-1] - each[1:]) @ run for each, run in zip(reaches, runs, strict=True)]
+    program.stage = "order"
+    return reshare(_join_arrays(products))

@@ -1,0 +1,97 @@
+"""No initial center determines a row. Each negative control is the same job in seeding version 1."""
+
+import numpy as np
+import pytest
+from scipy.stats import chisquare
+
+from coded_kmeans.lloyd.reference import Reference
+from coded_kmeans.lloyd.seeding.plan import SeedingPlan
+from coded_kmeans.lloyd.seeding.reference import derive_factors
+from experiments.seed_leaks import (
+    RECOVERY_RATIO,
+    create_parameters,
+    find_seed_rows,
+    fit_withheld_centers,
+    list_uploads,
+    measure_errors,
+)
+
+FEATURE_COUNT = 8
+each_version = pytest.mark.parametrize(("seeding_version", "is_leaking"), [(1, True), (2, False)])
+
+
+def count_recovered_rows(estimates, rows):
+    """The error must be below RECOVERY_RATIO of the row's distance to the nearest other row."""
+    count = 0
+    for estimate in estimates:
+        errors = np.linalg.norm(rows - estimate, axis=1)
+        spacings = np.linalg.norm(rows - rows[errors.argmin()], axis=1)
+        count += errors.min() < RECOVERY_RATIO * spacings[spacings > 0].min()
+    return count
+
+
+def estimate_from_labels(reference, holder_rows, iteration_count):
+    for iteration in range(1, iteration_count + 1):
+        reference.run_iteration(*([rows] for rows in holder_rows), is_final=iteration == iteration_count)
+    own_rows = holder_rows[0]
+    return fit_withheld_centers(own_rows, reference.assign(own_rows), reference.released_centers)[reference.is_withheld]
+
+
+@each_version
+def test_inversion_of_the_first_iteration(seeding_version, is_leaking):
+    holder_rows = np.random.default_rng(1).standard_normal((2, 100_000, FEATURE_COUNT), np.float32)
+    for errors in measure_errors(create_parameters(seeding_version, FEATURE_COUNT, 16), holder_rows).values():
+        assert errors.min() < RECOVERY_RATIO if is_leaking else errors.min() > 3 * RECOVERY_RATIO
+
+
+@each_version
+@pytest.mark.parametrize("seed", range(2))
+def test_labels_under_centers_that_minimum_cluster_size_keeps(seeding_version, is_leaking, seed):
+    holder_rows = np.random.default_rng(seed).standard_normal((2, 6000, FEATURE_COUNT))
+    parameters = create_parameters(seeding_version, FEATURE_COUNT, 12, minimum_cluster_size=1000)
+    reference = Reference.create_from_uploads(parameters, list_uploads(holder_rows), 2)
+    assert bool(count_recovered_rows(estimate_from_labels(reference, holder_rows, 3), holder_rows[1])) == is_leaking
+
+
+@each_version
+@pytest.mark.parametrize("origin", ["source", "reseeding"])
+def test_labels_under_a_withheld_center_of_a_warm_start(seeding_version, is_leaking, origin):
+    """The source's second cluster has one row, or none. On the next night, both holders have rows there."""
+    generator, shifts = np.random.default_rng(0), np.repeat([[0], [1]], [3000, 1000], axis=0)
+    holder_rows, row = generator.standard_normal((2, 4000, FEATURE_COUNT)) + shifts, np.full(FEATURE_COUNT, 1.1)
+    parameters = create_parameters(seeding_version, FEATURE_COUNT, 2, minimum_cluster_size=4000)
+    reference = Reference(parameters, np.array([0 * row, row if origin == "source" else -10 * row]))
+    reference.is_withheld[1] = origin == "source"
+    reference.reseed_centers(np.array([6000, origin == "source"]), list_uploads(holder_rows))
+    estimates = estimate_from_labels(reference, holder_rows, 1)
+    assert count_recovered_rows(estimates, np.vstack([*holder_rows, row])) == is_leaking
+
+
+@each_version
+@pytest.mark.parametrize("seed", range(3))
+def test_exact_initial_centers_of_heavy_tailed_rows_at_the_consortiums_shape(seeding_version, is_leaking, seed):
+    """No holder can estimate more than the initial centers. Many seed points are outliers, alone in their cells."""
+    generator = np.random.default_rng(seed)
+    holder_rows = (generator.normal(0, 0.2, (2, 4000, 32)) / generator.chisquare(3, (2, 4000, 1)) ** 0.5).clip(-16, 16)
+    reference = Reference.create_from_uploads(create_parameters(seeding_version, 32, 64), list_uploads(holder_rows), 2)
+    assert count_recovered_rows(reference.centers, np.vstack(holder_rows)) == 64 * is_leaking
+
+
+@pytest.mark.parametrize("outlier_count", [1, 2, 5])
+def test_outliers_that_are_no_seed_point_cannot_be_subtracted_from_their_cell(outlier_count):
+    """The estimator knows the other rows, and the number of outliers."""
+    rows, outlier = np.random.default_rng(0).normal(0, 0.01, (100, FEATURE_COUNT)), np.full(FEATURE_COUNT, 9.0)
+    holder_rows, parameters = [rows, np.tile(outlier, (outlier_count, 1))], create_parameters(2, FEATURE_COUNT, 1)
+    assert abs(find_seed_rows(parameters, holder_rows)).max() < 1
+    (center,) = Reference.create_from_uploads(parameters, list_uploads(holder_rows), 2).centers
+    estimate = (center * (len(rows) + outlier_count) - rows.sum(axis=0)) / outlier_count
+    assert np.linalg.norm(estimate - outlier) > np.linalg.norm(outlier)
+
+
+def test_offsets_are_uniform_among_samples_with_one_seed_and_one_sum():
+    rows, generator = np.full((50, 2), 1000), np.random.default_rng(0)
+    plan = SeedingPlan(create_parameters(2, 2, 1), len(rows))
+    samples = (rows + generator.permutation(np.arange(rows.size) < 3).reshape(rows.shape) for _ in range(800))
+    factors = np.array([derive_factors(plan, sample)[0, 0] for sample in samples])
+    counts = np.unique(np.sign(factors) * (abs(factors) >> 9), return_counts=True)[1]
+    assert len(counts) == 16 and chisquare(counts).pvalue > 1e-3
