@@ -76,6 +76,16 @@ def test_fitted_centers_do_not_reveal_an_outlier(noise, copy_count):
         assert np.abs(fit_initial_centers(rows, cluster_count=cluster_count)[:, 1:]).max() < 3
 
 
+@pytest.mark.parametrize("group_size", [2, 3, 5, 10, 15, 19])
+@pytest.mark.parametrize("group_count", [1, 3])
+@pytest.mark.parametrize("distance", [30, 1000])
+def test_fitted_centers_omit_groups_of_fewer_than_the_minimum_of_similar_outliers(group_size, group_count, distance):
+    generator = np.random.default_rng(0)
+    groups = distance * np.eye(4)[:group_count, None] + generator.normal(0, 0.01, (group_count, group_size, 4))
+    rows = np.concatenate([generator.normal(size=(600, 4)), *groups])
+    assert np.abs(fit_initial_centers(rows, cluster_count=6)).max() < 3
+
+
 def write_job_files(directory, first_keys="", next_keys=""):
     """Write a job, one that starts from its result in `result`, and the same rows in two column orders."""
     keys = "cluster_count = 2\nfeature_count = 2\niteration_count = 1\nlower_bounds = 0\nupper_bounds = 10\n"

@@ -23,10 +23,12 @@ from coded_kmeans.lloyd.transforms import (
 
 DEFAULT_MINIMUM_ROW_COUNT = 20
 SAMPLE_ROW_COUNT = 100_000
-DILUTION_ROW_COUNT = 10
-"""A part that ends in n equal rows also has at least min(n, DILUTION_ROW_COUNT) others, so that none dominates."""
 MAXIMUM_ERROR_SHARE = 0.75
-"""A row with a larger share of its set's squared error could be estimated from the mean and the set's typical row."""
+"""A few rows with a larger share of their set's squared error could be estimated from the mean and a typical row."""
+DOMINANT_ROW_COUNT = 3
+"""Up to this many rows, and up to a sixth of their set, count as few wherever they are."""
+REMOTE_DISTANCE_RATIO = 4
+"""A row is remote at this multiple of the root mean square distance of the rows that are not."""
 
 Rows = NDArray[np.float64]
 
@@ -111,21 +113,39 @@ def _sample_rows(
     return sample
 
 
-def _drop_dominant_rows(rows: Rows, minimum_row_count: int) -> Rows:
-    """Remove rows above MAXIMUM_ERROR_SHARE. Equal rows count as one, unless there are `minimum_row_count` of them."""
-    while len(rows) >= minimum_row_count:
-        errors = np.square(rows - rows.mean(axis=0)).sum(axis=1)
-        is_farthest = (rows == rows[errors.argmax()]).all(axis=1)
-        if is_farthest.sum() >= minimum_row_count or errors[is_farthest].sum() <= MAXIMUM_ERROR_SHARE * errors.sum():
-            break
-        rows = rows[~is_farthest]
+def _compute_errors(rows: Rows, center: Rows) -> Rows:
+    return np.asarray(np.square(rows - center).sum(axis=1))
+
+
+def _find_dominant_rows(rows: Rows, minimum_row_count: int) -> NDArray[np.intp]:
+    """Return the indexes of a few rows, or of fewer than `minimum_row_count` remote ones, above MAXIMUM_ERROR_SHARE."""
+    errors = _compute_errors(rows, rows.mean(axis=0))
+    order = np.argsort(-errors)[: np.clip(len(rows) // 6, 1, DOMINANT_ROW_COUNT)]
+    if (is_dominant := errors[order].cumsum() > MAXIMUM_ERROR_SHARE * errors.sum()).any():
+        return order[: is_dominant.argmax() + 1]
+    # Remote rows attract the mean, and half of the rows also the median. The row nearest to that is a typical one.
+    distances = _compute_errors(rows, rows[_compute_errors(rows, np.median(rows, axis=0)).argmin()])
+    order = np.argsort(distances)
+    sizes = np.arange(max(len(rows) - minimum_row_count + 1, (len(rows) + 1) // 2, 2), len(rows))
+    spreads = distances[order].cumsum()[sizes - 1] / sizes
+    is_separated = np.searchsorted(distances[order], REMOTE_DISTANCE_RATIO**2 * spreads, side="right") == sizes
+    is_dominant = is_separated & (spreads < (1 - MAXIMUM_ERROR_SHARE) * distances.mean())
+    return order[sizes[is_dominant].max(initial=0) or len(rows) :]
+
+
+def _drop_dominant_rows(rows: Rows, minimum_row_count: int, typical_row: Rows | None = None) -> Rows:
+    """If too few rows remain, and they are the ones far from the enclosing set's `typical_row`, drop those instead."""
+    while len(rows) >= minimum_row_count and len(indexes := _find_dominant_rows(rows, minimum_row_count)):
+        dropped, rows = rows[indexes], np.delete(rows, indexes, axis=0)
+        if typical_row is not None and len(rows) < minimum_row_count:
+            return min(rows, dropped, key=lambda part: float(_compute_errors(part, typical_row).mean()))
     return rows
 
 
 def _split_rows(rows: Rows, minimum_row_count: int) -> list[Rows]:
     """Return two parts without dominant rows, or no parts. Dominant rows are omitted, and the split is repeated."""
     while parts := _bisect_rows(rows, minimum_row_count):
-        remaining_parts = [_drop_dominant_rows(part, minimum_row_count) for part in parts]
+        remaining_parts = [_drop_dominant_rows(part, minimum_row_count, rows.mean(axis=0)) for part in parts]
         if sum(map(len, remaining_parts)) == len(rows):
             return parts
         rows = np.concatenate(remaining_parts)
@@ -141,7 +161,8 @@ def _bisect_rows(rows: Rows, minimum_row_count: int) -> list[Rows]:
     projections = projections[order]
     sizes = np.arange(minimum_row_count, len(rows) - minimum_row_count + 1)
     tie_counts = (projections[:, np.newaxis] == projections[[0, -1]]).sum(axis=0)
-    first_size, last_size = tie_counts + np.minimum(tie_counts, DILUTION_ROW_COUNT)
+    # A part that ends in equal rows needs enough others, or those would dominate it.
+    first_size, last_size = tie_counts + np.minimum(tie_counts, minimum_row_count)
     sizes = sizes[(sizes >= first_size) & (len(rows) - sizes >= last_size)]
     if len(sizes) == 0:
         return []
