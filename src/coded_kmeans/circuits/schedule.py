@@ -2,7 +2,7 @@
 
 import functools
 import heapq
-from collections import Counter
+from array import array
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -21,6 +21,7 @@ from coded_kmeans.fields.binary import (
 from coded_kmeans.fields.field import Array
 
 Gate = tuple[int, int, int, int]
+_NO_ROW = -1
 
 
 def _list_read_rows(opcode: int, left: int, right: int) -> tuple[int, int]:
@@ -111,12 +112,15 @@ class _Scheduler:
 
     def __init__(self, builder: CircuitBuilder, outputs: Word) -> None:
         self.builder = builder
-        self.use_counts = Counter([*outputs, *range(FIRST_INPUT)])
-        for wire in reversed(range(len(builder.depths))):
-            if wire in self.use_counts:
-                self.use_counts.update(builder.list_operands(wire))
-        self.rows = {wire: wire for wire in range(builder.inputs.stop)}
-        self.free_rows = [wire for wire in builder.inputs if wire not in self.use_counts]
+        self.use_counts = use_counts = array("i", [0]) * len(builder.depths)
+        for wire in (*outputs, *range(FIRST_INPUT)):
+            use_counts[wire] += 1
+        for wire in filter(use_counts.__getitem__, reversed(range(len(use_counts)))):
+            for operand in builder.list_operands(wire):
+                use_counts[operand] += 1
+        self.rows = array("i", range(builder.inputs.stop))
+        self.rows += array("i", [_NO_ROW]) * (len(use_counts) - len(self.rows))
+        self.free_rows = [wire for wire in builder.inputs if not use_counts[wire]]
         self.row_count = builder.inputs.stop
         self.gates: list[Gate] = []
 
@@ -130,14 +134,14 @@ class _Scheduler:
         stack = [target]
         while stack:
             wire = stack.pop()
-            if wire in self.rows:
+            if self.rows[wire] != _NO_ROW:
                 continue
-            rotation = self.builder.rotations.get(wire)
-            left, right = (rotation[0], rotation[0]) if rotation else self.builder.xor_gates[wire]
-            if left in self.rows and right in self.rows:
-                operands = self.consume_wire(left), rotation[1] if rotation else self.consume_wire(right)
+            delay, wires = self.builder.rotation_delays.get(wire), self.builder.list_operands(wire)
+            left, right = wires[0], wires[-1]
+            if _NO_ROW not in (self.rows[left], self.rows[right]):
+                operands = self.consume_wire(left), delay or self.consume_wire(right)
                 self.rows[wire] = self.allocate_row()
-                self.gates.append((ROTATE_GATE if rotation else XOR_GATE, self.rows[wire], *operands))
+                self.gates.append((ROTATE_GATE if delay else XOR_GATE, self.rows[wire], *operands))
             else:
                 stack += wire, right, left
 
@@ -148,7 +152,8 @@ class _Scheduler:
         return self.rows[wire]
 
     def compute_product(self, wire: Wire, destination: int) -> None:
-        for index, (left, right) in enumerate(self.builder.product_gates[wire]):
+        factors = self.builder.list_operands(wire)
+        for index, (left, right) in enumerate(zip(factors[::2], factors[1::2], strict=True)):
             self.compute_wire(left)
             self.compute_wire(right)
             operands = self.consume_wire(left), self.consume_wire(right)
@@ -176,7 +181,8 @@ class _Scheduler:
         saved = {row: first_uses.get(row, 0) for row in new_rows.difference(self.free_rows) if row < FIRST_PRODUCT_ROW}
         gates, (verifying_gates, saving_gates) = _insert_checksums(self.gates, [last_reads, saved])
         self.gates = []
-        self.rows |= {wire: row for row, wire in enumerate(products, FIRST_RESHARED_ROW)}
+        for row, wire in enumerate(products, FIRST_RESHARED_ROW):
+            self.rows[wire] = row
         return Layer(
             gates,
             len(products),
@@ -193,8 +199,8 @@ def compile_circuit(builder: CircuitBuilder, outputs: Word) -> Circuit:
     scheduler = _Scheduler(builder, outputs)
     depth = max((builder.depths[wire] for wire in outputs), default=0)
     products: list[list[Wire]] = [[] for _ in range(depth + 1)]
-    for wire in builder.product_gates:
-        if wire in scheduler.use_counts:
+    for wire in builder.product_wires:
+        if scheduler.use_counts[wire]:
             products[builder.depths[wire] - 1].append(wire)
     ready_outputs: list[list[Wire]] = [[] for _ in range(depth + 1)]
     for wire in outputs:
