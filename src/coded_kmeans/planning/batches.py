@@ -1,0 +1,45 @@
+"""The division of a sealed job's segments into batches."""
+
+import itertools
+from collections.abc import Sequence
+
+from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.records import JobRecord, Manifest, list_group_segments
+from coded_kmeans.lloyd.layout import ShareLayout
+from coded_kmeans.lloyd.release import choose_release_rule
+from coded_kmeans.planning.sizing import MINIMUM_BATCH_MEMORY_BYTES, choose_batch_memory_bytes, choose_batch_sizes
+
+HOLDER_BYTES_PER_BLOCK = 96
+"""In the pass before the final update, each holder of a batch adds a weight row that is as wide as the batch."""
+HOLDER_BYTES_PER_CLUSTER_AND_WORKER = 64
+"""It also adds a column to the totals of each slice, and to their pads."""
+
+
+def _split_batch(layout: ShareLayout, segments: Sequence[tuple[str, int]], memory_bytes: float) -> list[int]:
+    """Halve a batch of (holder, block count) until its counts by holder fit `memory_bytes`. Return segment counts."""
+    holder_bytes = HOLDER_BYTES_PER_BLOCK * sum(block_count for _, block_count in segments)
+    holder_bytes += HOLDER_BYTES_PER_CLUSTER_AND_WORKER * layout.parameters.cluster_count * layout.group.size
+    if not (middle := len(segments) // 2) or len({holder for holder, _ in segments}) * holder_bytes <= memory_bytes:
+        return [len(segments)]
+    return _split_batch(layout, segments[:middle], memory_bytes) + _split_batch(layout, segments[middle:], memory_bytes)
+
+
+def plan_batches(cluster: ClusterConfig, job: JobRecord, manifests: Sequence[Manifest]) -> tuple[tuple[int, ...], ...]:
+    """Return `JobRecord.batch_sizes`. The counts by holder at most double the memory of a full batch."""
+    layout, holder_count = job.get_layout(cluster), len({manifest.holder for manifest in manifests})
+    rule = choose_release_rule(job.parameters, holder_count, job.parameters.iteration_count)
+    memory_bytes = max(choose_batch_memory_bytes(cluster.worker_memory_budget_bytes), MINIMUM_BATCH_MEMORY_BYTES)
+
+    def plan_group(group_index: int) -> tuple[int, ...]:
+        segments = [
+            (manifest.holder, layout.count_blocks(segment.row_count))
+            for manifest in manifests
+            for segment in list_group_segments([manifest], group_index)
+        ]
+        sizes = choose_batch_sizes([block_count for _, block_count in segments], job.batch_block_limit)
+        if not rule.holder_count:
+            return sizes
+        ranges = itertools.pairwise(itertools.accumulate(sizes, initial=0))
+        return tuple(size for start, end in ranges for size in _split_batch(layout, segments[start:end], memory_bytes))
+
+    return tuple(map(plan_group, range(cluster.group_count)))
