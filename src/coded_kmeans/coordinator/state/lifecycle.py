@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from coded_kmeans.api.messages import Revision
 from coded_kmeans.api.objects import parse_object_name
-from coded_kmeans.api.records import WITHDRAWAL_CAPACITY, JobRecord, Manifest, Withdrawal, list_group_segments
+from coded_kmeans.api.records import WITHDRAWAL_CAPACITY, JobRecord, Manifest, Withdrawal
 from coded_kmeans.api.requests import MAXIMUM_CUTOFF_DAYS
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.audit import Records, create_entry, create_throttled_entry
@@ -34,7 +34,7 @@ from coded_kmeans.coordinator.state.uploads.missing_shares import list_unrepaira
 from coded_kmeans.coordinator.state.uploads.staging import Staging, discard_staging
 from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError, UnavailableError
 from coded_kmeans.net.interface import Identity
-from coded_kmeans.planning.sizing import choose_batch_sizes
+from coded_kmeans.planning.batches import plan_batches
 
 logger = logging.getLogger(__name__)
 
@@ -72,18 +72,14 @@ async def _seal_record(context: Context, job: JobRecord) -> JobRecord:
     closed_job = replace(job, is_closed=True, state_version=job.state_version + 1)
     if any(staging.state == "validating" for staging in stagings):
         return closed_job
-    now, layout = context.get_time(), job.get_layout(context.cluster)
+    now = context.get_time()
     manifests = await context.catalog.read_manifests(job.job_id)
     participants = select_participants(job, manifests)
     if reason := _find_seal_failure(participants, manifests):
         return _change_state(job, "failed", reason=reason, ended_at=now)
     if participants.excluded_holders:
         return closed_job
-    batch_sizes = []
-    for group_index in range(context.cluster.group_count):
-        block_counts = [layout.count_blocks(each.row_count) for each in list_group_segments(manifests, group_index)]
-        batch_sizes.append(choose_batch_sizes(block_counts, job.batch_block_limit))
-    return replace(job, state="running", batch_sizes=tuple(batch_sizes), sealed_at=now)
+    return replace(job, state="running", batch_sizes=plan_batches(context.cluster, job, manifests), sealed_at=now)
 
 
 def _find_seal_failure(participants: Participants, manifests: Sequence[Manifest]) -> str | None:

@@ -1,0 +1,74 @@
+"""Tasks whose size does not follow from a batch's rows fit a worker's memory budget and the frame limit."""
+
+import subprocess
+import sys
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from coded_kmeans.api.records import JobRecord, Manifest
+from coded_kmeans.api.requests import Segment
+from coded_kmeans.api.tasks import AssignTask, PerturbTask
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.lloyd.layout import ShareLayout
+from coded_kmeans.lloyd.seeding.plan import SAMPLE_ROW_COUNT
+from coded_kmeans.net.interface import MAXIMUM_PAYLOAD_BYTES
+from coded_kmeans.planning.batches import plan_batches
+from coded_kmeans.planning.programs import build_program
+from coded_kmeans.planning.sample_tasks import SampleTasks
+from coded_kmeans.planning.seeding import choose_perturbed_center_count
+from coded_kmeans.planning.sizing import RESERVED_MEMORY_BYTES, choose_batch_block_limit, compute_attempt_memory_limit
+from tests.simulation.scenario import draw_scenario
+from tests.starts.support import create_job
+
+
+def check_task_size(group, task, budget_bytes):
+    cost = build_program(group, task).predict_cost()
+    assert cost.peak_memory_bytes <= compute_attempt_memory_limit(budget_bytes)
+    assert cost.largest_message_bytes <= MAXIMUM_PAYLOAD_BYTES / 4
+
+
+@pytest.mark.parametrize(
+    ("group", "budget_mib"), [((4, 1, 1), 512), ((5, 2, 0), 5120), ((5, 2, 0), 2**17), ((15, 4, 4, 2), 5120)]
+)
+def test_packing_and_perturbation_of_a_full_sample_with_dropped_bits(group, budget_mib):
+    group, parameters = GroupParameters(*group), create_job(64, 64, 16).parameters
+    cluster = SimpleNamespace(group=group, worker_memory_budget_bytes=budget_mib << 20)
+    layout, block_limit = ShareLayout(group, parameters), choose_batch_block_limit(cluster, parameters)
+    tasks = SampleTasks(layout, [SAMPLE_ROW_COUNT], [[(0, SAMPLE_ROW_COUNT)]], block_limit)
+    center_count = choose_perturbed_center_count(layout, tasks.plan, block_limit)
+    assert tasks.plan.dropped_bits
+    check_task_size(group, tasks.list_pack_tasks((), ())[0], budget_mib << 20)
+    check_task_size(group, PerturbTask(parameters, SAMPLE_ROW_COUNT, (), "", 0, center_count, None), budget_mib << 20)
+
+
+@pytest.mark.parametrize(
+    ("holder_count", "release_size", "is_split"), [(200, None, True), (200, 1, False), (4, None, False)]
+)
+def test_batches_of_many_holders(holder_count, release_size, is_split):
+    cluster = replace(draw_scenario(0).cluster, worker_memory_budget_bytes=512 << 20)
+    parameters = create_job(2, 2, 16, minimum_release_size=release_size).parameters
+    block_limit = choose_batch_block_limit(cluster, parameters)
+    sizes = {"segment_row_count": 1, "batch_block_limit": block_limit, "surplus_count": cluster.group.surplus_count}
+    job = JobRecord(job_id="0", parameters=parameters, initial_centers=(), cutoff=None, created_at=0, **sizes)
+    block_count = block_limit // holder_count
+    segments = (Segment("", 0, block_count * cluster.group.block_row_count),)
+    manifests = [
+        Manifest(holder=str(index), name="", sequence=index, fingerprint="", segments=segments)
+        for index in range(holder_count)
+    ]
+    batch_sizes = plan_batches(cluster, job, manifests)[0]
+    ranges = () if release_size else tuple(((index, index + 1),) for index in range(max(batch_sizes)))
+    task = AssignTask(parameters, (), max(batch_sizes) * block_count, "", True, True, count_ranges=ranges)
+    check_task_size(cluster.group, task, cluster.worker_memory_budget_bytes)
+    assert sum(batch_sizes) == holder_count and (len(batch_sizes) > 1) == is_split
+
+
+def test_tournament_of_a_thousand_clusters_is_built_within_half_of_the_reserve():
+    script = """
+from coded_kmeans.circuits.tournament import build_masked_argmin_circuit, plan_tournament
+build_masked_argmin_circuit(1000, 59, 2, plan_tournament(1000, 59, 1024.0))
+print(open("/proc/self/status").read().split("VmHWM:")[1].split()[0])
+"""
+    assert int(subprocess.check_output([sys.executable, "-c", script])) * 1024 < RESERVED_MEMORY_BYTES / 2
