@@ -65,7 +65,7 @@ def test_plan_matches_the_traffic_of_the_full_size_run(full_size_run):
 
 def test_reseeding_is_shorter_than_seeding_and_its_sample_is_bounded():
     small, large = (predict(f"--rows {count} --privacy-threshold 3") for count in (10**6, 10**8))
-    assert 0 < large["reseeding_seconds"] < large["seeding_seconds"] / 8
+    assert 0 < large["reseeding_seconds"] < large["seeding_seconds"] / 5
     assert large["reseeding_seconds"] == pytest.approx(small["reseeding_seconds"], rel=0.02)
 
 

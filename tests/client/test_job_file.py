@@ -22,7 +22,12 @@ def write_job(directory, encoding="utf-8", newline="\n", **overrides):
 
 def test_defaults_and_scalar_bounds(tmp_path):
     expected = JobParameters(
-        cluster_count=3, iteration_count=20, precision_bits=16, lower_bounds=(-8.0, -8.0), upper_bounds=(8.0, 9.5)
+        seeding_version=2,
+        cluster_count=3,
+        iteration_count=20,
+        precision_bits=16,
+        lower_bounds=(-8.0, -8.0),
+        upper_bounds=(8.0, 9.5),
     )
     for job in (load_job(write_job(tmp_path)), JobSpec.create(**ARGUMENTS)):
         assert (job.parameters, job.cutoff) == (expected, None)
