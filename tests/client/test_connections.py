@@ -8,7 +8,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from coded_kmeans import AsyncClient, UnavailableError
+from coded_kmeans import AsyncClient, CodedKMeansError, InvalidInputError, UnavailableError
+from coded_kmeans.api.messages import Encoding
+from coded_kmeans.api.objects import compute_token
+from coded_kmeans.api.upload_requests import BeginUpload
 from coded_kmeans.api.worker_requests import ReadCenters
 from coded_kmeans.net.tls import parse_address
 from tests.client.support import JOB_ID, create_rows
@@ -104,6 +107,28 @@ def test_stalled_connections_are_replaced_after_a_timeout(service, arguments):
     proxy = WorkerProxy()
     proxy.run_client(service, transfer_after_stall)
     assert len(proxy.writers) > len(proxy.stalled_writers)
+
+
+def test_upload_follows_a_replacement_of_workers(service):
+    async def replace_worker(role, index, request):
+        if isinstance(request, BeginUpload):
+            plans.append(service.groups)
+        if role == "worker" and len(set(plans)) == 1:  # The members of the first plan lack a quorum.
+            service.groups = (tuple(reversed(range(8))),)
+            await asyncio.Event().wait()
+
+    plans, service.intercept_request = [], replace_worker
+    assert service.run_client(lambda client: client.upload(JOB_ID, create_rows(5)), timeout_seconds=4).row_count == 5
+
+
+@pytest.mark.parametrize("is_complete", [False, True])
+def test_changed_rows_are_invalid_input_only_if_nothing_can_be_saved(service, is_complete):
+    rows = create_rows(5)
+    if is_complete:
+        service.stored_encodings = {compute_token(0): Encoding("e" * 32, b"\xff")}
+    with pytest.raises(CodedKMeansError, match="the rows changed") as raised:
+        service.run_client(lambda client: client.upload(JOB_ID, rows, on_progress=lambda *_: rows.fill(0)))
+    assert ("may be saved" in str(raised.value)) == is_complete == (raised.type is not InvalidInputError)
 
 
 def test_asynchronous_client_works_on_successive_event_loops():

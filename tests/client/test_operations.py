@@ -10,9 +10,10 @@ import numpy as np
 import pytest
 
 from coded_kmeans import Client, InvalidInputError, Result, UnavailableError
+from coded_kmeans.cli.options import open_client
 from coded_kmeans.client.connections import coordinators
 from coded_kmeans.client.verification import Verification
-from tests.cli.support import COMMAND
+from tests.cli.support import COMMAND, CommandRunner, write_inputs
 from tests.client.support import pause_servers
 from tests.coordinator.support import ROWS, TIMEOUT_SECONDS, start_cluster
 
@@ -88,8 +89,17 @@ def test_interrupted_verification_never_replaces_a_later_result(cluster, finishe
     assert list(tmp_path.glob(".*")) == []
 
 
-def test_later_request_of_an_operation_outlasts_a_restart(cluster, finished_job_id, start_outage):
-    assert cluster.clients["a"].create_report(finished_job_id, on_progress=start_outage).iteration == 2
+def test_later_request_of_an_operation_outlasts_a_restart(cluster, finished_job_id, start_outage, monkeypatch):
+    compute_totals = Verification.compute_totals
+    monkeypatch.setattr(Verification, "compute_totals", lambda self: start_outage() or compute_totals(self))
+    assert cluster.clients["a"].create_report(finished_job_id, ROWS["a"]).iteration == 2
+
+
+def test_later_call_of_a_command_outlasts_a_restart(cluster, finished_job_id, start_outage):
+    with open_client(cluster.directory / "profiles/a.toml") as client:
+        result = client.download(finished_job_id)
+        start_outage()
+        assert client.verify_result(result, ROWS["a"]) == "rows"
 
 
 def test_wait_by_name_outlasts_a_restart(cluster, finished_job_id, start_outage):
@@ -101,6 +111,22 @@ def test_timeout_of_a_wait_covers_the_resolution_of_the_name(service):
     pause_servers(service, "coordinator", {0, 1})
     with pytest.raises(UnavailableError, match=r"job nightly did not end within 0\.2 seconds"):
         service.run_client(lambda client: client.wait_for_job("nightly", timeout_seconds=0.2))
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "participate finished export --output-directory export/result --profile PROFILE",
+        "download finished --verify export --output-directory export --profile PROFILE",
+        "report finished export --output-directory export/report --profile PROFILE",
+    ],
+)
+def test_output_inside_an_input_directory_is_refused(cluster, finished_job_id, tmp_path, command):
+    write_inputs(tmp_path)
+    (tmp_path / "export").mkdir()
+    np.save(tmp_path / "export/rows.npy", ROWS["a"])
+    arguments = [cluster.directory / "profiles/a.toml" if each == "PROFILE" else each for each in command.split()]
+    assert "must not be an input, or be inside one" in CommandRunner(tmp_path).read_error(*arguments)
 
 
 def test_long_default_names_are_shortened_and_stay_distinct(cluster, tmp_path):

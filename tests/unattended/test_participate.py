@@ -230,7 +230,7 @@ def test_job_that_failed_at_its_cutoff_is_no_missed_cutoff(cluster):
     expire_cutoff(cluster, cluster.create_job(holders="", name="outage", cutoff=CUTOFF))
     with pytest.raises(CodedKMeansError, match="ended in state failed") as raised:
         participate(cluster, "outage")
-    assert raised.type is CodedKMeansError
+    assert raised.type is RefusedError
     job_id = cluster.create_job(holders="b", name="outage")
     assert_result(participate_and_seal(cluster, "outage"), job_id, ROWS["a"])
 
@@ -281,6 +281,20 @@ def test_command_accepts_a_correction_under_another_name(cluster, tmp_path):
         cluster.admin.seal_job(job_id)
         output, errors = process.communicate(timeout=TIMEOUT_SECONDS)
     assert process.returncode == 0 and "Verified 89 labels of upload corrected" in output, errors
+
+
+def test_repetition_never_undoes_a_withdrawal(cluster):
+    def withdraw_upload(receipt):
+        cluster.clients["a"].withdraw_upload(job_id, receipt.name)
+        raise InterruptedError
+
+    job_id = cluster.create_job(holders="b", name="withdrawn")
+    for rows in (ROWS["a"], NEW_ROWS):
+        with pytest.raises(InterruptedError):
+            participate(cluster, job_id, rows, name="rows", on_receipt=withdraw_upload)
+    with pytest.raises(InvalidInputError, match="has withdrawn upload 'rows' with these rows"):
+        participate_and_seal(cluster, job_id, name="rows")
+    assert_result(participate_and_seal(cluster, job_id, name="rows", allow_unchanged=True), job_id, ROWS["a"])
 
 
 def test_repetition_follows_a_job_that_the_operator_restarted(cluster):

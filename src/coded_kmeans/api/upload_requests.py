@@ -135,6 +135,8 @@ class UploadList(Message, frozen=True):
     unfinished: tuple[UnfinishedUpload, ...] = ()
     pending: tuple[StoredUpload, ...] = ()
     """Those of `unfinished` that can still be saved, as `uploads` would then list them."""
+    withdrawn_fingerprints: tuple[str, ...] = ()
+    """Of the uploads that the caller has withdrawn."""
 
 
 class WithdrawUpload(Message, frozen=True):

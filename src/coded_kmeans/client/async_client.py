@@ -41,6 +41,7 @@ from coded_kmeans.client.connections.session import ProgressCallback, Session
 from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.client.fingerprint_key import load_fingerprint_key
 from coded_kmeans.client.job_file import JobSpec, load_job
+from coded_kmeans.client.output_directory import check_outside_inputs
 from coded_kmeans.client.report.summary import Report, create_report
 from coded_kmeans.client.required_holders import check_required_holders
 from coded_kmeans.client.result import Result
@@ -331,6 +332,7 @@ class AsyncClient:
 
         With `output_directory`, then save `result` with labels.parquet, which includes `id_column` of `data`.
         """
+        check_outside_inputs(output_directory, data)
         verification = await self._prepare_verification(result, data, id_column)
         return await verification.run_in_thread(lambda: verification.run(output_directory))
 

@@ -14,7 +14,8 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
-from coded_kmeans.errors import CodedKMeansError
+from coded_kmeans.client.sources.source_files import UploadData, list_paths
+from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 from coded_kmeans.storage.files import create_synced_file, sync_directory
 
 LOCK_FILE_NAME = ".coded-kmeans.lock"
@@ -44,6 +45,14 @@ def report_write_errors(directory: Path) -> Iterator[None]:
         yield
     except OSError as error:
         raise CodedKMeansError(f"{directory}: cannot write the result: {error.strerror or error}") from error
+
+
+def check_outside_inputs(output_path: str | os.PathLike[str] | None, data: UploadData) -> None:
+    """An output in an input directory would be read as rows the next time."""
+    if output_path is not None and any(
+        Path(os.path.realpath(output_path)).is_relative_to(os.path.realpath(path)) for path in list_paths(data)
+    ):
+        raise InvalidInputError(f"{output_path}: the output must not be an input, or be inside one")
 
 
 def check_output_directory(directory: Path) -> None:

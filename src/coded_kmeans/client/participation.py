@@ -18,18 +18,18 @@ import msgspec
 
 from coded_kmeans.api.job_references import NIGHT_SECONDS, describe_job, parse_job_reference
 from coded_kmeans.api.requests import JobStatus, JobSummary
-from coded_kmeans.api.upload_requests import ListUploads, StoredUpload, UploadList, UploadReceipt
+from coded_kmeans.api.upload_requests import BeginUpload, ListUploads, StoredUpload, UploadList, UploadReceipt
 from coded_kmeans.client.callbacks import run_callback
 from coded_kmeans.client.connections.peers import generate_backoff_delays
 from coded_kmeans.client.connections.session import ProgressCallback
-from coded_kmeans.client.output_directory import check_output_directory
+from coded_kmeans.client.output_directory import check_output_directory, check_outside_inputs
 from coded_kmeans.client.result import Result
 from coded_kmeans.client.scoring import read_blocks
 from coded_kmeans.client.sources.scanned_rows import ScannedRows, format_source_names
 from coded_kmeans.client.sources.source_files import UploadData, list_paths, open_job_sources
 from coded_kmeans.client.transfer.upload import ScannedUpload, Uploader, select_upload_name
 from coded_kmeans.client.verification import check_id_column
-from coded_kmeans.client.waiting import POLL_BACKOFF_FACTOR, has_succeeded
+from coded_kmeans.client.waiting import POLL_BACKOFF_FACTOR, describe_state, has_succeeded
 from coded_kmeans.errors import (
     CodedKMeansError,
     EmptySourceError,
@@ -80,6 +80,7 @@ class Participation:
 
     async def run(self, timeout_seconds: float | None) -> Result:
         check_id_column(self.id_column, self.output_directory)
+        check_outside_inputs(self.output_directory, self.data)
         select_upload_name(self.data, self.name)
         if missing_paths := [str(path) for path in list_paths(self.data) if not path.exists()]:
             raise InvalidInputError(f"{', '.join(missing_paths)}: no such file or directory")
@@ -157,7 +158,9 @@ class Participation:
                         logger.warning("%s has other rows of this holder; waiting for the next job", describe_job(job))
                         previous_job_id = job.job_id
                     except InvalidInputError as error:  # They are unreadable, or for other features or bounds.
-                        logger.warning("cannot compare the rows with %s: %s; trying again", describe_job(job), error)
+                        logger.warning(
+                            "cannot tell whether %s has these or other rows: %s; trying again", describe_job(job), error
+                        )
                         comparison_time = loop.time() + MAXIMUM_POLL_INTERVAL_SECONDS + next(comparison_delays)
                     self._scans.clear()  # The files may change during the wait.
             await asyncio.sleep(next(delays))
@@ -175,8 +178,11 @@ class Participation:
 
     async def _list_uploads(self, job_id: str) -> list[StoredUpload]:
         """Include the unfinished uploads that can still be saved."""
-        listing = await self.uploader.session.coordinator_pool.call(ListUploads(job_id), UploadList)
+        listing = await self._get_upload_list(job_id)
         return [*listing.uploads, *listing.pending]
+
+    async def _get_upload_list(self, job_id: str) -> UploadList:
+        return await self.uploader.session.coordinator_pool.call(ListUploads(job_id), UploadList)
 
     async def _find_equal_upload(self, job_id: str, uploads: list[StoredUpload]) -> StoredUpload | None:
         """Compare the rows under the quantization of job `job_id`. Raise InvalidInputError if it would refuse them."""
@@ -201,10 +207,20 @@ class Participation:
             upload = await self.uploader.scan_rows(job_id, self.data, equal_upload.name, self.allow_duplicate)
         is_saved = equal_upload and any(each.name == equal_upload.name for each in status.uploads)
         if status.state == "open" and not is_saved and not self.allow_unchanged:
+            if equal_upload is None:
+                await self._check_not_withdrawn(upload.request)
             await self._check_rows_are_new(status, upload.rows)
         if self.output_directory is not None:
             await asyncio.to_thread(check_output_directory, self.output_directory)
         return replace(upload, request=msgspec.structs.replace(upload.request, is_exclusive=self.name is None))
+
+    async def _check_not_withdrawn(self, request: BeginUpload) -> None:
+        """An automatic restart must not undo a withdrawal. The service refuses `request` after a later one."""
+        if request.fingerprint in (await self._get_upload_list(request.job_id)).withdrawn_fingerprints:
+            raise InvalidInputError(
+                f"this holder has withdrawn upload {request.name!r} with these rows from job {request.job_id}; "
+                "export the correct rows, or pass --allow-unchanged (allow_unchanged=True)"
+            )
 
     async def _check_rows_are_new(self, status: JobStatus, rows: ScannedRows) -> None:
         previous_job = find_previous_job(await self.client.list_jobs(), status)
@@ -238,7 +254,11 @@ class Participation:
                 raise
             _check_not_excluded(status)
             # The cutoff is missed only once the job has started. One that fails instead may get a replacement.
-            if not has_succeeded(status) and status.sealed_at is None:
+            if status.state in ("failed", "cancelled"):
+                raise RefusedError(
+                    f"job {status.job_id} lacks these rows, and ended in state {describe_state(status)}"
+                ) from error
+            if status.sealed_at is None:
                 raise UnavailableError(f"{describe_job(status)} is closed and has not started yet") from error
             raise MissedCutoffError(f"missed the cutoff: {describe_job(status)} closed without these rows") from error
 

@@ -19,10 +19,10 @@ from numpy.typing import NDArray
 from coded_kmeans.api.job_references import compute_job_date
 from coded_kmeans.api.requests import JobSummary
 from coded_kmeans.client.job_file import JobSpec, load_job
-from coded_kmeans.client.output_directory import StagedFiles, replace_files, report_write_errors
+from coded_kmeans.client.output_directory import StagedFiles, check_outside_inputs, replace_files, report_write_errors
 from coded_kmeans.client.saved_result import JOB_TIME_KEYS, RESULT_FORMAT_VERSION, read_saved_result, read_summary
 from coded_kmeans.client.scoring import ScoredBlock, Scorer
-from coded_kmeans.client.sources.source_files import UploadData, list_paths, open_job_sources
+from coded_kmeans.client.sources.source_files import UploadData, open_job_sources
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 from coded_kmeans.lloyd.layout import WITHHELD
 from coded_kmeans.lloyd.parameters import JobParameters
@@ -133,8 +133,7 @@ class Result:
         if (path := Path(output_file)).suffix.lower() != ".parquet":
             raise InvalidInputError(f"{path}: the output file must end in .parquet")
         blocks, metadata = self._score_rows(data, id_column), create_table_metadata(self)
-        if any(path.resolve().is_relative_to(input_path.resolve()) for input_path in list_paths(data)):
-            raise InvalidInputError(f"{path}: the output file must not be an input, or be inside one")
+        check_outside_inputs(path, data)
         with report_write_errors(path):
             return write_score_tables(
                 create_score_tables(blocks, self.own_cluster_fractions, id_column, metadata), path

@@ -155,7 +155,9 @@ def report_quality(
 ) -> None:
     """Print this holder's cluster sizes and inertia, and how far the centers and its labels have converged."""
     from coded_kmeans.cli.output.progress import show_progress
+    from coded_kmeans.client.output_directory import check_outside_inputs
 
+    check_outside_inputs(output_directory, data_paths or [])
     files = csv_options.describe_files(data_paths) if data_paths else None
     with open_client(profile) as client, show_progress("Comparing the iterations") as progress:
         job_id = resolve_job(client, job_id, "read")

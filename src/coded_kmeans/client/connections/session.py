@@ -8,6 +8,7 @@ from typing import TypeAlias
 
 from coded_kmeans.api.cluster_requests import ClusterStatus, GetClusterStatus
 from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.messages import Groups
 from coded_kmeans.client.connections.coordinators import CoordinatorPool
 from coded_kmeans.client.connections.peers import Peer, WorkerCall, is_quorum_decided
 from coded_kmeans.client.connections.revocations import Revocations
@@ -38,6 +39,8 @@ class Session:
         self._workers = _create_peers(network, "worker", cluster.worker_addresses)
         self._coordinators = _create_peers(network, "coordinator", cluster.coordinator_addresses)
         self.coordinator_pool = CoordinatorPool(self._coordinators, timeout_seconds)
+        self.reported_groups: Groups = ()
+        """Those of the latest cluster status."""
 
     def get_worker(self, worker_index: int) -> Peer:
         if worker_index >= len(self._workers):
@@ -51,8 +54,13 @@ class Session:
         """Apply the revocations in the status. Ask again after a new one, which may be that of the coordinator."""
         while True:
             status = await self.coordinator_pool.call(GetClusterStatus(), ClusterStatus, fail_fast=fail_fast)
-            if not self._revocations.add_ids(status.revocation_ids):
+            if not self._apply_status(status):
                 return status
+
+    def _apply_status(self, status: ClusterStatus) -> bool:
+        """Return whether `status` has a new revocation."""
+        self.reported_groups = status.groups
+        return self._revocations.add_ids(status.revocation_ids)
 
     async def confirm_cluster(self, *, fail_fast: bool = True) -> ClusterStatus:
         """As `get_cluster_status`, but raise InvalidInputError if the cluster file describes another cluster."""
@@ -76,7 +84,7 @@ class Session:
                 status = None
                 with contextlib.suppress(CodedKMeansError):
                     status, _ = await (await coordinator.connect()).call(GetClusterStatus(), ClusterStatus)
-                    self._revocations.add_ids(status.revocation_ids)
+                    self._apply_status(status)
                 first_statuses.setdefault(coordinator, status)
                 scope.notify_waiters()
                 await asyncio.sleep(REVOCATION_POLL_SECONDS)

@@ -137,7 +137,7 @@ class ScannedRows:
         for chunk, expected_digest in itertools.zip_longest(chunks, self.digests):
             if chunk is None or hasher.add_rows(chunk[1]) != expected_digest:
                 names = format_source_names(self.sources)
-                raise InvalidInputError(f"{names}: the rows changed during the upload; nothing was saved")
+                raise InvalidInputError(f"{names}: the rows changed during the upload")
             yield chunk[1]
 
 

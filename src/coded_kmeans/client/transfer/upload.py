@@ -4,6 +4,7 @@ import asyncio
 import functools
 import hashlib
 import os
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -31,7 +32,7 @@ from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.client.sources.scanned_rows import ScannedRows, compute_fingerprint, compute_mac
 from coded_kmeans.client.sources.source_files import UploadData, check_column_names, get_default_name, open_job_sources
 from coded_kmeans.client.transfer.share_writer import ShareWriter, StoredEncoding
-from coded_kmeans.errors import InvalidInputError, PermissionDeniedError, UnavailableError
+from coded_kmeans.errors import CodedKMeansError, InvalidInputError, PermissionDeniedError, UnavailableError
 from coded_kmeans.fields.field import Array
 from coded_kmeans.lloyd.commitment import compute_commitments
 from coded_kmeans.lloyd.layout import ShareLayout, encode_rows
@@ -142,7 +143,13 @@ class _Upload:
             encodings = {segment.key: encodings.get(segment.key, segment.stored) for segment in plan.segments}
             async with TaskScope() as write_scope:  # A worker that resumes during the validation still gets its shares.
                 writer = ShareWriter(self._session, write_scope, self._request.job_id, "upload")
-                encodings |= await self._store_segments(writer, plan, encodings)
+                try:
+                    encodings |= await self._store_segments(writer, plan, encodings)
+                except (UnavailableError, PermissionDeniedError):
+                    if self._session.reported_groups in ((), plan.groups):
+                        raise
+                    encodings = {}  # Workers were replaced. The next plan has the segments that are still stored.
+                    continue
                 self._is_submitted = True
                 outcome = await self._wait_for_verdict(
                     CommitUpload(self._request, tuple(filter(None, encodings.values())))
@@ -190,7 +197,7 @@ class _Upload:
 
         async with TaskScope() as pipeline:
             planned_segments = iter(plan.segments)
-            while (quantized_rows := await asyncio.to_thread(lambda: next(segment_rows, None))) is not None:
+            while (quantized_rows := await self._read_segment(segment_rows, plan)) is not None:
                 segment = next(planned_segments)
                 if encodings[segment.key] is None:
                     await pipeline.wait_for_tasks(remaining_count=pipeline_depth - 1)
@@ -198,6 +205,18 @@ class _Upload:
             await pipeline.wait_for_tasks()
             await writer.wait_for_background_writes()
         return {key: encoding.create_message() for key, encoding in stored_encodings.items()}
+
+    async def _read_segment(self, segment_rows: Iterator[Array], plan: UploadPlan) -> Array | None:
+        """InvalidInputError means that nothing was saved, which is unknown once any run has stored every segment."""
+        try:
+            return await asyncio.to_thread(lambda: next(segment_rows, None))
+        except InvalidInputError as error:
+            if not self._is_submitted and not all(segment.stored for segment in plan.segments):
+                raise
+            raise CodedKMeansError(
+                f"{error}; upload {self._request.name!r} was already complete with the rows that were read before, "
+                "and may be saved unless it is withdrawn"
+            ) from error
 
     def _compute_pipeline_depth(self, segment_row_count: int) -> int:
         group, share_bytes = self._layout.group, self._layout.count_segment_bytes(segment_row_count)

@@ -76,9 +76,16 @@ class UploadService:
                     is_resumed = False
 
     async def _is_lost(self, progress: JobProgress, manifest: Manifest) -> bool:
-        """Return whether the upload must be stored again, and the job still allows that."""
+        """Return whether the upload must be stored again. Raise CodedKMeansError if it is too late for that."""
         objects = {each.object_name: progress.describe_segment(each) for each in manifest.segments}
-        return progress.job.accepts_uploads and bool(await find_lost_objects(self._context, objects))
+        if (job := progress.job).accepts_uploads:
+            return bool(await find_lost_objects(self._context, objects))
+        if any(name in self._context.lost_objects and name in progress.live_objects for name in objects):
+            raise CodedKMeansError(
+                f"the shares of upload {manifest.name!r} are lost, and job {job.job_id} is {job.describe_closure()}, "
+                "so they cannot be stored again"
+            )
+        return False
 
     async def _create_staging(
         self, progress: JobProgress, holder: str, upload: BeginUpload, fence: RequestFence
