@@ -93,6 +93,7 @@ Each file records one design decision: the problem, the options with their figur
 - [upload.md](upload.md): The pipeline that encodes and sends rows
 - [withdrawal.md](withdrawal.md): Withdrawing or replacing an upload
 - [participate.md](participate.md): One command for a holder's night
+- [output-directories.md](output-directories.md): Replacing a result's files as a whole
 - [table-readers.md](table-readers.md): Reading CSV and Parquet quickly
 - [input-validation.md](input-validation.md): Inputs that changed the rows silently
 - [csv-format.md](csv-format.md): Decimal separators and lines of totals in CSV

@@ -2,6 +2,7 @@ from datetime import UTC, datetime
 
 import msgspec
 import numpy as np
+import pyarrow as pa
 import pytest
 
 from coded_kmeans.client.job_file import JobSpec, load_job
@@ -139,3 +140,19 @@ def test_job_without_centers_finds_its_feature_count(arguments):
         JobSpec.create(cluster_count=2, **defaults)
     with pytest.raises(InvalidInputError, match="feature"):
         JobSpec.create(initial_centers=np.eye(2), **defaults | arguments)
+
+
+def test_labelled_centers_and_bounds_are_matched_by_name():
+    options = {"feature_names": ["x", "y"], "lower_bounds": 0, "iteration_count": 1}
+    centers = pa.table({"y": [1.0, 2.0], "x": [3.0, 4.0]})
+    assert JobSpec.create(initial_centers=centers, upper_bounds=9, **options).initial_centers.tolist() == [
+        [3, 1],
+        [4, 2],
+    ]
+    assert JobSpec.create(cluster_count=2, upper_bounds={"y": 5, "x": 6}, **options).parameters.upper_bounds == (6, 5)
+    for arguments in (
+        {"initial_centers": centers.rename_columns(["y", "z"]), "upper_bounds": 9},
+        {"cluster_count": 2, "upper_bounds": {"y": 5, "z": 6}},
+    ):
+        with pytest.raises(InvalidInputError, match="'x'"):
+            JobSpec.create(**arguments, **options)

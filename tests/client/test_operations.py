@@ -116,6 +116,7 @@ def test_timeout_of_a_wait_covers_the_resolution_of_the_name(service):
 @pytest.mark.parametrize(
     "command",
     [
+        "fit-centers job.toml export --output export/centers.npy",
         "participate finished export --output-directory export/result --profile PROFILE",
         "download finished --verify export --output-directory export --profile PROFILE",
         "report finished export --output-directory export/report --profile PROFILE",

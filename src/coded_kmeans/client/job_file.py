@@ -82,9 +82,12 @@ class JobSpec:
         `initial_centers` is an array, or "k-means++", the default. An array determines the default `cluster_count` and
         `feature_count`. A 1-D array is one column. A row that is entirely NaN is a withheld center of a download; see
         `replace_withheld_centers`. Centers and bounds are in the units that `transforms` yield.
+        With `feature_names`, a data frame of centers and a labelled series of bounds are matched by name.
         """
+        feature_names = _convert_value("feature_names", feature_names, tuple[str, ...], "a list of strings")
+        lower_bounds, upper_bounds = (_select_bounds(each, feature_names) for each in (lower_bounds, upper_bounds))
         is_seeded = isinstance(initial_centers, str) and initial_centers == K_MEANS_PLUS_PLUS
-        centers = None if is_seeded or initial_centers is None else _convert_centers(initial_centers)
+        centers = None if is_seeded or initial_centers is None else _convert_centers(initial_centers, feature_names)
         source_job = _convert_value(
             "initial_centers_from_job", initial_centers_from_job, str | None, "a job id or a job name"
         )
@@ -103,7 +106,6 @@ class JobSpec:
             if centers is None:
                 raise InvalidInputError("cluster_count is required unless initial_centers is a file or an array")
             cluster_count = len(centers)
-        feature_names = _convert_value("feature_names", feature_names, tuple[str, ...], "a list of strings")
         feature_count = _find_feature_count(feature_count, centers, feature_names, lower_bounds, upper_bounds)
         if minimum_release_size is not None:
             minimum_release_size = _convert_integer("minimum_release_size", minimum_release_size)
@@ -241,9 +243,22 @@ def _read_centers(path: Path, job_file: JobFile) -> NDArray[np.generic]:
     return centers
 
 
-def _convert_centers(initial_centers: ArrayLike) -> NDArray[np.generic]:
+def _select_bounds(bounds: Any, feature_names: Sequence[str]) -> Any:
+    """Match a pandas series, such as `frame.min()`, by name if it has string labels."""
+    labels = list(bounds.keys()) if hasattr(bounds, "keys") else []
+    if not feature_names or not any(isinstance(label, str) for label in labels):
+        return bounds
+    if missing_names := [name for name in feature_names if name not in labels]:
+        raise InvalidInputError(f"the labels of lower_bounds or upper_bounds lack the features {missing_names}")
+    return [bounds[name] for name in feature_names]
+
+
+def _convert_centers(initial_centers: Any, feature_names: Sequence[str]) -> NDArray[np.generic]:
     if isinstance(initial_centers, str):
         raise InvalidInputError(f'initial_centers must be an array or "{K_MEANS_PLUS_PLUS}", got {initial_centers!r}')
+    if feature_names and hasattr(initial_centers, "columns"):  # A withheld center of a pandas frame has nulls.
+        source = open_source(initial_centers, feature_names, nullable_indexes=set(range(len(feature_names))))
+        initial_centers = next(source.read_chunks(MAX_CLUSTER_COUNT + 1), np.empty((0, len(feature_names))))
     centers = _convert_array("initial_centers", initial_centers)
     if centers.ndim not in (1, 2):
         raise InvalidInputError(f"initial_centers must have shape (cluster_count, feature_count), got {centers.shape}")

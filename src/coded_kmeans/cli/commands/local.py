@@ -130,10 +130,12 @@ def fit_centers(
     """Compute initial centers from one member's local rows. They are means, never single rows."""
     from coded_kmeans.client.initial_centers import fit_initial_centers
     from coded_kmeans.client.job_file import open_job_file
+    from coded_kmeans.client.output_directory import check_outside_inputs
     from coded_kmeans.client.result import save_array
 
-    if output_file.suffix != ".npy" or output_file.resolve() in map(Path.resolve, data_paths):
-        raise InvalidInputError(f"--output must be a .npy file that is not an input, got {output_file}")
+    if output_file.suffix != ".npy":
+        raise InvalidInputError(f"--output must be a .npy file, got {output_file}")
+    check_outside_inputs(output_file, data_paths)
     with open_job_file(job_file) as job:
         if job.cluster_count is None:
             raise InvalidInputError("fit-centers needs cluster_count")
