@@ -25,6 +25,7 @@ from coded_kmeans.api import control, requests, upload_requests
 from coded_kmeans.api.config import ClusterConfig, WorkerConfig, load_config
 from coded_kmeans.api.messages import Encoding
 from coded_kmeans.api.objects import ObjectKind, format_object_name, format_staged_name, format_uploaded_name
+from coded_kmeans.api.record_versions import compute_copy_digest
 from coded_kmeans.api.tasks import AssignTask, ValidateTask
 from coded_kmeans.client.async_client import AsyncClient
 from coded_kmeans.client.synthetic import SyntheticData
@@ -120,7 +121,7 @@ class MockWorker:
             self.broadcast(control.Heartbeat(incarnation, 2**40, peers, progress, time.time()))
             await asyncio.sleep(random.uniform(0.95, 1.05) * control.HEARTBEAT_SECONDS)
 
-    def _handle_message(self, connection: Connection, header: bytes, _: Buffer) -> None:
+    def _handle_message(self, connection: Connection, header: bytes, payload: Buffer) -> None:
         match message := self._decoder.decode(header):
             case control.Plan():
                 attempt = self._cluster.add_attempt(message)
@@ -133,6 +134,9 @@ class MockWorker:
                 self.attempts.pop(message.attempt_id, None)
             case control.StoreRecord():
                 self.broadcast(control.InventoryChange(added=[message.name]))
+                self.broadcast(control.RecordDigests({message.name: compute_copy_digest(message.name, bytes(payload))}))
+            case control.ReadRecord():
+                connection.send(msgspec.msgpack.encode(control.RecordContent(message.name)))
             case control.DeleteObjects():
                 self.broadcast(control.InventoryChange(removed=message.names))
 

@@ -228,7 +228,7 @@ def test_control_and_mesh_frames_on_an_inbound_connection_have_no_effect(cluster
     names = [f"{job_id}/{name}" for name in cluster.list_objects(0, job_id, "rows")]
     messages = [
         control.DeleteObjects(names),
-        control.StoreRecord(f"{job_id}/commit-99"),
+        control.StoreRecord(f"{job_id}/commit-99", 99),
         control.ReadRecord(names[0]),
         control.InventoryChange(added=[f"cluster/tombstone-{job_id}"]),
         control.Heartbeat(b"x", 0, b"", {}),
@@ -271,7 +271,7 @@ def test_coordinator_reads_and_writes_only_records():
             while (connection := await connections.get()).peer != WORKER:
                 connection.close()
             connection.start(handle_frame, lambda: None)
-            connection.send(msgspec.msgpack.encode(control.StoreRecord(f"{job_id}/labels-0")), b"share")
+            connection.send(msgspec.msgpack.encode(control.StoreRecord(f"{job_id}/labels-0", 99)), b"share")
             connection.send(msgspec.msgpack.encode(control.DeleteObjects(["../identity.key"])))
             for name in names:
                 connection.send(msgspec.msgpack.encode(control.ReadRecord(name)))

@@ -59,6 +59,8 @@ class StoreRecord(Message, frozen=True):
     """The payload is an encoded record."""
 
     name: str
+    generation_number: int
+    """A worker that knows a later generation refuses the message."""
 
 
 class ReadRecord(Message, frozen=True):
@@ -69,9 +71,21 @@ class ReadRecord(Message, frozen=True):
 
 class DeleteObjects(Message, frozen=True):
     names: list[str]
+    deleted_job_ids: tuple[str, ...] = ()
+    """The jobs that have a tombstone. A worker keeps the committed results of any other."""
 
 
-CoordinatorMessage: TypeAlias = Plan | Decided | EndAttempt | ConnectPeers | StoreRecord | ReadRecord | DeleteObjects
+class DeleteRecords(Message, frozen=True):
+    """Deletes unconfirmed copies."""
+
+    digests: dict[str, str]
+    """By name. A copy with another digest is kept."""
+    generation_number: int
+
+
+CoordinatorMessage: TypeAlias = (
+    Plan | Decided | EndAttempt | ConnectPeers | StoreRecord | ReadRecord | DeleteObjects | DeleteRecords
+)
 
 
 # From a worker.
@@ -82,6 +96,12 @@ class InventoryChange(Message, frozen=True):
 
     added: list[str] = msgspec.field(default_factory=list)
     removed: list[str] = msgspec.field(default_factory=list)
+
+
+class RecordDigests(Message, frozen=True):
+    """The digests of stored records by name. Each holds until an InventoryChange removes its name."""
+
+    digests: dict[str, str]
 
 
 class Heartbeat(Message, frozen=True):
@@ -130,4 +150,4 @@ class RecordContent(Message, frozen=True):
     name: str
 
 
-WorkerMessage: TypeAlias = RecordContent | InventoryChange | Heartbeat | Reported | Finished | Failed
+WorkerMessage: TypeAlias = RecordContent | RecordDigests | InventoryChange | Heartbeat | Reported | Finished | Failed

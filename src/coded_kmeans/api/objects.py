@@ -27,6 +27,7 @@ ObjectKind: TypeAlias = Literal[
     "commit",
     "job",
     "manifest",
+    "generation",
     "placement",
     "tombstone",
     "revocation",

@@ -8,6 +8,7 @@ from itertools import islice
 from typing import Literal, TypeVar
 
 import msgspec
+import xxhash
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.holder_minimums import NO_MINIMUMS, HolderMinimums
@@ -23,10 +24,10 @@ RECORD_FORMAT_VERSION = 4
 WITHDRAWAL_CAPACITY = 4096
 """Keeps a job's record within one metadata value."""
 CLUSTER_SCOPE = "cluster"
-"""Takes the job id's position in the names of placements, tombstones and revocations."""
+"""Takes the job id's position in the names of generations, placements, tombstones and revocations."""
 _RECORD_NAME_PATTERN = re.compile(
     r"[0-9a-f]{16}/(commit-\d+|job-\d+|manifest-[0-9a-f]{32})"
-    r"|cluster/(placement-\d+|tombstone-[0-9a-f]{16}|revocation-[0-9a-f]{32})"
+    r"|cluster/(generation-\d+|placement-\d+|tombstone-[0-9a-f]{16}|revocation-[0-9a-f]{32})"
 )
 
 
@@ -161,6 +162,11 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     def row_count(self) -> int:
         return sum(segment.row_count for segment in self.segments)
 
+    @functools.cached_property
+    def digest(self) -> str:
+        """Omits `sequence`, which a reconciliation may increase."""
+        return compute_digest(msgspec.structs.replace(self, sequence=0))
+
 
 class Seal(msgspec.Struct, frozen=True):
     """The content of a sealed job. Workers store it as commit record 0."""
@@ -168,6 +174,10 @@ class Seal(msgspec.Struct, frozen=True):
     job: JobRecord
     manifests: tuple[Manifest, ...]
     """Ordered by `sequence`."""
+
+    def list_upload_ids(self) -> set[str]:
+        """Return the ids of the uploads that the seal contains or withdraws."""
+        return self.job.withdrawn_ids.union(manifest.upload_id for manifest in self.manifests)
 
 
 class Commit(msgspec.Struct, frozen=True):
@@ -187,6 +197,8 @@ class Commit(msgspec.Struct, frozen=True):
     release_kind: ReleaseKind = "release"
     counts: str | None = None
     """The home group's object with the cluster counts of the final update, for a warm start. It is never served."""
+    ended_at: float | None = None
+    """The job's `ended_at`, in its last commit."""
 
     def find_flags(self, group_index: int) -> str | None:
         """Return the group's object that has the flags of `centers`, or None if no center is flagged."""
@@ -258,6 +270,10 @@ def format_manifest_name(job_id: str, upload: Manifest | Withdrawal) -> str:
     return format_object_name(job_id, "manifest", upload.upload_id)
 
 
+def format_generation_name(number: int) -> str:
+    return format_object_name(CLUSTER_SCOPE, "generation", number)
+
+
 def format_placement_name(spare_count: int) -> str:
     return format_object_name(CLUSTER_SCOPE, "placement", spare_count)
 
@@ -280,6 +296,10 @@ def is_record_name(name: str) -> bool:
 
 
 Record = TypeVar("Record")
+
+
+def compute_digest(value: object) -> str:
+    return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(value))
 
 
 def encode_record(record: object) -> bytes:

@@ -1,5 +1,6 @@
 """What the parts of one coordinator process share."""
 
+import functools
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -9,6 +10,9 @@ from coded_kmeans.coordinator.state.cluster.clock import ClusterClock
 from coded_kmeans.coordinator.state.cluster.registry import WorkerRegistry
 from coded_kmeans.coordinator.state.cluster.suspects import SuspectTable
 from coded_kmeans.coordinator.state.view import MetadataView
+from coded_kmeans.mpc.runtime.messages import build_mask
+
+_build_cached_mask = functools.cache(build_mask)
 
 
 class Stall(NamedTuple):
@@ -39,6 +43,15 @@ class Context:
 
     def get_members(self, group_index: int) -> tuple[int, ...]:
         return self.view.placement.groups[group_index]
+
+    def count_members(self, workers: int) -> list[int]:
+        """Return for each group the number of its members in the mask `workers`."""
+        return [(workers & _build_cached_mask(members)).bit_count() for members in self.view.placement.groups]
+
+    @property
+    def read_quorum(self) -> int:
+        """2 S + 1 members of a group share one with any Q members, even after S have lost their disks."""
+        return 2 * self.cluster.fault_threshold + 1
 
     def list_usable_workers(self, group_index: int) -> list[int]:
         """Return the members that are responsive and not excluded."""

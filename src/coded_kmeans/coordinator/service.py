@@ -12,8 +12,10 @@ from coded_kmeans.coordinator import samples
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.handlers.requests import RequestHandler
 from coded_kmeans.coordinator.maintenance.jobs import JobMaintenance
+from coded_kmeans.coordinator.recovery.confirmation import Confirmation
 from coded_kmeans.coordinator.recovery.reconciliation import Recovery
 from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
+from coded_kmeans.coordinator.recovery.record_table import RecordTable
 from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
 from coded_kmeans.coordinator.scheduling.mover import BatchMover
 from coded_kmeans.coordinator.scheduling.worker_synchronizer import PERIOD_SECONDS, WorkerSynchronizer
@@ -27,6 +29,7 @@ from coded_kmeans.coordinator.state.view import POLL_SECONDS, MetadataView
 from coded_kmeans.coordinator.waiting import ChangeSignal, repeat_forever
 from coded_kmeans.errors import NotFoundError, UnavailableError
 from coded_kmeans.metadata.interface import MetadataStore
+from coded_kmeans.metadata.monitor import MonitoredStore
 from coded_kmeans.net.interface import Connection, Network
 from coded_kmeans.net.rpc import serve_requests
 from coded_kmeans.service.listening import accept_connections
@@ -47,14 +50,17 @@ class Coordinator:
         retention_seconds: int | None = None,
         get_time: Callable[[], float] = time.time,
     ) -> None:
-        catalog, registry = Catalog(store), WorkerRegistry(len(cluster.worker_addresses))
-        view = MetadataView(cluster, catalog, network.peer_certificates)
+        monitored_store = MonitoredStore(store)
+        catalog, registry = Catalog(monitored_store), WorkerRegistry(len(cluster.worker_addresses))
+        view = MetadataView(cluster, catalog, network.peer_certificates, monitored_store.count_interruptions)
         clock = ClusterClock(registry, lambda: sum(view.placement.groups, ()), f"coordinator {index}", get_time)
         self._context = Context(cluster, index, catalog, view, registry, clock, SuspectTable(catalog))
         self._network, self._retention_seconds = network, retention_seconds
-        self._recovery, self._publisher = Recovery(self._context), RecordPublisher(self._context)
-        self._handler = RequestHandler(self._context, self._recovery, self._publisher)
         network.peer_certificates.revocations_loaded.clear()
+        table = RecordTable(self._context)
+        self._recovery, self._publisher = Recovery(self._context, table), RecordPublisher(self._context, table)
+        catalog.fence_write = self._recovery.fence_write
+        self._handler = RequestHandler(self._context, self._recovery, Confirmation(self._context, self._publisher))
         self._deleted_jobs: set[str] = set()
         self._last_creation_time = 0.0
 
@@ -144,4 +150,5 @@ class Coordinator:
                 if lifecycle.is_past_cutoff(context, progress.job):
                     await lifecycle.read_current_job(context, job_id)
                 elif ended_at and retention_seconds is not None and clock.has_time_passed(ended_at + retention_seconds):
+                    await self._recovery.check_available()
                     await lifecycle.delete_job(context, job_id, progress.revision)

@@ -18,6 +18,7 @@ from coded_kmeans.api.control import (
     CoordinatorMessage,
     Decided,
     DeleteObjects,
+    DeleteRecords,
     EndAttempt,
     Failed,
     Heartbeat,
@@ -25,6 +26,7 @@ from coded_kmeans.api.control import (
     Plan,
     ReadRecord,
     RecordContent,
+    RecordDigests,
     StoreRecord,
     WorkerMessage,
 )
@@ -41,6 +43,7 @@ from coded_kmeans.service.listening import accept_connections
 from coded_kmeans.service.monitoring import Sample
 from coded_kmeans.storage.objects import ObjectStore
 from coded_kmeans.worker.attempt import WorkerAttempt
+from coded_kmeans.worker.records import RecordStore
 from coded_kmeans.worker.requests import RequestHandler
 from coded_kmeans.worker.router import FrameRouter
 from coded_kmeans.worker.shares import ShareStore
@@ -80,6 +83,7 @@ class Worker:
         self._links: list[_CoordinatorLink] = []
         self._stages: defaultdict[str, StageMetrics] = defaultdict(StageMetrics)
         self._store = ShareStore(objects, self._broadcast_change, cluster.create_mask_budget(index))
+        self._records = RecordStore(self._store, self._broadcast_message)
         network.peer_certificates.add_revocations(list_revocation_ids(self._store.names))
         self._link_errors: dict[int, str] = {}
         self._router = FrameRouter(
@@ -97,6 +101,7 @@ class Worker:
         """Run until cancelled."""
         try:
             async with accept_connections(self._network, listen_address, self._accept_connection), self._tasks:
+                await self._records.load_digests(self._records.list_unread_names(self._store.names))
                 self._tasks.create_task(self._store.scan_forever())
                 for index in range(len(self._cluster.coordinator_addresses)):
                     self._tasks.create_task(self._follow_coordinator(index))
@@ -124,9 +129,15 @@ class Worker:
         else:
             serve_requests(connection, WorkerRequest, self._handler.handle_request)
 
-    def _broadcast_change(self, change: InventoryChange) -> None:
+    def _broadcast_message(self, message: WorkerMessage) -> None:
         for link in self._links:
-            link.send(change)
+            link.send(message)
+
+    def _broadcast_change(self, change: InventoryChange) -> None:
+        self._broadcast_message(change)
+        self._records.remove_digests(change.removed)
+        if names := self._records.list_unread_names(change.added):
+            self._tasks.create_task(self._records.load_digests(names))
         if any(map(is_mask_name, change.added)):  # The next preparation must fit the remaining budget.
             self._broadcast_heartbeat()
 
@@ -171,6 +182,9 @@ class Worker:
         names = sorted(self._store.names)
         for start in range(0, len(names), INVENTORY_CHUNK_SIZE):
             link.send(InventoryChange(added=names[start : start + INVENTORY_CHUNK_SIZE]))
+        digests = [each for scope_digests in self._records.digests.values() for each in scope_digests.items()]
+        for start in range(0, len(digests), INVENTORY_CHUNK_SIZE):
+            link.send(RecordDigests(dict(digests[start : start + INVENTORY_CHUNK_SIZE])))
         self._links.append(link)
         try:
             while not link.connection.is_closed:
@@ -198,15 +212,17 @@ class Worker:
             case ConnectPeers():
                 self._mesh.maintain(message.worker_indexes)
             case StoreRecord() if is_record_name(message.name):
-                self._tasks.create_task(_log_disk_error(self._store.write(message.name, payload)))
+                self._tasks.create_task(_log_disk_error(self._records.store_record(message, payload)))
                 self._network.peer_certificates.add_revocations(list_revocation_ids([message.name]))
             case ReadRecord():
                 self._tasks.create_task(_log_disk_error(self._send_record(link, message.name)))
             case DeleteObjects():
-                self._tasks.create_task(_log_disk_error(self._store.delete(message.names)))
+                self._tasks.create_task(_log_disk_error(self._records.delete_objects(message)))
+            case DeleteRecords():
+                self._tasks.create_task(_log_disk_error(self._records.delete_records(message)))
 
     async def _send_record(self, link: _CoordinatorLink, name: str) -> None:
-        content = await self._store.read(name) if is_record_name(name) else None
+        content = await self._records.read_record(name) if is_record_name(name) else None
         link.send(RecordContent(name), content or b"")
 
     def _start_attempt(self, link: _CoordinatorLink, plan: Plan) -> None:

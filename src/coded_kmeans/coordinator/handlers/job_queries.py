@@ -25,6 +25,7 @@ from coded_kmeans.api.upload_requests import UploadReceipt
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.handlers.upload_status import describe_job_condition, list_unfinished_uploads
 from coded_kmeans.coordinator.masks.inventory import describe_masks
+from coded_kmeans.coordinator.recovery.confirmation import Confirmation
 from coded_kmeans.coordinator.state import audit, lifecycle
 from coded_kmeans.coordinator.state.catalog import TaskResult, format_data_prefix
 from coded_kmeans.coordinator.state.job_names import select_current_job, select_job
@@ -41,8 +42,8 @@ MAXIMUM_UNFINISHED_UPLOAD_COUNT = 1024
 
 
 class JobQueries:
-    def __init__(self, context: Context) -> None:
-        self._context = context
+    def __init__(self, context: Context, confirmation: Confirmation) -> None:
+        self._context, self._confirmation = context, confirmation
 
     async def answer_query(self, peer: Identity, request: CoordinatorRequest) -> Message | None:
         """Return None unless `request` is a JobQuery that `peer` may send."""
@@ -52,7 +53,7 @@ class JobQueries:
             case "holder" | "admin", FindJob() as query:
                 return await self._find_job(query)
             case "holder" | "admin", ListJobs(after):
-                return self._list_jobs(peer, after)
+                return await self._list_jobs(peer, after)
             case "holder", LocateResult(job_id, iteration):
                 location = self._locate_result(peer.name, await self.get_progress(job_id), iteration)
                 await audit.record_download_request(self._context, peer.name, job_id, location.iteration)
@@ -62,7 +63,8 @@ class JobQueries:
         return None
 
     async def get_progress(self, job_id: str) -> JobProgress:
-        return await lifecycle.read_progress(self._context, job_id)
+        """Return the job's latest state that would survive a loss of the metadata."""
+        return await self._confirmation.get_durable_progress(await lifecycle.read_progress(self._context, job_id))
 
     async def _find_job(self, query: FindJob) -> JobSummary:
         job_id = query.reference
@@ -72,8 +74,7 @@ class JobQueries:
                 job_id = select_current_job(jobs, reference, query.action, self._context.get_time).job_id
             else:
                 job_id = select_job(jobs, reference, query.action).job_id
-        job, _ = await lifecycle.read_current_job(self._context, job_id)
-        return self._summarize_job(job)
+        return self._summarize_job((await self.get_progress(job_id)).job)
 
     def _summarize_job(self, job: JobRecord) -> JobSummary:
         state = _get_public_state(job)
@@ -88,12 +89,12 @@ class JobQueries:
             ended_at=job.ended_at,
         )
 
-    def _list_jobs(self, peer: Identity, after: JobCursor | None) -> JobList:
+    async def _list_jobs(self, peer: Identity, after: JobCursor | None) -> JobList:
         jobs = [each for each in self._context.view.jobs.values() if after is None or _get_cursor(each) > after]
         page: list[JobStatus] = []
         byte_count = 0
         for progress in sorted(jobs, key=_get_cursor):
-            page.append(self.describe_job(peer, progress))
+            page.append(self.describe_job(peer, await self._confirmation.get_durable_progress(progress)))
             byte_count += len(msgspec.msgpack.encode(page[-1]))
             if byte_count >= PAGE_BYTES:
                 return JobList(tuple(page), _get_cursor(progress))

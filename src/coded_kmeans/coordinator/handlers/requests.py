@@ -3,13 +3,12 @@
 from coded_kmeans.api.audit import ListAuditEntries
 from coded_kmeans.api.cluster_requests import AddRevocations, GetClusterStatus, ReadmitWorker, ReplaceWorker
 from coded_kmeans.api.messages import Done, GetRevision, Message
+from coded_kmeans.api.records import CLUSTER_SCOPE
 from coded_kmeans.api.requests import (
     ChangeJob,
     CoordinatorRequest,
     CreateJob,
     ExtendJob,
-    GetJobStatus,
-    LocateResult,
 )
 from coded_kmeans.api.upload_requests import (
     BeginUpload,
@@ -30,51 +29,75 @@ from coded_kmeans.coordinator.handlers.revocations import add_revocations
 from coded_kmeans.coordinator.handlers.upload_status import get_upload_settings, list_own_uploads
 from coded_kmeans.coordinator.handlers.uploads import UploadService
 from coded_kmeans.coordinator.handlers.withdrawals import withdraw_upload
+from coded_kmeans.coordinator.recovery.confirmation import Confirmation
 from coded_kmeans.coordinator.recovery.reconciliation import Recovery
-from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
 from coded_kmeans.coordinator.state import audit, lifecycle
 from coded_kmeans.coordinator.state.request_fences import read_revision
-from coded_kmeans.errors import PermissionDeniedError, UnavailableError
+from coded_kmeans.errors import InvalidInputError, PermissionDeniedError, RefusedError, UnavailableError
 from coded_kmeans.net.interface import Buffer, Connection, Identity
 
 
+def _is_repair_request(request: CoordinatorRequest) -> bool:
+    """Return whether an operator needs `request` to rebuild a group that has lost most of its workers."""
+    is_deletion = isinstance(request, ChangeJob) and request.action == "delete"
+    return is_deletion or isinstance(request, AddRevocations | ReplaceWorker | GetRevision)
+
+
+def _find_changed_job_id(request: CoordinatorRequest) -> str | None:
+    """The refusal of a change follows from the job's latest state. That of a read follows from a durable one."""
+    change = request.upload if isinstance(request, CommitUpload) else request
+    return change.job_id if isinstance(change, BeginUpload | WithdrawUpload | ChangeJob | ExtendJob) else None
+
+
 class RequestHandler:
-    def __init__(self, context: Context, recovery: Recovery, publisher: RecordPublisher) -> None:
-        self._context, self._recovery, self._publisher = context, recovery, publisher
-        self._jobs, self._uploads = JobQueries(context), UploadService(context)
+    def __init__(self, context: Context, recovery: Recovery, confirmation: Confirmation) -> None:
+        self._context, self._recovery, self._confirmation = context, recovery, confirmation
+        self._jobs, self._uploads = JobQueries(context, confirmation), UploadService(context)
 
     async def handle_request(
         self, connection: Connection, peer: Identity, request: CoordinatorRequest, _: Buffer
     ) -> tuple[Message, Buffer]:
-        if peer.role in ("holder", "admin") and not isinstance(request, GetClusterStatus):
-            await self._recovery.check_available()
+        view = self._context.view
+        needs_records = peer.role in ("holder", "admin") and not isinstance(request, GetClusterStatus)
+        if needs_records:
+            await self._recovery.check_available(_is_repair_request(request))
         # The connection may have been accepted before this coordinator had read or recovered the revocations.
-        self._context.view.peer_certificates.check_connection(connection)
-        response = await self._answer_request(peer, request)
-        await self._wait_for_record_copies(peer, request, response)
+        view.peer_certificates.check_connection(connection)
+        if not needs_records:
+            return await self._answer_request(peer, request), b""
+        reset_count = view.reset_count
+        try:
+            response = await self._answer_request(peer, request)
+        except (InvalidInputError, RefusedError):
+            if job_id := _find_changed_job_id(request):
+                await self._confirmation.check_durable(job_id)
+            await self._check_same_store(request, reset_count)
+            raise
+        await self._wait_for_record_copies(request, response)
+        await self._check_same_store(request, reset_count)
         return response, b""
 
-    async def _wait_for_record_copies(self, peer: Identity, request: CoordinatorRequest, response: Message) -> None:
-        """Delay `response` until what it reports would survive a loss of the metadata."""
+    async def _check_same_store(self, request: CoordinatorRequest, reset_count: int) -> None:
+        """A reconciliation that begins after this check finds the copies that preceded it."""
+        await self._recovery.check_available(_is_repair_request(request))
+        if self._context.view.reset_count != reset_count:
+            raise UnavailableError("the metadata store lost writes during the request")
+
+    async def _wait_for_record_copies(self, request: CoordinatorRequest, response: Message) -> None:
+        """Raise UnavailableError unless the change that `response` confirms would survive a loss of the metadata."""
         match request, response:
             case (BeginUpload() as upload) | CommitUpload(upload), UploadReceipt():
-                if not await self._publisher.wait_for_copies(upload.job_id, [(peer.name, upload.name)]):
-                    raise UnavailableError(f"too few workers have stored the manifest of upload {upload.name!r}")
+                await self._confirmation.confirm_change(upload.job_id)
             # A recovery must never find the manifest of a replacement without the withdrawal that preceded it.
-            case (WithdrawUpload(job_id), _) | (BeginUpload(job_id), UploadPlan()):
-                progress = self._context.view.jobs.get(job_id)
-                has_withdrawals = isinstance(request, WithdrawUpload) or not progress or progress.job.withdrawals
-                if has_withdrawals and not await self._publisher.wait_for_copies(job_id, selection=()):
-                    raise UnavailableError(f"too few workers have stored the withdrawals of job {job_id}")
-            case GetUploadSettings(job_id), _:
-                await self._publisher.wait_for_copies(job_id, selection=())
-            case (GetJobStatus() | ListUploads() | LocateResult() | CreateJob() | ChangeJob() | ExtendJob()) as each, _:
-                await self._publisher.wait_for_copies(each.job_id)
-            case AddRevocations(waits_for_copies=True), _:
-                if not await self._publisher.wait_for_copies(job_id=""):
-                    raise UnavailableError("too few workers have stored the revocations")
-            case ReplaceWorker(), _:
-                await self._publisher.wait_for_copies(job_id="")
+            case BeginUpload(job_id), UploadPlan():
+                if (progress := self._context.view.jobs.get(job_id)) and progress.job.withdrawals:
+                    await self._confirmation.confirm_change(job_id)
+            case _, ValidationPending():
+                pass
+            case (WithdrawUpload() | CreateJob() | ChangeJob() | ExtendJob()) as change, _:
+                await self._confirmation.confirm_change(change.job_id)
+            case AddRevocations(waits_for_copies=True) | ReplaceWorker() | ReadmitWorker(), _:
+                await self._confirmation.confirm_change(CLUSTER_SCOPE)
 
     async def _answer_request(self, peer: Identity, request: CoordinatorRequest) -> Message:
         context = self._context
@@ -88,13 +111,13 @@ class RequestHandler:
             case "holder" | "admin", ListAuditEntries() as query:
                 return await audit.read_page(context, peer, query)
             case "holder" | "admin", GetUploadSettings(job_id):
-                return get_upload_settings(await lifecycle.read_progress(context, job_id), peer)
+                return get_upload_settings(await self._jobs.get_progress(job_id), peer)
             case "holder", BeginUpload() as upload:
                 return await self._uploads.begin_upload(peer.name, upload)
             case "holder", CommitUpload() as commit:
                 return await self._uploads.commit_upload(peer.name, commit)
             case "holder", ListUploads(job_id):
-                return list_own_uploads(await lifecycle.read_progress(context, job_id), peer)
+                return list_own_uploads(await self._jobs.get_progress(job_id), peer)
             case "holder", WithdrawUpload() as withdrawal:
                 await withdraw_upload(context, peer.name, withdrawal)
                 return Done()

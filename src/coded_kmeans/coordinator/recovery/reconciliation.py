@@ -1,60 +1,132 @@
-"""Checks the metadata against the workers' records, and reconciles it after a restore, a wipe or a rollback.
+"""Compares the store with the workers' records, and starts a reconciliation after a restore, a wipe or a rollback.
 
-A record that a client relies on is on Q workers of a group, so the inventories of any Q workers include it. Until a
-coordinator has compared the current generation with such inventories, its view shows no jobs.
+A confirmed record is on Q workers of each group, and S of them may lose their disks. So the reports of any 2 S + 1
+include it. After a start, a pause or an outage of the store, a coordinator needs that many new reports to answer, and
+Q to change a job. It also compares every later report before it next answers or changes a job.
 """
 
 import asyncio
 import logging
 import secrets
-from collections.abc import Collection, Mapping
+import weakref
+from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from coded_kmeans.api.control import DeleteObjects
+from coded_kmeans.api.control import DeleteRecords
 from coded_kmeans.api.objects import parse_object_name
-from coded_kmeans.api.records import CLUSTER_SCOPE, is_record_name
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.coordinator.recovery.record_merge import (
-    REVOCATION_SCOPE,
-    Writes,
-    find_lost_scopes,
-    merge_job,
-    merge_placement,
-    merge_revocations,
-)
-from coded_kmeans.coordinator.state.audit import create_entry
-from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, JOB_PREFIX, Generation, encode_records
+from coded_kmeans.coordinator.recovery.reconciler import Reconciler
+from coded_kmeans.coordinator.recovery.record_table import RecordTable
+from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, JOB_PREFIX, TOMBSTONE_PREFIX
+from coded_kmeans.coordinator.state.cluster.registry import WorkerLink
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
 
 SCAN_SECONDS = 1.0
-QUORUM_WAIT_SECONDS = 3.0
-"""After this time, metadata that shows no sign of a loss is accepted on the reports of fewer than Q workers."""
-TAKEOVER_SECONDS = 1.0
-"""Coordinator `i` reconciles after `i` times this delay, so that coordinators do not keep preempting one another."""
-READ_TIMEOUT_SECONDS = 5.0
+REPORT_WAIT_SECONDS = 0.5
+"""How long a request waits for the necessary reports, and a reconciliation for those beyond a quorum."""
+REPORT_POLL_SECONDS = 0.01
 
 logger = logging.getLogger(__name__)
 
 
 class Recovery:
-    def __init__(self, context: Context) -> None:
-        self._context = context
+    def __init__(self, context: Context, table: RecordTable) -> None:
+        self._context, self._table, self._reconciler = context, table, Reconciler(context, table)
         self._loop = asyncio.get_running_loop()
-        self._next_scan_time = 0.0
-        self._observed_revision, self._observed_at = -1, 0.0
+        self._next_scan_time = self._next_deletion_time = 0.0
+        self._epoch: object = None
+        self._reports: weakref.WeakKeyDictionary[WorkerLink, asyncio.Future[bytes]] = weakref.WeakKeyDictionary()
+        self._compared_workers = self._compared_count = 0
+        """The mask of the workers whose reports in this epoch agree with the store, and their number per group."""
 
-    async def check_available(self) -> None:
-        """Raise UnavailableError unless requests about jobs can be answered."""
-        view = self._context.view
+    def _collect_reports(self) -> int:
+        """Return the mask of the workers that have answered a request which was sent in the view's current epoch."""
+        if self._epoch != (epoch := self._context.view.epoch):
+            self._epoch, self._compared_workers, self._compared_count = epoch, 0, 0
+            self._reports.clear()
+        links = self._context.registry.links.values()
+        for link in links:
+            if link not in self._reports:
+                self._reports[link] = link.request_report()
+        return build_mask(link.index for link in links if self._reports[link].done())
+
+    async def _compare_records(self) -> None:
+        """Refresh the view. Then count the reports that agree with it, or end its generation."""
+        context, view, table = self._context, self._context.view, self._table
         await view.refresh()
-        if view.is_reconciled:
+        generation, revision = view.generation, view.generation_revision
+        if generation.state != "active":
+            return None
+        if self._epoch == view.epoch and self._compared_count >= context.cluster.group.quorum:
+            reporting = self._compared_workers
+        else:
+            reporting = self._collect_reports()
+        epoch, trusted = self._epoch, table.get_trusted_workers(generation)
+        reported = {
+            scope: {version for version, mask in context.registry.record_masks[scope].items() if mask & trusted}
+            for scope in table.find_divergent_scopes()
+        }
+        # A report may be newer than the view, and a job that is deleted during a refresh lacks its tombstone.
+        for is_reloaded in (False, False, True):
+            if reported:
+                view.invalidate(reported if is_reloaded else ())
+                await view.refresh()
+                reported = {scope: each for scope, each in reported.items() if table.is_divergent(scope, each)}
+        if (view.epoch, view.generation_revision) != (epoch, revision):
+            await self._compare_records()
             return
-        if view.generation.state == "restoring":
-            raise UnavailableError("a metadata restore has not finished; if it was interrupted, run it again")
-        reason = self._describe_missing_quorum(self._get_reporting_mask()) or "in progress"
-        raise UnavailableError(f"the coordinator is reconciling the metadata with the workers' records: {reason}")
+        if reported:
+            logger.warning("the metadata lacks or contradicts records that workers hold, for %s", sorted(reported))
+            view.reset()
+            next_generation = replace(generation, generation_id=secrets.token_hex(8), state="reconciling")
+            await context.catalog.write({GENERATION_KEY: revision}, {GENERATION_KEY: next_generation})
+            await view.refresh()
+            return
+        self._compared_workers |= reporting
+        self._compared_count = max(self._compared_count, min(context.count_members(self._compared_workers)))
+        if self._compared_count >= context.read_quorum:
+            view.confirm_generation()
+
+    def _is_compared(self, report_count: int) -> bool:
+        view = self._context.view
+        return view.generation.state == "active" and self._epoch == view.epoch and self._compared_count >= report_count
+
+    async def check_available(self, is_repair: bool = False) -> None:
+        """Raise UnavailableError unless requests about jobs can be answered.
+
+        With `is_repair`, S + 1 reports suffice. Deletions, revocations and replacements depend on no job's state.
+        """
+        await self._check_reports(self._context.cluster.fault_threshold + 1 if is_repair else self._context.read_quorum)
+
+    async def _check_reports(self, report_count: int) -> None:
+        """Raise UnavailableError unless the store agrees with `report_count` workers of each group."""
+        context, deadline = self._context, self._loop.time() + REPORT_WAIT_SECONDS
+        while True:
+            await self._compare_records()
+            if self._is_compared(report_count):
+                return
+            if (state := context.view.generation.state) == "restoring":
+                raise UnavailableError("a metadata restore has not finished; if it was interrupted, run it again")
+            count = report_count if state == "active" else context.cluster.group.quorum
+            is_expected = state == "active" and not self._describe_missing_reports(self._get_connected_workers(), count)
+            if not is_expected or self._loop.time() > deadline:
+                reason = self._describe_missing_reports(self._collect_reports(), count) or "in progress"
+                raise UnavailableError(
+                    f"the coordinator is reconciling the metadata with the workers' records: {reason}"
+                )
+            await asyncio.sleep(REPORT_POLL_SECONDS)
+
+    async def fence_write(self, values: Mapping[str, bytes | None]) -> dict[str, int]:
+        """Return the further conditions of a transaction, or raise UnavailableError if it may not change jobs now."""
+        if not any(key.startswith((JOB_PREFIX, TOMBSTONE_PREFIX)) for key in values):
+            return {}
+        if any(key.startswith(TOMBSTONE_PREFIX) for key in values):
+            await self.check_available(is_repair=True)
+        else:
+            await self._check_reports(self._context.cluster.group.quorum)
+        return {GENERATION_KEY: self._context.view.generation_revision}
 
     @property
     def is_in_progress(self) -> bool:
@@ -62,125 +134,63 @@ class Recovery:
         view = self._context.view
         if view.is_reconciled or view.generation.state == "restoring":
             return False
-        return self._describe_missing_quorum(self._get_reporting_mask()) is None
+        return not self._describe_missing_reports(self._get_connected_workers(), self._context.cluster.group.quorum)
 
-    def _get_reporting_mask(self) -> int:
+    def _get_connected_workers(self) -> int:
         return build_mask(self._context.registry.links)
 
-    def _describe_missing_quorum(self, reporting: int) -> str | None:
-        quorum = self._context.cluster.group.quorum
-        for group_index, members in enumerate(self._context.view.placement.groups):
-            if (count := (reporting & build_mask(members)).bit_count()) < quorum:
-                return f"{count} workers of group {group_index} have reported, and {quorum} are needed"
+    def _describe_missing_reports(self, reporting: int, required_count: int) -> str | None:
+        for group_index, count in enumerate(self._context.count_members(reporting)):
+            if count < required_count:
+                return f"{count} workers of group {group_index} have reported, and {required_count} are needed"
         return None
 
-    def _list_records(self) -> dict[str, int]:
-        """Return the mask of the verified workers that hold each record."""
-        verified = ~build_mask(self._context.view.generation.unverified_workers)
-        locations = self._context.registry.location_masks.items()
-        return {name: mask & verified for name, mask in locations if is_record_name(name) and mask & verified}
-
     async def advance_recovery(self) -> None:
-        context, view, now = self._context, self._context.view, self._loop.time()
-        if view.is_reconciled and now < self._next_scan_time and not self._list_unverified_reporters():
+        context, view, quorum = self._context, self._context.view, self._context.cluster.group.quorum
+        has_unverified = context.registry.get_responsive_workers(view.generation.unverified_workers)
+        if self._is_compared(quorum) and self._loop.time() < self._next_scan_time and not has_unverified:
             return
-        self._next_scan_time = now + SCAN_SECONDS
-        await view.refresh()
-        if view.generation_revision != self._observed_revision:
-            self._observed_revision, self._observed_at = view.generation_revision, now
-        if view.generation.state == "active":
-            await self._verify_generation()
-        elif view.generation.state == "reconciling" and now >= self._observed_at + context.index * TAKEOVER_SECONDS:
-            await self._reconcile_metadata()
-
-    async def _verify_generation(self) -> None:
-        context, view = self._context, self._context.view
-        generation, revision = view.generation, view.generation_revision
-        reporting, names = self._get_reporting_mask(), self._list_records()
-        await view.refresh()  # After the inventories: every record in them has had its transaction.
-        if find_lost_scopes(view, names):
-            view.invalidate()  # A job that is deleted during a refresh is briefly missing without a tombstone.
-            await view.refresh()
-        if view.generation_revision != revision:
-            return
-        if scopes := find_lost_scopes(view, names):
-            logger.warning("the metadata lacks records that workers hold, for %s", sorted(scopes))
-            next_generation = replace(generation, generation_id=secrets.token_hex(8), state="reconciling")
-            await context.catalog.write({GENERATION_KEY: revision}, {GENERATION_KEY: next_generation})
-            return
-        has_reports = any(reporting & build_mask(members) for members in view.placement.groups)
-        is_overdue = self._loop.time() > self._observed_at + QUORUM_WAIT_SECONDS
-        if not self._describe_missing_quorum(reporting) or (has_reports and is_overdue):
-            view.confirm_generation()
+        self._next_scan_time = self._loop.time() + SCAN_SECONDS
+        await self._compare_records()
         if view.is_reconciled:
             await self._verify_workers()
+        elif view.generation.state == "reconciling":
+            if self._describe_missing_reports(self._collect_reports(), quorum):
+                return
+            await asyncio.wait(list(self._reports.values()), timeout=REPORT_WAIT_SECONDS)
+            reporting = self._collect_reports()
+            if view.generation.state == "reconciling" and not self._describe_missing_reports(reporting, quorum):
+                await self._reconciler.reconcile_metadata(reporting)
+                await self._compare_records()
 
-    def _list_unverified_reporters(self) -> list[int]:
-        links = self._context.registry.links
-        return [index for index in self._context.view.generation.unverified_workers if index in links]
+    def _list_unconfirmed_copies(self) -> dict[int, dict[str, str]]:
+        """Return by worker the digests of the outvoted records, and of those that a reconciliation has omitted."""
+        context, table = self._context, self._table
+        untrusted = ~table.get_trusted_workers(context.view.generation)
+        copies: dict[int, dict[str, str]] = {}
+        for scope, masks in context.registry.record_masks.items():
+            for version, difference in table.list_differences(scope).items():
+                job_id, kind, _ = parse_object_name(version.name)
+                is_republished = job_id in context.view.jobs or kind in ("placement", "generation")
+                workers = -1 if difference == "outvoted" else untrusted if is_republished else 0
+                for index in iterate_mask(masks[version] & workers):
+                    copies.setdefault(index, {})[version.name] = version.digest
+        return copies
 
     async def _verify_workers(self) -> None:
-        """Delete the record copies of workers that missed a reconciliation. They are then published again.
+        """Delete the unconfirmed copies, and then trust the workers that missed a reconciliation again.
 
-        Such a copy may be of a transaction that no quorum knew, and that has since been repeated with other objects.
+        Such a copy is of a transaction that no quorum knew, and that may since have been repeated with other objects.
         """
-        context, view, verified = self._context, self._context.view, set()
-        for index in self._list_unverified_reporters():
-            link = context.registry.links[index]
-            if stale_names := sorted(filter(self._is_republished, link.objects)):
-                link.send(DeleteObjects(stale_names))
-            else:
-                verified.add(index)
-        if verified:
-            remaining = tuple(index for index in view.generation.unverified_workers if index not in verified)
-            generation = replace(view.generation, unverified_workers=remaining)
-            await context.catalog.write({GENERATION_KEY: view.generation_revision}, {GENERATION_KEY: generation})
-
-    def _is_republished(self, name: str) -> bool:
-        job_id, kind, _ = parse_object_name(name)
-        return is_record_name(name) and (kind == "placement" or job_id in self._context.view.stored_jobs)
-
-    async def _reconcile_metadata(self) -> None:
-        """Each step may be interrupted and repeated. A write to the generation fences other coordinators' steps."""
         context, view = self._context, self._context.view
-        reporting, names = self._get_reporting_mask(), self._list_records()
-        is_placement_lost = CLUSTER_SCOPE in find_lost_scopes(view, names)
-        if not is_placement_lost and self._describe_missing_quorum(reporting):
-            return
-        generation = replace(view.generation, generation_id=view.generation.generation_id or secrets.token_hex(8))
-        revision = await context.catalog.write({GENERATION_KEY: view.generation_revision}, {GENERATION_KEY: generation})
-        if revision is None:
-            return
-
-        async def fetch_record(name: str) -> bytes:
-            return await self._fetch_record(name, list(iterate_mask(names[name])))
-
-        async def apply_writes(writes: Writes, conditions: Mapping[str, int]) -> None:
-            fence = {GENERATION_KEY: revision, **conditions}
-            if not await context.catalog.write_in_chunks(fence, encode_records(writes)):
-                raise UnavailableError("the metadata changed during the reconciliation")
-
-        # A request that began before the reconciliation may still change a job.
-        job_revisions = {entry.key: entry.revision for entry in await context.catalog.store.get_range(JOB_PREFIX)}
-        await view.refresh()
-        if is_placement_lost:  # The quorums are those of the latest placement, so they are counted in the next step.
-            await apply_writes(await merge_placement(names, fetch_record), {})
-            return
-        await apply_writes(merge_revocations(names), {})
-        for job_id in sorted(find_lost_scopes(view, names) - {REVOCATION_SCOPE}):
-            key = JOB_PREFIX + job_id
-            await apply_writes(await merge_job(context, job_id, names, fetch_record), {key: job_revisions.get(key, 0)})
-            logger.info("job %s: recovered from the workers' records", job_id)
-        absent = {index for index in range(len(context.cluster.worker_addresses)) if not reporting >> index & 1}
-        unverified = tuple(sorted(absent.union(generation.unverified_workers)))
-        entry = create_entry(context, None, "reconcile", generation_id=generation.generation_id)
-        await apply_writes({GENERATION_KEY: Generation(generation.generation_id, "active", unverified), **entry}, {})
-        logger.info("cluster generation %s is active", generation.generation_id)
-        await view.refresh()
-
-    async def _fetch_record(self, name: str, locations: Collection[int]) -> bytes:
-        registry = self._context.registry
-        for index in registry.get_responsive_workers(list(locations)):
-            if (link := registry.links.get(index)) and (content := await link.read_record(name, READ_TIMEOUT_SECONDS)):
-                return content
-        raise UnavailableError(f"none of workers {sorted(locations)} returned record {name}")
+        copies, generation = self._list_unconfirmed_copies(), view.generation
+        responsive = set(context.registry.get_responsive_workers(list(context.registry.links)))
+        if copies and self._loop.time() >= self._next_deletion_time:
+            self._next_deletion_time = self._loop.time() + SCAN_SECONDS / 2
+            for index in sorted(responsive.intersection(copies)):
+                context.registry.links[index].send(DeleteRecords(copies[index], generation.number))
+        verified = responsive.difference(copies)
+        remaining = tuple(index for index in generation.unverified_workers if index not in verified)
+        if remaining != generation.unverified_workers:
+            generation = replace(generation, unverified_workers=remaining)
+            await context.catalog.write({GENERATION_KEY: view.generation_revision}, {GENERATION_KEY: generation})

@@ -1,132 +1,122 @@
-"""Copies the records that cannot be recomputed to the workers, from which `recovery` reads them back."""
+"""Copies the records that cannot be recomputed to the workers, and counts those copies."""
 
 import asyncio
 import weakref
-from collections.abc import Iterator, Sequence
-from typing import TypeAlias
-
-from msgspec.structs import replace
+from collections.abc import Iterable
+from dataclasses import dataclass, field
 
 from coded_kmeans.api.control import StoreRecord
-from coded_kmeans.api.records import (
-    Seal,
-    encode_record,
-    format_commit_name,
-    format_job_name,
-    format_manifest_name,
-    format_placement_name,
-    format_revocation_name,
-    format_tombstone_name,
-)
+from coded_kmeans.api.objects import parse_object_name
+from coded_kmeans.api.record_versions import RecordVersion
+from coded_kmeans.api.records import CLUSTER_SCOPE, Commit, Seal, encode_record
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.coordinator.state.catalog import Placement
+from coded_kmeans.coordinator.recovery.record_table import ExpectedRecords, RecordTable
 from coded_kmeans.coordinator.state.cluster.registry import WorkerLink
-from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
 
 RESEND_SECONDS = 5.0
 MAXIMUM_RECORD_BACKLOG_BYTES = 2**20
-COPY_TIMEOUT_SECONDS = 2.0
-COPY_POLL_SECONDS = 0.05
-
-ManifestSelection: TypeAlias = Sequence[tuple[str, str]] | None
-"""Holder and name of the manifests of an open job. None selects all."""
+SCAN_SECONDS_PER_RECORD = 0.00025
+"""The interval between scans of all records of a scope, which may have thousands of manifests."""
 
 
-def iterate_job_records(progress: JobProgress, selection: ManifestSelection = None) -> Iterator[tuple[str, object]]:
-    """Yield the object name and the content of each record that workers should hold."""
-    job = progress.job
-    if job.state != "succeeded":
-        yield format_job_name(job.job_id, job.state_version), job
-    if job.sealed_at is None:
-        selected = progress.manifests if selection is None else map(progress.index.by_name.get, selection)
-        yield from ((format_manifest_name(job.job_id, each), each) for each in selected if each)
-    else:
-        sealed_job = replace(
-            job,
-            state="running",
-            committed_iteration=0,
-            ended_at=None,
-            reason=None,
-            state_version=0,
-            suspect_sequences=(),
-        )
-        yield format_commit_name(job.job_id, 0), Seal(sealed_job, progress.manifests)
-        yield from ((format_commit_name(job.job_id, commit.iteration), commit) for commit in progress.commits)
-
-
-def has_durable_records(context: Context, progress: JobProgress) -> bool:
-    """Return whether Q workers of one group hold every record of the job."""
-    locations = -1
-    for name, _ in iterate_job_records(progress):
-        locations &= context.registry.location_masks.get(name, 0)
-    groups = context.view.placement.groups
-    return any((locations & build_mask(members)).bit_count() >= context.cluster.group.quorum for members in groups)
+@dataclass
+class _ScopeCopies:
+    durable_versions: set[RecordVersion] = field(default_factory=set)
+    """Those that Q workers of each group have held."""
+    copy_counts: dict[RecordVersion, int] = field(default_factory=dict)
+    """For the other versions, the highest number of copies that every group has had."""
+    next_scan_time: float = 0.0
+    complete_state: object = None
+    """The inputs of the last scan, if it found that no worker lacks a record."""
 
 
 class RecordPublisher:
-    def __init__(self, context: Context) -> None:
-        self._context = context
+    def __init__(self, context: Context, table: RecordTable) -> None:
+        self._context, self.table = context, table
         self._loop = asyncio.get_running_loop()
         self._resend_times: weakref.WeakKeyDictionary[WorkerLink, dict[str, float]] = weakref.WeakKeyDictionary()
+        self._scopes: dict[str, _ScopeCopies] = {}
+        self._reset_count = 0
 
-    def _iterate_records(self, job_id: str | None, selection: ManifestSelection) -> Iterator[tuple[str, object]]:
-        """Yield the revocations, the placement, and the records of `job_id` or, if it is None, of every job."""
-        view = self._context.view
-        if not view.is_reconciled:
-            return
-        yield from ((format_revocation_name(each), True) for each in view.revocation_ids)
-        if view.placement != Placement.create_initial(self._context.cluster):
-            yield format_placement_name(len(view.placement.spare_workers)), view.placement
-        for each in [*reversed(view.jobs), *view.tombstones] if job_id is None else [job_id]:
-            if each in view.tombstones:
-                yield format_tombstone_name(each), each
-            elif progress := view.jobs.get(each):
-                yield from iterate_job_records(progress, selection)
+    def _get_copies(self, scope: str) -> _ScopeCopies:
+        if self._reset_count != self._context.view.reset_count:
+            self._scopes, self._reset_count = {}, self._context.view.reset_count
+            self._resend_times.clear()
+        return self._scopes.get(scope) or self._scopes.setdefault(scope, _ScopeCopies())
 
-    def _get_verified_mask(self, workers: int) -> int:
-        return workers & ~build_mask(self._context.view.generation.unverified_workers)
+    def _get_counted_workers(self) -> int:
+        """A reconciliation finds and trusts a worker's copy through the latest placement and generation."""
+        workers = ~build_mask(self._context.view.generation.unverified_workers)
+        for version in self.table.get_records(CLUSTER_SCOPE):
+            if parse_object_name(version.name)[1] in ("placement", "generation"):
+                workers &= self.table.get_holders(version)
+        return workers
 
-    def publish_records(self, workers: int, job_id: str | None = None, selection: ManifestSelection = None) -> None:
-        """Send the records that the workers in the mask `workers` lack."""
-        registry, now, workers = self._context.registry, self._loop.time(), self._get_verified_mask(workers)
-        for link, times in self._resend_times.items():
-            for name in [name for name, time in times.items() if time <= now or name in link.objects]:
-                del times[name]
-        for name, record in self._iterate_records(job_id, selection):
-            payload = b""
-            for index in iterate_mask(workers & ~registry.location_masks.get(name, 0)):
-                link = registry.links[index]
+    def count_copies(self, scope: str, records: ExpectedRecords) -> int:
+        """Return the number of workers of each group, up to Q, that each of `records` has been seen on."""
+        context, copies = self._context, self._get_copies(scope)
+        quorum = result = context.cluster.group.quorum
+        if pending := records.keys() - copies.durable_versions:
+            workers = self._get_counted_workers()
+            for version in pending:
+                count = min(context.count_members(self.table.get_holders(version) & workers))
+                if (count := max(count, copies.copy_counts.pop(version, 0))) >= quorum:
+                    copies.durable_versions.add(version)
+                else:
+                    copies.copy_counts[version], result = count, min(result, count)
+        return result
+
+    def has_durable_records(self, job_id: str) -> bool:
+        """Return whether Q workers of each group hold every record of the job now, and none holds a later one."""
+        context, workers = self._context, ~build_mask(self._context.view.generation.unverified_workers)
+        masks = context.registry.record_masks.get(job_id, {})
+        for version in self.table.get_records(job_id):
+            workers &= masks.get(version, 0)
+        return min(context.count_members(workers)) >= context.cluster.group.quorum and self.table.is_consistent(job_id)
+
+    def _send_records(self, workers: int, records: ExpectedRecords, versions: Iterable[RecordVersion]) -> bool:
+        """Send the `versions` that the workers in the mask lack. Return whether any worker lacks one."""
+        context, now, is_incomplete = self._context, self._loop.time(), False
+        seal_holders: int | None = None
+        for version in versions:
+            name, record, payload = version.name, records[version], b""
+            receivers = workers & ~self.table.get_holders(version)
+            is_incomplete |= bool(receivers)
+            receivers &= ~build_mask(context.view.generation.unverified_workers) if receivers else 0
+            if receivers and isinstance(record, Commit):  # A commit must never lie beside another seal.
+                if seal_holders is None:
+                    seal = next(each for each in records if isinstance(records[each], Seal))
+                    seal_holders = self.table.get_holders(seal)
+                receivers &= seal_holders
+            for link in map(context.registry.links.__getitem__, iterate_mask(receivers)):
                 times = self._resend_times.setdefault(link, {})
-                if name not in times and link.connection.queued_bytes < MAXIMUM_RECORD_BACKLOG_BYTES:
+                if times.get(name, 0) <= now and link.connection.queued_bytes < MAXIMUM_RECORD_BACKLOG_BYTES:
                     payload = payload or encode_record(record)
-                    link.send(StoreRecord(name), payload)
+                    link.send(StoreRecord(name, context.view.generation.number), payload)
                     times[name] = now + RESEND_SECONDS
+        return is_incomplete
 
-    async def wait_for_copies(self, job_id: str, selection: ManifestSelection = None) -> bool:
-        """Wait until, in each group, Q workers or all responsive ones hold the job's and the cluster's records.
+    def publish_pending_records(self, workers: int, scope: str) -> None:
+        """Send those records of `scope` that have not been on Q workers of each group yet."""
+        records = self.table.get_records(scope)
+        if (pending := records.keys() - self._get_copies(scope).durable_versions) and self.table.is_consistent(scope):
+            self._send_records(workers, records, filter(pending.__contains__, records))
 
-        Return False after COPY_TIMEOUT_SECONDS.
-        """
-        context, deadline = self._context, self._loop.time() + COPY_TIMEOUT_SECONDS
-        await context.view.refresh()
-        names = {name for name, _ in self._iterate_records(job_id, selection)}
-        while context.view.is_reconciled:
-            # A record that is no longer listed has been superseded, for example a manifest by the seal.
-            if not names <= (current_names := {name for name, _ in self._iterate_records(job_id, selection)}):
-                names = current_names
-            locations, pending_workers = self._get_verified_mask(-1), 0
-            for name in names:
-                locations &= context.registry.location_masks.get(name, 0)
-            for members in context.view.placement.groups:
-                responsive = context.registry.get_responsive_mask(members)
-                if (locations & build_mask(members)).bit_count() < context.cluster.group.quorum:
-                    pending_workers |= responsive if responsive & ~locations else 0
-            if not names or not pending_workers:
-                return True
-            if self._loop.time() > deadline:
-                break
-            self.publish_records(pending_workers, job_id, selection)
-            await context.registry.changed.wait(COPY_POLL_SECONDS)
-            await asyncio.sleep(COPY_POLL_SECONDS / 10)  # Batches the inventory changes of a large group.
-        return False
+    def publish_records(self, workers: int, scopes: Iterable[str]) -> None:
+        """Send the records that the workers in the mask `workers` lack, and count the copies."""
+        registry, now = self._context.registry, self._loop.time()
+        for link, times in self._resend_times.items():
+            for name in [name for name, time in times.items() if time <= now or name in link.record_digests]:
+                del times[name]
+        for scope in scopes:
+            copies, records = self._get_copies(scope), self.table.get_records(scope)
+            state = registry.record_change_counts[scope], registry.record_change_counts[CLUSTER_SCOPE], workers, records
+            if state == copies.complete_state:
+                continue
+            if now < copies.next_scan_time:
+                self.publish_pending_records(workers, scope)
+            elif self.table.is_consistent(scope):
+                copies.next_scan_time = now + SCAN_SECONDS_PER_RECORD * len(records)
+                copies.complete_state = None if self._send_records(workers, records, records) else state
+            self.count_copies(scope, records)

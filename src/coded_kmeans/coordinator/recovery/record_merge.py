@@ -1,29 +1,26 @@
-"""Finds the records that workers hold and the metadata lacks, and computes the writes that add them.
+"""Computes the writes that make the metadata agree with the workers' records.
 
-Workers store a record only after its transaction, so such a record proves that the metadata has lost writes.
+Of two records that contradict each other, the one on more workers wins. The store's own version only decides a tie.
 """
 
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Mapping
 from typing import TypeAlias
 
 from msgspec.structs import replace
 
 from coded_kmeans.api.migrations import decode_commit
-from coded_kmeans.api.objects import format_object_name, list_suffixes, parse_object_name
-from coded_kmeans.api.records import (
-    CLUSTER_SCOPE,
-    JobRecord,
-    Manifest,
-    Seal,
-    Withdrawal,
-    decode_record,
-    format_commit_name,
-    format_job_name,
-    format_manifest_name,
-    format_placement_name,
-    list_revocation_ids,
+from coded_kmeans.api.objects import parse_object_name
+from coded_kmeans.api.record_versions import (
+    RecordVersion,
+    compute_record_digest,
+    copy_run_state,
+    create_seal,
+    extends_job,
 )
+from coded_kmeans.api.records import Commit, JobRecord, Manifest, Seal, Withdrawal, decode_record
 from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.recovery.record_reader import RecordReader
+from coded_kmeans.coordinator.recovery.record_table import ExpectedRecords
 from coded_kmeans.coordinator.state.catalog import (
     JOB_PREFIX,
     PLACEMENT_KEY,
@@ -34,74 +31,40 @@ from coded_kmeans.coordinator.state.catalog import (
     format_data_prefix,
     format_manifest_key,
 )
-from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.uploads.staging import Staging
-from coded_kmeans.coordinator.state.view import MetadataView
 
-REVOCATION_SCOPE = "revocations"
-
-RecordReader: TypeAlias = Callable[[str], Awaitable[bytes]]
-"""Fetches the encoded record with an object name from a worker."""
 Writes: TypeAlias = dict[str, object | None]
 """In the order in which they must be applied."""
 
 
-def _is_job_record_lost(progress: JobProgress | None, name: str) -> bool:
-    job_id, kind, suffix = parse_object_name(name)
-    if progress is None:
-        return kind == "job" or name == format_commit_name(job_id, 0)
-    job = progress.job
-    if kind == "commit":
-        return int(suffix) == (0 if job.sealed_at is None else job.committed_iteration + 1)
-    if kind == "job":
-        return job.state != "succeeded" and int(suffix) > job.state_version
-    return job.sealed_at is None and name not in progress.manifest_names
+class Votes:
+    """The holders of the records of one scope. `expected` has the store's versions."""
+
+    def __init__(self, masks: Mapping[RecordVersion, int], expected: ExpectedRecords) -> None:
+        self.masks, self._expected = masks, expected
+
+    def list_versions(self, kind: str) -> list[tuple[str, RecordVersion]]:
+        """Return the suffix and the version of each record of `kind`."""
+        parts = ((parse_object_name(version.name), version) for version in sorted(self.masks))
+        return [(suffix, version) for (_, each_kind, suffix), version in parts if each_kind == kind]
+
+    def select_versions(self, kind: str, workers: int = -1) -> dict[str, RecordVersion]:
+        """Return by suffix the version that most of the workers in the mask hold."""
+        versions = [each for each in self.list_versions(kind) if self.masks[each[1]] & workers]
+        versions.sort(key=lambda each: ((self.masks[each[1]] & workers).bit_count(), each[1] in self._expected))
+        return dict(versions)
 
 
-def find_lost_scopes(view: MetadataView, names: Collection[str]) -> set[str]:
-    """Return the job ids, CLUSTER_SCOPE (the placement) and REVOCATION_SCOPE, if `view` lacks one of their `names`."""
-    scopes = set()
-    for name in names:
-        scope, kind, suffix = parse_object_name(name)
-        if kind == "placement":
-            is_lost = int(suffix) < len(view.placement.spare_workers)
-        elif kind == "revocation":
-            scope, is_lost = REVOCATION_SCOPE, suffix not in view.revocation_ids
-        elif kind == "tombstone":
-            scope, is_lost = suffix, suffix not in view.tombstones or suffix in view.stored_jobs
-        else:
-            is_lost = scope not in view.tombstones and _is_job_record_lost(view.stored_jobs.get(scope), name)
-        if is_lost:
-            scopes.add(scope)
-    return scopes
+async def merge_cluster(context: Context, votes: Votes, reader: RecordReader) -> Writes:
+    writes: Writes = {REVOCATION_PREFIX + each: True for each in votes.select_versions("revocation")}
+    placements = {int(spare_count): each for spare_count, each in votes.select_versions("placement").items()}
+    if placements and min(placements) <= len(context.view.placement.spare_workers):
+        version = placements[min(placements)]
+        writes[PLACEMENT_KEY] = decode_record(await reader.fetch_record(version, votes.masks[version]), Placement)
+    return writes
 
 
-def merge_revocations(names: Collection[str]) -> Writes:
-    return {REVOCATION_PREFIX + each: True for each in list_revocation_ids(names)}
-
-
-async def merge_placement(names: Collection[str], fetch_record: RecordReader) -> Writes:
-    """Each replacement uses up a spare, so the latest placement has the fewest."""
-    spare_count = min(map(int, list_suffixes(names, CLUSTER_SCOPE, "placement")))
-    return {PLACEMENT_KEY: decode_record(await fetch_record(format_placement_name(spare_count)), Placement)}
-
-
-async def _merge_manifests(
-    job: JobRecord, known: tuple[Manifest, ...], names: Collection[str], fetch_record: RecordReader
-) -> tuple[Manifest, ...]:
-    job_id, withdrawn_ids = job.job_id, job.withdrawn_ids
-    lost_names = {format_object_name(job_id, "manifest", suffix) for suffix in list_suffixes(names, job_id, "manifest")}
-    lost_names -= {format_manifest_name(job_id, manifest) for manifest in known}
-    lost = [decode_record(await fetch_record(name), Manifest) for name in sorted(lost_names)]
-    merged: list[Manifest] = []
-    for manifest in [*known, *sorted(lost, key=lambda manifest: manifest.sequence)]:
-        if manifest.upload_id not in withdrawn_ids:
-            # The workers' copies are immutable, so a lower `sequence` would sort a later upload before them.
-            merged.append(replace(manifest, sequence=max(manifest.sequence, merged[-1].sequence + 1 if merged else 0)))
-    return tuple(merged)
-
-
-def _remove_superseded(job: JobRecord, manifests: tuple[Manifest, ...]) -> tuple[JobRecord, tuple[Manifest, ...]]:
+def _remove_superseded(job: JobRecord, manifests: list[Manifest]) -> tuple[JobRecord, tuple[Manifest, ...]]:
     """Workers may hold the manifest that replaced a lost upload, and not yet the withdrawal of the same transaction."""
     latest = {(each.holder, each.name): each for each in sorted(manifests, key=lambda each: each.version)}
     for manifest in manifests:
@@ -110,51 +73,127 @@ def _remove_superseded(job: JobRecord, manifests: tuple[Manifest, ...]) -> tuple
     return job, tuple(each for each in manifests if latest[each.holder, each.name] is each)
 
 
-async def merge_job(context: Context, job_id: str, names: Collection[str], fetch_record: RecordReader) -> Writes:
-    """Return the writes for one job. Its JobRecord is last, and makes the other writes visible."""
-    catalog, progress = context.catalog, context.view.stored_jobs.get(job_id)
-    if job_id in list_suffixes(names, CLUSTER_SCOPE, "tombstone"):
-        data_keys = [entry.key for entry in await catalog.store.get_range(format_data_prefix(job_id))]
-        return {**dict.fromkeys(data_keys), TOMBSTONE_PREFIX + job_id: context.get_time(), JOB_PREFIX + job_id: None}
+class JobMerge:
+    def __init__(self, context: Context, job_id: str, votes: Votes, reader: RecordReader) -> None:
+        self._context, self._job_id, self._votes, self._reader = context, job_id, votes, reader
+        self._progress = progress = context.view.stored_jobs.get(job_id)
+        is_sealed = progress is not None and progress.job.sealed_at is not None
+        self._stored_seal = create_seal(progress.job, progress.manifests) if progress and is_sealed else None
 
-    versions: list[JobRecord] = [progress.job] if progress else []
-    if state_versions := list_suffixes(names, job_id, "job"):
-        latest_name = format_job_name(job_id, max(map(int, state_versions)))
-        versions.append(decode_record(await fetch_record(latest_name), JobRecord))
-    seal: Seal | None = None
-    if progress and progress.job.sealed_at is not None:
-        seal = Seal(progress.job, progress.manifests)
-    elif format_commit_name(job_id, 0) in names:
-        seal = decode_record(await fetch_record(format_commit_name(job_id, 0)), Seal)
-    job = max([*versions, seal.job] if seal else versions, key=lambda version: version.state_version)
+    async def _list_deletions(self, *sections: str) -> Writes:
+        store, prefixes = self._context.catalog.store, [format_data_prefix(self._job_id, each) for each in sections]
+        return {entry.key: None for prefix in prefixes for entry in await store.get_range(prefix)}
 
-    known_manifests = progress.manifests if progress else ()
-    manifests = seal.manifests if seal else await _merge_manifests(job, known_manifests, names, fetch_record)
-    job, manifests = _remove_superseded(job, manifests)
-    manifest_entries = await catalog.store.get_range(format_data_prefix(job_id, "manifest/"))
-    writes: Writes = dict.fromkeys(entry.key for entry in manifest_entries)
-    writes |= {format_manifest_key(job_id, each.holder, each.name): each for each in manifests}
-    ended_ids = job.withdrawn_ids | {manifest.upload_id for manifest in manifests}
-    for staging in await catalog.read_records(format_data_prefix(job_id, "staging/"), Staging):
-        if staging.state != "discarded" and (seal or staging.upload_id in ended_ids):
-            writes[staging.format_key()] = None
-    iteration = progress.job.committed_iteration if progress else 0
-    while seal and format_commit_name(job_id, iteration + 1) in names:
-        iteration += 1
-        data = await fetch_record(format_commit_name(job_id, iteration))
-        writes[format_commit_key(job_id, iteration)] = decode_commit(data, seal.job)
+    async def compute_writes(self) -> Writes:
+        """The JobRecord is last, and makes the other writes visible."""
+        context, job_id = self._context, self._job_id
+        if self._votes.list_versions("tombstone"):
+            writes = await self._list_deletions("")
+            return writes | {TOMBSTONE_PREFIX + job_id: context.get_time(), JOB_PREFIX + job_id: None}
+        latest, holders = await self._select_job()
+        seal, voters = await self._select_seal(latest, holders)
+        stored = self._stored_seal
+        is_seal_stored = bool(seal and stored and compute_record_digest(seal) == compute_record_digest(stored))
+        if seal:
+            commits, manifests = await self._merge_commits(seal, voters, is_seal_stored), seal.manifests
+            job = self._merge_sealed_job(seal, latest or seal.job, commits)
+        else:
+            assert latest
+            (job, manifests), commits = await self._merge_open_job(latest), []
+        if latest and job.state != "succeeded" and compute_record_digest(job) != compute_record_digest(latest):
+            job = replace(job, state_version=max(job.state_version, latest.state_version + 1))
 
-    if iteration == job.parameters.iteration_count:
-        job = replace(job, state="succeeded", reason=None, suspect_sequences=(), ended_at=context.get_time())
-    elif job.state in ("open", "running"):
-        job = replace(job, state="running" if seal else "open")
-    writes[JOB_PREFIX + job_id] = replace(
-        job,
-        row_count=sum(manifest.row_count for manifest in manifests),
-        upload_count=manifests[-1].sequence + 1 if manifests else 0,
-        batch_sizes=seal.job.batch_sizes if seal else (),
-        sealed_at=seal.job.sealed_at if seal else None,
-        withdrawals=(seal.job if seal else job).withdrawals,
-        committed_iteration=iteration,
-    )
-    return writes
+        writes = await self._list_deletions("manifest/", "commit/", *(() if is_seal_stored else ("result/", "copy/")))
+        writes |= {format_manifest_key(job_id, each.holder, each.name): each for each in manifests}
+        writes |= {format_commit_key(job_id, each.iteration): each for each in commits}
+        ended_ids = Seal(job, manifests).list_upload_ids()
+        for staging in await context.catalog.read_records(format_data_prefix(job_id, "staging/"), Staging):
+            if staging.state != "discarded" and (seal or staging.upload_id in ended_ids):
+                writes[staging.format_key()] = None
+        return writes | {JOB_PREFIX + job_id: job}
+
+    async def _select_job(self) -> tuple[JobRecord | None, int]:
+        """Return the latest record of the job, and the workers whose latest records it is or extends."""
+        votes, seen = self._votes, 0
+        latest_masks: dict[RecordVersion, int] = {}
+        for _, version in sorted(votes.list_versions("job"), key=lambda each: -int(each[0])):
+            if mask := votes.masks[version] & ~seen:
+                latest_masks[version], seen = mask, seen | mask
+        records = await self._reader.fetch_records(list(latest_masks), votes.masks)
+        candidates = [
+            (decode_record(data, JobRecord), mask) for data, mask in zip(records, latest_masks.values(), strict=True)
+        ]
+        candidates += [(self._progress.job, 0)] if self._progress else []
+        selected, holders = None, 0
+        for job, mask in sorted(candidates, key=lambda each: (each[0].state_version, -each[1].bit_count())):
+            if not selected or (job.state_version > selected.state_version and extends_job(job, selected)):
+                selected, holders = job, mask | (holders if selected and extends_job(selected, job) else 0)
+            elif mask.bit_count() > holders.bit_count():
+                selected, holders = job, mask
+        return selected, holders
+
+    async def _select_seal(self, job: JobRecord | None, job_holders: int) -> tuple[Seal | None, int]:
+        """Return the seal, and the mask of the workers that hold no other one.
+
+        There is none if more workers hold an upload, a withdrawal or an extension that it lacks.
+        """
+        votes = self._votes
+        seal, holders, other_holders = self._stored_seal, 0, 0
+        if version := votes.select_versions("commit").get("0"):
+            holders = votes.masks[version]
+            seal = decode_record(await self._reader.fetch_record(version, holders), Seal)
+        for suffix, other in votes.list_versions("commit"):
+            other_holders |= votes.masks[other] & ~holders if suffix == "0" else 0
+        if seal is None:
+            return None, 0
+        upload_ids = seal.list_upload_ids()
+        objectors = job_holders if job and not extends_job(seal.job, job) else 0
+        for upload_id, manifest in votes.list_versions("manifest"):
+            objectors |= 0 if upload_id in upload_ids else votes.masks[manifest]
+        return (None, 0) if job and objectors.bit_count() > holders.bit_count() else (seal, ~other_holders)
+
+    async def _merge_commits(self, seal: Seal, voters: int, is_seal_stored: bool) -> list[Commit]:
+        """All commits of one seal and iteration name shares of the same values, so they can be combined freely."""
+        commits = dict(enumerate(self._progress.commits, 1)) if self._progress and is_seal_stored else {}
+        versions = {
+            iteration: version
+            for suffix, version in self._votes.select_versions("commit", voters).items()
+            if (iteration := int(suffix))
+            and (iteration not in commits or compute_record_digest(commits[iteration]) != version.digest)
+        }
+        records = await self._reader.fetch_records(list(versions.values()), self._votes.masks)
+        commits |= {each: decode_commit(data, seal.job) for each, data in zip(versions, records, strict=True)}
+        return [commits[each] for index, each in enumerate(sorted(commits), 1) if each == index]
+
+    def _merge_sealed_job(self, seal: Seal, latest: JobRecord, commits: list[Commit]) -> JobRecord:
+        job = replace(copy_run_state(latest, seal.job), committed_iteration=len(commits))
+        if len(commits) == job.parameters.iteration_count:
+            stored = self._progress.job if self._progress else job
+            ended_at = commits[-1].ended_at or (stored.ended_at if stored.state == "succeeded" else None)
+            ended_at = ended_at or self._context.get_time()
+            return replace(job, state="succeeded", reason=None, suspect_sequences=(), ended_at=ended_at)
+        return job if job.state in ("failed", "cancelled") else replace(job, state="running", ended_at=None)
+
+    async def _merge_open_job(self, job: JobRecord) -> tuple[JobRecord, tuple[Manifest, ...]]:
+        manifests = {each.upload_id: each for each in (self._progress.manifests if self._progress else ())}
+        withdrawn_ids = job.withdrawn_ids
+        versions = [
+            version
+            for upload_id, version in self._votes.select_versions("manifest").items()
+            if upload_id not in withdrawn_ids
+            and (upload_id not in manifests or manifests[upload_id].digest != version.digest)
+        ]
+        for data in await self._reader.fetch_records(versions, self._votes.masks):
+            manifest = decode_record(data, Manifest)
+            manifests[manifest.upload_id] = manifest
+        merged: list[Manifest] = []
+        for manifest in sorted(manifests.values(), key=lambda each: each.sequence):
+            if manifest.upload_id not in withdrawn_ids:
+                sequence = max(manifest.sequence, merged[-1].sequence + 1 if merged else 0)
+                merged.append(replace(manifest, sequence=sequence))
+        job, kept = _remove_superseded(job, merged)
+        if job.state in ("running", "succeeded"):
+            job = replace(job, state="open", ended_at=None)
+        row_count, upload_count = sum(each.row_count for each in kept), merged[-1].sequence + 1 if merged else 0
+        job = replace(job, row_count=row_count, upload_count=upload_count)
+        return replace(job, batch_sizes=(), sealed_at=None, committed_iteration=0), kept

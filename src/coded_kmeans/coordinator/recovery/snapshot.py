@@ -18,6 +18,7 @@ from coded_kmeans.coordinator.state.catalog import (
     GENERATION_KEY,
     JOB_PREFIX,
     LEASE_PREFIX,
+    RECONCILER_KEY,
     VERSION_KEY,
     Catalog,
     Generation,
@@ -45,7 +46,7 @@ class Snapshot(msgspec.Struct, frozen=True):
 
 
 def _is_snapshot_key(key: str) -> bool:
-    is_leased = key.startswith((LEASE_PREFIX, COORDINATOR_PREFIX, SKEW_PREFIX))
+    is_leased = key.startswith((LEASE_PREFIX, COORDINATOR_PREFIX, SKEW_PREFIX, RECONCILER_KEY))
     return key not in (VERSION_KEY, GENERATION_KEY) and not is_leased
 
 
@@ -65,7 +66,7 @@ async def _begin_restore(catalog: Catalog) -> tuple[Generation, int]:
         version = await catalog.store.get(VERSION_KEY)
         if not (coordinators := await catalog.store.get_range(COORDINATOR_PREFIX)):
             previous, _ = await catalog.read_generation()
-            generation = Generation(secrets.token_hex(8), "restoring", previous.unverified_workers)
+            generation = msgspec.structs.replace(previous, generation_id=secrets.token_hex(8), state="restoring")
             conditions = {VERSION_KEY: version.revision if version else 0}
             if revision := await catalog.write(conditions, {GENERATION_KEY: generation}):
                 return generation, revision

@@ -5,9 +5,10 @@ import weakref
 
 from coded_kmeans.api.control import ConnectPeers, DeleteObjects
 from coded_kmeans.api.objects import parse_object_name
+from coded_kmeans.api.records import CLUSTER_SCOPE
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.maintenance.jobs import MAXIMUM_DELETIONS
-from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher, has_durable_records
+from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
 from coded_kmeans.coordinator.state.cluster.leases import format_group_resource
 from coded_kmeans.coordinator.state.cluster.registry import WorkerLink
 from coded_kmeans.coordinator.state.progress import JobProgress
@@ -17,8 +18,6 @@ from coded_kmeans.mpc.runtime.messages import iterate_mask
 
 PERIOD_SECONDS = 0.25
 COLLECTION_SECONDS = 2.0
-MANIFEST_SECONDS = 1.0
-"""A job may have thousands of manifests, and a response does not wait for this scan: it publishes what it needs."""
 
 
 class WorkerSynchronizer:
@@ -27,7 +26,7 @@ class WorkerSynchronizer:
         self._sent_peers: weakref.WeakKeyDictionary[WorkerLink, tuple[int, ...]] = weakref.WeakKeyDictionary()
         self._synchronized_state: object = None
         self._loop = asyncio.get_running_loop()
-        self._next_collection_time = self._next_manifest_time = 0.0
+        self._next_collection_time = 0.0
 
     async def send_peers(self) -> None:
         context = self._context
@@ -50,26 +49,23 @@ class WorkerSynchronizer:
         if context.view.changed.count == 0:
             return
         await self.send_peers()
-        own_workers = 0
-        for group_index, members in enumerate(context.view.placement.groups):
-            lease = context.view.leases.get(format_group_resource(group_index))
+        view, own_workers = context.view, 0
+        for group_index, members in enumerate(view.placement.groups):
+            lease = view.leases.get(format_group_resource(group_index))
             if lease is None or lease.coordinator_index == context.index:
                 own_workers |= context.registry.get_responsive_mask(members)
         all_workers = context.registry.get_responsive_mask(list(context.registry.links))
-        if context.view.revocation_ids:  # Spares enforce them too.
-            self._publisher.publish_records(all_workers, job_id="")
-        if self._loop.time() >= self._next_manifest_time:
-            self._next_manifest_time = self._loop.time() + MANIFEST_SECONDS
-            self._publisher.publish_records(own_workers)
-        else:
-            self._publisher.publish_records(own_workers, selection=())
+        if view.is_reconciled:
+            # Spares enforce revocations too, and a replaced worker must not complete a quorum of its old group.
+            self._publisher.publish_records(all_workers, [CLUSTER_SCOPE])
+            self._publisher.publish_records(own_workers, [*reversed(view.jobs), *view.tombstones])
         if self._loop.time() >= self._next_collection_time:
             self._next_collection_time = self._loop.time() + COLLECTION_SECONDS
             self._collect_garbage(all_workers)
 
     def _is_released(self, name: str, durable_jobs: dict[str, JobProgress], discarded_ids: set[str]) -> bool:
         """Only a tombstone, a withdrawal or a job's success releases an object. Absence from the metadata does not."""
-        job_id, kind, _ = parse_object_name(name)
+        job_id, kind, suffix = parse_object_name(name)
         if job_id in self._context.view.tombstones:
             return True
         if discarded_ids and kind == "rows" and parse_staging_id(name) in discarded_ids:
@@ -78,6 +74,8 @@ class WorkerSynchronizer:
             return False
         if progress.job.state == "succeeded":
             return kind != "commit" and name not in progress.live_objects
+        if kind == "job":
+            return int(suffix) < progress.job.state_version
         return name[: name.rfind("-") + 1] in progress.withdrawn_prefixes
 
     def _collect_garbage(self, workers: int) -> None:
@@ -86,13 +84,16 @@ class WorkerSynchronizer:
         durable_jobs = {
             job_id: progress
             for job_id, progress in context.view.jobs.items()
-            if (progress.job.state == "succeeded" or progress.job.withdrawals)
-            and has_durable_records(context, progress)
+            if (progress.job.state == "succeeded" or progress.job.state_version)
+            and self._publisher.has_durable_records(job_id)
         }
         stagings = (staging for progress in context.view.jobs.values() for staging in progress.stagings)
         discarded_ids = {staging.staging_id for staging in stagings if staging.state == "discarded"}
         held_names = (name for name, locations in registry.location_masks.items() if locations & workers)
         released = {name for name in held_names if self._is_released(name, durable_jobs, discarded_ids)}
+        deleted_job_ids = tuple(
+            sorted(context.view.tombstones.keys() & {parse_object_name(name)[0] for name in released})
+        )
         for index in iterate_mask(workers if released else 0):
             if names := sorted(released & registry.links[index].objects):
-                registry.links[index].send(DeleteObjects(names[:MAXIMUM_DELETIONS]))
+                registry.links[index].send(DeleteObjects(names[:MAXIMUM_DELETIONS], deleted_job_ids))

@@ -1,7 +1,7 @@
 """The layout of the metadata store: its keys, its records and typed access to them."""
 
-from collections.abc import Mapping
-from typing import Literal, NamedTuple, TypeVar
+from collections.abc import Awaitable, Callable, Mapping
+from typing import Literal, NamedTuple, TypeAlias, TypeVar
 from urllib.parse import quote
 
 import msgspec
@@ -16,15 +16,21 @@ from coded_kmeans.errors import NotFoundError
 from coded_kmeans.metadata.interface import MAXIMUM_VALUE_BYTES, MetadataStore
 
 Record = TypeVar("Record")
+WriteFence: TypeAlias = Callable[[Mapping[str, bytes | None]], Awaitable[dict[str, int]]]
+"""Returns further conditions for a transaction's writes, or raises UnavailableError."""
 
 VERSION_KEY = "version"
-"""Every transaction writes it, so that one read tells whether anything has changed."""
+"""Every transaction writes it, so that one read tells whether anything has changed. It never has a lease."""
 GENERATION_KEY = "generation"
+RECONCILER_KEY = "reconciler"
+"""The index of the coordinator that is reconciling, under a lease."""
 PLACEMENT_KEY = "placement"
 CREATION_KEY = "creation"
 """The time of the latest creation of a job. Every creation writes it, so its revision covers the set of names."""
 AUDIT_PREFIX = "audit/"
 JOB_PREFIX = "job/"
+REPORTED_PREFIX = "reported/"
+"""The latest JobRecord that a response may have shown."""
 TOMBSTONE_PREFIX = "tombstone/"
 REVOCATION_PREFIX = "revocation/"
 LEASE_PREFIX = "lease/"
@@ -114,7 +120,9 @@ class Generation(msgspec.Struct, frozen=True):
     generation_id: str = ""
     state: Literal["restoring", "reconciling", "active"] = "reconciling"
     unverified_workers: tuple[int, ...] = ()
-    """The workers that took no part in a reconciliation, and whose record copies have not been replaced since."""
+    """The workers that took no part in a reconciliation, and whose record copies have not been verified since."""
+    number: int = 0
+    """Increases with each activation. Workers hold a copy of every generation from number 1."""
 
 
 class CoordinatorRecord(msgspec.Struct, frozen=True):
@@ -136,6 +144,8 @@ def encode_records(records: Mapping[str, object | None]) -> dict[str, bytes | No
 class Catalog:
     def __init__(self, store: MetadataStore) -> None:
         self.store = store
+        self.fence_write: WriteFence | None = None
+        """Applies to the transactions that have no condition on GENERATION_KEY."""
         self.written = ChangeSignal()
 
     async def read(self, key: str, record_type: type[Record]) -> tuple[Record | None, int]:
@@ -174,8 +184,24 @@ class Catalog:
     async def _write_values(
         self, conditions: Mapping[str, int], values: Mapping[str, bytes | None], lease: int | None = None
     ) -> int | None:
+        fence_write, previous_fence = None if GENERATION_KEY in conditions else self.fence_write, None
+        # Callers interpret a failure by their own conditions, so one of the fence is retried.
+        while (fence := await fence_write(values) if fence_write else {}) != previous_fence:
+            if revision := await self._transact({**conditions, **fence}, values, lease):
+                return revision
+            previous_fence = fence
+        return None
+
+    async def _transact(
+        self, conditions: Mapping[str, int], values: Mapping[str, bytes | None], lease: int | None
+    ) -> int | None:
         try:
-            return await self.store.transact(conditions, {**values, VERSION_KEY: b""}, lease)
+            if lease is None:
+                return await self.store.transact(conditions, {**values, VERSION_KEY: b""}, None)
+            # A lease applies to all keys of a transaction, and a missing VERSION_KEY means that the store was wiped.
+            if revision := await self.store.transact(conditions, values, lease):
+                await self.store.transact({}, {VERSION_KEY: b""}, None)
+            return revision
         finally:
             self.written.notify()
 

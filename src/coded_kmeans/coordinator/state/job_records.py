@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from coded_kmeans.api.config import ClusterConfig
-from coded_kmeans.api.records import Batch, Commit, JobRecord, Manifest, format_manifest_name, list_batches
+from coded_kmeans.api.records import Batch, Commit, JobRecord, Manifest, list_batches
 from coded_kmeans.api.requests import Segment
 from coded_kmeans.coordinator.state.catalog import BatchCopy, TaskKey, TaskResult
 from coded_kmeans.coordinator.state.uploads.manifest_index import ManifestIndex
@@ -76,10 +76,9 @@ class JobRecords:
         return list_batches(self.job, self.manifests, self.cluster)
 
     @functools.cached_property
-    def manifest_names(self) -> frozenset[str]:
-        """Includes those of withdrawn uploads, whose copies remain on the workers."""
-        uploads = self.manifests + self.job.withdrawals
-        return frozenset(format_manifest_name(self.job.job_id, upload) for upload in uploads)
+    def manifest_digests(self) -> dict[str, str | None]:
+        """By upload id. Includes None for each withdrawn upload, whose copies remain on the workers."""
+        return {each.upload_id: each.digest for each in self.manifests} | dict.fromkeys(self.job.withdrawn_ids)
 
     @functools.cached_property
     def withdrawn_prefixes(self) -> frozenset[str]:

@@ -18,6 +18,7 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.audit import Records, create_entry, create_throttled_entry
 from coded_kmeans.coordinator.state.catalog import (
     JOB_PREFIX,
+    REPORTED_PREFIX,
     TOMBSTONE_PREFIX,
     TRANSACTION_SIZE,
     format_commit_key,
@@ -378,6 +379,7 @@ async def commit_iteration(context: Context, progress: JobProgress, fence: Mappi
     records: Records = {format_commit_key(job.job_id, commit.iteration): commit}
     if commit.iteration == job.parameters.iteration_count:
         job = replace(job, state="succeeded", ended_at=context.get_time())
+        records[format_commit_key(job.job_id, commit.iteration)] = replace(commit, ended_at=job.ended_at)
         records |= create_entry(context, None, "succeed", job.job_id, row_count=job.row_count)
     if await context.catalog.write_job(job, progress.revision, records, fence):
         logger.info("job %s: committed iteration %d", job.job_id, commit.iteration)
@@ -416,4 +418,4 @@ async def delete_job_data(context: Context, job_id: str) -> None:
     """Delete the remaining records of a job that has a tombstone."""
     prefixes = format_data_prefix(job_id), format_throttle_prefix(job_id), format_fence_prefix(job_id)
     keys = [entry.key for prefix in prefixes for entry in await context.catalog.store.get_range(prefix)]
-    await context.catalog.write_in_chunks({}, dict.fromkeys(keys))
+    await context.catalog.write_in_chunks({}, dict.fromkeys([*keys, REPORTED_PREFIX + job_id]))

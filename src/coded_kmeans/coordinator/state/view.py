@@ -1,6 +1,7 @@
 """A coordinator's copy of the metadata. It may be stale, so every write that relies on it is conditional."""
 
 import asyncio
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from coded_kmeans.api.config import ClusterConfig
@@ -37,8 +38,15 @@ class Lease(NamedTuple):
 
 
 class MetadataView:
-    def __init__(self, cluster: ClusterConfig, catalog: Catalog, peer_certificates: PeerCertificates) -> None:
+    def __init__(
+        self,
+        cluster: ClusterConfig,
+        catalog: Catalog,
+        peer_certificates: PeerCertificates,
+        count_interruptions: Callable[[], int] = lambda: 0,
+    ) -> None:
         self._cluster, self._catalog, self.peer_certificates = cluster, catalog, peer_certificates
+        self._count_interruptions = count_interruptions
         self._lock = asyncio.Lock()
         self._started_read_count = self._last_completed_read = 0
         self.changed = ChangeSignal()
@@ -46,7 +54,11 @@ class MetadataView:
         self._highest_version = 0
         self.placement = Placement.create_initial(cluster)
         self.generation, self.generation_revision = Generation(), 0
-        self._confirmed_generation_id: str | None = None
+        self.reset_count = 0
+        """The number of times that the store has lost writes or begun a generation."""
+        self._confirmed_epoch: tuple[int, int] | None = None
+        self._is_invalid = False
+        self._invalid_job_ids: set[str] = set()
         self.stored_jobs: dict[str, JobProgress] = {}
         self.tombstones: dict[str, int] = {}
         """The revision of each deleted job's tombstone."""
@@ -57,13 +69,24 @@ class MetadataView:
         """The tasks in their first attempt on this coordinator, each with its group's index."""
 
     @property
+    def epoch(self) -> tuple[int, int]:
+        """Changes whenever the store may have been replaced."""
+        return self.reset_count, self._count_interruptions()
+
+    @property
+    def shows_jobs(self) -> bool:
+        """Stays true through a pause or an outage of the store, so that running attempts continue."""
+        return self.generation.state == "active" and self._confirmed_epoch is not None
+
+    @property
     def is_reconciled(self) -> bool:
-        return self.generation.state == "active" and self.generation.generation_id == self._confirmed_generation_id
+        """Whether the store has been compared with the workers in this epoch. Deleting objects requires that."""
+        return self.shows_jobs and self._confirmed_epoch == self.epoch
 
     @property
     def jobs(self) -> dict[str, JobProgress]:
         """The jobs to act on: none while the metadata may lack records that the workers hold."""
-        return self.stored_jobs if self.is_reconciled else {}
+        return self.stored_jobs if self.shows_jobs else {}
 
     def is_claimed(self, key: TaskKey, group_index: int) -> bool:
         """Return whether a group other than `group_index` runs the task. A claim only avoids duplicate work."""
@@ -78,8 +101,12 @@ class MetadataView:
     def confirm_generation(self) -> None:
         """Record that the workers hold no record that the current generation lacks."""
         if not self.is_reconciled:
-            self._confirmed_generation_id = self.generation.generation_id
+            self._confirmed_epoch = self.epoch
             self.changed.notify()
+
+    def reset(self) -> None:
+        """Show no jobs until `confirm_generation`."""
+        self.reset_count, self._confirmed_epoch = self.reset_count + 1, None
 
     async def refresh(self) -> None:
         """Afterwards the view includes every transaction that completed before the call."""
@@ -94,13 +121,15 @@ class MetadataView:
         catalog = self._catalog
         entry = await catalog.store.get(VERSION_KEY)
         version = entry.revision if entry else 0
-        if version == self.version:
+        if version == self.version and not self._is_invalid:
             return
+        self.version, self._is_invalid, invalid_job_ids = None, False, set(self._invalid_job_ids)
         # Read first: a reconciliation activates its generation after its other writes.
         generation, generation_revision = await catalog.read_generation()
         # After a loss of metadata, revisions may repeat and an iteration may be committed with other objects.
         if version < self._highest_version or generation.generation_id != self.generation.generation_id:
-            self.stored_jobs, self._confirmed_generation_id = {}, None
+            self.stored_jobs, self.generation = {}, Generation(generation.generation_id)
+            self.reset()
         self._highest_version = version
         (placement, _), jobs, tombstones, revocations, leases, coordinators = await asyncio.gather(
             catalog.read_placement(self._cluster),
@@ -110,7 +139,9 @@ class MetadataView:
             catalog.read_range(LEASE_PREFIX, int),
             catalog.read_range(COORDINATOR_PREFIX, CoordinatorRecord),
         )
-        loaded = [await self._load_job(job, revision) for job, revision in jobs.values()]
+        cached = {job_id: each for job_id, each in self.stored_jobs.items() if job_id not in invalid_job_ids}
+        loaded = [await self._load_job(job, revision, cached.get(job.job_id)) for job, revision in jobs.values()]
+        self._invalid_job_ids -= invalid_job_ids
         ordered = sorted(filter(None, loaded), key=lambda each: each.job.sealed_at or each.job.created_at)
         self.generation, self.generation_revision = generation, generation_revision
         self.stored_jobs = {progress.job.job_id: progress for progress in ordered}
@@ -122,13 +153,14 @@ class MetadataView:
         self.placement, self.version = placement, version
         self.changed.notify()
 
-    def invalidate(self) -> None:
-        """Make the next refresh read everything. The expiry of a lease does not change the version."""
-        self.version = None
+    def invalidate(self, job_ids: Iterable[str] = ()) -> None:
+        """Make the next refresh ignore the version, which no lease expiry changes, and the cached jobs `job_ids`."""
+        self._is_invalid = True
+        self._invalid_job_ids.update(job_ids)
 
-    async def _load_job(self, job: JobRecord, revision: int) -> JobProgress | None:
+    async def _load_job(self, job: JobRecord, revision: int, cached: JobProgress | None) -> JobProgress | None:
         """Return None for a job that has been deleted meanwhile."""
-        catalog, job_id, cached = self._catalog, job.job_id, self.stored_jobs.get(job.job_id)
+        catalog, job_id = self._catalog, job.job_id
         is_unchanged = cached is not None and cached.revision == revision
         if cached and is_unchanged and job.state != "running" and not cached.validating_stagings:
             return cached
@@ -140,7 +172,7 @@ class MetadataView:
             if job.sealed_at is None:  # The stagings must be those of `revision`.
                 current, current_revision = await catalog.read(JOB_PREFIX + job_id, JobRecord)
                 if current_revision != revision:
-                    return await self._load_job(current, current_revision) if current else None
+                    return await self._load_job(current, current_revision, cached) if current else None
             (manifests, index), commits = await self._load_manifests(job, cached), ()
         if len(commits) != job.committed_iteration:
             commits = await catalog.read_commits(job)
@@ -160,7 +192,9 @@ class MetadataView:
         progress = JobProgress(self._cluster, job, revision, manifests, commits, results, stagings, index, copies)
         if len(commits) < job.committed_iteration or progress.index.row_counts.total() != job.row_count:
             current, current_revision = await catalog.read(JOB_PREFIX + job_id, JobRecord)  # After a withdrawal.
-            return await self._load_job(current, current_revision) if current and current_revision != revision else None
+            if current is None or (current_revision == revision and not cached):
+                return None
+            return await self._load_job(current, current_revision, None)
         return progress
 
     async def _load_manifests(

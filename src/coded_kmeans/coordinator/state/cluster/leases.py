@@ -67,7 +67,7 @@ class LeaseKeeper:
         }
         records: dict[str, object | None] = {
             f"{COORDINATOR_PREFIX}{context.index}": CoordinatorRecord(
-                reachable_groups, stalls, context.view.is_reconciled, context.view.list_shared_claims()
+                reachable_groups, stalls, context.view.shows_jobs, context.view.list_shared_claims()
             ),
             SKEW_PREFIX + context.clock.name: context.clock.measure_skews().get(context.clock.name),
         }

@@ -3,8 +3,10 @@
 import asyncio
 import functools
 import math
+import secrets
 import sys
-from collections.abc import Callable, Sequence
+from collections import Counter
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -17,9 +19,11 @@ from coded_kmeans.api.control import (
     InventoryChange,
     ReadRecord,
     RecordContent,
+    RecordDigests,
     Reported,
     WorkerMessage,
 )
+from coded_kmeans.api.record_versions import RecordVersion, get_record_scope
 from coded_kmeans.coordinator.waiting import ChangeSignal
 from coded_kmeans.mpc.runtime.messages import build_mask
 from coded_kmeans.net.interface import Buffer, Connection
@@ -38,6 +42,7 @@ class WorkerLink:
     heartbeat: Heartbeat = field(default_factory=lambda: Heartbeat(b"", 0, b"", {}))
     last_seen: float = 0.0
     objects: set[str] = field(default_factory=set)
+    record_digests: dict[str, str] = field(default_factory=dict)
     record_reads: dict[str, asyncio.Future[bytes]] = field(default_factory=dict)
 
     def send(self, message: CoordinatorMessage | bytes, payload: Buffer = b"", key: bytes | None = None) -> None:
@@ -46,10 +51,18 @@ class WorkerLink:
             self.connection.close()
         self.connection.send(message if isinstance(message, bytes) else msgspec.msgpack.encode(message), payload, key)
 
-    async def read_record(self, name: str, timeout_seconds: float) -> bytes:
-        """Return no bytes if the worker lacks the record or does not answer."""
+    def _request_record(self, name: str) -> asyncio.Future[bytes]:
         future = self.record_reads[name] = asyncio.get_running_loop().create_future()
         self.send(ReadRecord(name))
+        return future
+
+    def request_report(self) -> asyncio.Future[bytes]:
+        """Return a future that completes once the worker has reported every change that preceded this call."""
+        return self._request_record(secrets.token_hex(8))
+
+    async def read_record(self, name: str, timeout_seconds: float) -> bytes:
+        """Return no bytes if the worker lacks the record or does not answer."""
+        future = self._request_record(name)
         await asyncio.wait([future], timeout=timeout_seconds)
         self.record_reads.pop(name, None)
         return future.result() if future.done() else b""
@@ -63,6 +76,10 @@ class WorkerRegistry:
         """The workers whose inventory is complete."""
         self.location_masks: dict[str, int] = {}
         """For each object, the mask of the indexes of the connected workers that hold it."""
+        self.record_masks: dict[str, dict[RecordVersion, int]] = {}
+        """The same for each version of a record, by its scope."""
+        self.record_change_counts: Counter[str] = Counter()
+        """By scope, the number of changes to `record_masks`."""
         self.clock_offsets: dict[int, float] = {}
         """Each worker's wall clock minus the event loop's monotonic clock, as of its last heartbeat."""
         self.attempt_handlers: dict[bytes, Callable[[WorkerLink, Reported | Finished | Failed], None]] = {}
@@ -102,6 +119,11 @@ class WorkerRegistry:
                 link.objects.difference_update(message.removed)
                 if self.links.get(link.index) is link:
                     self._update_location_masks(link.index, added, message.removed)
+                self._remove_digests(link, message.removed)
+            case RecordDigests():
+                self._remove_digests(link, message.digests)
+                link.record_digests |= {sys.intern(name): sys.intern(each) for name, each in message.digests.items()}
+                self._update_record_masks(link, message.digests, is_added=True)
             case RecordContent():
                 if future := link.record_reads.pop(message.name, None):
                     future.set_result(bytes(payload))
@@ -120,16 +142,37 @@ class WorkerRegistry:
                 self.location_masks.pop(name, None)
         self.changed.notify()
 
+    def _remove_digests(self, link: WorkerLink, names: Iterable[str]) -> None:
+        if names := [name for name in names if name in link.record_digests]:
+            self._update_record_masks(link, names, is_added=False)
+            for name in names:
+                link.record_digests.pop(name, None)
+
+    def _update_record_masks(self, link: WorkerLink, names: Iterable[str], is_added: bool) -> None:
+        if self.links.get(link.index) is not link:
+            return
+        for name in names:
+            scope, version = get_record_scope(name), RecordVersion(name, link.record_digests[name])
+            masks = self.record_masks.setdefault(scope, {})
+            if mask := masks.pop(version, 0) & ~(1 << link.index) | is_added << link.index:
+                masks[version] = mask
+            elif not masks:
+                del self.record_masks[scope]
+            self.record_change_counts[scope] += 1
+        self.changed.notify()
+
     def _add_link(self, link: WorkerLink) -> None:
         if previous := self.links.get(link.index):
             self._remove_link(previous)
             previous.connection.close()
         self.links[link.index] = link
         self._update_location_masks(link.index, sorted(link.objects), ())
+        self._update_record_masks(link, link.record_digests, is_added=True)
         self.link_added.notify()
 
     def _remove_link(self, link: WorkerLink) -> None:
         if self.links.get(link.index) is link:
+            self._update_record_masks(link, link.record_digests, is_added=False)
             del self.links[link.index]
             self._update_location_masks(link.index, (), list(link.objects))
 

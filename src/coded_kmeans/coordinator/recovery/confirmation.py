@@ -1,0 +1,128 @@
+"""Keeps responses from reporting anything that a loss of the metadata store could undo.
+
+A change is confirmed once Q workers of each group have stored its records. While fewer are up, a read may show a state
+that 2 S + 1 of each group have stored: after the loss of S disks, any Q workers still include one of them.
+"""
+
+import asyncio
+from collections.abc import Callable
+from typing import TypeAlias
+
+from coded_kmeans.api.records import CLUSTER_SCOPE, JobRecord, encode_record
+from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
+from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, REPORTED_PREFIX, TOMBSTONE_PREFIX
+from coded_kmeans.coordinator.state.progress import JobProgress
+from coded_kmeans.errors import UnavailableError
+
+COPY_TIMEOUT_SECONDS = 2.0
+COPY_POLL_SECONDS = 0.05
+
+_Position: TypeAlias = tuple[int, int, bool, int]
+
+
+def _get_position(job: JobRecord) -> _Position:
+    """Within a generation, it increases with every change that has a record on the workers."""
+    return job.state_version, job.upload_count, job.sealed_at is not None, job.committed_iteration
+
+
+class Confirmation:
+    def __init__(self, context: Context, publisher: RecordPublisher) -> None:
+        self._context, self._publisher = context, publisher
+        self._loop = asyncio.get_running_loop()
+        self._reported_positions: dict[str, tuple[object, _Position]] = {}
+        """By job id, the view's `epoch` and a lower bound of the position under REPORTED_PREFIX."""
+
+    def _get_responsive_workers(self) -> int:
+        return self._context.registry.get_responsive_mask(list(self._context.registry.links))
+
+    async def _wait_for_copies(
+        self, scope: str, get_required_count: Callable[[], int]
+    ) -> tuple[JobProgress | None, int]:
+        """Return a state of `scope` that the view has had since the call, and its number of copies in each group."""
+        view, publisher, deadline = self._context.view, self._publisher, self._loop.time() + COPY_TIMEOUT_SECONDS
+        progress, records = view.stored_jobs.get(scope), publisher.table.get_records(scope)
+        while (count := publisher.count_copies(scope, records)) < self._context.cluster.group.quorum:
+            if count >= get_required_count() or self._loop.time() > deadline:
+                break
+            workers = self._get_responsive_workers()
+            publisher.publish_records(workers, [CLUSTER_SCOPE])
+            publisher.publish_pending_records(workers, scope)
+            await self._context.registry.changed.wait(COPY_POLL_SECONDS)
+            await asyncio.sleep(COPY_POLL_SECONDS / 10)  # Batches the inventory changes of a large group.
+            # A record that is no longer listed has been superseded, for example a manifest by the seal.
+            if not records.keys() <= (current := publisher.table.get_records(scope)).keys():
+                progress, records = view.stored_jobs.get(scope), current
+        return progress, count
+
+    def _create_error(self, scope: str, count: int) -> UnavailableError:
+        subject = "the cluster" if scope == CLUSTER_SCOPE else f"job {scope}"
+        return UnavailableError(
+            f"too few workers have stored the latest change of {subject}: "
+            f"{count} in one of the groups, and {self._context.cluster.group.quorum} of each are needed"
+        )
+
+    async def confirm_change(self, scope: str) -> None:
+        """Raise UnavailableError unless Q workers of each group have stored the records of a job or of the cluster."""
+        quorum = self._context.cluster.group.quorum
+        await self._context.view.refresh()
+        progress, count = await self._wait_for_copies(scope, lambda: quorum)
+        if count < quorum:
+            raise self._create_error(scope, count)
+        if progress:
+            await self._record_report(progress.job)
+
+    def _count_attainable_copies(self) -> int:
+        context = self._context
+        responsive_count = min(context.count_members(self._get_responsive_workers()))
+        counts = context.cluster.group.quorum, context.read_quorum, 0
+        return next(count for count in counts if count <= responsive_count)
+
+    async def get_durable_progress(self, progress: JobProgress) -> JobProgress:
+        """Return the latest state of the job that a read may show. `progress` must be from a refreshed view."""
+        context, job_id = self._context, progress.job.job_id
+        if self._is_reported(progress.job):
+            return progress
+        latest, count = await self._wait_for_copies(job_id, self._count_attainable_copies)
+        if not latest:
+            raise UnavailableError(f"job {job_id} changed while it was being read")
+        if count >= context.read_quorum:
+            await self._record_report(latest.job)
+            return latest
+        if job := (await context.catalog.read(REPORTED_PREFIX + job_id, JobRecord))[0]:
+            if _get_position(job) >= _get_position(latest.job):
+                return latest
+            manifests = tuple(each for each in latest.manifests if each.sequence < job.upload_count)
+            if sum(each.row_count for each in manifests) == job.row_count:  # The store has no withdrawn manifests.
+                commits = latest.commits[: job.committed_iteration]
+                results = latest.results if len(commits) == len(latest.commits) and job.sealed_at else {}
+                return JobProgress(context.cluster, job, 0, manifests, commits, results, latest.stagings)
+        raise self._create_error(job_id, count)
+
+    async def check_durable(self, job_id: str) -> None:
+        """Raise UnavailableError unless a read may show the job's latest state, as a refusal does."""
+        await self._context.view.refresh()
+        if progress := self._context.view.jobs.get(job_id):
+            durable = await self.get_durable_progress(progress)
+            if _get_position(durable.job) < _get_position(progress.job):
+                records = self._publisher.table.get_records(job_id)
+                raise self._create_error(job_id, self._publisher.count_copies(job_id, records))
+
+    def _is_reported(self, job: JobRecord) -> bool:
+        epoch, position = self._reported_positions.get(job.job_id, (None, ()))
+        return epoch == self._context.view.epoch and position >= _get_position(job)
+
+    async def _record_report(self, job: JobRecord) -> None:
+        """Store the latest state that a response may have shown, so that no coordinator shows an earlier one."""
+        catalog, view, key = self._context.catalog, self._context.view, REPORTED_PREFIX + job.job_id
+        reset_count = view.reset_count
+        while not self._is_reported(job) and job.job_id in view.jobs and view.reset_count == reset_count:
+            epoch, conditions = view.epoch, {GENERATION_KEY: view.generation_revision, TOMBSTONE_PREFIX + job.job_id: 0}
+            stored, conditions[key] = await catalog.read(key, JobRecord)
+            # No view contains the key, so the transaction omits VERSION_KEY.
+            if (stored and _get_position(stored) >= _get_position(job)) or await catalog.store.transact(
+                conditions, {key: encode_record(job)}
+            ):
+                self._reported_positions[job.job_id] = epoch, _get_position(job)
+                return
+            await view.refresh()

@@ -1,0 +1,128 @@
+"""One reconciliation: merges the records of Q workers of each group into the store, and activates a new generation.
+
+Each step may be interrupted and repeated. A lease avoids duplicate work, and the generation's revision is the fence.
+"""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from coded_kmeans.api.objects import parse_object_name
+from coded_kmeans.api.record_versions import RecordVersion
+from coded_kmeans.api.records import CLUSTER_SCOPE, decode_record
+from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.recovery.record_merge import JobMerge, Votes, Writes, merge_cluster
+from coded_kmeans.coordinator.recovery.record_reader import RecordReader
+from coded_kmeans.coordinator.recovery.record_table import RecordTable
+from coded_kmeans.coordinator.state.audit import create_entry
+from coded_kmeans.coordinator.state.catalog import (
+    GENERATION_KEY,
+    RECONCILER_KEY,
+    REPORTED_PREFIX,
+    Generation,
+    encode_records,
+)
+from coded_kmeans.coordinator.state.cluster.leases import LEASE_SECONDS, RENEWAL_SECONDS
+from coded_kmeans.errors import UnavailableError
+from coded_kmeans.mpc.runtime.messages import build_mask
+
+logger = logging.getLogger(__name__)
+
+
+class Reconciler:
+    def __init__(self, context: Context, table: RecordTable) -> None:
+        self._context, self._table = context, table
+        self._reader = RecordReader(context.registry)
+
+    def _has_quorums(self, workers: int) -> bool:
+        return min(self._context.count_members(workers)) >= self._context.cluster.group.quorum
+
+    async def reconcile_metadata(self, reporting: int) -> None:
+        """`reporting` is the mask of the workers that have reported since the view's generation began."""
+        context, catalog, view = self._context, self._context.catalog, self._context.view
+        if not self._has_quorums(reporting & ~self._reader.failed_workers):
+            self._reader.failed_workers = 0
+        reporting &= ~self._reader.failed_workers
+        # A worker that disconnects later has still reported these records.
+        masks = {scope: dict(each) for scope, each in context.registry.record_masks.items()}
+        connected = build_mask(context.registry.links)
+        generations = [each for each in self._table.iterate_generations() if each[2] & reporting]
+        generation, revision = view.generation, view.generation_revision
+        if (await catalog.read(RECONCILER_KEY, int))[0] not in (None, context.index):
+            return
+        generation = replace(generation, generation_id=generation.generation_id or secrets.token_hex(8))
+        lease = await catalog.store.grant_lease(LEASE_SECONDS)
+        renewal = asyncio.create_task(self._renew_lease(lease))
+        try:
+            owner, owner_revision = await catalog.read(RECONCILER_KEY, int)
+            conditions = {GENERATION_KEY: revision, RECONCILER_KEY: owner_revision if owner == context.index else 0}
+            if not await catalog.write(conditions, {RECONCILER_KEY: context.index}, lease):
+                return
+            if not (fence := await catalog.write({GENERATION_KEY: revision}, {GENERATION_KEY: generation})):
+                return
+            previous = generation
+            if generations:
+                number, version, holders = max(generations, key=lambda each: (each[0], each[2].bit_count()))
+                if number >= generation.number:
+                    previous = decode_record(await self._reader.fetch_record(version, holders & reporting), Generation)
+            trusted = reporting & self._table.get_trusted_workers(previous)
+            votes = {
+                scope: {version: mask & trusted for version, mask in each.items() if mask & trusted}
+                for scope, each in masks.items()
+            }
+            if await self._merge_records(votes, fence):
+                # An absent spare stays trusted: it may hold a replacement that the reporting workers have missed.
+                trusted |= build_mask(view.placement.spare_workers) & ~connected
+                await self._activate_generation(replace(generation, number=previous.number + 1), trusted, fence)
+        finally:
+            renewal.cancel()
+            with contextlib.suppress(UnavailableError, TimeoutError):
+                await asyncio.wait_for(catalog.store.revoke_lease(lease), RENEWAL_SECONDS)
+
+    async def _renew_lease(self, lease: int) -> None:
+        while True:
+            await asyncio.sleep(RENEWAL_SECONDS)
+            with contextlib.suppress(UnavailableError):
+                await self._context.catalog.store.renew_lease(lease)
+
+    async def _apply_writes(self, writes: Writes, fence: int) -> None:
+        if not await self._context.catalog.write_in_chunks({GENERATION_KEY: fence}, encode_records(writes)):
+            raise UnavailableError("the metadata changed during the reconciliation")
+
+    async def _merge_records(self, masks: Mapping[str, Mapping[RecordVersion, int]], fence: int) -> bool:
+        """Return False if the placement has changed. The quorums must then be counted again."""
+        context, table, view = self._context, self._table, self._context.view
+        view.invalidate(view.stored_jobs)
+        await view.refresh()
+        placement, votes = view.placement, Votes(masks.get(CLUSTER_SCOPE, {}), table.get_records(CLUSTER_SCOPE))
+        await self._apply_writes(await merge_cluster(context, votes, self._reader), fence)
+        await view.refresh()
+        if view.placement != placement:
+            return False
+        for job_id in sorted(masks.keys() - {CLUSTER_SCOPE}):
+            if table.is_divergent(job_id, masks[job_id].keys()):
+                merge = JobMerge(context, job_id, Votes(masks[job_id], table.get_records(job_id)), self._reader)
+                await self._apply_writes(await merge.compute_writes(), fence)
+                logger.info("job %s: recovered from the workers' records", job_id)
+        return True
+
+    async def _activate_generation(self, generation: Generation, trusted: int, fence: int) -> None:
+        context, view = self._context, self._context.view
+        view.invalidate(view.stored_jobs)
+        await view.refresh()
+        for scope, outvoted in self._table.find_divergent_scopes(trusted).items():
+            trusted &= -1 if scope == CLUSTER_SCOPE else ~outvoted
+        for version, difference in self._table.list_differences(CLUSTER_SCOPE).items():
+            if difference == "conflicting" and parse_object_name(version.name)[1] == "placement":
+                trusted &= ~self._table.get_holders(version)
+        unverified = tuple(index for index in range(len(context.cluster.worker_addresses)) if not trusted >> index & 1)
+        writes: Writes = dict.fromkeys(each.key for each in await context.catalog.store.get_range(REPORTED_PREFIX))
+        await self._apply_writes(writes, fence)
+        entry = create_entry(context, None, "reconcile", generation_id=generation.generation_id)
+        generation = replace(generation, state="active", unverified_workers=unverified)
+        await self._apply_writes({GENERATION_KEY: generation, **entry}, fence)
+        logger.info("cluster generation %s is active", generation.generation_id)

@@ -1,0 +1,63 @@
+"""Reads record copies from the workers during a reconciliation."""
+
+import asyncio
+import contextlib
+from collections.abc import Mapping, Sequence
+
+import msgspec
+
+from coded_kmeans.api.record_versions import RecordVersion, compute_copy_digest
+from coded_kmeans.coordinator.state.cluster.registry import WorkerRegistry
+from coded_kmeans.errors import CodedKMeansError, UnavailableError
+from coded_kmeans.mpc.runtime.messages import iterate_mask
+
+READ_TIMEOUT_SECONDS = 5.0
+HEDGE_DELAY_SECONDS = 0.25
+CONCURRENT_READ_COUNT = 16
+
+
+class RecordReader:
+    def __init__(self, registry: WorkerRegistry) -> None:
+        self._registry = registry
+        self._slow_workers: set[int] = set()
+        self.failed_workers = 0
+        """The mask of the holders of the records that no worker has returned."""
+
+    async def _read_from_worker(self, worker_index: int, version: RecordVersion) -> bytes:
+        link = self._registry.links.get(worker_index)
+        if link and (data := await link.read_record(version.name, READ_TIMEOUT_SECONDS)):
+            with contextlib.suppress(msgspec.DecodeError, CodedKMeansError):
+                if compute_copy_digest(version.name, data) == version.digest:
+                    return data
+        return b""
+
+    async def fetch_record(self, version: RecordVersion, holders: int) -> bytes:
+        """Ask one more of `holders` every HEDGE_DELAY_SECONDS. A worker that has been that slow is asked last."""
+        indexes = sorted(iterate_mask(holders), key=self._slow_workers.__contains__)
+        reads: dict[asyncio.Task[bytes], int] = {}
+        try:
+            while indexes or reads:
+                if indexes:
+                    index = indexes.pop(0)
+                    reads[asyncio.create_task(self._read_from_worker(index, version))] = index
+                await asyncio.wait(reads, timeout=HEDGE_DELAY_SECONDS, return_when=asyncio.FIRST_COMPLETED)
+                for read in [read for read in reads if read.done()]:
+                    if data := read.result():
+                        return data
+                    del reads[read]
+                self._slow_workers.update(reads.values())
+        finally:
+            for read in reads:
+                read.cancel()
+        self.failed_workers |= holders
+        raise UnavailableError(f"none of workers {list(iterate_mask(holders))} returned record {version.name}")
+
+    async def fetch_records(self, versions: Sequence[RecordVersion], masks: Mapping[RecordVersion, int]) -> list[bytes]:
+        records: list[bytes] = []
+        for start in range(0, len(versions), CONCURRENT_READ_COUNT):
+            reads = (self.fetch_record(each, masks[each]) for each in versions[start : start + CONCURRENT_READ_COUNT])
+            for result in await asyncio.gather(*reads, return_exceptions=True):
+                if isinstance(result, BaseException):
+                    raise result
+                records.append(result)
+        return records

@@ -1,0 +1,193 @@
+"""The records that the workers should hold according to the view, compared with those that they report.
+
+Workers store a record only after its transaction, so one that the view lacks proves that the store has lost writes.
+"""
+
+from collections.abc import Callable, Iterable, Iterator
+from typing import Literal, TypeAlias
+
+from coded_kmeans.api.objects import parse_object_name
+from coded_kmeans.api.record_versions import (
+    RecordVersion,
+    compute_copy_digest,
+    compute_record_digest,
+    create_seal,
+    get_record_scope,
+)
+from coded_kmeans.api.records import (
+    CLUSTER_SCOPE,
+    Commit,
+    JobRecord,
+    Seal,
+    encode_record,
+    format_commit_name,
+    format_generation_name,
+    format_job_name,
+    format_manifest_name,
+    format_placement_name,
+    format_revocation_name,
+    format_tombstone_name,
+)
+from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.state.catalog import Generation, Placement
+from coded_kmeans.coordinator.state.progress import JobProgress
+from coded_kmeans.mpc.runtime.messages import build_mask
+
+ExpectedRecords: TypeAlias = dict[RecordVersion, object]
+Difference: TypeAlias = Literal["superseded", "orphaned", "outvoted", "conflicting", "missing"]
+"""How a worker's record relates to a view that does not expect it.
+
+An orphaned record depends on one that the view lacks. An outvoted one contradicts a record that is on a quorum, so it
+was never confirmed. A conflicting or missing one may have been confirmed, and requires a reconciliation.
+"""
+_DIVERGENCES = ("conflicting", "missing")
+
+
+def _create_version(name: str, record: object) -> RecordVersion:
+    return RecordVersion(name, compute_copy_digest(name, encode_record(record)))
+
+
+def _list_job_records(progress: JobProgress) -> ExpectedRecords:
+    job, job_id = progress.job, progress.job.job_id
+    records: dict[str, JobRecord | Seal | Commit] = {}
+    if job.state != "succeeded":
+        records[format_job_name(job_id, job.state_version)] = job
+    if job.sealed_at is not None:
+        records[format_commit_name(job_id, 0)] = create_seal(job, progress.manifests)
+        records |= {format_commit_name(job_id, index): each for index, each in enumerate(progress.commits, 1)}
+    manifests = progress.manifests if job.sealed_at is None else ()
+    return {
+        **{RecordVersion(name, compute_record_digest(record)): record for name, record in records.items()},
+        **{RecordVersion(format_manifest_name(job_id, each), each.digest): each for each in manifests},
+    }
+
+
+def _compare_numbers(reported: int, stored: int) -> Difference:
+    return "missing" if reported > stored else "conflicting" if reported == stored else "superseded"
+
+
+class RecordTable:
+    """A scope is a job id or CLUSTER_SCOPE. Only the scopes that have changed are computed again."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._records: dict[str, tuple[object, ExpectedRecords]] = {}
+        self._comparisons: dict[str, tuple[ExpectedRecords, object, dict[RecordVersion, Difference], int]] = {}
+
+    def _get_cached(self, scope: str, source: object, list_records: Callable[[], ExpectedRecords]) -> ExpectedRecords:
+        if (cached := self._records.get(scope)) is None or cached[0] != source:
+            cached = source, list_records()
+        self._records[scope] = source, cached[1]  # The next comparison then finds identical objects.
+        return cached[1]
+
+    def get_records(self, scope: str) -> ExpectedRecords:
+        """The result is the same object for as long as the scope is unchanged."""
+        view = self._context.view
+        if scope == CLUSTER_SCOPE:
+            source = view.generation, view.placement, view.revocation_ids
+            return self._get_cached(scope, source, self._list_cluster_records)
+        if progress := view.stored_jobs.get(scope):
+            return self.get_job_records(progress)
+        names = [format_tombstone_name(scope)] if scope in view.tombstones else []
+        if not names and scope not in self._context.registry.record_masks:
+            return {}
+        return self._get_cached(scope, names, lambda: {RecordVersion(name, ""): scope for name in names})
+
+    def get_job_records(self, progress: JobProgress) -> ExpectedRecords:
+        source = progress.job, progress.manifests, progress.commits
+        return self._get_cached(progress.job.job_id, source, lambda: _list_job_records(progress))
+
+    def _list_cluster_records(self) -> ExpectedRecords:
+        view = self._context.view
+        records: dict[str, object] = {format_revocation_name(each): True for each in view.revocation_ids}
+        if view.generation.number:
+            records[format_generation_name(view.generation.number)] = view.generation
+        if view.placement != Placement.create_initial(self._context.cluster):
+            records[format_placement_name(len(view.placement.spare_workers))] = view.placement
+        return {_create_version(name, record): record for name, record in records.items()}
+
+    def get_holders(self, version: RecordVersion) -> int:
+        return self._context.registry.record_masks.get(get_record_scope(version.name), {}).get(version, 0)
+
+    def iterate_generations(self) -> Iterator[tuple[int, RecordVersion, int]]:
+        """Yield the number, the version and the holders of each generation that a worker reports."""
+        for version, holders in self._context.registry.record_masks.get(CLUSTER_SCOPE, {}).items():
+            _, kind, suffix = parse_object_name(version.name)
+            if kind == "generation":
+                yield int(suffix), version, holders
+
+    def get_trusted_workers(self, generation: Generation) -> int:
+        """Return a mask. A worker receives a generation's record only after its other copies have been verified."""
+        trusted = ~build_mask(generation.unverified_workers)
+        for number, version, holders in self.iterate_generations() if generation.unverified_workers else ():
+            if number > generation.number or version == _create_version(version.name, generation):
+                trusted |= holders
+        return trusted
+
+    def _classify_cluster_record(self, kind: str, suffix: str) -> Difference:
+        view = self._context.view
+        if kind == "placement":  # Each replacement uses up a spare.
+            return _compare_numbers(-int(suffix), -len(view.placement.spare_workers))
+        return _compare_numbers(int(suffix), view.generation.number) if kind == "generation" else "missing"
+
+    def _classify_record(self, version: RecordVersion) -> Difference:
+        view = self._context.view
+        job_id, kind, suffix = parse_object_name(version.name)
+        if job_id == CLUSTER_SCOPE:
+            return self._classify_cluster_record(kind, suffix)
+        if job_id in view.tombstones:
+            return "superseded"
+        if (progress := view.stored_jobs.get(job_id)) is None:
+            return "missing" if kind == "job" or (kind, suffix) == ("commit", "0") else "orphaned"
+        job = progress.job
+        if kind == "job":
+            return "superseded" if job.state == "succeeded" else _compare_numbers(int(suffix), job.state_version)
+        if kind == "commit":
+            distance = int(suffix) - (-1 if job.sealed_at is None else job.committed_iteration)
+            return "conflicting" if distance < 1 else "missing" if distance == 1 else "orphaned"
+        if suffix in progress.manifest_digests:
+            return "superseded" if progress.manifest_digests[suffix] in (None, version.digest) else "conflicting"
+        return "missing" if job.sealed_at is None else "conflicting"
+
+    def _compare_scope(self, scope: str) -> tuple[dict[RecordVersion, Difference], int]:
+        """Return the unexpected records, and the mask of the workers that hold a conflicting or missing one."""
+        context, records = self._context, self.get_records(scope)
+        state = context.registry.record_change_counts[scope], context.view.placement
+        if (cached := self._comparisons.get(scope)) and cached[0] is records and cached[1] == state:
+            return cached[2:]
+        masks, differences, workers = context.registry.record_masks.get(scope, {}), {}, 0
+        for version in sorted(masks.keys() - records.keys()):
+            differences[version] = self._find_difference(version, records)
+            workers |= masks[version] if differences[version] in _DIVERGENCES else 0
+        self._comparisons[scope] = records, state, differences, workers
+        return differences, workers
+
+    def _find_difference(self, version: RecordVersion, records: ExpectedRecords) -> Difference:
+        if (difference := self._classify_record(version)) != "conflicting":
+            return difference
+        versions = {each.name: each for each in records}
+        expected = versions.get(version.name) or versions.get(format_commit_name(get_record_scope(version.name), 0))
+        holders = self.get_holders(expected) if expected else 0
+        is_outvoted = max(self._context.count_members(holders)) >= self._context.cluster.group.quorum
+        return "outvoted" if is_outvoted else difference
+
+    def list_differences(self, scope: str) -> dict[RecordVersion, Difference]:
+        return self._compare_scope(scope)[0]
+
+    def is_divergent(self, scope: str, versions: Iterable[RecordVersion]) -> bool:
+        """Return whether one of `versions`, whose holders may have disconnected since, is conflicting or missing."""
+        records = self.get_records(scope)
+        return any(self._find_difference(each, records) in _DIVERGENCES for each in versions if each not in records)
+
+    def find_divergent_scopes(self, workers: int | None = None) -> dict[str, int]:
+        """Return the holders of conflicting or missing records by scope, among `workers` or the trusted ones."""
+        context = self._context
+        workers = self.get_trusted_workers(context.view.generation) if workers is None else workers
+        masks = {scope: self._compare_scope(scope)[1] & workers for scope in context.registry.record_masks}
+        return {scope: mask for scope, mask in masks.items() if mask}
+
+    def is_consistent(self, scope: str) -> bool:
+        """Return whether the coordinator may change the workers' objects of `scope` according to its view."""
+        view = self._context.view
+        workers = self._compare_scope(scope)[1] | self._compare_scope(CLUSTER_SCOPE)[1]
+        return view.is_reconciled and not (workers and workers & self.get_trusted_workers(view.generation))

@@ -1,0 +1,145 @@
+"""A worker's copies of the records: their digests, and the changes that would contradict them.
+
+A coordinator whose store has lost writes may not have seen this worker's latest report. These refusals do not depend
+on that: the record stays off the worker, so it is never confirmed.
+"""
+
+import asyncio
+import logging
+import weakref
+from collections.abc import Callable, Collection, Iterable
+
+import msgspec
+
+from coded_kmeans.api.control import DeleteObjects, DeleteRecords, RecordDigests, StoreRecord
+from coded_kmeans.api.migrations import decode_commit
+from coded_kmeans.api.objects import list_suffixes, parse_object_name
+from coded_kmeans.api.record_versions import compute_copy_digest, extends_job
+from coded_kmeans.api.records import (
+    CLUSTER_SCOPE,
+    JobRecord,
+    Seal,
+    decode_record,
+    format_commit_name,
+    format_job_name,
+    is_record_name,
+)
+from coded_kmeans.errors import CodedKMeansError, RefusedError
+from coded_kmeans.net.interface import Buffer
+from coded_kmeans.worker.shares import ShareStore
+
+RESULT_KINDS = ("centers", "release", "labels", "counts")
+
+logger = logging.getLogger(__name__)
+
+
+class RecordStore:
+    def __init__(self, store: ShareStore, on_change: Callable[[RecordDigests], None]) -> None:
+        self._store, self._on_change = store, on_change
+        self.digests: dict[str, dict[str, str]] = {}
+        """By job id or CLUSTER_SCOPE, and by name."""
+        self._generation_numbers: set[int] = set()
+        self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
+        self._written_names: set[str] = set()
+
+    def _get_digest(self, name: str) -> str | None:
+        return self.digests.get(parse_object_name(name)[0], {}).get(name)
+
+    def list_unread_names(self, names: Iterable[str]) -> list[str]:
+        """Return the records among `names` that have no digest, and that `store_record` is not about to read."""
+        records = (name for name in names if is_record_name(name) and name not in self._written_names)
+        return sorted(name for name in records if self._get_digest(name) is None)
+
+    async def load_digests(self, names: Iterable[str]) -> None:
+        for name in names:
+            try:
+                await self.read_record(name)
+            except (OSError, CodedKMeansError) as error:
+                logger.warning("cannot read record %s: %s", name, error)
+
+    def remove_digests(self, names: Iterable[str]) -> None:
+        for name in filter(is_record_name, names):
+            job_id, kind, suffix = parse_object_name(name)
+            self.digests.get(job_id, {}).pop(name, None)
+            if not self.digests.get(job_id):
+                self.digests.pop(job_id, None)
+            if kind == "generation":
+                self._generation_numbers.discard(int(suffix))
+
+    async def read_record(self, name: str) -> memoryview | None:
+        """Return the record and report its digest. Delete one that cannot be decoded, so that it is sent again."""
+        if (data := await self._store.read(name)) is None or name not in self._store.names:
+            return None
+        try:
+            digest = compute_copy_digest(name, data)
+        except (msgspec.DecodeError, IndexError):
+            logger.warning("record %s is malformed", name)
+            await self._store.delete([name])
+            return None
+        job_id, kind, suffix = parse_object_name(name)
+        if kind == "generation":
+            self._generation_numbers.add(int(suffix))
+        if digest != self._get_digest(name):
+            self.digests.setdefault(job_id, {})[name] = digest
+            self._on_change(RecordDigests({name: digest}))
+        return data
+
+    def _check_generation(self, generation_number: int) -> None:
+        if generation_number < (latest := max(self._generation_numbers, default=0)):
+            raise RefusedError(f"a coordinator uses generation {generation_number}, and the worker knows {latest}")
+
+    async def store_record(self, message: StoreRecord, data: Buffer) -> None:
+        job_id, kind, _ = parse_object_name(name := message.name)
+        async with self._locks.setdefault(name if job_id == CLUSTER_SCOPE else job_id, asyncio.Lock()):
+            if self._get_digest(name) is not None:
+                return
+            if kind not in ("tombstone", "revocation"):
+                self._check_generation(message.generation_number)
+            if await self._has_contradiction(name, bytes(data)):
+                raise RefusedError(f"record {name} contradicts the records that the worker holds")
+            self._written_names.add(name)
+            try:
+                await self._store.write(name, data)
+            finally:
+                self._written_names.discard(name)
+            await self.read_record(name)
+
+    async def _has_contradiction(self, name: str, data: bytes) -> bool:
+        """Return whether a seal or a job's latest record would lack an upload, a withdrawal or an extension."""
+        job_id, kind, suffix = parse_object_name(name)
+        names, seal_name = list(self.digests.get(job_id, ())), format_commit_name(job_id, 0)
+        if name == seal_name:
+            seal = decode_record(data, Seal)
+            return not (
+                seal.list_upload_ids().issuperset(list_suffixes(names, job_id, "manifest"))
+                and await self._extends_latest_job(seal.job, names)
+            )
+        if kind not in ("job", "manifest"):
+            return False
+        if seal_name in names and (seal_data := await self._store.read(seal_name)):
+            seal = decode_record(seal_data, Seal)
+            if kind == "manifest":
+                return suffix not in seal.list_upload_ids()
+            if not extends_job(seal.job, decode_record(data, JobRecord)):
+                return True
+        return kind == "job" and not await self._extends_latest_job(decode_record(data, JobRecord), names)
+
+    async def _extends_latest_job(self, job: JobRecord, names: Collection[str]) -> bool:
+        versions = list(map(int, list_suffixes(names, job.job_id, "job")))
+        data = await self._store.read(format_job_name(job.job_id, max(versions))) if versions else None
+        return not data or extends_job(job, decode_record(data, JobRecord))
+
+    async def delete_records(self, message: DeleteRecords) -> None:
+        self._check_generation(message.generation_number)
+        await self._store.delete([name for name, digest in message.digests.items() if digest == self._get_digest(name)])
+
+    async def delete_objects(self, message: DeleteObjects) -> None:
+        """Keep the results that the worker's own commit records name, unless their job has a tombstone."""
+        job_ids = {job_id for job_id, kind, _ in map(parse_object_name, message.names) if kind in RESULT_KINDS}
+        kept_names: set[str | None] = set()
+        for job_id in sorted(job_ids.difference(message.deleted_job_ids)):
+            for iteration in map(int, list_suffixes(self.digests.get(job_id, ()), job_id, "commit")):
+                if iteration and (data := await self._store.read(format_commit_name(job_id, iteration))):
+                    commit = decode_commit(data, None)
+                    kept_names.update(commit.centers, commit.releases, commit.labels, [commit.counts])
+        await self._store.delete([name for name in message.names if name not in kept_names])
