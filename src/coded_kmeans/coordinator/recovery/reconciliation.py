@@ -58,7 +58,7 @@ class Recovery:
         await view.refresh()
         generation, revision = view.generation, view.generation_revision
         if generation.state != "active":
-            return None
+            return
         if self._epoch == view.epoch and self._compared_count >= context.cluster.group.quorum:
             reporting = self._compared_workers
         else:
