@@ -68,3 +68,26 @@ def test_store_opens_with_the_connect_signature_of_python_315(tmp_path, monkeypa
     connect = sqlite3.connect
     monkeypatch.setattr(sqlite3, "connect", lambda database, **options: connect(database, **options))
     assert run_with_store(SqliteStore(tmp_path / "metadata.sqlite"), lambda store: store.transact({}, {"key": b""}))
+
+
+@pytest.mark.parametrize("pattern", ["*", "metadata.sqlite"])
+def test_processes_share_one_store_after_its_files_are_deleted(tmp_path, monkeypatch, pattern):
+    monkeypatch.setattr("coded_kmeans.metadata.sqlite._RECREATION_DELAY_SECONDS", 0, raising=False)
+
+    async def scenario():
+        earlier = SqliteStore(tmp_path / "metadata.sqlite")
+        lease = await earlier.grant_lease(60)
+        await earlier.transact({}, {"deleted": b""})
+        for path in list(tmp_path.glob(pattern)):
+            path.unlink()
+        later = SqliteStore(tmp_path / "metadata.sqlite")
+        await later.transact({}, {"later": b""}, await later.grant_lease(60))
+        with pytest.raises(UnavailableError, match="was deleted or replaced"):
+            await earlier.transact({}, {"unconfirmed": b""})
+        await earlier.transact({}, {"earlier": b""})
+        assert not await earlier.renew_lease(lease)
+        for store in (earlier, later, SqliteStore(tmp_path / "metadata.sqlite")):
+            assert [entry.key for entry in await store.get_range("")] == ["earlier", "later"]
+            await store.close()
+
+    asyncio.run(scenario())

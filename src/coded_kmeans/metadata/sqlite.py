@@ -2,6 +2,7 @@
 
 import asyncio
 import fcntl
+import secrets
 import sqlite3
 import time
 from collections.abc import Callable, Mapping
@@ -16,6 +17,8 @@ from coded_kmeans.metadata.keys import check_transaction, get_key_range
 SCHEMA_VERSION = 1
 
 _BUSY_TIMEOUT_SECONDS = 10.0
+_RECREATION_DELAY_SECONDS = 2.0
+"""Lets the removal of a directory finish before a process that had it open creates it again."""
 _SCHEMA = f"""
 BEGIN IMMEDIATE;
 CREATE TABLE store (revision INTEGER NOT NULL);
@@ -40,12 +43,25 @@ class SqliteStore:
 
     def __init__(self, path: Path) -> None:
         self._path = path
-        try:
-            self._connection = _open_database(path)
-        except (OSError, sqlite3.Error) as error:
-            raise UnavailableError(f"metadata store {path}: {error}") from error
+        self._open_connection()
         self._executor = ThreadPoolExecutor(max_workers=1, thread_name_prefix="sqlite")
         self._is_closed = False
+
+    def _open_connection(self) -> None:
+        try:
+            self._connection = _open_database(self._path)
+        except (OSError, sqlite3.Error) as error:
+            raise UnavailableError(f"metadata store {self._path}: {error}") from error
+        self._file_ids = _read_file_ids(self._path)
+        self._recreation_time: float | None = None
+
+    def _check_files(self) -> None:
+        """Processes that open the path later would share no data with a connection to deleted or replaced files."""
+        if self._recreation_time is None and _read_file_ids(self._path) != self._file_ids:
+            self._connection.close()
+            self._recreation_time = time.monotonic() + _RECREATION_DELAY_SECONDS
+        if self._recreation_time is not None:
+            raise UnavailableError(f"metadata store {self._path} was deleted or replaced")
 
     async def get(self, key: str) -> Entry | None:
         entries = await self._read_range(key.encode(), key.encode() + b"\0")
@@ -58,9 +74,9 @@ class SqliteStore:
         self, conditions: Mapping[str, int], writes: Mapping[str, bytes | None], lease: int | None = None
     ) -> int | None:
         check_transaction(conditions, writes)
-        execute = self._connection.execute
 
         def apply_writes() -> int | None:
+            execute = self._connection.execute
             if lease is not None and not execute("SELECT 1 FROM leases WHERE id = ?", (lease,)).fetchall():
                 return None
             for key, expected_revision in conditions.items():
@@ -81,9 +97,9 @@ class SqliteStore:
 
     async def grant_lease(self, ttl_seconds: int) -> int:
         def insert_lease() -> int:
-            statement = "INSERT INTO leases VALUES (NULL, ?, ?)"
-            lease = self._connection.execute(statement, (ttl_seconds, time.time() + ttl_seconds)).lastrowid
-            assert lease is not None
+            lease = 1 + secrets.randbits(62)  # A process may still renew an id that it got from a replaced file.
+            statement = "INSERT INTO leases VALUES (?, ?, ?)"
+            self._connection.execute(statement, (lease, ttl_seconds, time.time() + ttl_seconds))
             return lease
 
         return await self._run_transaction(insert_lease)
@@ -129,12 +145,28 @@ class SqliteStore:
         return await self._run_in_thread(run_atomically)
 
     async def _run_in_thread(self, operation: Callable[[], Result]) -> Result:
+        def run_on_current_files() -> Result:
+            if self._recreation_time is not None and time.monotonic() >= self._recreation_time:
+                self._open_connection()
+            self._check_files()
+            result = operation()
+            self._check_files()
+            return result
+
         if self._is_closed:
             raise UnavailableError(f"metadata store {self._path} is closed")
         try:
-            return await asyncio.get_running_loop().run_in_executor(self._executor, operation)
+            return await asyncio.get_running_loop().run_in_executor(self._executor, run_on_current_files)
         except sqlite3.DatabaseError as error:
             raise UnavailableError(f"metadata store {self._path}: {error}") from error
+
+
+def _read_file_ids(path: Path) -> list[tuple[int, int]] | None:
+    """Return the device and inode numbers of the database and of its write-ahead log, or None if one is missing."""
+    try:
+        return [(each.st_dev, each.st_ino) for each in (path.stat(), path.with_name(path.name + "-wal").stat())]
+    except OSError:
+        return None
 
 
 def _open_database(path: Path) -> sqlite3.Connection:
@@ -142,6 +174,8 @@ def _open_database(path: Path) -> sqlite3.Connection:
     # The switch to WAL ignores the busy timeout, so processes take turns to open the file.
     with path.with_name(path.name + ".lock").open("a") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
+        for suffix in () if path.exists() else ("-wal", "-shm"):  # A process may still have those of a deleted file.
+            path.with_name(path.name + suffix).unlink(missing_ok=True)
         connection = sqlite3.connect(path, timeout=_BUSY_TIMEOUT_SECONDS, isolation_level=None, check_same_thread=False)
         try:
             [(version,)] = connection.execute("PRAGMA user_version")
@@ -150,6 +184,7 @@ def _open_database(path: Path) -> sqlite3.Connection:
             connection.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON;")
             if version == 0:
                 connection.executescript(_SCHEMA)
+            connection.execute("SELECT revision FROM store").fetchall()  # The first read creates the write-ahead log.
         except BaseException:
             connection.close()
             raise

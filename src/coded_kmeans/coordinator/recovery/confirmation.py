@@ -92,11 +92,10 @@ class Confirmation:
         if job := (await context.catalog.read(REPORTED_PREFIX + job_id, JobRecord))[0]:
             if _get_position(job) >= _get_position(latest.job):
                 return latest
-            manifests = tuple(each for each in latest.manifests if each.sequence < job.upload_count)
-            if sum(each.row_count for each in manifests) == job.row_count:  # The store has no withdrawn manifests.
+            if (job.upload_count, job.row_count) == (latest.job.upload_count, latest.job.row_count):
                 commits = latest.commits[: job.committed_iteration]
                 results = latest.results if len(commits) == len(latest.commits) and job.sealed_at else {}
-                return JobProgress(context.cluster, job, 0, manifests, commits, results, latest.stagings)
+                return JobProgress(context.cluster, job, 0, latest.manifests, commits, results, latest.stagings)
         raise self._create_error(job_id, count)
 
     async def check_durable(self, job_id: str) -> None:

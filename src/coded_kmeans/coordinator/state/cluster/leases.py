@@ -40,7 +40,7 @@ class LeaseKeeper:
     def __init__(self, context: Context, tasks: asyncio.TaskGroup, drive: Driver) -> None:
         self._context, self._tasks, self._drive = context, tasks, drive
         self._lease: int | None = None
-        self._published: dict[str, object | None] | None = None
+        self._published: tuple[dict[str, object | None], int] | None = None
         self._held: dict[str, _HeldLease] = {}
         self._partition_times: dict[int, float] = {}
 
@@ -71,10 +71,10 @@ class LeaseKeeper:
             ),
             SKEW_PREFIX + context.clock.name: context.clock.measure_skews().get(context.clock.name),
         }
-        if records != self._published:
+        if (records, context.view.reset_count) != self._published:  # A rollback may keep the lease and an old record.
             self._published = None
             if await context.catalog.write({}, records, self._lease):
-                self._published = records
+                self._published = records, context.view.reset_count
 
     def _exclude_partitioned(self, live: list[int]) -> list[int]:
         """Drop the coordinators that reach only some of another one's groups: a transfer needs both of its groups."""
