@@ -4,8 +4,10 @@ import asyncio
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
+import msgspec
+
 from coded_kmeans.api.config import ClusterConfig
-from coded_kmeans.api.records import JobRecord, Manifest
+from coded_kmeans.api.records import JobRecord, Manifest, decode_record
 from coded_kmeans.coordinator.state.catalog import (
     COORDINATOR_PREFIX,
     JOB_PREFIX,
@@ -27,6 +29,7 @@ from coded_kmeans.coordinator.state.progress import JobProgress, can_copy_batche
 from coded_kmeans.coordinator.state.uploads.manifest_index import ManifestIndex
 from coded_kmeans.coordinator.state.uploads.staging import Staging
 from coded_kmeans.coordinator.waiting import ChangeSignal
+from coded_kmeans.metadata.interface import Entry
 from coded_kmeans.net.peer_certificates import PeerCertificates
 
 POLL_SECONDS = 0.05
@@ -133,14 +136,14 @@ class MetadataView:
         self._highest_version = version
         (placement, _), jobs, tombstones, revocations, leases, coordinators = await asyncio.gather(
             catalog.read_placement(self._cluster),
-            catalog.read_range(JOB_PREFIX, JobRecord),
+            catalog.store.get_range(JOB_PREFIX),
             catalog.read_range(TOMBSTONE_PREFIX, float),
             catalog.read_range(REVOCATION_PREFIX, bool),
             catalog.read_range(LEASE_PREFIX, int),
             catalog.read_range(COORDINATOR_PREFIX, CoordinatorRecord),
         )
         cached = {job_id: each for job_id, each in self.stored_jobs.items() if job_id not in invalid_job_ids}
-        loaded = [await self._load_job(job, revision, cached.get(job.job_id)) for job, revision in jobs.values()]
+        loaded = [await self._load_entry(entry, cached) for entry in jobs]
         self._invalid_job_ids -= invalid_job_ids
         ordered = sorted(filter(None, loaded), key=lambda each: each.job.sealed_at or each.job.created_at)
         self.generation, self.generation_revision = generation, generation_revision
@@ -157,6 +160,16 @@ class MetadataView:
         """Make the next refresh ignore the version, which no lease expiry changes, and the cached jobs `job_ids`."""
         self._is_invalid = True
         self._invalid_job_ids.update(job_ids)
+
+    async def _load_entry(self, entry: Entry, cached: dict[str, JobProgress]) -> JobProgress | None:
+        """Omit a job with a damaged record. A reconciliation then restores it from the workers' copies."""
+        try:
+            job = decode_record(entry.value, JobRecord)
+            if entry.key == JOB_PREFIX + job.job_id:
+                return await self._load_job(job, entry.revision, cached.get(job.job_id))
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            logger.warning("a record of %s is damaged", entry.key)
+        return None
 
     async def _load_job(self, job: JobRecord, revision: int, cached: JobProgress | None) -> JobProgress | None:
         """Return None for a job that has been deleted meanwhile."""

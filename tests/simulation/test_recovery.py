@@ -1,0 +1,267 @@
+"""Nothing that was confirmed is lost or undone when the metadata store loses writes."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from coded_kmeans.api.records import Commit, encode_record
+from coded_kmeans.coordinator.state.catalog import LEASE_PREFIX, VERSION_KEY, format_commit_key
+from coded_kmeans.errors import NotFoundError, UnavailableError
+from tests.simulation.recovery import ROWS, start_recovery_cluster
+
+
+@pytest.fixture
+def cluster():
+    with start_recovery_cluster() as running_cluster:
+        yield running_cluster
+
+
+def test_lease_expiry_of_a_standby_keeps_the_version_key():
+    """Without the key, the other coordinator assumes a wipe and cancels its attempts."""
+    with start_recovery_cluster(coordinator_count=2) as cluster:
+        standby = cluster.coordinators[1 - cluster.read_records(LEASE_PREFIX, int)[0]]
+        for _ in range(3):
+            standby.loop.pause()
+            cluster.run_until(lambda: f"coordinator/{standby.identity.name}" not in cluster.database.entries)
+            assert VERSION_KEY in cluster.database.entries
+            standby.loop.resume()
+            cluster.advance_time(4)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_rollback_across_the_cutoff_keeps_every_acknowledged_upload(seed):
+    with start_recovery_cluster(seed, coordinator_count=2) as cluster:
+        job_id, saved = cluster.create_job(cutoff=cluster.get_datetime(10)), cluster.save_store()
+        cluster.upload_rows(job_id, "b")
+        for machine in cluster.coordinators:
+            machine.loop.pause()
+        cluster.advance_time(11)
+        cluster.load_store(saved)
+        for machine in cluster.coordinators:
+            machine.loop.resume()
+        cluster.assert_result(job_id, "ab")
+
+
+def test_workers_refuse_the_seal_of_a_coordinator_that_has_not_seen_their_latest_reports():
+    with start_recovery_cluster(coordinator_count=2) as cluster:
+        job_id, (current, stale) = cluster.create_job(), cluster.coordinators
+        cluster.advance_time(1)
+        saved = cluster.save_store()
+        with cluster.block_links([*cluster.workers, cluster.client_machines["b"]], [stale]):
+            stale.loop.pause()
+            cluster.upload_rows(job_id, "b")
+            current.kill()
+            cluster.load_store(saved)
+            stale.loop.resume()
+            seal = cluster.start_call("admin", "seal_job", job_id)
+            cluster.run_until(lambda: cluster.read_job(job_id).sealed_at)
+            cluster.advance_time(1)
+            assert (seal.done(), cluster.count_copies("/commit-0")) == (False, 0)
+            seal.cancel()
+        cluster.finish_job(job_id, "ab")
+
+
+def test_seal_on_the_workers_replaces_another_one_in_the_store(cluster):
+    job_id, saved = cluster.create_job(), cluster.save_store()
+    resealed = replace(cluster.read_job(job_id), state="running", sealed_at=1.0, batch_sizes=((1,),))
+    cluster.upload_rows(job_id, "b")
+    status = cluster.finish_job(job_id, "ab")
+    cluster.restart_coordinators(saved)
+    cluster.database.transact({}, {f"job/{job_id}": encode_record(resealed)}, None)
+    assert cluster.assert_result(job_id, "ab") == status
+
+
+def test_rolled_back_store_is_not_used_on_the_reports_of_two_workers(cluster):
+    job_id, saved = cluster.create_job(cutoff=cluster.get_datetime(20)), cluster.save_store()
+    with cluster.stop_machines(cluster.workers[:1]):
+        cluster.upload_rows(job_id, "b")
+        cluster.coordinators[0].kill()
+    with cluster.stop_machines(cluster.workers[1:2]):
+        cluster.disks[1].wipe()
+    with cluster.stop_machines(cluster.workers[2:]):
+        cluster.restart_coordinators(saved)
+        cluster.coordinators[0].start()
+        with pytest.raises(UnavailableError, match="2 workers of group 0 have reported, and 3 are needed"):
+            cluster.get_status(job_id)
+        cluster.advance_time(10)
+    cluster.assert_result(job_id, "ab")
+
+
+@pytest.mark.parametrize("stopped_count", [2, 6])
+@pytest.mark.parametrize("method", ["withdraw_upload", "seal_job", "cancel_job", "delete_job"])
+def test_change_is_not_confirmed_without_a_quorum_of_copies(cluster, method, stopped_count):
+    job_id = cluster.create_job("ab")
+    request = ("b", method, job_id, "rows") if method == "withdraw_upload" else ("admin", method, job_id)
+    with cluster.stop_machines(cluster.workers[:stopped_count]), pytest.raises(UnavailableError, match="is unknown"):
+        cluster.call(*request)
+    if method == "delete_job":
+        with pytest.raises(NotFoundError):
+            cluster.get_status(job_id)
+
+
+def test_upload_is_not_acknowledged_without_copies_of_its_manifest(cluster):
+    job_id = cluster.create_job("")
+    upload = cluster.start_call("a", "upload", job_id, ROWS["a"])
+    cluster.run_until(lambda: cluster.read_job(job_id).row_count)
+    with cluster.stop_machines(cluster.workers):
+        cluster.run_until(upload.done)
+    assert isinstance(upload.exception(), UnavailableError)
+
+
+def test_status_omits_a_commit_that_no_worker_holds(cluster):
+    job_id = cluster.create_job()
+    cluster.call("admin", "seal_job", job_id)
+    cluster.run_until(lambda: cluster.read_job(job_id).committed_iteration)
+    with cluster.stop_machines(cluster.workers):
+        cluster.advance_time(1)
+        status = cluster.get_status(job_id)
+        assert (status.state, status.committed_iteration) == ("paused", 0)
+        assert cluster.call("admin", "list_jobs") == [status]
+    cluster.assert_result(job_id, "a")
+
+
+def test_restarted_coordinator_serves_durable_results_without_a_quorum(cluster):
+    job_id = cluster.create_job()
+    cluster.call("admin", "seal_job", job_id)
+    cluster.run_until(lambda: cluster.count_copies("/commit-1") == 6)
+    with cluster.stop_machines(cluster.workers[:2]):
+        cluster.restart_coordinators(cluster.save_store())
+        cluster.assert_result(job_id, "a")
+
+
+def test_commit_on_the_workers_replaces_an_unconfirmed_one_in_the_store(cluster):
+    job_id = cluster.create_job(iteration_count=2)
+    cluster.call("admin", "seal_job", job_id)
+    cluster.run_until(lambda: cluster.read_job(job_id).committed_iteration)
+    saved = cluster.save_store()
+    for store in (cluster.empty_store, saved):
+        cluster.restart_coordinators(store)
+        cluster.advance_time(10)
+        cluster.assert_result(job_id, "a")
+
+
+@pytest.mark.parametrize("damaged_part", [b"labels-", b"releases", b"job_id", b"holder"])
+def test_damaged_record_in_the_store_is_replaced_and_releases_no_result(cluster, damaged_part):
+    job_id = cluster.create_job()
+    status, saved = cluster.finish_job(job_id, "a"), cluster.save_store()
+    for key, entry in saved["entries"].items():
+        if key.startswith(("job/", "data/")) and damaged_part in entry.value:
+            value = bytearray(entry.value)
+            value[value.index(damaged_part) + len(damaged_part) - 1] ^= 1
+            saved["entries"][key] = entry._replace(value=bytes(value))
+    cluster.restart_coordinators(saved)
+    cluster.advance_time(10)
+    assert cluster.assert_result(job_id, "a") == status
+
+
+def test_worker_deletes_committed_results_only_for_a_tombstone(cluster, monkeypatch):
+    job_id = cluster.create_job()
+    cluster.finish_job(job_id, "a")
+    with monkeypatch.context() as patch:
+        method = "coded_kmeans.coordinator.scheduling.worker_synchronizer.WorkerSynchronizer._is_released"
+        patch.setattr(method, lambda _, name, *__: name.startswith(job_id) and "/commit-" not in name)
+        cluster.advance_time(5)
+    cluster.assert_result(job_id, "a")
+    cluster.call("admin", "delete_job", job_id)
+    cluster.run_until(lambda: not cluster.count_copies(f"{job_id}/"))
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_recovery_restores_every_field_of_a_succeeded_job(cluster, is_wiped):
+    job_id = cluster.create_job(cutoff=cluster.get_datetime(100), required_holders=["a", "b"], name="nightly")
+    saved = cluster.empty_store if is_wiped else cluster.save_store()
+    cluster.call("admin", "extend_job", job_id, cutoff=cluster.get_datetime(90_000))
+    status, job = cluster.finish_job(job_id, "a", without=["b"]), cluster.read_job(job_id)
+    cluster.run_until(lambda: not cluster.count_copies("/job-"))
+    cluster.restart_coordinators(saved)
+    assert cluster.get_status(job_id) == status
+    assert replace(cluster.read_job(job_id), state_version=0) == replace(job, state_version=0)
+
+
+def test_replaced_worker_does_not_complete_the_quorum_of_the_earlier_placement():
+    with start_recovery_cluster(group_size=4, spare_count=1) as cluster:
+        with cluster.stop_machines(cluster.workers[2:3]):
+            groups = cluster.call("admin", "replace_worker", 0).groups
+            job_id = cluster.create_job("")
+            cluster.coordinators[0].kill()
+        with cluster.stop_machines(cluster.workers[1:2]):
+            cluster.disks[1].wipe()
+        with cluster.stop_machines(cluster.workers[3:]):
+            cluster.restart_coordinators(cluster.empty_store)
+            cluster.coordinators[0].start()
+            with pytest.raises(UnavailableError, match="2 workers of group 0 have reported"):
+                cluster.get_status(job_id)
+        assert cluster.get_status(job_id).state == "open"
+        assert cluster.call("admin", "get_cluster_status").groups == groups
+
+
+def test_request_that_spans_a_wipe_does_not_report_an_unknown_job(cluster):
+    job_id = cluster.create_job("")
+    upload = cluster.start_call("a", "upload", job_id, ROWS["a"])
+    cluster.run_until(lambda: any(b"validating" in entry.value for entry in cluster.database.get_range("data/")))
+    cluster.load_store(cluster.empty_store)
+    cluster.run_until(upload.done)
+    assert upload.result().row_count == len(ROWS["a"])
+
+
+def test_paused_worker_with_a_released_record_does_not_block_the_reconciliation(cluster):
+    job_id = cluster.create_job()
+    cluster.workers[5].loop.pause()
+    status = cluster.finish_job(job_id, "a")
+    cluster.run_until(lambda: cluster.count_copies("/job-0") == 1)
+    cluster.load_store(cluster.empty_store)
+    assert cluster.get_status(job_id).committed_iteration == status.committed_iteration
+
+
+def delay_record_reads(machine, delay_seconds):
+    send_record = machine.service._send_record
+
+    async def send_after_delay(link, name):
+        await asyncio.sleep(delay_seconds if "/" in name else 0)
+        await send_record(link, name)
+
+    machine.service._send_record = send_after_delay
+
+
+def test_hung_disk_does_not_delay_the_reconciliation(cluster):
+    job_id = cluster.create_job(iteration_count=3)
+    cluster.finish_job(job_id, "a")
+    delay_record_reads(cluster.workers[0], 1000)
+    cluster.load_store(cluster.empty_store)
+    start_time = cluster.scheduler.now
+    assert cluster.get_status(job_id).state == "succeeded"
+    assert cluster.scheduler.now < start_time + 3
+
+
+def test_coordinators_do_not_abort_a_slow_reconciliation():
+    with start_recovery_cluster(coordinator_count=3) as cluster:
+        job_id = cluster.create_job("abc")
+        for machine in cluster.workers:
+            delay_record_reads(machine, 2)
+        cluster.load_store(cluster.empty_store)
+        assert len(cluster.get_status(job_id).uploads) == 3
+
+
+def test_unconfirmed_record_of_an_absent_worker_is_ignored_after_a_second_wipe(cluster):
+    job_id = cluster.create_job("ab")
+    with cluster.stop_machines(cluster.workers[1:]):
+        with pytest.raises(UnavailableError):
+            cluster.call("admin", "cancel_job", job_id)
+        cluster.workers[0].kill()
+        cluster.restart_coordinators(cluster.empty_store)
+    assert (cluster.count_copies("/job-1"), cluster.get_status(job_id).state) == (1, "open")
+    cluster.upload_rows(job_id, "c")
+    cluster.restart_coordinators(cluster.empty_store)
+    cluster.workers[0].start()
+    cluster.finish_job(job_id, "abc")
+
+
+def test_copy_that_a_quorum_contradicts_is_replaced_without_a_reconciliation(cluster):
+    job_id = cluster.create_job(iteration_count=2)
+    cluster.finish_job(job_id, "a")
+    name, generation = f"{job_id}/commit-2", cluster.database.entries["generation"]
+    with cluster.stop_machines(cluster.workers[:1]):
+        cluster.disks[0].objects[name] = encode_record(cluster.read_record(format_commit_key(job_id, 1), Commit))
+    cluster.run_until(lambda: cluster.disks[0].objects.get(name) == cluster.disks[1].objects[name])
+    assert cluster.database.entries["generation"] == generation
