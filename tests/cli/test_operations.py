@@ -41,6 +41,7 @@ def test_watch_and_metrics_of_an_unfinished_job(runner):
         with runner.start_command("job", "status", job_id, "--watch", *admin) as process:
             for expected in ("paused", "has 2 responsive workers and needs 3", "estimated finish", "group 0: -1"):
                 assert any(expected in line for line in process.stdout)
+            cluster.start_processes()
             cluster.admin.cancel_job(job_id)
             assert "ended in state cancelled" in process.communicate()[1] and process.returncode == 1
 

@@ -51,6 +51,7 @@ def test_largest_status_fits_in_a_frame(service, monkeypatch):
     unfinished *= HOLDER_COUNT * MAXIMUM_UNFINISHED_COUNT
     monkeypatch.setattr(job_queries, "list_unfinished_uploads", lambda *_: unfinished)
     progress = JobProgress(service.cluster, job, 1, manifests, (), {})
-    status = job_queries.JobQueries(mock.Mock(lost_objects=set())).describe_job(Identity("admin", "admin"), progress)
+    queries = job_queries.JobQueries(mock.Mock(lost_objects=set()), mock.Mock())
+    status = queries.describe_job(Identity("admin", "admin"), progress)
     assert len(status.uploads) == upload_count
     assert len(msgspec.msgpack.encode(status)) + job_queries.PAGE_BYTES < MAXIMUM_HEADER_BYTES

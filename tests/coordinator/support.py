@@ -18,6 +18,7 @@ from coded_kmeans.cluster.readiness import wait_until_ready
 from coded_kmeans.cluster.temporary import start_temporary_cluster
 from coded_kmeans.coordinator.main import open_configured_store
 from coded_kmeans.coordinator.state.catalog import Catalog
+from coded_kmeans.coordinator.state.cluster.suspects import SuspectRecord, format_suspect_key
 from coded_kmeans.lloyd.commitment import compute_commitments
 from coded_kmeans.lloyd.layout import encode_rows
 from coded_kmeans.net.interface import Identity
@@ -100,6 +101,17 @@ class RunningCluster:
                 return await operation(Catalog(store))
 
         return asyncio.run(run())
+
+    @contextmanager
+    def exclude_workers(self, *indexes):
+        """Keep the workers out of all tasks. Unlike paused ones, they still store the records that confirm changes."""
+        keys = list(map(format_suspect_key, indexes))
+        self.run_with_catalog(lambda catalog: catalog.write({}, dict.fromkeys(keys, SuspectRecord("excluded"))))
+        try:
+            assert self.admin.get_cluster_status().excluded_workers == indexes
+            yield
+        finally:
+            self.run_with_catalog(lambda catalog: catalog.write({}, dict.fromkeys(keys)))
 
     def get_data_directory(self, worker_index):
         return self.directory / f"workers/{worker_index}/data"

@@ -48,8 +48,9 @@ def test_unreachable_shares_pause_a_job_and_lost_shares_fail_it():
     with start_cluster() as cluster:
         job_id = cluster.create_job()
         names = cluster.list_rows(job_id)
-        cluster.kill_processes("workers", 1, 2, 3)
-        cluster.admin.seal_job(job_id)
+        with cluster.exclude_workers(1, 2, 3):
+            cluster.admin.seal_job(job_id)
+            cluster.kill_processes("workers", 1, 2, 3)
         assert "lost" not in wait_for_reason(cluster.admin, job_id, "responsive workers")
         assert cluster.admin.get_status(job_id).state == "paused"
         saved_directory = shutil.copytree(cluster.directory / "workers", cluster.directory / "saved")

@@ -146,7 +146,7 @@ def test_seal_waits_for_a_complete_upload_across_a_coordinator_restart(cluster, 
     incomplete_upload, incomplete_plan = cluster.begin_upload(HOLDER_A, job_id, name="incomplete")
     incomplete = CommitUpload(incomplete_upload, (cluster.store_segment(HOLDER_A, job_id, incomplete_plan),))
     commit = stage_upload(cluster, job_id, bytes if is_valid else lambda share: add_defect(share, "range", 0))
-    with pause_workers(cluster, 2, 3):
+    with cluster.exclude_workers(2, 3):
         with contextlib.suppress(UnavailableError):
             cluster.send_request(HOLDER_A, COORDINATOR, commit, ValidationPending)
         cluster.admin.seal_job(job_id)
@@ -185,7 +185,7 @@ def test_seal_that_depends_on_a_validation_waits_for_its_verdict(cluster, is_val
 def test_seal_after_the_cutoff_succeeds_only_if_the_job_starts(cluster, is_valid):
     job_id = cluster.create_job(1, holders="b", required_holders=["a", "b", "c"], cutoff=CUTOFF)
     commit = stage_upload(cluster, job_id, bytes if is_valid else lambda share: add_defect(share, "range", 0))
-    with pause_workers(cluster, 2, 3):
+    with cluster.exclude_workers(2, 3):
         submit_upload(cluster, commit)
         expire_cutoff(cluster, job_id)
         for excused_holders in ((), ("b",)):
@@ -215,7 +215,7 @@ def test_upload_that_was_complete_at_the_cutoff_is_part_of_the_job(cluster):
 def test_withdrawal_ends_a_validation(cluster):
     job_id = cluster.create_job(1, holders="b")
     commit = stage_upload(cluster, job_id)
-    with pause_workers(cluster, 2, 3):
+    with cluster.exclude_workers(2, 3):
         submit_upload(cluster, commit)
         cluster.clients["a"].withdraw_upload(job_id, "raw")
     with pytest.raises(RefusedError, match="was withdrawn"):
@@ -245,7 +245,9 @@ def test_lost_staged_shares_are_repaired_or_else_stored_again(
             with pause_workers(cluster, *worker_indexes), ThreadPoolExecutor() as executor:
                 executor.submit(submit_upload, cluster, commit).result()
                 if is_closed:
-                    executor.submit(cluster.admin.seal_job, job_id).result()
+                    with pytest.raises(UnavailableError, match="too few workers have stored"):
+                        executor.submit(cluster.send_request, ADMIN, COORDINATOR, ChangeJob(job_id, "seal")).result()
+                    assert executor.submit(read_job, cluster, job_id).result().is_closed
                 delete_staged_shares(cluster, commit, *worker_indexes)
         return await wait_for_verdict(upload, commit)
 

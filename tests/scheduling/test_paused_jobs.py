@@ -90,8 +90,9 @@ def test_job_is_paused_while_too_many_disks_are_full_and_names_their_workers():
     with start_cluster() as cluster:
         limit_file_size(cluster, 1, 0)
         job_id = cluster.create_job()
-        limit_file_size(cluster, 3, 0)
-        cluster.admin.seal_job(job_id)
+        with cluster.exclude_workers(1, 3):
+            cluster.admin.seal_job(job_id)
+            limit_file_size(cluster, 3, 0)
         assert wait_for_reason(cluster.admin, job_id, "disks") == (
             "workers [1, 3] cannot write to their disks (File too large), "
             "so group 0 has 2 workers that can store shares and needs 3"

@@ -102,7 +102,8 @@ class RecoveryCluster(SimulatedCluster):
     def assert_result(self, job_id, holders):
         status, rows = self.call("admin", "wait_for_job", job_id), {name: ROWS[name] for name in holders}
         for holder, iteration in itertools.product(holders, range(1, status.committed_iteration + 1)):
-            result, centers = self.call(holder, "download", job_id, iteration=iteration), compute_centers(rows, iteration)
+            result = self.call(holder, "download", job_id, iteration=iteration)
+            centers = compute_centers(rows, iteration)
             np.testing.assert_array_equal(result.quantized_centers, centers)
             np.testing.assert_array_equal(result.labels_, assign_rows(ROWS[holder], centers))
         return status

@@ -141,7 +141,7 @@ def test_commit_on_the_workers_replaces_an_unconfirmed_one_in_the_store(cluster)
         cluster.assert_result(job_id, "a")
 
 
-@pytest.mark.parametrize("damaged_part", [b"labels-", b"releases", b"job_id", b"holder"])
+@pytest.mark.parametrize("damaged_part", [b"labels-", b"releases", b"job_id", b"rows-"])
 def test_damaged_record_in_the_store_is_replaced_and_releases_no_result(cluster, damaged_part):
     job_id = cluster.create_job()
     status, saved = cluster.finish_job(job_id, "a"), cluster.save_store()

@@ -13,7 +13,6 @@ from coded_kmeans import Client, JobSpec
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError, NotFoundError, RefusedError
 from coded_kmeans.lloyd.reference import Reference
 from tests.cli.support import CommandRunner, wait_until
-from tests.cluster.test_exactness import pause_workers
 from tests.coordinator.support import start_cluster
 from tests.starts.support import JOB_TIMEOUT_SECONDS, create_job, create_reference, finish_job, list_chunked_uploads
 from tests.upgrade.test_upgrade import ARCHIVES, ITERATION_COUNT, UpgradedCluster
@@ -184,7 +183,7 @@ def test_copy_outlasts_its_source_the_metadata_and_workers_that_were_down():
 def test_job_without_a_quorum_copies_later_or_fails_if_its_source_is_deleted_first(cluster, caplog):
     (kept_id, kept), (deleted_id, _) = run_source(cluster), run_source(cluster)
     jobs = [create_job(3, initial_centers_from_job=job_id) for job_id in (kept_id, deleted_id)]
-    with Client(cluster.directory / "profiles/admin.toml", 8) as admin, pause_workers(cluster.launcher, [0, 1]):
+    with Client(cluster.directory / "profiles/admin.toml", 8) as admin, cluster.exclude_workers(0, 1):
         job_ids = list(map(admin.create_job, jobs))
         assert caplog.text.count("has not copied its centers yet") == 2
         cluster.admin.delete_job(deleted_id)

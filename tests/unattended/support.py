@@ -3,6 +3,8 @@ from datetime import UTC, datetime, timedelta
 
 from msgspec.structs import replace
 
+from coded_kmeans.api.records import encode_record, format_job_name
+
 CUTOFF = datetime.now(UTC).replace(hour=0, minute=0, second=0, microsecond=0) + timedelta(days=30)
 
 
@@ -11,7 +13,11 @@ def expire_cutoff(cluster, job_id):
 
     async def write_cutoff(catalog):
         job, revision = await catalog.read_job(job_id)
-        assert await catalog.write_job(replace(job, cutoff=time.time() - 10), revision)
+        job, name = replace(job, cutoff=time.time() - 10), format_job_name(job_id, job.state_version)
+        for index in range(len(cluster.config.worker_addresses)):  # A worker refuses a cutoff that precedes its own.
+            if (cluster.get_data_directory(index) / name).exists():
+                cluster.replace_object(index, name, encode_record(job))
+        assert await catalog.write_job(replace(job, state_version=job.state_version + 1), revision)
 
     cluster.run_with_catalog(write_cutoff)
 
@@ -26,4 +32,9 @@ def age_job(cluster, job_id, hours):
             replace(job, **{key: getattr(job, key) - 3600 * hours for key in keys}), revision
         )
 
+    cluster.launcher.stop()
+    for kind in ("job", "commit"):  # The workers' copies would replace the changed records.
+        for path in cluster.directory.glob(f"workers/*/data/{job_id}/{kind}-*"):
+            path.unlink()
     cluster.run_with_catalog(write_times)
+    cluster.start_processes()

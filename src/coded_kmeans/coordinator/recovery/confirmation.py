@@ -8,6 +8,8 @@ import asyncio
 from collections.abc import Callable
 from typing import TypeAlias
 
+from msgspec.structs import replace
+
 from coded_kmeans.api.records import CLUSTER_SCOPE, JobRecord, encode_record
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
@@ -93,6 +95,7 @@ class Confirmation:
             if _get_position(job) >= _get_position(latest.job):
                 return latest
             if (job.upload_count, job.row_count) == (latest.job.upload_count, latest.job.row_count):
+                job = replace(job, reason=job.reason or str(self._create_error(job_id, count)))
                 commits = latest.commits[: job.committed_iteration]
                 results = latest.results if len(commits) == len(latest.commits) and job.sealed_at else {}
                 return JobProgress(context.cluster, job, 0, latest.manifests, commits, results, latest.stagings)

@@ -1,6 +1,7 @@
 """A coordinator's copy of the metadata. It may be stale, so every write that relies on it is conditional."""
 
 import asyncio
+import logging
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
@@ -33,6 +34,8 @@ from coded_kmeans.metadata.interface import Entry
 from coded_kmeans.net.peer_certificates import PeerCertificates
 
 POLL_SECONDS = 0.05
+
+logger = logging.getLogger(__name__)
 
 
 class Lease(NamedTuple):
