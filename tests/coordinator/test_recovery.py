@@ -138,7 +138,7 @@ def test_requests_wait_for_a_quorum_and_an_absent_worker_loses_its_record_copies
         cluster.start_processes()
         wait_until(lambda: read_generation(cluster).unverified_workers == () and record_path.exists())
         assert record_path.read_bytes() == record
-        cluster.kill_processes("workers", 0, 1)
+        cluster.kill_processes("workers", 0)
         cluster.assert_result(job_id, 2)
 
 

@@ -161,7 +161,8 @@ def test_further_batches_start_beside_blocked_ones_up_to_the_memory_limit(monkey
     admitted_loads = []
 
     def record_loads(loads):
-        if (is_admitted := admits_batch(loads)) and len(batches) >= 9:
+        has_blocking_ended = len(batches) >= 9 and all(batch.finished_at for batch in batches[:blocked_count])
+        if (is_admitted := admits_batch(loads)) and has_blocking_ended:
             admitted_loads.append(loads)
         return is_admitted
 

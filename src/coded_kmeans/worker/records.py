@@ -40,14 +40,14 @@ class RecordStore:
         """By job id or CLUSTER_SCOPE, and by name."""
         self._generation_numbers: set[int] = set()
         self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
-        self._written_names: set[str] = set()
+        self._pending_names: set[str] = set()
 
     def _get_digest(self, name: str) -> str | None:
         return self.digests.get(parse_object_name(name)[0], {}).get(name)
 
     def list_unread_names(self, names: Iterable[str]) -> list[str]:
         """Return the records among `names` that have no digest, and that `store_record` is not about to read."""
-        records = (name for name in names if is_record_name(name) and name not in self._written_names)
+        records = (name for name in names if is_record_name(name) and name not in self._pending_names)
         return sorted(name for name in records if self._get_digest(name) is None)
 
     async def load_digests(self, names: Iterable[str]) -> None:
@@ -90,19 +90,19 @@ class RecordStore:
 
     async def store_record(self, message: StoreRecord, data: Buffer) -> None:
         job_id, kind, _ = parse_object_name(name := message.name)
-        async with self._locks.setdefault(name if job_id == CLUSTER_SCOPE else job_id, asyncio.Lock()):
-            if self._get_digest(name) is not None:
-                return
-            if kind not in ("tombstone", "revocation"):
-                self._check_generation(message.generation_number)
-            if await self._has_contradiction(name, bytes(data)):
-                raise RefusedError(f"record {name} contradicts the records that the worker holds")
-            self._written_names.add(name)
-            try:
+        if name in self._pending_names or self._get_digest(name) is not None:
+            return
+        self._pending_names.add(name)
+        try:
+            async with self._locks.setdefault(name if job_id == CLUSTER_SCOPE else job_id, asyncio.Lock()):
+                if kind not in ("tombstone", "revocation"):
+                    self._check_generation(message.generation_number)
+                if await self._has_contradiction(name, bytes(data)):
+                    raise RefusedError(f"record {name} contradicts the records that the worker holds")
                 await self._store.write(name, data)
-            finally:
-                self._written_names.discard(name)
-            await self.read_record(name)
+                await self.read_record(name)
+        finally:
+            self._pending_names.discard(name)
 
     async def _has_contradiction(self, name: str, data: bytes) -> bool:
         """Return whether a seal or a job's latest record would lack an upload, a withdrawal or an extension."""

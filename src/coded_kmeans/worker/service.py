@@ -135,6 +135,7 @@ class Worker:
 
     def _broadcast_change(self, change: InventoryChange) -> None:
         self._broadcast_message(change)
+        self._network.peer_certificates.add_revocations(list_revocation_ids(change.added))
         self._records.remove_digests(change.removed)
         if names := self._records.list_unread_names(change.added):
             self._tasks.create_task(self._records.load_digests(names))

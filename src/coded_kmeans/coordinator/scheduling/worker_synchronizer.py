@@ -12,6 +12,7 @@ from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
 from coded_kmeans.coordinator.state.cluster.leases import format_group_resource
 from coded_kmeans.coordinator.state.cluster.registry import WorkerLink
 from coded_kmeans.coordinator.state.progress import JobProgress
+from coded_kmeans.coordinator.state.results import list_objects_without_quorum
 from coded_kmeans.coordinator.state.start import HOME_GROUP_INDEX
 from coded_kmeans.coordinator.state.uploads.staging import parse_staging_id
 from coded_kmeans.mpc.runtime.messages import iterate_mask
@@ -78,14 +79,18 @@ class WorkerSynchronizer:
             return int(suffix) < progress.job.state_version
         return name[: name.rfind("-") + 1] in progress.withdrawn_prefixes
 
+    def _is_durable(self, progress: JobProgress) -> bool:
+        """The rows stay until the last commit or their withdrawal would survive a loss of the metadata and S disks."""
+        if progress.job.state == "succeeded":
+            can_release = not list_objects_without_quorum(self._context, progress.commits[-1])
+        else:
+            can_release = progress.job.state_version > 0
+        return can_release and self._publisher.has_durable_records(progress.job.job_id)
+
     def _collect_garbage(self, workers: int) -> None:
         context, registry = self._context, self._context.registry
-        # The rows stay until the last commit or their withdrawal would survive a loss of the metadata.
         durable_jobs = {
-            job_id: progress
-            for job_id, progress in context.view.jobs.items()
-            if (progress.job.state == "succeeded" or progress.job.state_version)
-            and self._publisher.has_durable_records(job_id)
+            job_id: progress for job_id, progress in context.view.jobs.items() if self._is_durable(progress)
         }
         stagings = (staging for progress in context.view.jobs.values() for staging in progress.stagings)
         discarded_ids = {staging.staging_id for staging in stagings if staging.state == "discarded"}
