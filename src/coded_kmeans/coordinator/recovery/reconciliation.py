@@ -110,9 +110,9 @@ class Recovery:
             if (state := context.view.generation.state) == "restoring":
                 raise UnavailableError("a metadata restore has not finished; if it was interrupted, run it again")
             count = report_count if state == "active" else context.cluster.group.quorum
-            is_expected = state == "active" and not self._describe_missing_reports(self._get_connected_workers(), count)
-            if not is_expected or self._loop.time() > deadline:
-                reason = self._describe_missing_reports(self._collect_reports(), count) or "in progress"
+            reason = self._describe_missing_reports(self._get_connected_workers(), count)
+            if reason or state != "active" or self._loop.time() > deadline:
+                reason = reason or self._describe_missing_reports(self._collect_reports(), count) or "in progress"
                 raise UnavailableError(
                     f"the coordinator is reconciling the metadata with the workers' records: {reason}"
                 )
