@@ -12,7 +12,7 @@ from tests.support.inputs import EXPECTED_ROWS, NAMES, read_rows
 
 
 def test_directory_order_and_refusals(tmp_path):
-    for name, value in {"part-2.csv": 4, "part-10.csv": 3, "a/z.csv": 2, "B.csv": 1, ".hidden/a.csv": 9}.items():
+    for name, value in {"part-2.csv": 4, "part-10.csv": 3, "a/z.csv": 2, "B.csv": 1, ".git/a.csv": 9}.items():
         (tmp_path / name).parent.mkdir(exist_ok=True)
         (tmp_path / name).write_text(f"x,y\n{value},0\n")
     (tmp_path / "_SUCCESS").touch()
@@ -85,7 +85,7 @@ def test_directory_with_other_content_is_refused(tmp_path, marker, message):
 
 
 def test_finished_output_without_extensions_is_read(tmp_path):
-    names = ["_SUCCESS", "_started_1", "_committed_1", "_metadata", ".part-0.crc", "_old/a.csv", "__pycache__/a.pyc"]
+    names = ["_SUCCESS", "_started_1", "_committed_1", "_metadata", ".part-0.crc", "__pycache__/a.pyc"]
     files = dict.fromkeys(names, '{"removed": ["vacuumed.parquet"]}') | {"text-0000": "x,y\n7,8\n"}
     path = write_directory(tmp_path, files)
     path.rename(path.with_name("000000_0"))

@@ -9,7 +9,6 @@ from numpy.typing import NDArray
 
 from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sources.scanned_rows import create_transformer
-from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.layout import WITHHELD
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.quantization import compute_step, dequantize_centers, quantize_rows
@@ -37,13 +36,25 @@ class ScoredBlock(NamedTuple):
 
 
 def read_blocks(
+    sources: Sequence[RowSource], parameters: JobParameters, id_column: str | None
+) -> Iterator[Iterator[tuple[NDArray[Any], Any]]]:
+    """For each source, yield its consecutive blocks of rows, each with its values of `id_column` in one common type."""
+    if id_column is None:
+        yield from (_read_source_blocks(source, parameters, None) for source in sources)
+        return
+    from coded_kmeans.client.sources.id_columns import convert_ids, find_id_type  # Importing pyarrow is slow.
+
+    id_type = find_id_type(sources, id_column)
+    for source in sources:
+        blocks = _read_source_blocks(source, parameters, id_column)
+        yield ((rows, convert_ids(ids, id_type, source.name)) for rows, ids in blocks)
+
+
+def _read_source_blocks(
     source: RowSource, parameters: JobParameters, id_column: str | None
 ) -> Iterator[tuple[NDArray[Any], Any]]:
-    """Yield consecutive blocks of rows, each with its values of `id_column`."""
     if hasattr(source, "read_blocks"):  # Importing TableSource would import pyarrow.
         yield from source.read_blocks(id_column, is_parallel=False)
-    elif id_column is not None:
-        raise InvalidInputError(f"{source.name}: an array has no id column {id_column!r}")
     else:
         for rows in source.read_chunks(BLOCK_VALUE_COUNT // parameters.feature_count):
             yield rows, None
@@ -62,14 +73,9 @@ class Scorer:
 
     def score_sources(self, sources: Sequence[RowSource], id_column: str | None = None) -> Iterator[ScoredBlock]:
         """Transform and validate the rows as an upload does, and yield them in order."""
-        id_type = None
-        for source in sources:
+        for source, blocks in zip(sources, read_blocks(sources, self._parameters, id_column), strict=True):
             row_index, transformer = 0, create_transformer(source, self._parameters)
-            for rows, ids in read_blocks(source, self._parameters, id_column):
-                if ids is not None:
-                    if id_type is not None and ids.type != id_type:
-                        raise InvalidInputError(f"{source.name}: the id column's type differs from earlier files'")
-                    id_type = ids.type
+            for rows, ids in blocks:
                 yield ScoredBlock(source.name, row_index, ids, *self._score_rows(rows, transformer, source, row_index))
                 row_index += len(rows)
 

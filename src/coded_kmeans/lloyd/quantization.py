@@ -24,6 +24,13 @@ def compute_step(parameters: JobParameters) -> float:
     return max(float(upper) - float(lower) for lower, upper in bounds) / ((1 << parameters.precision_bits) - 1)
 
 
+def remove_mask(rows: NDArray[Any], source_name: str) -> NDArray[Any]:
+    """Return a plain array. A masked one omits values from comparisons and arithmetic."""
+    if np.ma.is_masked(rows):
+        raise InvalidInputError(f"{source_name}: masked values are not supported")
+    return np.asarray(rows)
+
+
 def check_shape(rows: NDArray[Any], feature_count: int, source_name: str, first_row_index: int) -> None:
     if rows.ndim != 2 or rows.dtype.kind not in NUMERIC_KINDS:
         raise InvalidInputError(

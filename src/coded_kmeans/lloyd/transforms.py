@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.logarithms import compute_arcsinh, compute_log1p
 from coded_kmeans.lloyd.parameters import FeatureTransform, JobParameters
-from coded_kmeans.lloyd.quantization import check_shape, format_position
+from coded_kmeans.lloyd.quantization import check_shape, format_position, remove_mask
 
 TILE_VALUE_COUNT = 2**13
 """The temporary arrays of a function then stay in the L2 cache, and below the mmap threshold of malloc."""
@@ -42,6 +42,7 @@ class RowTransformer:
 
     def transform_rows(self, rows: NDArray[Any]) -> NDArray[Any]:
         """NaN is a null. Raise InvalidInputError, without the value, unless every result is finite."""
+        rows = remove_mask(rows, self._source_name)
         if not self._transforms:
             return rows
         check_shape(rows, len(self._transforms), self._source_name, self._row_count)

@@ -1,6 +1,5 @@
 """Streaming access to the rows of a UTF-8 CSV file with a header line. Blocks of records are parsed in parallel."""
 
-import bz2
 import io
 import os
 from collections import deque
@@ -13,6 +12,7 @@ from typing import Any, BinaryIO
 
 import pyarrow as pa
 
+from coded_kmeans.client.sources.bzip2 import Bzip2Reader
 from coded_kmeans.client.sources.csv_blocks import BlockParser, ParsedBlock
 from coded_kmeans.client.sources.csv_header import HEAD_BYTES, check_title_lines, parse_header
 from coded_kmeans.client.sources.csv_records import RecordError
@@ -53,13 +53,14 @@ class CsvSource(TableSource):
 
     @contextmanager
     def _open_file(self) -> Iterator[BinaryIO]:
-        # pyarrow fails on some bzip2 files with several streams.
         decompress: Any = (
-            bz2.open if self._compression == "bz2" else partial(pa.input_stream, compression=self._compression)
+            Bzip2Reader if self._compression == "bz2" else partial(pa.input_stream, compression=self._compression)
         )
         try:
             # OSFile prevents pyarrow from interpreting the path as the URI of a remote file system.
             with pa.OSFile(os.fsencode(self.name)) as file, decompress(file) as stream:
+                if self._compression and not file.size():  # Even an empty stream has a header.
+                    raise EOFError
                 yield io.BufferedReader(stream)
         except EOFError as error:
             raise InvalidInputError(f"{self.name}: cannot read the file: the stream is truncated") from error

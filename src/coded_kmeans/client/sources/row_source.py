@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
-from coded_kmeans.lloyd.quantization import NUMERIC_KINDS
+from coded_kmeans.lloyd.quantization import NUMERIC_KINDS, remove_mask
 
 if TYPE_CHECKING:
     from coded_kmeans.client.sources.csv_values import UploadFormat
@@ -123,9 +123,7 @@ def _open_file(path: str | Path) -> Iterator[BufferedReader]:
 class ArraySource:
     def __init__(self, array: NDArray[Any]) -> None:
         self.name = "array"
-        if np.ma.is_masked(array):
-            raise InvalidInputError(f"{self.name}: masked values are not supported")
-        self._rows = np.asarray(array).reshape(_get_table_shape(self.name, array.shape, array.dtype))
+        self._rows = remove_mask(array, self.name).reshape(_get_table_shape(self.name, array.shape, array.dtype))
 
     def read_chunks(self, row_count: int) -> Iterator[NDArray[Any]]:
         for start in range(0, len(self._rows), row_count):

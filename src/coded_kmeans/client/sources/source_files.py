@@ -2,7 +2,6 @@
 
 import os
 from collections.abc import Iterator, Sequence, Set
-from contextlib import suppress
 from dataclasses import KW_ONLY, dataclass
 from pathlib import Path
 from typing import Literal, TypeAlias
@@ -12,6 +11,7 @@ from numpy.typing import ArrayLike
 
 from coded_kmeans.api.objects import compute_token
 from coded_kmeans.api.records import check_column_digest
+from coded_kmeans.client.sources.hidden_files import check_hidden_path
 from coded_kmeans.client.sources.row_source import UNBOUNDED, CsvContext, RowSource, SourceData, open_source
 from coded_kmeans.client.sources.table_directories import check_directory, check_enclosing_directories
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
@@ -69,23 +69,55 @@ def open_sources(
     return sources
 
 
+class FileSources(list[RowSource]):
+    """The files of `paths` that have rows, in row order."""
+
+    def __init__(self, paths: list[Path]) -> None:
+        self._paths = paths
+        self.files, self.hidden_paths = _list_files(paths)
+        self.empty_file_sizes: dict[Path, int] = {}
+
+    def check_listing(self) -> None:
+        """Refuse files that have appeared or got their first rows. The second pass reads only the listed sources."""
+        changed_files = set(_list_files(self._paths)[0]).symmetric_difference(self.files) or [
+            file for file, size in self.empty_file_sizes.items() if file.stat().st_size != size
+        ]
+        if changed_files:
+            raise InvalidInputError(f"{min(changed_files)}: the file was written or removed during the upload")
+
+
+def _list_files(paths: list[Path]) -> tuple[list[Path], list[Path]]:
+    """Return the files in row order, and the files and directories that were skipped."""
+    files: dict[str, Path] = {}
+    hidden_paths: list[Path] = []
+    try:
+        for file in (file for path in paths for file in _iterate_files(path, hidden_paths)):
+            if (real_path := os.path.realpath(file)) in files:
+                raise InvalidInputError(
+                    f"{files[real_path]} and {file} are the same file, so its rows would count twice"
+                )
+            files[real_path] = file
+        check_enclosing_directories(files.values())
+    except OSError as error:
+        raise InvalidInputError(f"{error.filename}: cannot read the path: {error.strerror}") from error
+    return list(files.values()), hidden_paths
+
+
 def _open_files(
     paths: list[Path], feature_names: Sequence[str], nullable_indexes: Set[int], csv_context: CsvContext
 ) -> list[RowSource]:
-    try:
-        listed_files = [file for path in paths for file in _iterate_files(path)]
-        check_enclosing_directories(listed_files)
-    except OSError as error:
-        raise InvalidInputError(f"{error.filename}: cannot read the path: {error.strerror}") from error
-    files: dict[str, Path] = {}
-    for file in listed_files:
-        if (real_path := os.path.realpath(file)) in files:
-            raise InvalidInputError(f"{files[real_path]} and {file} are the same file, so its rows would count twice")
-        files[real_path] = file
-    sources = []
-    for file in files.values():
-        with suppress(*([EmptySourceError] if len(files) > 1 else [])):
+    sources = FileSources(paths)
+    for file in sources.files:
+        try:
             sources.append(open_source(file, feature_names, nullable_indexes, csv_context))
+        except EmptySourceError:
+            if len(sources.files) == 1:
+                raise
+            sources.empty_file_sizes[file] = file.stat().st_size
+    column_names = feature_names or next(filter(None, (getattr(each, "column_names", ()) for each in sources)), ())
+    real_paths = set(map(os.path.realpath, sources.files))
+    for path in sources.hidden_paths:
+        check_hidden_path(path, column_names, real_paths)
     if not sources:
         raise EmptySourceError(f"{', '.join(map(str, paths))}: there are no rows")
     return sources
@@ -128,13 +160,17 @@ def list_paths(data: UploadData) -> list[Path]:
     return paths if len(paths) == len(items) else []
 
 
-def _iterate_files(path: Path) -> Iterator[Path]:
-    """Traverse depth-first, in the code point order of the names. Names that start with `.` or `_` are skipped."""
+def _iterate_files(path: Path, hidden_paths: list[Path], ancestors: tuple[str, ...] = ()) -> Iterator[Path]:
+    """Traverse depth-first, in code point order. Names that start with `.` or `_` only go to `hidden_paths`."""
     if not os.path.isdir(path):
         yield path
         return
+    if (real_path := os.path.realpath(path)) in ancestors:
+        raise InvalidInputError(f"{path}: symbolic links form a cycle, because it leads to {real_path}")
     names = sorted(os.listdir(path))
     check_directory(path, names)
     for name in names:
-        if not name.startswith((".", "_")):
-            yield from _iterate_files(path / name)
+        if name.startswith((".", "_")):
+            hidden_paths.append(path / name)
+        else:
+            yield from _iterate_files(path / name, hidden_paths, (*ancestors, real_path))

@@ -14,15 +14,15 @@ from coded_kmeans.client.sources.row_source import DATA_SUFFIXES
 from coded_kmeans.errors import InvalidInputError
 
 TABLE_ROOT_MARKERS = {
-    "_delta_log": "a Delta Lake table",
-    ".hoodie": "an Apache Hudi table",
-    "metadata/*.metadata.json*": "an Apache Iceberg table",
-    "snapshot/snapshot-[0-9]*": "an Apache Paimon table",
-    "_spark_metadata": "the output of a Spark streaming query",
+    ("_delta_log", ".*"): "a Delta Lake table",
+    (".hoodie", ".*"): "an Apache Hudi table",
+    ("metadata/*.metadata.json*", r"(v\d+|\d{5,}-[-0-9a-f]+)\..*"): "an Apache Iceberg table",
+    ("snapshot/snapshot-[0-9]*", r"snapshot-\d+"): "an Apache Paimon table",
+    ("_spark_metadata", ".*"): "the output of a Spark streaming query",
 }
-"""By a glob pattern that matches in the root directory of such a table."""
+"""By a glob pattern that matches in the root directory of such a table, and a regular expression for the name."""
 TABLE_ENTRY_MARKERS = {
-    r"(delete_)?delta_\d{7,}_\d{7,}(_\w+)?|base_\d{7}(_v\d+)?|_orc_acid_version": "a transactional Hive table",
+    r"(delete_)?delta_(?!20)\d{7,8}_\d{7,8}(_\w+)?|base_\d{7}(_v\d+)?|_orc_acid_version": "a transactional Hive table",
     r"\.hoodie_partition_metadata.*": "an Apache Hudi table",
     r"ducklake-[-0-9a-f]{36}.*\.parquet": "a DuckLake table",
 }
@@ -35,6 +35,7 @@ _EXPORT_ADVICE = (
 
 
 class _CommitMarker(msgspec.Struct):
+    added: frozenset[str] = frozenset()
     removed: frozenset[str] = frozenset()
 
 
@@ -70,16 +71,18 @@ def check_directory(directory: Path, names: Sequence[str]) -> None:
 
 
 def _check_table_root(directory: Path) -> None:
-    for pattern, description in TABLE_ROOT_MARKERS.items():
-        if marker := next(directory.glob(pattern), None):
+    for (pattern, name_pattern), description in TABLE_ROOT_MARKERS.items():
+        # A marker in a subdirectory is a file. A directory such as snapshot/snapshot-20270108 may be an export.
+        paths = (path for path in directory.glob(pattern) if path.parent == directory or path.is_file())
+        if marker := next((path for path in paths if re.fullmatch(name_pattern, path.name)), None):
             raise InvalidInputError(
                 f"{directory} is {description} (it has {marker.relative_to(directory)}): {_EXPORT_ADVICE}"
             )
 
 
 def _check_write_is_finished(directory: Path, names: Sequence[str]) -> None:
-    """Databricks brackets each write with `_started_ID` and `_committed_ID`, which lists the files that it replaces."""
-    name_set = set(names)
+    """Databricks brackets each write with `_started_ID` and `_committed_ID`, which lists added and removed files."""
+    name_set, markers = set(names), {}
     for name in names:
         is_uncommitted = name.startswith("_started_") and name.replace("_started_", "_committed_") not in name_set
         if is_uncommitted or _UNFINISHED_PATTERN.fullmatch(name):
@@ -89,7 +92,7 @@ def _check_write_is_finished(directory: Path, names: Sequence[str]) -> None:
             )
         if name.startswith("_committed_"):
             try:
-                marker = msgspec.json.decode((directory / name).read_bytes(), type=_CommitMarker)
+                marker = markers[name] = msgspec.json.decode((directory / name).read_bytes(), type=_CommitMarker)
             except (OSError, msgspec.DecodeError) as error:
                 raise InvalidInputError(f"{directory / name}: cannot read this Databricks commit marker") from error
             if removed_names := marker.removed & name_set:
@@ -97,3 +100,21 @@ def _check_write_is_finished(directory: Path, names: Sequence[str]) -> None:
                     f"{directory} is an overwritten Databricks output ({name} removes {min(removed_names)}): "
                     f"{_EXPORT_ADVICE}"
                 )
+    _check_committed_files(directory, name_set, markers)
+
+
+def _check_committed_files(directory: Path, names: set[str], markers: dict[str, _CommitMarker]) -> None:
+    """A file's name has the id of its write. One without a marker is committed, because old markers are deleted."""
+    known_names = names.union(*(marker.removed for marker in markers.values()))
+    for marker_name, marker in markers.items():
+        if missing_names := marker.added - known_names:
+            raise InvalidInputError(
+                f"{directory} is an incomplete Databricks output: {marker_name} lists {min(missing_names)}, "
+                "which is missing"
+            )
+    for name in sorted(names) if markers else ():
+        marker_name = f"_committed_{match[1]}" if (match := re.match(r"part-\d+-tid-(\d+)-", name)) else ""
+        if marker_name in markers and name not in markers[marker_name].added:
+            raise InvalidInputError(
+                f"{directory} is a Databricks output whose {marker_name} does not list {name}: {_EXPORT_ADVICE}"
+            )

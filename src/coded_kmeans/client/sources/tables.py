@@ -15,6 +15,7 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from coded_kmeans.client.sources.chunking import rechunk_rows
+from coded_kmeans.client.sources.frames import FRAME_NAME, convert_frame
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
 
 BATCH_VALUE_COUNT = 2**21
@@ -54,6 +55,11 @@ class TableSource(ABC):
             raise InvalidInputError(f"{self.name}: id column {id_column!r} is a feature column of the job")
         yield from self._read_blocks(id_names, is_parallel)
 
+    def get_id_type(self, id_column: str) -> pa.DataType:
+        """Return the type of the ids that `read_blocks` yields. Those of a table without a schema are text."""
+        self._match_names([id_column])
+        return pa.string()
+
     @abstractmethod
     def _read_blocks(self, id_names: list[str], is_parallel: bool) -> Iterator[RowBlock]:
         """`id_names` has the table's spelling of the id column, if there is one."""
@@ -90,6 +96,11 @@ class TableSource(ABC):
 class TypedTableSource(TableSource):
     """A table with a schema."""
 
+    _schema: pa.Schema
+
+    def get_id_type(self, id_column: str) -> pa.DataType:
+        return self._schema.field(self._match_names([id_column])[0]).type
+
     @property
     def _batch_row_count(self) -> int:
         if self.has_vector_column:
@@ -114,7 +125,7 @@ class TypedTableSource(TableSource):
     def _select_columns(self, schema: pa.Schema, row_count: int, feature_names: Sequence[str]) -> None:
         """Set and validate `column_names`. A stored pandas index is not a data column."""
         index_names = (schema.pandas_metadata or {}).get("index_columns", [])
-        self._available_names = schema.names
+        self._schema, self._available_names = schema, schema.names
         vector_names = [field.name for field in schema if _is_list(field.type) and _is_numeric(field.type.value_type)]
         has_named_feature = not set(map(str.casefold, feature_names)).isdisjoint(map(str.casefold, schema.names))
         self.has_vector_column = len(vector_names) == 1 and not has_named_feature
@@ -159,47 +170,61 @@ def _convert_values(values: pa.Array) -> NDArray[Any]:
     return np.asarray(values.to_numpy(zero_copy_only=False))
 
 
-def _convert_mixed_columns(frame: Any) -> Any:
-    """Turn the pandas columns that have no Arrow type into text, which is refused only in a feature."""
-    types = {}
-    for name, column in frame.items():
-        try:
-            pa.array(column)
-        except (TypeError, ValueError, OverflowError, pa.ArrowException):
-            types[name] = "string"
-    return frame.astype(types) if types else frame
-
-
 class FrameSource(TypedTableSource):
     """A pyarrow table, or any data frame that implements the Arrow PyCapsule interface."""
 
     def __init__(self, frame: object, feature_names: Sequence[str], nullable_indexes: Set[int]) -> None:
-        self.name, self._nullable_indexes = "data frame", nullable_indexes
-        try:
-            self._table = pa.table(_convert_mixed_columns(frame) if hasattr(frame, "iterrows") else frame)
-        except (TypeError, ValueError, pa.ArrowException) as error:
-            # pyarrow's message may quote a value, which is secret.
-            raise InvalidInputError(f"{self.name}: pyarrow cannot convert it ({type(error).__name__})") from None
+        self.name, self._nullable_indexes = FRAME_NAME, nullable_indexes
+        self._table = convert_frame(frame)
         self._select_columns(self._table.schema, self._table.num_rows, feature_names)
 
     def _read_batches(self, names: list[str], is_parallel: bool) -> Iterator[pa.RecordBatch]:
         yield from self._table.select(names).to_batches(self._batch_row_count)
 
 
+def _read_plain_metadata(file: pa.OSFile) -> pq.FileMetaData:
+    """A Parquet file ends with its metadata, the length of that in 4 bytes, and 4 magic bytes."""
+    byte_count = int.from_bytes(file.read_at(4, file.size() - 8), "little") + 8
+    footer = file.read_at(byte_count, file.size() - byte_count)
+    return pq.read_metadata(pa.BufferReader(footer.replace(b"ARROW:schema", b"ARROW:unused")))
+
+
 class ParquetSource(TypedTableSource):
     def __init__(self, path: Path, feature_names: Sequence[str], nullable_indexes: Set[int]) -> None:
         self.name, self._nullable_indexes = str(path), nullable_indexes
+        self._has_unknown_types = False
         with self._open_file() as file:
-            self._schema = file.schema_arrow
-            self._select_columns(self._schema, file.metadata.num_rows, feature_names)
+            self._select_columns(file.schema_arrow, file.metadata.num_rows, feature_names)
+
+    def get_id_type(self, id_column: str) -> pa.DataType:
+        if pa.types.is_fixed_size_binary(id_type := super().get_id_type(id_column)) and self._has_unknown_types:
+            raise InvalidInputError(f"{self.name}: id column {id_column!r} may have 128-bit integers; save it as text")
+        return id_type
+
+    def _read_metadata(self, file: pa.OSFile, names: Sequence[str]) -> pq.FileMetaData:
+        """Omit the Arrow schema that the writer stored, if pyarrow lacks one of its types, or would read one of `names`
+        as a dictionary, which it holds in memory as a whole. pyarrow has no option for that.
+        """
+        try:
+            metadata = pq.read_metadata(file)
+        except pa.ArrowNotImplementedError:
+            self._has_unknown_types, metadata = True, _read_plain_metadata(file)
+        if names and pq.ParquetFile(file, metadata=metadata).schema_arrow != self._schema:
+            raise InvalidInputError(f"{self.name}: the schema changed while the file was being read")
+        has_dictionary = any(pa.types.is_dictionary(self._schema.field(name).type) for name in names)
+        return _read_plain_metadata(file) if has_dictionary else metadata
 
     @contextmanager
-    def _open_file(self) -> Iterator[pq.ParquetFile]:
+    def _open_file(self, names: Sequence[str] = ()) -> Iterator[pq.ParquetFile]:
         try:
             # OSFile prevents pyarrow from interpreting the path as the URI of a remote file system.
             with pa.OSFile(os.fsencode(self.name)) as file:
                 yield pq.ParquetFile(
-                    file, buffer_size=COLUMN_BUFFER_BYTES, pre_buffer=False, page_checksum_verification=True
+                    file,
+                    metadata=self._read_metadata(file, names),
+                    buffer_size=COLUMN_BUFFER_BYTES,
+                    pre_buffer=False,
+                    page_checksum_verification=True,
                 )
         except (OSError, ValueError, pa.ArrowException) as error:
             if isinstance(error, OSError) and error.errno:
@@ -207,9 +232,7 @@ class ParquetSource(TypedTableSource):
             raise InvalidInputError(f"{self.name}: not a valid .parquet file: {error}") from error
 
     def _read_batches(self, names: list[str], is_parallel: bool) -> Iterator[pa.RecordBatch]:
-        with self._open_file() as file, ThreadPoolExecutor(1) as executor:
-            if file.schema_arrow != self._schema:
-                raise InvalidInputError(f"{self.name}: the schema changed while the file was being read")
+        with self._open_file(names) as file, ThreadPoolExecutor(1) as executor:
             row_count, batches = 0, file.iter_batches(self._batch_row_count, columns=names, use_threads=is_parallel)
             next_batch = executor.submit(next, batches, None)
             while (batch := next_batch.result()) is not None:

@@ -1,0 +1,11 @@
+# Memory grows with categorical ids
+
+State: fixed. Harm: false refusal.
+
+- **Found by:** an independent, model-run test of the input files.
+- **Symptom:** `score` took 310 MiB for 1 million rows and 1,050 MiB for 8 million.
+- **Cause:** Each batch carried the column's whole dictionary.
+- **Fix:** Such a column is read without the stored Arrow schema, as plain values.
+- **Cost:** Saved ids have no dictionary type.
+- **Test:** `tests/client/test_exports.py::test_block_of_categorical_ids_does_not_carry_every_category` failed before the fix and passes with it. The
+  reproduction script and its control pass.

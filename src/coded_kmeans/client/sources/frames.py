@@ -1,0 +1,55 @@
+"""Conversion of data frames to Arrow tables. A column without an Arrow type becomes text, which is no feature."""
+
+from contextlib import suppress
+from typing import Any
+
+import msgspec
+import pyarrow as pa
+
+from coded_kmeans.errors import InvalidInputError
+
+FRAME_NAME = "data frame"
+_CONVERSION_ERRORS = TypeError, ValueError, OverflowError, pa.ArrowException
+
+
+def convert_frame(frame: Any) -> pa.Table:
+    """This consumes a single-use stream."""
+    try:
+        if hasattr(frame, "iterrows"):
+            return _convert_pandas_frame(frame)
+        if hasattr(frame, "get_columns"):
+            return pa.table(list(map(_convert_polars_column, frame.get_columns())), frame.columns)
+        return pa.table(frame)
+    except _CONVERSION_ERRORS as error:
+        # pyarrow's message may quote a value, which is secret.
+        raise InvalidInputError(f"{FRAME_NAME}: pyarrow cannot convert it ({type(error).__name__})") from None
+
+
+def _convert_pandas_frame(frame: Any) -> pa.Table:
+    """Column names may repeat. The levels of the index follow the columns, and the metadata marks them."""
+    names, index_names = list(map(str, frame.columns)), []
+    columns = [column for _, column in frame.items()]
+    for level, name in enumerate(frame.index.names):
+        index_names.append(f"__index_level_{level}__" if name is None or str(name) in names else str(name))
+        columns.append(frame.index.get_level_values(level))
+    metadata = {"pandas": msgspec.json.encode({"index_columns": index_names})}
+    return pa.table(list(map(_convert_pandas_column, columns)), names + index_names, metadata=metadata)
+
+
+def _convert_pandas_column(column: Any) -> pa.Array:
+    try:
+        return pa.array(column.sparse.to_dense() if hasattr(column, "sparse") else column)
+    except _CONVERSION_ERRORS:
+        return pa.array(column.astype("string"))
+
+
+def _convert_polars_column(column: Any) -> pa.Array:
+    """Polars exports its Object type as memory addresses, and 128-bit integers in a format that pyarrow lacks."""
+    if not column.dtype.is_object():
+        with suppress(*_CONVERSION_ERRORS):
+            return pa.chunked_array(column)
+    values = column.to_list()
+    try:
+        return pa.array(values)
+    except _CONVERSION_ERRORS:
+        return pa.array([None if value is None else str(value) for value in values])

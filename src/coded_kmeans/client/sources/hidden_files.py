@@ -1,0 +1,49 @@
+"""Refusal of rows under the names that a directory's traversal skips, such as a partition `_NULL_`."""
+
+import os
+import re
+from collections.abc import Iterator, Sequence, Set
+from pathlib import Path
+
+from coded_kmeans.client.sources.row_source import DATA_SUFFIXES, open_source
+from coded_kmeans.errors import InvalidInputError
+
+_TOOL_PATTERN = re.compile(
+    r"_(common_)?metadata|__MACOSX|__pycache__|\.[_#].*|\..*\.crc"
+    r"|\.(git|hg|svn|dvc|ipynb_checkpoints|snap|snapshots?|zfs|Trash.*)"
+)
+"""The names under which tools keep summaries and copies of the visible files."""
+
+
+def _iterate_candidates(path: Path) -> Iterator[Path]:
+    if _TOOL_PATTERN.fullmatch(path.name):
+        return
+    yield path
+    for directory, directory_names, file_names in os.walk(path):
+        directory_names[:] = sorted(name for name in directory_names if not _TOOL_PATTERN.fullmatch(name))
+        yield from (Path(directory, name) for name in sorted(file_names) if not _TOOL_PATTERN.fullmatch(name))
+
+
+def _has_rows(path: Path, column_names: Sequence[str]) -> bool:
+    try:
+        open_source(path, column_names, frozenset(range(len(column_names))))
+    except InvalidInputError:
+        return False
+    return bool(column_names) or path.suffix.lower() in DATA_SUFFIXES
+
+
+def check_hidden_path(path: Path, column_names: Sequence[str], read_paths: Set[str]) -> None:
+    """Refuse a skipped file or directory with rows, unless they are in the real paths `read_paths`.
+
+    `column_names` are the features of the visible tables, if there are any.
+    """
+    may_be_partition = path.name.startswith("_") and os.path.isdir(path)
+    for file in filter(os.path.isfile, _iterate_candidates(path)):
+        if os.path.realpath(file) in read_paths:
+            continue
+        has_data_suffix = not DATA_SUFFIXES.isdisjoint(map(str.lower, file.suffixes))
+        if (may_be_partition and has_data_suffix) or _has_rows(file, column_names):
+            raise InvalidInputError(
+                f"{file} is a data file under the hidden name {path.name}, so its rows would be skipped; "
+                f"rename {path.name}, or move it out of {path.parent}"
+            )

@@ -1,0 +1,186 @@
+"""Every record of an export is read once and with its own id, or the export is refused with the cause."""
+
+import bz2
+import json
+import uuid
+
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from coded_kmeans import FeatureTransform, InvalidInputError, JobSpec
+from coded_kmeans.client.score_tables import create_score_tables, write_score_tables
+from coded_kmeans.client.scoring import Scorer
+from coded_kmeans.client.sources.scanned_rows import count_upload_rows
+from coded_kmeans.client.sources.source_files import open_job_sources
+from tests.support.inputs import NAMES, read_rows
+
+FEATURES = {"x": [1.0, 2.0], "y": [0, 1]}
+UUIDS = [uuid.UUID(int=1), uuid.UUID(int=2)]
+
+
+def create_parameters(**options):
+    return JobSpec.create(
+        cluster_count=1, feature_names=NAMES, lower_bounds=0, upper_bounds=9, iteration_count=1, **options
+    ).parameters
+
+
+def write_files(directory, contents):
+    for name, content in contents.items():
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (directory / name).write_text(content)
+
+
+def score_rows(data, id_column="id"):
+    parameters = create_parameters()
+    return Scorer(parameters, np.zeros((1, 2), np.int64)).score_sources(open_job_sources(data, parameters), id_column)
+
+
+def save_ids(data, directory, id_column="id"):
+    """Return the first column of the saved scores."""
+    write_score_tables(create_score_tables(score_rows(data, id_column), np.ones(1), id_column, {}), directory / "out")
+    return pq.read_table(directory / "out").column(0).to_pylist()
+
+
+@pytest.mark.parametrize("feature_names", [NAMES, ()])
+@pytest.mark.parametrize(
+    "name", ["_NULL_/b.csv", "__DEFAULT_PARTITION__/1/b.csv", "__EMPTY__/000000_0", ".net/b.csv", "_other.csv", ".csv"]
+)
+def test_rows_under_a_hidden_name_are_refused(tmp_path, name, feature_names):
+    write_files(tmp_path, {"a.csv": "x,y\n1,2\n", name: "x,y\n3,4\n"})
+    with pytest.raises(InvalidInputError, match=rf"{name}.* hidden name"):
+        read_rows(tmp_path, feature_names)
+
+
+@pytest.mark.parametrize("feature_names", [NAMES, ()])
+def test_hidden_markers_and_the_copies_of_tools_are_skipped(tmp_path, feature_names):
+    copies = dict.fromkeys(["a.csv", ".ipynb_checkpoints/a.csv", ".snapshot/0/a.csv", "__MACOSX/._a.csv"], "x,y\n1,2\n")
+    write_files(tmp_path, copies | {"_manifest.csv": "file,size\na.csv,8\n", "._a.csv": "\0\5", "_SUCCESS": ""})
+    pq.write_table(pa.table(FEATURES), tmp_path / "_metadata")
+    assert read_rows(tmp_path, feature_names) == [[1, 2]]
+
+
+@pytest.mark.parametrize(
+    ("numbers", "message"), [((0, 1), None), ((0,), "lists part-1.* is missing"), ((0, 1, 2), "does not list part-2")]
+)
+def test_files_must_agree_with_their_commit_marker(tmp_path, numbers, message):
+    markers = {
+        "_committed_6": {"added": ["part-0-tid-6-a.csv"]},
+        "_committed_7": {"added": ["part-0-tid-7-a.csv", "part-1-tid-7-a.csv"], "removed": ["part-0-tid-6-a.csv"]},
+    }
+    write_files(tmp_path, {name: json.dumps(marker) for name, marker in markers.items()})
+    write_files(tmp_path, {f"part-{number}-tid-7-a.csv": f"x,y\n{number},0\n" for number in numbers})
+    if message is None:
+        assert read_rows(tmp_path) == [[0, 0], [1, 0]]
+    else:
+        with pytest.raises(InvalidInputError, match=message):
+            read_rows(tmp_path)
+
+
+def test_ordinary_names_are_no_table_markers(tmp_path):
+    names = ["snapshot/snapshot-2027-01-08.csv", "metadata/accounts.metadata.json", "e/delta_20270107_20270108/a.csv"]
+    write_files(tmp_path, dict.fromkeys(names, "x,y\n1,2\n"))
+    assert read_rows(tmp_path / "e") == [[1, 2]]
+
+
+@pytest.mark.timeout(60)
+def test_symbolic_link_cycles_are_refused(tmp_path):
+    for name in ("current", "latest"):
+        (tmp_path / name).symlink_to(".")
+    with pytest.raises(InvalidInputError, match="cycle"):
+        read_rows(tmp_path)
+
+
+@pytest.mark.parametrize("suffix", ["gz", "zst", "bz2"])
+def test_compressed_part_of_0_bytes_is_truncated(tmp_path, suffix):
+    write_files(tmp_path, {"a.csv": "x,y\n1,2\n", f"b.csv.{suffix}": ""})
+    with pytest.raises(InvalidInputError, match="truncated"):
+        read_rows(tmp_path)
+
+
+@pytest.mark.parametrize(("suffix", "codec"), [("gz", "gzip"), ("bz2", None)])
+def test_no_flipped_bit_of_a_later_stream_removes_rows(tmp_path, suffix, codec):
+    first, second = (
+        pa.compress(text, codec, asbytes=True) if codec else bz2.compress(text) for text in (b"x,y\n1,2\n", b"3,5\n")
+    )
+    path, refusal_count = tmp_path / f"a.csv.{suffix}", 0
+    for index, bit in [(0, 0), *((index, 1) for index in range(len(second)))]:
+        path.write_bytes(first + second[:index] + bytes([second[index] ^ bit]) + second[index + 1 :])
+        try:
+            assert read_rows(path) == [[1, 2], [3, 5]]
+        except InvalidInputError:
+            assert bit
+            refusal_count += 1
+    assert refusal_count > len(second) // 2
+
+
+@pytest.mark.parametrize("transforms", [(), (FeatureTransform(scale=2.0),) * 2])
+def test_masked_values_of_a_row_source_are_refused(transforms):
+    class MaskedSource:
+        name = "masked"
+
+        def read_chunks(self, row_count):
+            yield np.ma.masked_equal([[1.0, 2.0], [3.0, 4.0]], 3)
+
+    with pytest.raises(InvalidInputError, match="masked values"):
+        count_upload_rows([MaskedSource()], create_parameters(transforms=transforms))
+    with pytest.raises(InvalidInputError, match="masked values"):
+        list(score_rows(MaskedSource(), None))
+
+
+@pytest.mark.parametrize(
+    ("ids", "expected"),
+    [
+        (pl.Series(UUIDS), UUIDS),
+        (pl.Series(["a", "b"], dtype=pl.Categorical), ["a", "b"]),
+        (pl.Series([{"bank": "a"}, {"bank": "b"}]), [{"bank": "a"}, {"bank": "b"}]),
+        (pl.Series([10**30, None], dtype=pl.Int128), [str(10**30), None]),
+    ],
+)
+def test_ids_of_a_polars_frame_are_saved(tmp_path, ids, expected):
+    assert save_ids(pl.DataFrame(FEATURES | {"id": ids}), tmp_path) == expected
+
+
+def test_128_bit_column_of_a_parquet_file_is_refused_only_as_the_id(tmp_path):
+    path = tmp_path / "a.parquet"
+    pl.DataFrame(FEATURES | {"id": ["a", "b"], "large": pl.Series([1, 2], dtype=pl.Int128)}).write_parquet(path)
+    assert save_ids(path, tmp_path) == ["a", "b"]
+    with pytest.raises(InvalidInputError, match="id column 'large'"):
+        save_ids(path, tmp_path, "large")
+
+
+@pytest.mark.parametrize(
+    "change_frame",
+    [
+        lambda frame: frame.set_index(pd.RangeIndex(1, 3, name="id")).drop(columns="id"),
+        lambda frame: frame.set_index("id", drop=False),
+        lambda frame: frame[["id", "note", "x", "y", "note"]],
+        lambda frame: frame.astype({"y": pd.SparseDtype(int, 0)}),
+    ],
+)
+def test_ordinary_pandas_frame_is_scored(tmp_path, change_frame):
+    assert save_ids(change_frame(pd.DataFrame(FEATURES | {"id": [1, 2], "note": [1, "a"]})), tmp_path) == [1, 2]
+
+
+@pytest.mark.parametrize(
+    "parts",
+    [
+        [pa.array(["a", "b"]), pa.array(["c", "d"], pa.large_string()), pa.array(["e", "f"]).dictionary_encode()],
+        [pa.array([1, 2], pa.int32()), pa.array([2**40, 4])],
+    ],
+)
+def test_parts_may_store_their_ids_in_different_widths(tmp_path, parts):
+    paths = [tmp_path / f"{index}.parquet" for index in range(len(parts))]
+    for path, ids in zip(paths, parts, strict=True):
+        pq.write_table(pa.table(FEATURES | {"id": ids}), path)
+    assert save_ids(paths, tmp_path) == [each for ids in parts for each in ids.to_pylist()]
+
+
+def test_block_of_categorical_ids_does_not_carry_every_category(tmp_path):
+    ids = pa.array(10**15 + np.arange(row_count := 2**18)).cast(pa.string())
+    table = pa.table({"id": ids.dictionary_encode(), "x": np.zeros(row_count), "y": np.zeros(row_count)})
+    pq.write_table(table, tmp_path / "a.parquet")
+    assert max(block.ids.nbytes for block in score_rows(tmp_path / "a.parquet")) < ids.nbytes / 2
