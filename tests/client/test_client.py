@@ -26,6 +26,7 @@ from coded_kmeans import (
     UnavailableError,
 )
 from coded_kmeans.api.objects import compute_token
+from coded_kmeans.api.requests import ChangeJob
 from coded_kmeans.api.upload_requests import (
     BeginUpload,
     CommitUpload,
@@ -198,7 +199,9 @@ def test_unanswered_commit_is_an_unknown_outcome(service):
 
 def test_refused_repetition_of_an_unanswered_change_is_an_unknown_outcome(service):
     async def lose_first_response(role, index, request):
-        if len(service.received) > 1:
+        if not isinstance(request, ChangeJob):
+            return
+        if len(service.get_requests(ChangeJob)) > 1:
             raise RefusedError("the job is not in state failed")
         service.connections[role, index].close()
 

@@ -101,3 +101,11 @@ def test_revocation_of_the_only_coordinator_is_confirmed_with_every_other_id_on_
         cluster.admin.add_revocations(revocation_ids)
         copy_counts = [len(cluster.list_objects(index, "cluster", "revocation")) for index in range(4)]
         assert copy_counts.count(len(revocation_ids)) >= cluster.config.group.quorum
+
+
+def test_administrator_stops_using_a_coordinator_that_it_has_revoked():
+    with start_cluster(worker_count=5, coordinator_count=2) as cluster:
+        [certificate] = load_certificates(cluster.directory / "coordinators/0/identity.crt")
+        cluster.admin.add_revocations([revocation_id := compute_key_revocation_id(certificate.serial_number)])
+        assert revocation_id in (cluster.directory / "profiles/admin.key.revocations-v1").read_text()
+        assert cluster.admin.replace_worker(0).groups == ((4, 1, 2, 3),)

@@ -11,6 +11,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime
+from itertools import chain
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -25,6 +26,8 @@ from coded_kmeans.client.connections.session import ProgressCallback
 from coded_kmeans.client.output_directory import check_output_directory, check_outside_inputs
 from coded_kmeans.client.result import Result
 from coded_kmeans.client.scoring import read_blocks
+from coded_kmeans.client.sources.frames import convert_frame
+from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sources.scanned_rows import ScannedRows, format_source_names
 from coded_kmeans.client.sources.source_files import UploadData, list_paths, open_job_sources
 from coded_kmeans.client.transfer.upload import ScannedUpload, Uploader, select_upload_name
@@ -84,6 +87,8 @@ class Participation:
         select_upload_name(self.data, self.name)
         if missing_paths := [str(path) for path in list_paths(self.data) if not path.exists()]:
             raise InvalidInputError(f"{', '.join(missing_paths)}: no such file or directory")
+        if hasattr(self.data, "__arrow_c_stream__") and not isinstance(self.data, RowSource):
+            self.data = await asyncio.to_thread(convert_frame, self.data)  # A stream can be read only once.
         delays = generate_backoff_delays(MAXIMUM_RETRY_INTERVAL_SECONDS)
         try:
             async with asyncio.timeout(timeout_seconds) as timeout:
@@ -199,8 +204,9 @@ class Participation:
         upload = await self.uploader.scan_rows(job_id, self.data, self.name, self.allow_duplicate)
         self._scans[upload.rows.parameters] = upload.rows
         if self.id_column is not None:
-            blocks = read_blocks(upload.rows.sources[0], upload.rows.parameters, self.id_column)
-            await asyncio.to_thread(lambda: next(blocks, None))
+            blocks = chain.from_iterable(read_blocks(upload.rows.sources, upload.rows.parameters, self.id_column))
+            while await asyncio.to_thread(lambda: next(blocks, None)):
+                pass
         status, uploads = await self.client.get_status(job_id), await self._list_uploads(job_id)
         equal_upload = await self._find_equal_upload(job_id, uploads)
         if equal_upload and self.name is None and equal_upload.name != upload.request.name:

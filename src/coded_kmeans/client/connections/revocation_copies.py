@@ -23,11 +23,13 @@ async def store_revocations(
     request = AddRevocations(other_ids, dict(subjects))
     if not coordinator_ids:
         await session.coordinator_pool.call(request, Done)
+        session.add_revocations(revocation_ids)
         return
     with contextlib.suppress(UnavailableError):  # Every revocation takes effect, even if none can be confirmed.
         await session.coordinator_pool.call(request, Done)
     request = AddRevocations(tuple(revocation_ids), dict(subjects), waits_for_copies=False)
     await session.coordinator_pool.call(request, Done)
+    session.add_revocations(revocation_ids)
     for members in groups:
         await _wait_for_copies(session, members, ConfirmRevocations(request.revocation_ids))
 

@@ -42,6 +42,9 @@ class Session:
         self.reported_groups: Groups = ()
         """Those of the latest cluster status."""
 
+    def add_revocations(self, revocation_ids: Sequence[str]) -> None:
+        self._revocations.add_ids(revocation_ids)
+
     def get_worker(self, worker_index: int) -> Peer:
         if worker_index >= len(self._workers):
             raise InvalidInputError(

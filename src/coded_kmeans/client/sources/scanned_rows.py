@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from coded_kmeans.client.sources.chunking import rechunk_rows
 from coded_kmeans.client.sources.row_multiset import HASH_WORD_COUNT, sum_row_hashes
 from coded_kmeans.client.sources.row_source import RowSource
+from coded_kmeans.client.sources.source_files import FileSources
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.quantization import quantize_rows
@@ -139,6 +140,8 @@ class ScannedRows:
                 names = format_source_names(self.sources)
                 raise InvalidInputError(f"{names}: the rows changed during the upload")
             yield chunk[1]
+        if isinstance(self.sources, FileSources):
+            self.sources.check_listing()
 
 
 def count_upload_rows(sources: Sequence[RowSource], parameters: JobParameters) -> int:

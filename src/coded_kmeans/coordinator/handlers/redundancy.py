@@ -47,6 +47,14 @@ async def _read_job_conditions(context: Context) -> dict[str, int]:
     return {CREATION_KEY: creation_revision, **conditions}
 
 
+def check_not_isolated(context: Context) -> None:
+    """Leave the decision to another coordinator if that one reaches a group which this one does not."""
+    for index, record in context.view.coordinators.items():
+        for group_index in record.reachable_groups if index != context.index else ():
+            if not context.has_quorum(group_index):
+                raise UnavailableError(context.describe_missing_quorum(group_index))
+
+
 async def check_redundancy(context: Context, placement: Placement, worker_index: int) -> dict[str, int]:
     """Raise RefusedError unless the group can do without `worker_index`. Return the conditions of that decision.
 
@@ -71,12 +79,6 @@ async def check_redundancy(context: Context, placement: Placement, worker_index:
             awaited_workers |= unrepaired_spares
     if not job_ids:
         return conditions
-    if not context.has_quorum(group_index) and any(
-        group_index in record.reachable_groups
-        for index, record in context.view.coordinators.items()
-        if index != context.index
-    ):
-        raise UnavailableError(context.describe_missing_quorum(group_index))
     remedies = []
     if awaited_workers & usable:
         remedies.append(f"wait until the shares of workers {list(iterate_mask(awaited_workers & usable))} are repaired")

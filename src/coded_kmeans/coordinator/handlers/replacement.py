@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from coded_kmeans.api.config import ClusterConfig, normalize_operator
 from coded_kmeans.api.messages import Revision
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.coordinator.handlers.redundancy import check_redundancy
+from coded_kmeans.coordinator.handlers.redundancy import check_not_isolated, check_redundancy
 from coded_kmeans.coordinator.state.audit import create_entry
 from coded_kmeans.coordinator.state.catalog import PLACEMENT_KEY, Placement
 from coded_kmeans.coordinator.state.cluster.suspects import format_suspect_key
@@ -83,6 +83,7 @@ async def replace_worker(
             raise InvalidInputError(f"worker {worker_index} is a spare")
         if not any(worker_index in members for members in placement.groups):
             return
+        check_not_isolated(context)
         if not (spares := _list_usable_spares(context, placement)):
             raise RefusedError("no spare worker is responsive and free of the shares of current jobs")
         changed = assign_spare(placement, context.cluster, worker_index, spares)
