@@ -2,12 +2,14 @@
 
 import shutil
 
+import numpy as np
 import pytest
 
 from coded_kmeans.errors import CodedKMeansError, RefusedError
 from tests.cli.support import wait_until
 from tests.coordinator.support import ROWS, TIMEOUT_SECONDS, start_cluster
 from tests.coordinator.test_recovery import MetadataLoss
+from tests.unattended.support import CUTOFF, expire_cutoff
 
 
 def delete_objects(cluster, job_id, names):
@@ -42,6 +44,31 @@ def test_lost_upload_is_named_and_its_holder_uploads_it_again():
         assert holder.upload(job_id, ROWS["a"], name="rows") == receipt
         wait_until(lambda: not lost_names & cluster.list_rows(job_id))
         cluster.finish_job(job_id)
+
+
+@pytest.fixture
+def job_with_lost_upload():
+    with start_cluster() as cluster:
+        job_id = cluster.create_job(holders="a", cutoff=CUTOFF)
+        delete_objects(cluster, job_id, cluster.list_rows(job_id))
+        wait_for_reason(cluster.admin, job_id, "lost")
+        yield cluster, cluster.clients["a"], job_id
+
+
+def test_upload_that_is_stored_again_keeps_its_order(job_with_lost_upload):
+    cluster, holder, job_id = job_with_lost_upload
+    holder.upload(job_id, ROWS["b"], name="second")
+    holder.upload(job_id, ROWS["a"], name="rows")
+    assert [upload.name for upload in holder.list_uploads(job_id)] == ["rows", "second"]
+    cluster.finish_job(job_id, {"a": np.concatenate([ROWS["a"], ROWS["b"]])})
+
+
+def test_lost_upload_gets_no_receipt_after_the_cutoff(job_with_lost_upload):
+    cluster, holder, job_id = job_with_lost_upload
+    with pytest.raises(CodedKMeansError, match="cannot be stored again"):
+        holder.upload(
+            job_id, ROWS["a"], name="rows", on_progress=lambda count, _: count or expire_cutoff(cluster, job_id)
+        )
 
 
 def test_unreachable_shares_pause_a_job_and_lost_shares_fail_it():

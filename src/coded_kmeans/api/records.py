@@ -153,6 +153,12 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     content_digest: str | None = None
     minimums: HolderMinimums = NO_MINIMUMS
     has_explicit_name: bool = False
+    original_sequence: int | None = None
+    """The `sequence` of the first acknowledgement, if the shares were lost and stored again."""
+
+    def get_receipt_order(self) -> int:
+        """Return the sort key of a holder's uploads and labels."""
+        return self.sequence if self.original_sequence is None else self.original_sequence
 
     @functools.cached_property
     def upload_id(self) -> str:

@@ -22,6 +22,7 @@ def list_unfinished_uploads(progress: JobProgress, peer: Identity) -> tuple[Unfi
 def list_own_uploads(progress: JobProgress, peer: Identity) -> UploadList:
     stagings = progress.active_stagings if progress.job.accepts_uploads else progress.validating_stagings
     manifests = [each for each in progress.manifests if each.holder == peer.name]
+    manifests.sort(key=Manifest.get_receipt_order)
     withdrawals = [each for each in progress.job.withdrawals if not (each.is_superseded or each.is_excluded)]
     return UploadList(
         tuple(_describe_upload(each.upload_id, each) for each in manifests),

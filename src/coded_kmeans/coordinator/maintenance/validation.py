@@ -112,6 +112,7 @@ async def acknowledge_upload(context: Context, progress: JobProgress, staging: S
     )
     job = replace(job, row_count=job.row_count + upload.row_count, upload_count=job.upload_count + 1)
     if lost := progress.find_manifest(staging.holder, upload.name):
+        manifest = replace(manifest, original_sequence=lost.get_receipt_order())
         job = replace(job, row_count=job.row_count - lost.row_count)
         job = job.add_withdrawal(Withdrawal.create(lost, is_superseded=True))
     records = {staging.format_key(): None, format_manifest_key(job.job_id, staging.holder, upload.name): manifest}

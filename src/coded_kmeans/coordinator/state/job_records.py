@@ -133,7 +133,7 @@ class JobRecords:
         groups = {name: commit.label_groups[batch.index] for batch in self.batches for name in batch.object_names}
         return {
             manifest.name: tuple(replace(each, group_index=groups[each.object_name]) for each in manifest.segments)
-            for manifest in self.manifests
+            for manifest in sorted(self.manifests, key=Manifest.get_receipt_order)
             if manifest.holder == holder
         }
 
