@@ -27,7 +27,7 @@ LAYERS = (
 LAYER_INDEXES = {package: index for index, packages in enumerate(LAYERS) for package in packages}
 PURE_MODULES = {
     *("abc", "bisect", "collections", "concurrent", "dataclasses", "functools", "hashlib", "heapq", "itertools"),
-    *("math", "operator", "statistics", "struct", "typing", "cryptography", "msgspec", "numpy", "xxhash"),
+    *("array", "math", "operator", "statistics", "struct", "typing", "cryptography", "msgspec", "numpy", "xxhash"),
 }
 PURE_ATTRIBUTES = {
     *("asyncio.Event", "asyncio.Future", "asyncio.Queue", "asyncio.Task", "asyncio.TaskGroup"),
