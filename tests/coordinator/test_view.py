@@ -1,9 +1,11 @@
 """The metadata view and the job progress that it holds, on an in-memory store."""
 
 import asyncio
+from unittest import mock
 
 from msgspec.structs import replace
 
+from coded_kmeans.api.control import ConnectPeers, StoreRecord
 from coded_kmeans.api.records import Commit, JobRecord, Manifest
 from coded_kmeans.api.requests import Segment
 from coded_kmeans.api.tasks import AssignTask, UpdateTask
@@ -15,6 +17,7 @@ from coded_kmeans.coordinator.state.catalog import (
     Generation,
     format_commit_key,
 )
+from coded_kmeans.coordinator.state.cluster.registry import MAXIMUM_BACKLOG_BYTES, WorkerLink
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.view import MetadataView
 from coded_kmeans.coordinator.waiting import wait_until
@@ -91,3 +94,13 @@ def test_assignment_depends_only_on_the_uploads_of_its_batch():
     progress = JobProgress(CLUSTER, JOB, 1, manifests, (), {})
     assert progress.list_input_sequences(AssignTask(JOB.parameters, ("0/rows-2",), 1, "", True, True)) == (2,)
     assert progress.list_input_sequences(UpdateTask(JOB.parameters, 2, (), "", None, ReleaseRule(1, 1))) == (0, 2)
+
+
+def test_seal_above_the_backlog_limit_does_not_close_the_link():
+    connection = mock.Mock(queued_bytes=0)
+    link = WorkerLink(0, connection)
+    link.send_record(StoreRecord("0/commit-0", 1), bytes(2 * MAXIMUM_BACKLOG_BYTES))
+    for factor, is_closed in ((2, False), (4, True)):
+        connection.queued_bytes = factor * MAXIMUM_BACKLOG_BYTES
+        link.send(ConnectPeers(()))
+        assert connection.close.called == is_closed

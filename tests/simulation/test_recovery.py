@@ -7,7 +7,10 @@ from msgspec.structs import replace
 
 from coded_kmeans.api.records import Commit, encode_record
 from coded_kmeans.coordinator.state.catalog import LEASE_PREFIX, VERSION_KEY, format_commit_key
-from coded_kmeans.errors import NotFoundError, UnavailableError
+from coded_kmeans.coordinator.state.cluster.suspects import SuspectRecord, format_suspect_key
+from coded_kmeans.errors import CodedKMeansError, NotFoundError, UnavailableError
+from coded_kmeans.net.interface import Identity
+from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
 from tests.simulation.recovery import ROWS, start_recovery_cluster
 
 
@@ -265,3 +268,59 @@ def test_copy_that_a_quorum_contradicts_is_replaced_without_a_reconciliation(clu
         cluster.disks[0].objects[name] = encode_record(cluster.read_record(format_commit_key(job_id, 1), Commit))
     cluster.run_until(lambda: cluster.disks[0].objects.get(name) == cluster.disks[1].objects[name])
     assert cluster.database.entries["generation"] == generation
+
+
+def exclude_workers(cluster, worker_indexes):
+    value = encode_record(SuspectRecord("excluded"))
+    cluster.database.transact({}, dict.fromkeys(map(format_suspect_key, worker_indexes), value), None)
+    cluster.advance_time(2)
+
+
+def test_rollback_keeps_a_readmission_and_a_later_exclusion(cluster):
+    for expected_workers in ((), (3,)):
+        exclude_workers(cluster, [3])
+        saved = cluster.save_store()
+        if not expected_workers:
+            cluster.call("admin", "readmit_worker", 3)
+        job_id = cluster.create_job("")
+        cluster.restart_coordinators(saved)
+        cluster.get_status(job_id)
+        assert cluster.call("admin", "get_cluster_status").excluded_workers == expected_workers
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+@pytest.mark.parametrize("has_cutoff", [False, True])
+def test_upload_that_was_complete_in_time_survives_the_loss_of_its_staging(cluster, has_cutoff, is_wiped):
+    job_id = cluster.create_job(cutoff=cluster.get_datetime(10) if has_cutoff else None)
+    saved = cluster.empty_store if is_wiped else cluster.save_store()
+    exclude_workers(cluster, [0, 1])  # No validation can run.
+    upload = cluster.start_call("b", "upload", job_id, ROWS["b"], name="rows")
+    cluster.advance_time(2)
+    upload.cancel()
+    assert [each.state for each in cluster.get_status(job_id).unfinished_uploads] == ["validating"]
+    if not has_cutoff:
+        cluster.call("admin", "seal_job", job_id)
+    cluster.restart_coordinators(saved)
+    cluster.assert_result(job_id, "ab")
+
+
+def test_revocation_on_the_workers_applies_before_the_reconciliation(cluster):
+    cluster.call("admin", "add_revocations", [compute_identity_revocation_id(Identity("holder", "a"))])
+    with cluster.stop_machines(cluster.workers[:3]):
+        cluster.restart_coordinators(cluster.empty_store)
+        cluster.advance_time(3)
+        assert len(cluster.call("b", "get_cluster_status").responsive_workers) == 3
+        with pytest.raises(CodedKMeansError, match="revoked"):
+            cluster.call("a", "get_cluster_status")
+
+
+def test_returning_coordinator_leaves_the_lease_of_a_group_with_a_pending_validation(monkeypatch):
+    monkeypatch.setattr("coded_kmeans.coordinator.scheduling.group_driver.GroupDriver._can_start", lambda *_: False)
+    with start_recovery_cluster(coordinator_count=2) as cluster:
+        with cluster.stop_machines(cluster.coordinators[:1]):
+            cluster.run_until(lambda: cluster.read_records(LEASE_PREFIX, int) == [1])
+            upload = cluster.start_call("a", "upload", cluster.create_job(""), ROWS["a"])
+            cluster.advance_time(2)
+            upload.cancel()
+        cluster.advance_time(10)
+        assert cluster.read_records(LEASE_PREFIX, int) == [1]

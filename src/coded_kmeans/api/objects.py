@@ -31,6 +31,8 @@ ObjectKind: TypeAlias = Literal[
     "placement",
     "tombstone",
     "revocation",
+    "readmission",
+    "staging",
 ]
 
 

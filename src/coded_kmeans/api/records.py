@@ -24,10 +24,11 @@ RECORD_FORMAT_VERSION = 4
 WITHDRAWAL_CAPACITY = 4096
 """Keeps a job's record within one metadata value."""
 CLUSTER_SCOPE = "cluster"
-"""Takes the job id's position in the names of generations, placements, tombstones and revocations."""
+"""Takes the job id's position in the names of the records that outlast every job."""
 _RECORD_NAME_PATTERN = re.compile(
-    r"[0-9a-f]{16}/(commit-\d+|job-\d+|manifest-[0-9a-f]{32})"
-    r"|cluster/(generation-\d+|placement-\d+|tombstone-[0-9a-f]{16}|revocation-[0-9a-f]{32})"
+    r"[0-9a-f]{16}/(commit-\d+|job-\d+|manifest-[0-9a-f]{32}|staging-[0-9a-f]{32}-[0-9a-f]{16}-[0-9a-f]{32})"
+    r"|cluster/(generation-\d+|placement-\d+|tombstone-[0-9a-f]{16}|revocation-[0-9a-f]{32}"
+    r"|readmission-\d+-[0-9a-f]{16})"
 )
 
 
@@ -290,6 +291,10 @@ def format_tombstone_name(job_id: str) -> str:
 
 def format_revocation_name(revocation_id: str) -> str:
     return format_object_name(CLUSTER_SCOPE, "revocation", revocation_id)
+
+
+def format_readmission_name(readmission_id: str) -> str:
+    return format_object_name(CLUSTER_SCOPE, "readmission", readmission_id)
 
 
 def list_revocation_ids(names: Iterable[str]) -> list[str]:

@@ -1,5 +1,6 @@
 """Replacement of a group member by a spare, and readmission of an excluded one."""
 
+import secrets
 from collections import Counter
 from collections.abc import Sequence
 
@@ -8,7 +9,7 @@ from coded_kmeans.api.messages import Revision
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.handlers.redundancy import check_not_isolated, check_redundancy
 from coded_kmeans.coordinator.state.audit import create_entry
-from coded_kmeans.coordinator.state.catalog import PLACEMENT_KEY, Placement
+from coded_kmeans.coordinator.state.catalog import PLACEMENT_KEY, READMISSION_PREFIX, Placement
 from coded_kmeans.coordinator.state.cluster.suspects import format_suspect_key
 from coded_kmeans.coordinator.state.request_fences import format_worker_fence_key, read_request_fence
 from coded_kmeans.errors import InvalidInputError, RefusedError
@@ -64,7 +65,8 @@ async def readmit_worker(
         fence = await read_request_fence(context, format_worker_fence_key(worker_index), request_revision)
         if stored := await context.catalog.store.get(key):
             entry = create_entry(context, actor, "readmit_worker", worker_index=worker_index)
-            records = {key: None, **entry, **fence.create_records()}
+            readmission_key = f"{READMISSION_PREFIX}{worker_index}-{secrets.token_hex(8)}"
+            records = {key: None, readmission_key: True, **entry, **fence.create_records()}
             if await context.catalog.write({key: stored.revision, **fence.conditions}, records):
                 return
         elif await fence.block_earlier_requests():

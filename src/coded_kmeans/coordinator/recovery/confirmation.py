@@ -53,7 +53,8 @@ class Confirmation:
             await self._context.registry.changed.wait(COPY_POLL_SECONDS)
             await asyncio.sleep(COPY_POLL_SECONDS / 10)  # Batches the inventory changes of a large group.
             # A record that is no longer listed has been superseded, for example a manifest by the seal.
-            if not records.keys() <= (current := publisher.table.get_records(scope)).keys():
+            current = publisher.table.get_records(scope)
+            if not publisher.list_pending_versions(scope, records) <= current.keys():
                 progress, records = view.stored_jobs.get(scope), current
         return progress, count
 

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from coded_kmeans.api.control import DeleteRecords
 from coded_kmeans.api.objects import parse_object_name
+from coded_kmeans.api.records import CLUSTER_SCOPE, list_revocation_ids
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery.reconciler import Reconciler
 from coded_kmeans.coordinator.recovery.record_table import RecordTable
@@ -55,6 +56,9 @@ class Recovery:
     async def _compare_records(self) -> None:
         """Refresh the view. Then count the reports that agree with it, or end its generation."""
         context, view, table = self._context, self._context.view, self._table
+        if not view.shows_jobs:  # The store may lack revocations.
+            names = (version.name for version in context.registry.record_masks.get(CLUSTER_SCOPE, ()))
+            view.peer_certificates.add_revocations(list_revocation_ids(names))
         await view.refresh()
         generation, revision = view.generation, view.generation_revision
         if generation.state != "active":

@@ -57,7 +57,7 @@ class RecordPublisher:
         """Return the number of workers of each group, up to Q, that each of `records` has been seen on."""
         context, copies = self._context, self._get_copies(scope)
         quorum = result = context.cluster.group.quorum
-        if pending := records.keys() - copies.durable_versions:
+        if pending := self.list_pending_versions(scope, records):
             workers = self._get_counted_workers()
             for version in pending:
                 count = min(context.count_members(self.table.get_holders(version) & workers))
@@ -66,6 +66,10 @@ class RecordPublisher:
                 else:
                     copies.copy_counts[version], result = count, min(result, count)
         return result
+
+    def list_pending_versions(self, scope: str, records: ExpectedRecords) -> set[RecordVersion]:
+        """Return those of `records` that have not been seen on Q workers of each group."""
+        return records.keys() - self._get_copies(scope).durable_versions
 
     def has_durable_records(self, job_id: str) -> bool:
         """Return whether Q workers of each group hold every record of the job now, and none holds a later one."""
@@ -93,14 +97,14 @@ class RecordPublisher:
                 times = self._resend_times.setdefault(link, {})
                 if times.get(name, 0) <= now and link.connection.queued_bytes < MAXIMUM_RECORD_BACKLOG_BYTES:
                     payload = payload or encode_record(record)
-                    link.send(StoreRecord(name, context.view.generation.number), payload)
+                    link.send_record(StoreRecord(name, context.view.generation.number), payload)
                     times[name] = now + RESEND_SECONDS
         return is_incomplete
 
     def publish_pending_records(self, workers: int, scope: str) -> None:
         """Send those records of `scope` that have not been on Q workers of each group yet."""
         records = self.table.get_records(scope)
-        if (pending := records.keys() - self._get_copies(scope).durable_versions) and self.table.is_consistent(scope):
+        if (pending := self.list_pending_versions(scope, records)) and self.table.is_consistent(scope):
             self._send_records(workers, records, filter(pending.__contains__, records))
 
     def publish_records(self, workers: int, scopes: Iterable[str]) -> None:

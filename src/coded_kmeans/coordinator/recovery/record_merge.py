@@ -24,6 +24,7 @@ from coded_kmeans.coordinator.recovery.record_table import ExpectedRecords
 from coded_kmeans.coordinator.state.catalog import (
     JOB_PREFIX,
     PLACEMENT_KEY,
+    READMISSION_PREFIX,
     REVOCATION_PREFIX,
     TOMBSTONE_PREFIX,
     Placement,
@@ -31,7 +32,8 @@ from coded_kmeans.coordinator.state.catalog import (
     format_data_prefix,
     format_manifest_key,
 )
-from coded_kmeans.coordinator.state.uploads.staging import Staging
+from coded_kmeans.coordinator.state.cluster.suspects import format_suspect_key
+from coded_kmeans.coordinator.state.uploads.staging import Staging, discard_staging
 
 Writes: TypeAlias = dict[str, object | None]
 """In the order in which they must be applied."""
@@ -57,6 +59,8 @@ class Votes:
 
 async def merge_cluster(context: Context, votes: Votes, reader: RecordReader) -> Writes:
     writes: Writes = {REVOCATION_PREFIX + each: True for each in votes.select_versions("revocation")}
+    for each in sorted(votes.select_versions("readmission").keys() - set(context.view.readmission_ids)):
+        writes |= {format_suspect_key(int(each.partition("-")[0])): None, READMISSION_PREFIX + each: True}
     placements = {int(spare_count): each for spare_count, each in votes.select_versions("placement").items()}
     if placements and min(placements) <= len(context.view.placement.spare_workers):
         version = placements[min(placements)]
@@ -106,11 +110,38 @@ class JobMerge:
         writes = await self._list_deletions("manifest/", "commit/", *(() if is_seal_stored else ("result/", "copy/")))
         writes |= {format_manifest_key(job_id, each.holder, each.name): each for each in manifests}
         writes |= {format_commit_key(job_id, each.iteration): each for each in commits}
-        ended_ids = Seal(job, manifests).list_upload_ids()
-        for staging in await context.catalog.read_records(format_data_prefix(job_id, "staging/"), Staging):
-            if staging.state != "discarded" and (seal or staging.upload_id in ended_ids):
-                writes[staging.format_key()] = None
-        return writes | {JOB_PREFIX + job_id: job}
+        return writes | await self._merge_stagings(job, manifests) | {JOB_PREFIX + job_id: job}
+
+    async def _merge_stagings(self, job: JobRecord, manifests: tuple[Manifest, ...]) -> Writes:
+        """Of the complete uploads with one name, that whose shares are on the most workers stays in validation."""
+        ended_ids, layout = Seal(job, manifests).list_upload_ids(), job.get_layout(self._context.cluster)
+        stored = list(self._progress.stagings if self._progress else ())
+        writes: Writes = await self._list_deletions("staging/")
+        writes |= {each.format_key(): each for each in stored if each.state == "discarded"}
+        if job.sealed_at is not None:
+            return writes
+        versions = [
+            each for suffix, each in self._votes.list_versions("staging") if suffix.split("-")[0] not in ended_ids
+        ]
+        copies = [
+            decode_record(each, Staging) for each in await self._reader.fetch_records(versions, self._votes.masks)
+        ]
+
+        def count_shares(staging: Staging) -> int:
+            names = (staging.format_staged_name(layout, *each) for each in enumerate(staging.encoding_ids))
+            return min((self._context.registry.location_masks.get(name, 0).bit_count() for name in names), default=0)
+
+        copied_ids, selected_ids = {each.staging_id for each in copies}, set()
+        stored = [each for each in stored if each.state != "storing" or each.staging_id not in copied_ids]
+        for staging in sorted(stored + copies, key=lambda each: -count_shares(each)):
+            if writes.get(staging.format_key()) or staging.upload_id in ended_ids:
+                continue
+            if staging.upload_id not in selected_ids and (count_shares(staging) or staging in stored):
+                writes[staging.format_key()] = staging
+                selected_ids.add(staging.upload_id)
+            else:
+                writes |= discard_staging(staging)
+        return writes
 
     async def _select_job(self) -> tuple[JobRecord | None, int]:
         """Return the latest record of the job, and the workers whose latest records it is or extends."""

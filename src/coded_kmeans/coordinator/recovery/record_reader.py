@@ -12,6 +12,7 @@ from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.mpc.runtime.messages import iterate_mask
 
 READ_TIMEOUT_SECONDS = 5.0
+MAXIMUM_TIMEOUT_SECONDS = 160.0
 HEDGE_DELAY_SECONDS = 0.25
 CONCURRENT_READ_COUNT = 16
 
@@ -20,19 +21,21 @@ class RecordReader:
     def __init__(self, registry: WorkerRegistry) -> None:
         self._registry = registry
         self._slow_workers: set[int] = set()
+        self._timeouts: dict[RecordVersion, float] = {}
+        """Doubled after each failure, because a large seal may need longer on a slow link."""
         self.failed_workers = 0
         """The mask of the holders of the records that no worker has returned."""
 
     async def _read_from_worker(self, worker_index: int, version: RecordVersion) -> bytes:
         link = self._registry.links.get(worker_index)
-        if link and (data := await link.read_record(version.name, READ_TIMEOUT_SECONDS)):
+        if link and (data := await link.read_record(version.name, self._timeouts.get(version, READ_TIMEOUT_SECONDS))):
             with contextlib.suppress(msgspec.DecodeError, CodedKMeansError):
                 if compute_copy_digest(version.name, data) == version.digest:
                     return data
         return b""
 
     async def fetch_record(self, version: RecordVersion, holders: int) -> bytes:
-        """Ask one more of `holders` every HEDGE_DELAY_SECONDS. A worker that has been that slow is asked last."""
+        """Ask further `holders` at growing intervals. A worker that has been that slow is asked last."""
         indexes = sorted(iterate_mask(holders), key=self._slow_workers.__contains__)
         reads: dict[asyncio.Task[bytes], int] = {}
         try:
@@ -40,7 +43,7 @@ class RecordReader:
                 if indexes:
                     index = indexes.pop(0)
                     reads[asyncio.create_task(self._read_from_worker(index, version))] = index
-                await asyncio.wait(reads, timeout=HEDGE_DELAY_SECONDS, return_when=asyncio.FIRST_COMPLETED)
+                await asyncio.wait(reads, timeout=HEDGE_DELAY_SECONDS * len(reads), return_when=asyncio.FIRST_COMPLETED)
                 for read in [read for read in reads if read.done()]:
                     if data := read.result():
                         return data
@@ -50,6 +53,7 @@ class RecordReader:
             for read in reads:
                 read.cancel()
         self.failed_workers |= holders
+        self._timeouts[version] = min(2 * self._timeouts.get(version, READ_TIMEOUT_SECONDS), MAXIMUM_TIMEOUT_SECONDS)
         raise UnavailableError(f"none of workers {list(iterate_mask(holders))} returned record {version.name}")
 
     async def fetch_records(self, versions: Sequence[RecordVersion], masks: Mapping[RecordVersion, int]) -> list[bytes]:

@@ -25,12 +25,14 @@ from coded_kmeans.api.records import (
     format_job_name,
     format_manifest_name,
     format_placement_name,
+    format_readmission_name,
     format_revocation_name,
     format_tombstone_name,
 )
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.catalog import Generation, Placement
 from coded_kmeans.coordinator.state.progress import JobProgress
+from coded_kmeans.coordinator.state.uploads.staging import Staging
 from coded_kmeans.mpc.runtime.messages import build_mask
 
 ExpectedRecords: TypeAlias = dict[RecordVersion, object]
@@ -47,6 +49,13 @@ def _create_version(name: str, record: object) -> RecordVersion:
     return RecordVersion(name, compute_copy_digest(name, encode_record(record)))
 
 
+def _list_copied_stagings(progress: JobProgress) -> list[Staging]:
+    """Return the complete uploads that their holders may be unable to repeat after a recovery."""
+    job = progress.job
+    stagings = progress.retained_stagings if job.is_closed or job.cutoff is not None else []
+    return [staging for staging in stagings if staging.state == "validating"]
+
+
 def _list_job_records(progress: JobProgress) -> ExpectedRecords:
     job, job_id = progress.job, progress.job.job_id
     records: dict[str, JobRecord | Seal | Commit] = {}
@@ -57,6 +66,7 @@ def _list_job_records(progress: JobProgress) -> ExpectedRecords:
         records |= {format_commit_name(job_id, index): each for index, each in enumerate(progress.commits, 1)}
     manifests = progress.manifests if job.sealed_at is None else ()
     return {
+        **{RecordVersion(each.format_record_name(), ""): each for each in _list_copied_stagings(progress)},
         **{RecordVersion(name, compute_record_digest(record)): record for name, record in records.items()},
         **{RecordVersion(format_manifest_name(job_id, each), each.digest): each for each in manifests},
     }
@@ -84,7 +94,7 @@ class RecordTable:
         """The result is the same object for as long as the scope is unchanged."""
         view = self._context.view
         if scope == CLUSTER_SCOPE:
-            source = view.generation, view.placement, view.revocation_ids
+            source = view.generation, view.placement, view.revocation_ids, view.readmission_ids
             return self._get_cached(scope, source, self._list_cluster_records)
         if progress := view.stored_jobs.get(scope):
             return self.get_job_records(progress)
@@ -94,12 +104,13 @@ class RecordTable:
         return self._get_cached(scope, names, lambda: {RecordVersion(name, ""): scope for name in names})
 
     def get_job_records(self, progress: JobProgress) -> ExpectedRecords:
-        source = progress.job, progress.manifests, progress.commits
+        source = progress.job, progress.manifests, progress.commits, progress.stagings
         return self._get_cached(progress.job.job_id, source, lambda: _list_job_records(progress))
 
     def _list_cluster_records(self) -> ExpectedRecords:
         view = self._context.view
         records: dict[str, object] = {format_revocation_name(each): True for each in view.revocation_ids}
+        records |= {format_readmission_name(each): True for each in view.readmission_ids}
         if view.generation.number:
             records[format_generation_name(view.generation.number)] = view.generation
         if view.placement != Placement.create_initial(self._context.cluster):
@@ -145,6 +156,12 @@ class RecordTable:
         if kind == "commit":
             distance = int(suffix) - (-1 if job.sealed_at is None else job.committed_iteration)
             return "conflicting" if distance < 1 else "missing" if distance == 1 else "orphaned"
+        if kind == "staging":
+            upload_id, staging_id, _ = suffix.split("-")
+            if job.sealed_at is not None or upload_id in progress.manifest_digests:
+                return "superseded"
+            is_stored = any(each.staging_id == staging_id and each.state != "storing" for each in progress.stagings)
+            return "superseded" if is_stored else "missing"
         if suffix in progress.manifest_digests:
             return "superseded" if progress.manifest_digests[suffix] in (None, version.digest) else "conflicting"
         return "missing" if job.sealed_at is None else "conflicting"

@@ -19,6 +19,7 @@ from coded_kmeans.coordinator.state.catalog import (
     JOB_PREFIX,
     LEASE_PREFIX,
     RECONCILER_KEY,
+    REVOCATION_PREFIX,
     VERSION_KEY,
     Catalog,
     Generation,
@@ -81,13 +82,14 @@ async def restore_snapshot(
 ) -> str:
     """Replace the store's content and return the new generation's id. Coordinators use no partial restore.
 
-    The store keeps its audit entries, and gains those of `snapshot`. `audit_entry` precedes the first change.
+    The store keeps its audit entries and revocations. `audit_entry` precedes the first change.
     """
     if snapshot.cluster_id != cluster_id:
         raise InvalidInputError(f"the snapshot is of cluster {snapshot.cluster_id}, not of cluster {cluster_id}")
     catalog = Catalog(store)
     generation, revision = await _begin_restore(catalog)
-    keys = (entry.key for entry in await store.get_range("") if not entry.key.startswith(AUDIT_PREFIX))
+    kept_prefixes = AUDIT_PREFIX, REVOCATION_PREFIX
+    keys = (entry.key for entry in await store.get_range("") if not entry.key.startswith(kept_prefixes))
     values = encode_records(audit_entry or {}) | dict.fromkeys(filter(_is_snapshot_key, keys))
     values |= snapshot.values
     values |= encode_records({GENERATION_KEY: msgspec.structs.replace(generation, state="reconciling")})

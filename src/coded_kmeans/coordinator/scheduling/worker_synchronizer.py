@@ -69,7 +69,7 @@ class WorkerSynchronizer:
         job_id, kind, suffix = parse_object_name(name)
         if job_id in self._context.view.tombstones:
             return True
-        if discarded_ids and kind == "rows" and parse_staging_id(name) in discarded_ids:
+        if discarded_ids and kind in ("rows", "staging") and parse_staging_id(name) in discarded_ids:
             return True
         if (progress := durable_jobs.get(job_id)) is None:
             return False

@@ -33,6 +33,8 @@ REPORTED_PREFIX = "reported/"
 """The latest JobRecord that a response may have shown."""
 TOMBSTONE_PREFIX = "tombstone/"
 REVOCATION_PREFIX = "revocation/"
+READMISSION_PREFIX = "readmission/"
+"""Followed by `<worker index>-<random token>`."""
 LEASE_PREFIX = "lease/"
 COORDINATOR_PREFIX = "coordinator/"
 TRANSACTION_SIZE = 100

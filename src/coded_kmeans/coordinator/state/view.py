@@ -13,6 +13,7 @@ from coded_kmeans.coordinator.state.catalog import (
     COORDINATOR_PREFIX,
     JOB_PREFIX,
     LEASE_PREFIX,
+    READMISSION_PREFIX,
     REVOCATION_PREFIX,
     TOMBSTONE_PREFIX,
     VERSION_KEY,
@@ -69,6 +70,7 @@ class MetadataView:
         self.tombstones: dict[str, int] = {}
         """The revision of each deleted job's tombstone."""
         self.revocation_ids: list[str] = []
+        self.readmission_ids: list[str] = []
         self.leases: dict[str, Lease] = {}
         self.coordinators: dict[int, CoordinatorRecord] = {}
         self.own_claims: set[tuple[TaskKey, int]] = set()
@@ -134,14 +136,14 @@ class MetadataView:
         generation, generation_revision = await catalog.read_generation()
         # After a loss of metadata, revisions may repeat and an iteration may be committed with other objects.
         if version < self._highest_version or generation.generation_id != self.generation.generation_id:
-            self.stored_jobs, self.generation = {}, Generation(generation.generation_id)
+            self.stored_jobs, self.generation, self.generation_revision = {}, Generation(generation.generation_id), -1
             self.reset()
         self._highest_version = version
-        (placement, _), jobs, tombstones, revocations, leases, coordinators = await asyncio.gather(
+        (placement, _), jobs, tombstones, (revocations, readmissions), leases, coordinators = await asyncio.gather(
             catalog.read_placement(self._cluster),
             catalog.store.get_range(JOB_PREFIX),
             catalog.read_range(TOMBSTONE_PREFIX, float),
-            catalog.read_range(REVOCATION_PREFIX, bool),
+            asyncio.gather(catalog.read_range(REVOCATION_PREFIX, bool), catalog.read_range(READMISSION_PREFIX, bool)),
             catalog.read_range(LEASE_PREFIX, int),
             catalog.read_range(COORDINATOR_PREFIX, CoordinatorRecord),
         )
@@ -152,7 +154,7 @@ class MetadataView:
         self.generation, self.generation_revision = generation, generation_revision
         self.stored_jobs = {progress.job.job_id: progress for progress in ordered}
         self.tombstones = {job_id: revision for job_id, (_, revision) in tombstones.items()}
-        self.revocation_ids = list(revocations)
+        self.revocation_ids, self.readmission_ids = list(revocations), list(readmissions)
         self.peer_certificates.add_revocations(revocations)
         self.leases = {resource: Lease(*lease) for resource, lease in leases.items()}
         self.coordinators = {int(index): record for index, (record, _) in coordinators.items()}

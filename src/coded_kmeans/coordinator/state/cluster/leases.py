@@ -89,6 +89,7 @@ class LeaseKeeper:
         view = self._context.view
         live = sorted(index for index, record in view.coordinators.items() if record.is_reconciled)
         active_jobs = [job_id for job_id, progress in view.jobs.items() if progress.job.state == "running"]
+        is_busy = active_jobs or any(each.ready_tasks or each.active_stagings for each in view.jobs.values())
         connected = self._exclude_partitioned(live)  # A commit needs the workers' clocks.
         candidates = {f"job/{job_id}": (int(job_id, 16), connected) for job_id in active_jobs}
         for group_index in range(self._context.cluster.group_count):
@@ -97,7 +98,7 @@ class LeaseKeeper:
         owners = {}
         for resource, (number, capable) in candidates.items():
             lease = view.leases.get(resource)
-            if lease and (not capable or (active_jobs and lease.coordinator_index in capable)):
+            if lease and (not capable or (is_busy and lease.coordinator_index in capable)):
                 owners[resource] = lease.coordinator_index
             elif capable:
                 owners[resource] = capable[number % len(capable)]

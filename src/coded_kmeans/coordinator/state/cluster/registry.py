@@ -21,6 +21,7 @@ from coded_kmeans.api.control import (
     RecordContent,
     RecordDigests,
     Reported,
+    StoreRecord,
     WorkerMessage,
 )
 from coded_kmeans.api.record_versions import RecordVersion, get_record_scope
@@ -44,12 +45,18 @@ class WorkerLink:
     objects: set[str] = field(default_factory=set)
     record_digests: dict[str, str] = field(default_factory=dict)
     record_reads: dict[str, asyncio.Future[bytes]] = field(default_factory=dict)
+    largest_record_bytes: int = 0
 
     def send(self, message: CoordinatorMessage | bytes, payload: Buffer = b"", key: bytes | None = None) -> None:
         """`message` may be encoded already."""
-        if self.connection.queued_bytes > MAXIMUM_BACKLOG_BYTES:
+        if self.connection.queued_bytes > MAXIMUM_BACKLOG_BYTES + self.largest_record_bytes:
             self.connection.close()
         self.connection.send(message if isinstance(message, bytes) else msgspec.msgpack.encode(message), payload, key)
+
+    def send_record(self, message: StoreRecord, payload: bytes) -> None:
+        """A seal may exceed MAXIMUM_BACKLOG_BYTES by itself."""
+        self.largest_record_bytes = max(self.largest_record_bytes, len(payload))
+        self.send(message, payload)
 
     def _request_record(self, name: str) -> asyncio.Future[bytes]:
         future = self.record_reads[name] = asyncio.get_running_loop().create_future()

@@ -12,7 +12,7 @@ from typing import Literal
 import msgspec
 
 from coded_kmeans.api.holder_minimums import HolderMinimums
-from coded_kmeans.api.objects import compute_token, format_staged_name, is_staged_name
+from coded_kmeans.api.objects import compute_token, format_object_name, format_staged_name, is_staged_name
 from coded_kmeans.api.records import compute_upload_id
 from coded_kmeans.api.requests import Segment
 from coded_kmeans.api.upload_requests import BeginUpload
@@ -60,6 +60,11 @@ class Staging(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     def format_key(self) -> str:
         return format_data_prefix(self.upload.job_id, "staging/") + self.staging_id
 
+    def format_record_name(self) -> str:
+        """Return the name of the workers' copy. It changes when segments are stored again."""
+        suffix = f"{self.upload_id}-{self.staging_id}-{compute_token(*self.encoding_ids)}"
+        return format_object_name(self.upload.job_id, "staging", suffix)
+
     def format_segment_key(self, index: int) -> str:
         return f"{self.staging_id}{index:016x}"
 
@@ -84,8 +89,8 @@ class Staging(msgspec.Struct, frozen=True, kw_only=True, dict=True):
 
 
 def parse_staging_id(name: str) -> str:
-    """Return the staging id in the name of a staged or of a validated segment."""
-    return name.split("-")[-2 if is_staged_name(name) else -1][:STAGING_ID_LENGTH]
+    """Return the staging id in the name of a staged or validated segment, or of the staging's record."""
+    return name.split("-")[-2 if is_staged_name(name) or "/staging-" in name else -1][:STAGING_ID_LENGTH]
 
 
 def discard_staging(staging: Staging, rejection: str | None = None) -> dict[str, object | None]:
