@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import itertools
 from unittest import mock
 
 import pytest
+from msgspec import structs
 
 from coded_kmeans.api.objects import is_mask_name, is_staged_name
 from coded_kmeans.api.records import Commit, JobRecord, decode_record
@@ -248,3 +250,36 @@ def test_coordinator_without_the_metadata_deletes_no_masks_of_a_newer_job(monkey
         run_script(
             isolate_coordinator, cluster_changes={"coordinator_addresses": ("coordinator-0:1", "coordinator-1:1")}
         )
+
+
+def test_one_broken_link_of_a_target_does_not_block_its_repair():
+    async def break_link(job):
+        await job.upload_rows()
+        await asyncio.sleep(3)
+        job.cluster.fabric.block_links([("worker-0", "worker-3"), ("worker-3", "worker-0")])
+        names = job.list_names(3, "rows")
+        for _ in range(3):
+            job.lose_objects([3], names)
+            await asyncio.sleep(6)
+            assert sorted(job.list_names(3, "rows")) == sorted(names)
+
+    run_script(break_link)
+
+
+def test_job_stays_paused_while_its_groups_are_cut_off_from_each_other():
+    async def separate_groups(job):
+        await job.upload_rows()
+        hosts = [worker.host for worker in job.cluster.workers]
+        job.cluster.fabric.block_links(list(itertools.product(hosts[6:], hosts[:6])))
+        await job.admin.seal_job(job.job_id)
+        await asyncio.sleep(20)
+        for _ in range(10):
+            status = await job.admin.get_status(job.job_id)
+            assert status.state == "paused" and "links from group 1" in status.reason, status.reason
+            await asyncio.sleep(2)
+
+    addresses = tuple(f"worker-{index}:1" for index in range(12))
+    changes = {"privacy_threshold": 1, "fault_threshold": 1, "group_size": 6, "group_count": 2}
+    run_script(
+        separate_groups, cluster=structs.replace(create_scenario().cluster, worker_addresses=addresses, **changes)
+    )

@@ -105,7 +105,7 @@ class AttemptState:
     ) -> None:
         self._plan, self._group, self._timeout_factor = plan, group, timeout_factor
         self._group_masks = [((1 << group.size) - 1) << start for start in range(0, len(plan.workers), group.size)]
-        self._arbiter = Arbiter(group, load)
+        self._arbiter = Arbiter(group, load, build_mask(plan.task.targets) if isinstance(plan.task, RepairTask) else 0)
         self.finished = self.failed = 0
         self.awaits_centers = isinstance(plan.task, AssignTask) and plan.task.centers is None
         self._ticked_at = now
@@ -209,6 +209,10 @@ class AttemptState:
     def _describe_stall(self, responsive: int) -> Failure:
         workers, group_index = self._plan.workers, self._plan.group_index
         links = self._arbiter.find_failing_links(responsive & self._group_masks[0])
+        if not links and (receivers := responsive & ~self._group_masks[0] & ~self.finished):
+            indexes = [workers[position] for position in iterate_mask(receivers)][:REPORTED_LINK_COUNT]
+            reason = f"a transfer made no progress: links from group {group_index} may fail, such as those to workers {indexes}"
+            return Failure("stalled", reason)
         if not links:
             return Failure("stalled", f"group {group_index} made no progress")
         names = ", ".join(f"{workers[sender]} -> {workers[to]}" for sender, to in links[:REPORTED_LINK_COUNT])

@@ -359,7 +359,8 @@ class GroupDriver:
         key, outcome = ready.key, None
 
         def clear_stall() -> None:
-            if policy.inconsistent_count < FULL_SWEEP_COUNT:  # An agreement does not show that the checks will pass.
+            """An agreement shows neither that the checks will pass, nor that a receiving group is reachable."""
+            if policy.inconsistent_count < FULL_SWEEP_COUNT and len(self._list_groups(ready)) == 1:
                 self._context.stalls.pop(key, None)
 
         self._attempts[key] = attempt

@@ -56,7 +56,9 @@ class ReceiptTable(Generic[Item]):
 class Arbiter:
     """Has no clock and no I/O: reports go in, and decisions come out."""
 
-    def __init__(self, group: GroupParameters, load: LeaderLoad | None = None) -> None:
+    def __init__(self, group: GroupParameters, load: LeaderLoad | None = None, targets: int = 0) -> None:
+        """One of the positions in the bitmask `targets`, if there are any, must hold all agreed deals."""
+        self._targets = targets
         self._group, self.load = group, load or LeaderLoad()
         self._received_deals = [0] * group.size
         self._deals = ReceiptTable[int](group.quorum)
@@ -77,13 +79,22 @@ class Arbiter:
             self._agreements[report.step] = report.create_agreement(self._group, self._dealers, self.load)
         self._agreements[report.step].record_report(position, report)
 
+    def _select_dealers(self, responsive: int) -> tuple[int, ...]:
+        """A repair is useless if its targets lack an agreed deal, for example because one of their links fails."""
+        quorum, received = self._group.quorum, [self._received_deals[each] for each in iterate_mask(self._targets)]
+        for candidates in received or [(1 << self._group.size) - 1]:
+            if candidates.bit_count() >= quorum:
+                dealers = self._deals.select_common(iterate_mask(candidates), responsive)
+                if len(dealers) >= quorum:
+                    return tuple(sorted(dealers[:quorum]))
+        return ()
+
     def decide(self, now: float, responsive: int) -> list[Decision]:
         """Return the new decisions. Only the positions in the bitmask `responsive` count towards a quorum."""
         decisions: list[Decision] = []
         if not self._dealers:
-            dealers = self._deals.select_common(range(self._group.size), responsive)[: self._group.quorum]
-            if len(dealers) == self._group.quorum:
-                self._dealers = tuple(sorted(dealers))
+            self._dealers = self._select_dealers(responsive)
+            if self._dealers:
                 decisions.append(DealDecision(DEAL_STEP, self._dealers))
         decisions += filter(None, [agreement.decide(now, responsive) for agreement in self._agreements.values()])
         for decision in decisions:
