@@ -146,6 +146,13 @@ def test_advancing_attempt_survives_occasional_late_heartbeats_beside_an_omitted
         assert not state.handle_event(Tick(count * TICK_SECONDS, 0b111110, 0b111110, timely, {1: count}))
 
 
+@pytest.mark.parametrize(("transmitting", "is_stalled"), [(0b1, True), (0b11, False)])
+def test_hop_may_outlast_the_stall_timeout_while_more_than_s_workers_transmit(transmitting, is_stalled):
+    state, progress = Machine().state, dict.fromkeys(range(6), 0)
+    ticks = (Tick(count * TICK_SECONDS, *[0b111111] * 3, progress, None, transmitting) for count in range(1000))
+    assert any(map(state.handle_event, ticks)) == is_stalled
+
+
 def test_stall_disconnects_the_workers_that_lack_the_plan():
     instructions = Machine().run_until_instructions(progress=dict.fromkeys([0, 1, 2, 3], 0))
     assert instructions[:-1] == [Disconnect(4), Disconnect(5)]

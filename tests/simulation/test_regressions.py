@@ -230,3 +230,15 @@ def test_coordinator_finishes_interrupted_deletion():
         assert database.get_range("data/") == []
 
     run_in_virtual_time(start_coordinator())
+
+
+def test_attempt_is_transmitting_only_while_the_backlog_of_its_latest_hop_shrinks():
+    async def send_hop():
+        plan, mesh = HeartbeatSenders().create_attempt().plan, mock.Mock(sent_bytes=100)
+        stages = defaultdict(StageMetrics)
+        attempt = WorkerAttempt(plan, GROUP, 0, mesh, PairKeys(), None, mock.Mock(), stages, StepOrder())
+        attempt.send(b"tag", [(1, bytes(100))], "deal")
+        assert list(map(attempt.poll_is_transmitting, [0, 40, 40, 100, 500])) == [False, True, False, True, False]
+        attempt.end()
+
+    run_in_virtual_time(send_hop())

@@ -120,6 +120,8 @@ class Heartbeat(Message, frozen=True):
     """Why the worker cannot store shares: its disk is hung, or a write has failed and no probe has succeeded since."""
     local_progress: dict[bytes, int] = msgspec.field(default_factory=dict)
     """For each attempt, a count of kernels and disk operations. It defers a stall, but shows no use of the links."""
+    transmitting_attempts: tuple[bytes, ...] = ()
+    """The attempts whose queued frames, or those ahead of them, have advanced since the previous heartbeat."""
 
 
 class Reported(Message, frozen=True):

@@ -176,6 +176,11 @@ class Mesh:
         """Return the sorted indexes of the other workers with an open connection. A paused worker stays connected."""
         return sorted(index for index, peer in self._peers.items() if peer.get_link() is not None)
 
+    def count_written_bytes(self) -> int:
+        """Return the part of `sent_bytes` that has left the connections' queues."""
+        links = (link for peer in self._peers.values() for link in peer.links)
+        return self.sent_bytes - sum(link.connection.queued_bytes for link in links)
+
     def close(self) -> None:
         self._is_closed = True
         peers, self._peers = self._peers, {}

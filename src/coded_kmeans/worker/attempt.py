@@ -72,6 +72,8 @@ class WorkerAttempt:
         self._mesh, self._priority = mesh, UPDATE_PRIORITY if _is_part_of_update(plan.task) else next(_priorities)
         self._progress = self._kernel_count = 0
         self.local_progress = 0
+        self._queue_end = self._written_bytes = 0
+        """`Mesh.sent_bytes` after the latest hop, and `Mesh.count_written_bytes` at the latest heartbeat."""
         self._stage: tuple[str, float] | None = None
         self._first_report_times: dict[int, float] = {}
         self._delayed_reports: dict[int, Report] = {}
@@ -91,6 +93,11 @@ class WorkerAttempt:
     def measure_progress(self) -> int:
         self._progress += self._kernel_count
         return self._progress
+
+    def poll_is_transmitting(self, written_bytes: int) -> bool:
+        """Return whether the backlog that ends with the latest hop has shrunk. A hop may outlast the stall timeout."""
+        previous, self._written_bytes = self._written_bytes, written_bytes
+        return previous < min(written_bytes, self._queue_end)
 
     def abandon(self, reason: str) -> None:
         """End this worker's part in the attempt. The others may go on without it."""
@@ -118,6 +125,7 @@ class WorkerAttempt:
                 byte_count += len(payload) * (position != self.session.position)
                 frames.append((plan.workers[position], payload))
         self._mesh.send_hop(header, frames, plan.attempt_id, self._priority)
+        self._queue_end = self._mesh.sent_bytes
         if byte_count:
             self._get_stage_metrics(stage).sent_bytes += byte_count
 

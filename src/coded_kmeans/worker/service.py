@@ -146,6 +146,7 @@ class Worker:
         peers = encode_mask(build_mask(self._mesh.get_connected_peers()))
         attempts = self._get_attempts(link)
         progress = {attempt.plan.attempt_id: attempt.measure_progress() for attempt in attempts}
+        written_bytes = self._mesh.count_written_bytes() if attempts else 0
         store, now = self._store, self._get_time()
         link.send(
             Heartbeat(
@@ -157,6 +158,9 @@ class Worker:
                 store.free_mask_bytes,
                 write_error=store.write_error,
                 local_progress={attempt.plan.attempt_id: attempt.local_progress for attempt in attempts},
+                transmitting_attempts=tuple(
+                    each.plan.attempt_id for each in attempts if each.poll_is_transmitting(written_bytes)
+                ),
             )
         )
 

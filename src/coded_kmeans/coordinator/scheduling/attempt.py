@@ -158,13 +158,22 @@ class Attempt:
                 responsive ^= 1 << position
             elif link.last_seen <= timely_since:
                 timely ^= 1 << position
-        connected, progress = self._linked_positions, {}
+        connected, progress, transmitting = self._linked_positions, {}, 0
         for position, link in self._links.items():
             if link.connection.is_closed:
                 connected ^= 1 << position
             if (counter := link.heartbeat.progress.get(attempt_id)) is not None:
                 progress[position] = counter + link.heartbeat.local_progress.get(attempt_id, 0)
-        return Tick(now, connected, responsive & ~self._omitted_positions, timely & responsive, progress, self._centers)
+                transmitting |= (attempt_id in link.heartbeat.transmitting_attempts) << position
+        return Tick(
+            now,
+            connected,
+            responsive & ~self._omitted_positions,
+            timely & responsive,
+            progress,
+            self._centers,
+            transmitting & connected,
+        )
 
     async def run(self, on_agreement: Callable[[], object] = lambda: None) -> Success | Failure:
         """Return a Success once the outputs are durable on a quorum. Call `end` whatever the outcome."""

@@ -66,6 +66,8 @@ class Tick(NamedTuple):
     """The progress counter of each position whose last heartbeat lists the attempt."""
     centers: str | None = None
     """The object for an early batch, once it exists. Only the first one is used."""
+    transmitting: int = 0
+    """The positions whose queued frames of the attempt are advancing. At most S of them may just have slow links."""
 
 
 class Disconnect(NamedTuple):
@@ -192,6 +194,7 @@ class AttemptState:
         previous, self._progress = self._progress, sum(tick.progress.values())
         load = self._arbiter.load
         has_progress = self._progress != previous and tick.now > load.takeover_time + TAKEOVER_SECONDS
+        has_progress |= (tick.transmitting & tick.responsive).bit_count() > self._group.fault_threshold
         if has_progress or load.is_queued or self.awaits_centers or not self._has_quorums(tick.responsive):
             self._timeout_fraction = 0.0
         else:
@@ -211,8 +214,9 @@ class AttemptState:
         links = self._arbiter.find_failing_links(responsive & self._group_masks[0])
         if not links and (receivers := responsive & ~self._group_masks[0] & ~self.finished):
             indexes = [workers[position] for position in iterate_mask(receivers)][:REPORTED_LINK_COUNT]
-            reason = f"a transfer made no progress: links from group {group_index} may fail, such as those to workers {indexes}"
-            return Failure("stalled", reason)
+            return Failure(
+                "stalled", f"a transfer stalls: links from group {group_index} to workers {indexes} may fail"
+            )
         if not links:
             return Failure("stalled", f"group {group_index} made no progress")
         names = ", ".join(f"{workers[sender]} -> {workers[to]}" for sender, to in links[:REPORTED_LINK_COUNT])
