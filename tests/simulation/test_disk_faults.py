@@ -44,7 +44,7 @@ class ScriptedJob:
             self.is_finished = True
 
         self.job_id = None
-        cluster.add_machine("holder", "a", run_holder)
+        self.holder = cluster.add_machine("holder", "a", run_holder)
         cluster.add_machine("admin", "admin", run_admin)
 
     def describe_steps(self):
@@ -185,6 +185,7 @@ def test_validation_finishes_if_one_of_its_only_quorum_cannot_store(monkeypatch,
             await job.create_job()
             await asyncio.sleep(5)
             assert [any(map(is_staged_name, disk.objects)) for disk in disks] == [False] * 2 + [True] * 7
+        job.holder.kill()  # It would store the missing shares again.
         disks[0].full_count = disks[1].full_count = 0
         if is_reported:
             disks[2].full_count = 1
