@@ -24,6 +24,10 @@ class StorageMonitor:
         self._shares = defaultdict(dict)
         """The data of each object that each worker has ever stored."""
         self._positions = {}
+        self._result_writers = {}
+        """By the key of each result and the name of each output: its writers before the result's transaction."""
+        self._rewritten_shares = set()
+        """The name and the worker index of each share that was lost and stored again."""
         self.workers_by_job = defaultdict(set)
         """The workers that have ever stored an object of each job."""
 
@@ -50,6 +54,8 @@ class StorageMonitor:
             is_corrupted = not self._cluster.miscomputing_workers.isdisjoint((worker_index, other_index))
             if self._positions[other_index] == self._positions[worker_index] and not is_corrupted:
                 self._check(data == other_data, f"worker {worker_index} stored a different share of {name}")
+        if worker_index in self._shares[name]:
+            self._rewritten_shares.add((name, worker_index))
         self._shares[name][worker_index] = data
 
     def _count_copies(self, name):
@@ -77,6 +83,8 @@ class StorageMonitor:
             job_id = key.split("/")[1]
             if value is None and ("/validation/" in key or "/copy/" in key or self._is_earlier_result(key)):
                 continue
+            if value is None and self._has_lost_quorum(key):
+                continue
             if value is None:
                 is_released = TOMBSTONE_PREFIX + job_id in entries or self._is_withdrawal(job_id, key, writes)
                 self._check(is_released, f"{key} was deleted without a tombstone or a withdrawal")
@@ -89,13 +97,28 @@ class StorageMonitor:
                 self._check_quorum(key, [segment.object_name for segment in decode_record(value, Manifest).segments])
             elif "/result/" in key:
                 attempt_id = decode_record(value, TaskResult).attempt_id
-                self._check_quorum(key, [name for name in self._shares if name.endswith(attempt_id)])
+                names = [name for name in self._shares if name.endswith(attempt_id)]
+                self._result_writers[key] = {name: self.list_writers(name) for name in names}
+                self._check_quorum(key, names)
             elif "/copy/" in key:
                 self._check_quorum(key, [decode_record(value, BatchCopy).object_name])
             elif "/commit/" in key:
                 commit = decode_record(value, Commit)
                 self._check(len(commit.releases) == len(commit.centers), f"{key} lacks releases")
                 self._check_quorum(key, commit.centers + commit.releases + commit.labels)
+
+    def _has_lost_quorum(self, key):
+        """Return whether an output of the result has kept fewer than Q of its original shares, so may be recomputed."""
+        cluster = self._cluster
+        members = set(sum(cluster.read_groups(), ())) - cluster.corrupted_workers
+
+        def is_kept(name, index):
+            return cluster.disks[index].objects.get(name) is not None and (name, index) not in self._rewritten_shares
+
+        return any(
+            sum(is_kept(name, index) for index in writers & members) < cluster.config.group.quorum
+            for name, writers in self._result_writers.get(key, {}).items()
+        )
 
     def _is_earlier_result(self, key):
         entry = self._cluster.database.entries.get(key)

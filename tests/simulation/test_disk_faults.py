@@ -100,8 +100,6 @@ def test_labels_that_are_lost_before_their_commit_return_to_a_quorum_first(lost_
                 copy_counts.extend(map(job.count_copies, decode_record(value, Commit).labels))
 
         copy_counts, job.cluster.on_transaction = [], record_copies
-        if stopped_count:  # Permits the deletion of a result.
-            job.cluster.monitor._is_earlier_result = lambda key: "/result/000001/assign/" in key
         await job.upload_rows()
         with mock.patch.object(lifecycle, "commit_iteration", mock.AsyncMock()):
             await job.admin.seal_job(job.job_id)
