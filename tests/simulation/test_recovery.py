@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from coded_kmeans.api.control import DeleteObjects
 from coded_kmeans.api.records import Commit, encode_record
 from coded_kmeans.coordinator.state.catalog import LEASE_PREFIX, VERSION_KEY, format_commit_key
 from coded_kmeans.coordinator.state.cluster.suspects import SuspectRecord, format_suspect_key
@@ -158,13 +159,12 @@ def test_damaged_record_in_the_store_is_replaced_and_releases_no_result(cluster,
     assert cluster.assert_result(job_id, "a") == status
 
 
-def test_worker_deletes_committed_results_only_for_a_tombstone(cluster, monkeypatch):
+def test_worker_deletes_committed_results_only_for_a_tombstone(cluster):
     job_id = cluster.create_job()
     cluster.finish_job(job_id, "a")
-    with monkeypatch.context() as patch:
-        method = "coded_kmeans.coordinator.scheduling.worker_synchronizer.WorkerSynchronizer._is_released"
-        patch.setattr(method, lambda _, name, *__: name.startswith(job_id) and "/commit-" not in name)
-        cluster.advance_time(5)
+    for link in cluster.coordinators[0].service._context.registry.links.values():
+        link.send(DeleteObjects(sorted(name for name in link.objects if job_id in name and "/commit-" not in name)))
+    cluster.advance_time(5)
     cluster.assert_result(job_id, "a")
     cluster.call("admin", "delete_job", job_id)
     cluster.run_until(lambda: not cluster.count_copies(f"{job_id}/"))

@@ -23,6 +23,8 @@ RECORD_FORMAT_VERSION = 4
 """Earlier versions lack fields that have defaults here. `migrations.py` converts what a default cannot express."""
 WITHDRAWAL_CAPACITY = 4096
 """Keeps a job's record within one metadata value."""
+MAXIMUM_BATCH_COUNT = 50_000
+"""Keeps a commit within one metadata value."""
 CLUSTER_SCOPE = "cluster"
 """Takes the job id's position in the names of the records that outlast every job."""
 _RECORD_NAME_PATTERN = re.compile(
@@ -247,6 +249,15 @@ def check_column_digest(source_name: str, column_digest: str | None, expected_di
             "in initial_centers_from_job or initial_centers, and the job has no feature_names to match them by; "
             "use that upload's header"
         )
+
+
+def describe_excess_batches(batch_count: int) -> str | None:
+    if batch_count <= MAXIMUM_BATCH_COUNT:
+        return None
+    return (
+        f"the job's rows need {batch_count} batches, and the limit is {MAXIMUM_BATCH_COUNT}; "
+        "raise the workers' memory budget and create a new job"
+    )
 
 
 def list_group_segments(manifests: Iterable[Manifest], group_index: int) -> list[Segment]:

@@ -1,6 +1,6 @@
 """The checks that an upload must pass to begin, and again to be validated. Every limit applies to one holder."""
 
-from coded_kmeans.api.records import check_column_digest, find_column_digest
+from coded_kmeans.api.records import check_column_digest, describe_excess_batches, find_column_digest
 from coded_kmeans.api.upload_requests import BeginUpload
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.progress import JobProgress
@@ -50,7 +50,11 @@ def check_admission(progress: JobProgress, holder: str, upload: BeginUpload) -> 
     validating = [each for each in stagings if each.state == "validating"]
     lost = progress.find_manifest(holder, name)
     row_count = job.row_count + upload.row_count + sum(each.upload.row_count for each in validating)
-    check_job_limits(job.parameters, progress.layout.group, row_count - (lost.row_count if lost else 0))
+    row_count -= lost.row_count if lost else 0
+    check_job_limits(job.parameters, progress.layout.group, row_count)
+    block_count, segment_block_count = map(progress.layout.count_blocks, (row_count, job.segment_row_count))
+    if reason := describe_excess_batches(count_batches(block_count, segment_block_count, job.batch_block_limit)):
+        raise InvalidInputError(f"upload {name!r}: {reason}")
     if upload.row_count > (row_limit := MAXIMUM_UPLOAD_SEGMENTS * job.segment_row_count):
         raise InvalidInputError(f"one upload to this job is limited to {row_limit} rows; split it into several")
     if (unfinished_count := sum(each.holder == holder for each in stagings)) >= MAXIMUM_UNFINISHED_COUNT:

@@ -121,7 +121,7 @@ class UploadService:
         marker, segments = f"-{staging.staging_id}", []
         names = {
             name.rpartition("-")[0]: name
-            for name in (locations if is_resumed else ())
+            for name in (context.registry.staged_names if is_resumed else ())
             if marker in name and locations[name].bit_count() >= quorum
         }
         for index, (group_index, row_count) in enumerate(staging.segments):

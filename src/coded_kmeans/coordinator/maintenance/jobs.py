@@ -9,7 +9,7 @@ from collections import Counter
 
 from coded_kmeans.api.control import DeleteObjects
 from coded_kmeans.api.messages import Groups
-from coded_kmeans.api.objects import is_staged_name, parse_object_name
+from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.maintenance.losses import find_lost_objects, find_unreachable_results
 from coded_kmeans.coordinator.maintenance.totals import ObsoleteTotals
@@ -17,6 +17,7 @@ from coded_kmeans.coordinator.maintenance.validation import acknowledge_upload
 from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.catalog import JOB_PREFIX, LEASE_PREFIX, BatchCopy, TaskResult, format_copy_key
 from coded_kmeans.coordinator.state.cluster.leases import format_group_resource
+from coded_kmeans.coordinator.state.inventory_cache import InventoryCache, list_incomplete_objects
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.uploads.missing_shares import list_unrepairable_objects
 from coded_kmeans.coordinator.state.uploads.staging import Staging, discard_staging, parse_staging_id
@@ -34,6 +35,7 @@ logger = logging.getLogger(__name__)
 class JobMaintenance:
     def __init__(self, context: Context) -> None:
         self._context, self._totals = context, ObsoleteTotals(context)
+        self._incomplete = InventoryCache(context, list_incomplete_objects)
         self._loop = asyncio.get_running_loop()
         self._scanned_at = self._loop.time()
         self._groups: Groups | None = None
@@ -47,7 +49,7 @@ class JobMaintenance:
                 await self._advance_open_job(progress)
         if context.view.is_reconciled and (elapsed_seconds := self._loop.time() - self._scanned_at) >= SCAN_SECONDS:
             self._scanned_at += elapsed_seconds
-            staged_names = list(filter(is_staged_name, context.registry.location_masks))
+            staged_names = list(context.registry.staged_names)
             await self._delete_staged_objects(staged_names)
             # A long gap means that this process was paused, or that no request could succeed.
             await self._expire_stagings(staged_names, min(elapsed_seconds, 2 * SCAN_SECONDS))
@@ -118,7 +120,7 @@ class JobMaintenance:
     async def _handle_losses(self) -> None:
         context = self._context
         jobs = list(context.view.jobs.values())
-        objects = {name: each for progress in jobs for name, each in progress.live_objects.items()}
+        objects = dict(each for job_objects in self._incomplete.scan_jobs().values() for each in job_objects.items())
         lost_names = await find_lost_objects(context, objects)
         context.lost_objects.intersection_update(lost_names)
         context.lost_objects.update(lost_names)

@@ -62,8 +62,8 @@ def get_mask_plan(context: Context, progress: JobProgress) -> MaskPlan | None:
 
 def find_usable_objects(context: Context, job_id: str, group_index: int) -> set[str]:
     members, prefix = get_members(context, group_index), format_object_name(job_id, "mask", "")
-    locations = context.registry.location_masks.items()
-    return {name for name, holders in locations if name.startswith(prefix) and members.can_use(holders)}
+    names, locations = context.registry.job_objects.get(job_id, ()), context.registry.location_masks
+    return {name for name in names if name.startswith(prefix) and members.can_use(locations[name])}
 
 
 def measure_supply(context: Context, progress: JobProgress, plan: MaskPlan, group_index: int) -> MaskSupply:

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from coded_kmeans.api.control import DeleteObjects
-from coded_kmeans.api.objects import format_object_name, is_mask_name, is_staged_name, parse_object_name
+from coded_kmeans.api.objects import format_object_name, parse_object_name
 from coded_kmeans.api.records import JobRecord
 from coded_kmeans.api.tasks import AssignTask, PrepareTask
 from coded_kmeans.coordinator.context import Context
@@ -144,7 +144,7 @@ class MaskPool:
         context, now = self._context, self._loop.time()
         if not self.list_open_jobs():
             return False
-        staged_count = sum(map(is_staged_name, context.registry.location_masks))
+        staged_count = len(context.registry.staged_names)
         if staged_count > self._staged_count:
             self._next_start_time = max(self._next_start_time, now + UPLOAD_IDLE_SECONDS)
         self._staged_count = staged_count
@@ -245,14 +245,12 @@ class MaskPool:
             get_members(context, self._group_index),
             {name for each in self._preparations for name in each.names},
         )
-        self._spent_names.intersection_update(locations)
+        self._spent_names.intersection_update(context.registry.mask_names)
         if not context.view.is_reconciled or len(usable_workers) < group.quorum:
             self._unusable_since.clear()
             return set()
         previous_times, self._unusable_since, useless_names = self._unusable_since, {}, set()
-        for name in [
-            name for name, holders in locations.items() if holders & members.responsive and is_mask_name(name)
-        ]:
+        for name in [name for name in context.registry.mask_names if locations[name] & members.responsive]:
             progress = context.view.jobs.get(parse_object_name(name)[0])
             if progress and progress.job.state == "running":
                 continue

@@ -26,6 +26,7 @@ from coded_kmeans.coordinator.scheduling.fault_handler import FaultHandler
 from coded_kmeans.coordinator.scheduling.repair_runner import Repair, RepairRunner
 from coded_kmeans.coordinator.scheduling.retry_policy import GiveUp, RetryPolicy, Slack
 from coded_kmeans.coordinator.state.catalog import TaskKey
+from coded_kmeans.coordinator.state.inventory_cache import InventoryCache, list_incomplete_objects
 from coded_kmeans.coordinator.state.progress import JobProgress, LiveObject, ReadyTask
 from coded_kmeans.coordinator.state.results import get_writable_mask, list_objects_without_quorum
 from coded_kmeans.fields.binary import BINARY_FIELD
@@ -316,14 +317,15 @@ class GroupRepairer:
                 await asyncio.sleep(STAGED_SCAN_SECONDS)
 
     async def repair_background_forever(self) -> None:
+        incomplete_objects = InventoryCache(self._context, list_incomplete_objects)
         missing_since: dict[str, float] = {}
         async with asyncio.TaskGroup() as tasks:
             runner = RepairRunner(tasks)
             while True:
                 names = (
                     name
-                    for progress in self._context.view.jobs.values()
-                    for name, live_object in progress.live_objects.items()
+                    for objects in incomplete_objects.scan_jobs().values()
+                    for name, live_object in objects.items()
                     if live_object.group_index == self._group_index
                     and name not in self._blocking
                     and name not in self._needed

@@ -11,6 +11,7 @@ from coded_kmeans.coordinator.maintenance.jobs import MAXIMUM_DELETIONS
 from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
 from coded_kmeans.coordinator.state.cluster.leases import format_group_resource
 from coded_kmeans.coordinator.state.cluster.registry import WorkerLink
+from coded_kmeans.coordinator.state.inventory_cache import InventoryCache
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.results import list_objects_without_quorum
 from coded_kmeans.coordinator.state.start import HOME_GROUP_INDEX
@@ -21,11 +22,30 @@ PERIOD_SECONDS = 0.25
 COLLECTION_SECONDS = 2.0
 
 
+def _is_superseded(name: str, progress: JobProgress) -> bool:
+    _, kind, suffix = parse_object_name(name)
+    if progress.job.state == "succeeded":
+        return kind != "commit"
+    if kind == "job":
+        return int(suffix) < progress.job.state_version
+    return name[: name.rfind("-") + 1] in progress.withdrawn_prefixes
+
+
+def _list_garbage(context: Context, progress: JobProgress) -> tuple[list[str], list[str]]:
+    """Return the objects of discarded uploads, and those that the job's records release once they are durable."""
+    names = context.registry.job_objects.get(progress.job.job_id, {}).keys() - progress.live_objects.keys()
+    discarded_ids = {staging.staging_id for staging in progress.stagings if staging.state == "discarded"}
+    upload_names = (name for name in names if discarded_ids and parse_object_name(name)[1] in ("rows", "staging"))
+    discarded_names = [name for name in upload_names if parse_staging_id(name) in discarded_ids]
+    return discarded_names, [name for name in names if _is_superseded(name, progress)]
+
+
 class WorkerSynchronizer:
     def __init__(self, context: Context, publisher: RecordPublisher) -> None:
         self._context, self._publisher = context, publisher
         self._sent_peers: weakref.WeakKeyDictionary[WorkerLink, tuple[int, ...]] = weakref.WeakKeyDictionary()
         self._synchronized_state: object = None
+        self._garbage = InventoryCache(context, _list_garbage)
         self._loop = asyncio.get_running_loop()
         self._next_collection_time = 0.0
 
@@ -64,41 +84,21 @@ class WorkerSynchronizer:
             self._next_collection_time = self._loop.time() + COLLECTION_SECONDS
             self._collect_garbage(all_workers)
 
-    def _is_released(self, name: str, durable_jobs: dict[str, JobProgress], discarded_ids: set[str]) -> bool:
-        """Only a tombstone, a withdrawal or a job's success releases an object. Absence from the metadata does not."""
-        job_id, kind, suffix = parse_object_name(name)
-        if job_id in self._context.view.tombstones:
-            return True
-        if discarded_ids and kind in ("rows", "staging") and parse_staging_id(name) in discarded_ids:
-            return True
-        if (progress := durable_jobs.get(job_id)) is None:
-            return False
-        if progress.job.state == "succeeded":
-            return kind != "commit" and name not in progress.live_objects
-        if kind == "job":
-            return int(suffix) < progress.job.state_version
-        return name[: name.rfind("-") + 1] in progress.withdrawn_prefixes
-
     def _is_durable(self, progress: JobProgress) -> bool:
         """The rows stay until the last commit or their withdrawal would survive a loss of the metadata and S disks."""
-        if progress.job.state == "succeeded":
-            can_release = not list_objects_without_quorum(self._context, progress.commits[-1])
-        else:
-            can_release = progress.job.state_version > 0
-        return can_release and self._publisher.has_durable_records(progress.job.job_id)
+        if progress.job.state == "succeeded" and list_objects_without_quorum(self._context, progress.commits[-1]):
+            return False
+        return self._publisher.has_durable_records(progress.job.job_id)
 
     def _collect_garbage(self, workers: int) -> None:
-        context, registry = self._context, self._context.registry
-        durable_jobs = {
-            job_id: progress for job_id, progress in context.view.jobs.items() if self._is_durable(progress)
-        }
-        stagings = (staging for progress in context.view.jobs.values() for staging in progress.stagings)
-        discarded_ids = {staging.staging_id for staging in stagings if staging.state == "discarded"}
-        held_names = (name for name, locations in registry.location_masks.items() if locations & workers)
-        released = {name for name in held_names if self._is_released(name, durable_jobs, discarded_ids)}
-        deleted_job_ids = tuple(
-            sorted(context.view.tombstones.keys() & {parse_object_name(name)[0] for name in released})
-        )
+        """Only a tombstone, a withdrawal or a job's success releases an object. Absence from the metadata does not."""
+        view, registry = self._context.view, self._context.registry
+        deleted_job_ids = tuple(sorted(view.tombstones.keys() & registry.job_objects.keys()))
+        released = {name for job_id in deleted_job_ids for name in registry.job_objects[job_id]}
+        for job_id, (discarded_names, superseded_names) in self._garbage.scan_jobs().items():
+            released.update(discarded_names)
+            if superseded_names and self._is_durable(view.jobs[job_id]):
+                released.update(superseded_names)
         for index in iterate_mask(workers if released else 0):
             if names := sorted(released & registry.links[index].objects):
                 registry.links[index].send(DeleteObjects(names[:MAXIMUM_DELETIONS], deleted_job_ids))

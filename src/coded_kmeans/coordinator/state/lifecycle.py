@@ -11,8 +11,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from coded_kmeans.api.messages import Revision
-from coded_kmeans.api.objects import parse_object_name
-from coded_kmeans.api.records import WITHDRAWAL_CAPACITY, JobRecord, Manifest, Withdrawal
+from coded_kmeans.api.records import WITHDRAWAL_CAPACITY, JobRecord, Manifest, Withdrawal, describe_excess_batches
 from coded_kmeans.api.requests import MAXIMUM_CUTOFF_DAYS
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.audit import Records, create_entry, create_throttled_entry
@@ -80,7 +79,10 @@ async def _seal_record(context: Context, job: JobRecord) -> JobRecord:
         return _change_state(job, "failed", reason=reason, ended_at=now)
     if participants.excluded_holders:
         return closed_job
-    return replace(job, state="running", batch_sizes=plan_batches(context.cluster, job, manifests), sealed_at=now)
+    batch_sizes = plan_batches(context.cluster, job, manifests)
+    if reason := describe_excess_batches(sum(map(len, batch_sizes))):  # Admission omits padding and split batches.
+        return _change_state(job, "failed", reason=reason, ended_at=now)
+    return replace(job, state="running", batch_sizes=batch_sizes, sealed_at=now)
 
 
 def _find_seal_failure(participants: Participants, manifests: Sequence[Manifest]) -> str | None:
@@ -403,7 +405,7 @@ async def delete_job(
         is_stored, (_, tombstone_revision) = await catalog.store.get(key), await catalog.read(tombstone_key, float)
         if tombstone_revision:
             break
-        if not is_stored and not any(parse_object_name(name)[0] == job_id for name in context.registry.location_masks):
+        if not is_stored and job_id not in context.registry.job_objects:
             raise NotFoundError(f"job {job_id} does not exist")
         conditions = {tombstone_key: 0} if revision is None else {key: revision}
         records = {key: None, tombstone_key: context.get_time(), **create_entry(context, actor, "delete", job_id)}

@@ -24,6 +24,7 @@ from coded_kmeans.api.control import (
     StoreRecord,
     WorkerMessage,
 )
+from coded_kmeans.api.objects import is_mask_name, is_staged_name
 from coded_kmeans.api.record_versions import RecordVersion, get_record_scope
 from coded_kmeans.coordinator.waiting import ChangeSignal
 from coded_kmeans.mpc.runtime.messages import build_mask
@@ -83,8 +84,15 @@ class WorkerRegistry:
         """The workers whose inventory is complete."""
         self.location_masks: dict[str, int] = {}
         """For each object, the mask of the indexes of the connected workers that hold it."""
+        self.job_objects: dict[str, dict[str, None]] = {}
+        """The keys of `location_masks` by job id."""
+        self.staged_names: dict[str, None] = {}
+        self.mask_names: dict[str, None] = {}
+        """Those of the staged objects, and of the masks."""
+        self._object_change_counts: Counter[str] = Counter()
+        self._link_change_count = 0
         self.record_masks: dict[str, dict[RecordVersion, int]] = {}
-        """The same for each version of a record, by its scope."""
+        """As `location_masks`, for each version of a record, by its scope."""
         self.record_change_counts: Counter[str] = Counter()
         """By scope, the number of changes to `record_masks`."""
         self.clock_offsets: dict[int, float] = {}
@@ -111,6 +119,10 @@ class WorkerRegistry:
         """Return a mask of worker indexes."""
         return build_mask(self.get_responsive_workers(workers))
 
+    def get_inventory_version(self, job_id: str) -> int:
+        """Return a number that increases whenever the locations of the job's objects change."""
+        return self._link_change_count + self._object_change_counts[job_id]
+
     def _handle_message(self, link: WorkerLink, header: bytes, payload: Buffer) -> None:
         link.last_seen = self._loop.time()
         match message := _decoder.decode(header):
@@ -126,6 +138,7 @@ class WorkerRegistry:
                 link.objects.difference_update(message.removed)
                 if self.links.get(link.index) is link:
                     self._update_location_masks(link.index, added, message.removed)
+                    self._object_change_counts.update(name.partition("/")[0] for name in (*added, *message.removed))
                 self._remove_digests(link, message.removed)
             case RecordDigests():
                 self._remove_digests(link, message.digests)
@@ -141,12 +154,22 @@ class WorkerRegistry:
     def _update_location_masks(self, worker_index: int, added: Sequence[str], removed: Sequence[str]) -> None:
         bit = 1 << worker_index
         for name in added:
-            self.location_masks[name] = self.location_masks.get(name, 0) | bit
+            if not (mask := self.location_masks.get(name, 0)):
+                self.job_objects.setdefault(name.partition("/")[0], {})[name] = None
+                if is_staged_name(name):
+                    self.staged_names[name] = None
+                elif is_mask_name(name):
+                    self.mask_names[name] = None
+            self.location_masks[name] = mask | bit
         for name in removed:
             if mask := self.location_masks.get(name, 0) & ~bit:
                 self.location_masks[name] = mask
-            else:
-                self.location_masks.pop(name, None)
+            elif self.location_masks.pop(name, None):
+                self.staged_names.pop(name, None)
+                self.mask_names.pop(name, None)
+                del self.job_objects[job_id := name.partition("/")[0]][name]
+                if not self.job_objects[job_id]:
+                    del self.job_objects[job_id]
         self.changed.notify()
 
     def _remove_digests(self, link: WorkerLink, names: Iterable[str]) -> None:
@@ -173,6 +196,7 @@ class WorkerRegistry:
             self._remove_link(previous)
             previous.connection.close()
         self.links[link.index] = link
+        self._link_change_count += 1
         self._update_location_masks(link.index, sorted(link.objects), ())
         self._update_record_masks(link, link.record_digests, is_added=True)
         self.link_added.notify()
@@ -181,6 +205,7 @@ class WorkerRegistry:
         if self.links.get(link.index) is link:
             self._update_record_masks(link, link.record_digests, is_added=False)
             del self.links[link.index]
+            self._link_change_count += 1
             self._update_location_masks(link.index, (), list(link.objects))
 
     def close(self) -> None:

@@ -1,0 +1,63 @@
+"""Whatever the service admits fits its records, and finished jobs add nothing to a coordinator's periodic scans."""
+
+import pytest
+from msgspec.structs import replace
+
+from coded_kmeans.api import records
+from coded_kmeans.api.records import WITHDRAWAL_CAPACITY, Commit, Withdrawal, encode_record
+from coded_kmeans.coordinator.state.catalog import format_commit_key
+from coded_kmeans.errors import InvalidInputError
+from coded_kmeans.metadata.interface import MAXIMUM_VALUE_BYTES
+from tests.simulation.recovery import start_recovery_cluster
+from tests.simulation.slicing import use_batch_block_limit
+
+LARGEST_NEW_JOB_BYTES = 700_000
+"""One with 4,096 named and transformed features and 1,024 required holders has 629 kB."""
+
+
+def test_largest_job_record_fits_one_value():
+    withdrawals = [Withdrawal("0" * 32, "h" * 64, "0" * 32, 2**40, is_excluded=True)] * (WITHDRAWAL_CAPACITY + 1024)
+    assert LARGEST_NEW_JOB_BYTES + len(encode_record(withdrawals)) < MAXIMUM_VALUE_BYTES * 0.9
+    assert len(encode_record([2**15] * records.MAXIMUM_BATCH_COUNT)) < MAXIMUM_VALUE_BYTES * 0.1
+
+
+def test_upload_beyond_the_batches_of_one_commit_is_refused(monkeypatch):
+    limit = getattr(records, "MAXIMUM_BATCH_COUNT", 0)
+    monkeypatch.setattr(records, "MAXIMUM_BATCH_COUNT", 1, raising=False)
+    with use_batch_block_limit(8), start_recovery_cluster() as cluster:
+        job_id = cluster.create_job()
+        with pytest.raises(InvalidInputError, match="batches, and the limit is 1; raise the workers' memory budget"):
+            cluster.upload_rows(job_id, "b")
+        cluster.finish_job(job_id, "a")
+        commit = cluster.read_record(format_commit_key(job_id, 1), Commit)
+    largest = replace(commit, labels=commit.labels * limit, label_groups=(255,) * limit)
+    assert len(encode_record(largest)) < MAXIMUM_VALUE_BYTES
+
+
+class CountingDictionary(dict):
+    access_count = 0
+
+    def get(self, *arguments):
+        self.access_count += 1
+        return super().get(*arguments)
+
+    def items(self):
+        self.access_count += len(self)
+        return super().items()
+
+    def __iter__(self):
+        self.access_count += len(self)
+        return super().__iter__()
+
+
+def test_idle_coordinator_visits_no_object_of_a_finished_job_and_still_repairs_it():
+    with start_recovery_cluster() as cluster:
+        cluster.finish_job(cluster.create_job(), "a")
+        cluster.advance_time(10)
+        registry = cluster.coordinators[0].service._context.registry
+        registry.location_masks = CountingDictionary(registry.location_masks)
+        cluster.advance_time(10)
+        assert registry.location_masks.access_count == 0
+        name = next(name for name in cluster.disks[0].objects if "/labels-" in name)
+        share = cluster.disks[0].objects.pop(name)
+        cluster.run_until(lambda: cluster.disks[0].objects.get(name) == share)
