@@ -99,7 +99,7 @@ def test_unambiguous_upload_is_read(directory, contents, expected):
         (["a,77,\nid,x,y\nb,1,2\n"], "a line before it is a valid record"),
         (['a,"1,770.5",3\n\nid,x,y\nb,1,2\n'], "a line before it is a valid record"),
         (['note;x;y\n"big;,5;3\n77";-40,25;7\n'], "row 0 .* ambiguous quoting"),
-        (['x,note,y\n1,"a\\",\n77,b",2\n'], "row 0 .* quoting is ambiguous"),
+        (['x,note,y\n1,"a\\",\n77,b",2\n'], "row 0 .* ambiguous quoting"),
         (["x,y\n1,2\n\n77 rows selected.\n"], "row 1 .* footer"),
         (["id,x,y\n--,-,-\na,1,2\n\n(77 rows affected)\n"], "row 1 .* footer"),
         (["x,y\n77,2\n\ufeffx,y\n3,4\n"], "row 1 .* repeats the header"),

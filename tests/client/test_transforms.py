@@ -89,14 +89,14 @@ def test_nulls_of_every_column_type():
 
 @pytest.mark.parametrize("marker", ["", '""', " ", "NaN", "nan", "NA", "NULL", "\\N", "#N/A"])
 def test_csv_null_markers(tmp_path, marker):
-    text = f"id,x,y\na,{marker},1\n,,\n\nb,{marker},{marker}\n"
+    text = f"id,x,y\na,{marker},1\n\nb,{marker},{marker}\n"
     assert read_csv(tmp_path, text) == [[7, 1], [7, 7]]
     with pytest.raises(InvalidInputError, match=r"row 1\b.*'y'.* no null_value"):
         read_csv(tmp_path, text, ["x"])
 
 
 def test_csv_record_of_empty_fields_is_refused_only_if_it_is_ambiguous(tmp_path):
-    assert read_csv(tmp_path, "x,y\n1,2\n,\n,3\n", ["x"]) == [[1, 2], [7, 3]]
+    assert read_csv(tmp_path, "x,y\n1,2\n,3\n,\n", ["x"]) == [[1, 2], [7, 3]]
     assert read_csv(tmp_path, "x,y\n1,\n\nNA,NA\n,3\n\n") == [[1, 7], [7, 7], [7, 3]]
     assert read_csv(tmp_path, 'x\n1\n""\n', ["x"], ["x"]) == [[1], [7]]
     for text, names in (("x,y\n1,2\n,\n", ["x", "y"]), ("x\n1\n\n", ["x"])):

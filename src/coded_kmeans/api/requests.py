@@ -183,7 +183,7 @@ class CreateJob(Message, frozen=True):
     """Otherwise the job uses k-means++ if no such job has succeeded."""
     minimum_holder_count: HolderCount = 1
     column_digest: Token | None = None
-    """The `BeginUpload.column_digest` that `initial_centers` require, if they come from a download."""
+    """The `BeginUpload.column_digest` that `initial_centers` require, if they come from a table or a download."""
     revision: Revision | None = None
 
 

@@ -49,7 +49,7 @@ class JobSpec:
     """If False, the job starts with k-means++ when no job named `initial_centers_from_job` has succeeded."""
     minimum_holder_count: int = 1
     column_digest: str | None = field(default=None, repr=False)
-    """Of the columns of the download that `initial_centers` come from. Tables matched by position must have it."""
+    """Of the columns of the table or download in `initial_centers`. Tables matched by position must have it."""
 
     @classmethod
     def create(
@@ -157,6 +157,7 @@ class JobSpec:
             source_job,
             requires_source_job,
             minimum_holder_count,
+            _hash_center_columns(initial_centers, feature_names),
         )
 
 
@@ -191,10 +192,9 @@ def load_job(path: str | os.PathLike[str]) -> JobSpec:
         if job_file.initial_centers is None or job_file.initial_centers == K_MEANS_PLUS_PLUS:
             return JobSpec.create(**arguments)
         centers_path = Path(path).parent / job_file.initial_centers
-        arguments["initial_centers"] = _read_centers(centers_path, job_file)
-        if not centers_path.is_dir():
-            return JobSpec.create(**arguments)
-        column_digest = _check_download(centers_path, job_file, feature_count=arguments["initial_centers"].shape[1])
+        arguments["initial_centers"], column_digest = _read_centers(centers_path, job_file)
+        if centers_path.is_dir():
+            column_digest = _check_download(centers_path, job_file, feature_count=arguments["initial_centers"].shape[1])
         return replace(JobSpec.create(**arguments), column_digest=column_digest)
 
 
@@ -227,20 +227,30 @@ def _check_download(directory: Path, job_file: JobFile, feature_count: int) -> s
     raise InvalidInputError(f"initial_centers: {directory} {cause}")
 
 
-def _read_centers(path: Path, job_file: JobFile) -> NDArray[np.generic]:
+def _read_centers(path: Path, job_file: JobFile) -> tuple[NDArray[np.generic], str | None]:
+    """Return the centers and their column digest. pandas writes a withheld center as nulls."""
     bounds = np.min(job_file.lower_bounds, initial=0), np.max(job_file.upper_bounds, initial=0)
     csv_context = CsvContext(input_bounds=bounds, has_options=False)
     try:
         if path.is_dir():
             read_summary(path)  # It names an incomplete download as such.
             path /= "centers.npy"
-        source = open_source(path, job_file.feature_names, csv_context=csv_context)
+        source = open_source(path, job_file.feature_names, frozenset(range(MAX_FEATURE_COUNT)), csv_context)
         centers = next(source.read_chunks(MAX_CLUSTER_COUNT + 1))
     except InvalidInputError as error:
         raise InvalidInputError(f"initial_centers: {error}") from error
     if len(centers) > MAX_CLUSTER_COUNT:
         raise InvalidInputError(f"initial_centers: {path} has more rows than the cluster limit of {MAX_CLUSTER_COUNT}")
-    return centers
+    return centers, _hash_center_columns(source, job_file.feature_names)
+
+
+def _hash_center_columns(table: object, feature_names: Sequence[str]) -> str | None:
+    """Return the digest that tables need if they are matched by position. Default column names are only positions."""
+    if feature_names or getattr(table, "has_vector_column", False):
+        return None
+    names = list(map(str, getattr(table, "column_names", getattr(table, "columns", ()))))
+    has_names = any(name not in (str(index), f"column_{index}") for index, name in enumerate(names))
+    return hash_column_names(names) if has_names else None
 
 
 def _select_bounds(bounds: Any, feature_names: Sequence[str]) -> Any:

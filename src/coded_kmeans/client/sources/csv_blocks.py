@@ -23,6 +23,11 @@ from coded_kmeans.client.sources.csv_values import (
 )
 from coded_kmeans.client.sources.row_source import CsvContext
 
+EMPTY_RECORD_CAUSE = (
+    "has only empty fields, so it is either a blank line or a row of nulls; "
+    "delete it, write NaN in its features, or give it an id"
+)
+
 
 class ParsedBlock(NamedTuple):
     batch: pa.RecordBatch
@@ -34,29 +39,34 @@ class ParsedBlock(NamedTuple):
 
 class BlockParser:
     def __init__(
-        self, header: Header, feature_names: list[str], nullable_indexes: Set[int], context: CsvContext
+        self,
+        header: Header,
+        feature_names: list[str],
+        nullable_indexes: Set[int],
+        context: CsvContext,
+        splitter: RecordSplitter,
     ) -> None:
         self._header, self._feature_names = header, feature_names
         self._nullable_indexes, self._context = nullable_indexes, context
-        self.splitter = RecordSplitter(header.delimiter)
+        self.splitter = splitter
         self.feature_indexes = list(map(header.names.index, feature_names))
         self._text_indexes = sorted(set(range(len(header.names))).difference(self.feature_indexes))
 
-    def parse_block(self, block: Block | RecordError, id_indexes: list[int]) -> ParsedBlock | None:
-        """Return None for a block of blank records."""
+    def parse_block(self, block: Block | RecordError, id_indexes: list[int]) -> tuple[ParsedBlock | None, bool]:
+        """Return the block's rows, if it has any, and whether records of only empty fields follow them."""
         if isinstance(block, RecordError):
             raise block
         try:
             typed_table = self._parse_typed_records(block.data, id_indexes)
-            if not (table := typed_table or self._parse_records(block.data, id_indexes)):
-                return None
+            records = typed_table or self._parse_records(block.data, id_indexes)
+            table = typed_table or self._remove_empty_records(records)
+            has_empty_records = len(table) < len(records)
+            if not table:
+                return None, has_empty_records
             self._check_unnamed_columns(table)
             (batch,), fields = table.select(self.feature_indexes + id_indexes).combine_chunks().to_batches(), None
             if not typed_table:
                 batch, fields = convert_features(batch, self._feature_names, self._context)
-            null_columns = [column for column in batch.columns if column.null_count] if b"\\" in block.data else []
-            if null_columns and self.splitter.may_have_backslash_escapes(block.data):
-                raise RecordError("has an empty feature", null_columns[0].is_null().index(True).as_py())
         except RecordError as error:
             if b'\\"' in block.data:
                 error.description += '; if the file escapes quotes as \\", its quoting is ambiguous: write them as ""'
@@ -64,7 +74,7 @@ class BlockParser:
         if block.may_have_multiline_fields:
             self._check_enclosed_records(table)
         label_indexes = [] if self._context.allow_totals else self._text_indexes
-        return ParsedBlock(batch, fields, find_labels(table, self._header.names, label_indexes))
+        return ParsedBlock(batch, fields, find_labels(table, self._header.names, label_indexes)), has_empty_records
 
     def _read_table(self, data: bytes, types: dict[int, pa.DataType], decimal_point: str = ".") -> pa.Table:
         """Columns without an entry in `types` are binary."""
@@ -90,39 +100,46 @@ class BlockParser:
     def _parse_typed_records(self, data: bytes, id_indexes: list[int]) -> pa.Table | None:
         """A shortcut for a block in the format known so far, without blank records: pyarrow converts its features."""
         upload_format = self._context.upload_format
-        if (decimal_point := upload_format.get_decimal_point()) or b"." not in data:
-            types = dict.fromkeys(self.feature_indexes, pa.float64()) | dict.fromkeys(id_indexes, pa.string())
-            types |= {self.feature_indexes[index]: pa.bool_() for index in upload_format.get_boolean_indexes()}
+        if feature_types := upload_format.get_feature_types(data, len(self.feature_indexes)):
+            types = dict(zip(self.feature_indexes, feature_types, strict=True)) | dict.fromkeys(id_indexes, pa.string())
             with suppress(pa.ArrowException):
-                table = self._read_table(data, types, decimal_point or ".")
+                table = self._read_table(data, types, upload_format.get_decimal_point())
                 if not (table[self.feature_indexes[0]].null_count and self._find_blank_records(table).any()):
                     return table
         return None
 
     def _parse_records(self, data: bytes, id_indexes: list[int]) -> pa.Table:
-        """Return the unconverted fields of the records that are not blank."""
+        """Return the unconverted fields of the records. Blank lines are not records."""
         try:
             table = self._read_table(data, dict.fromkeys(id_indexes, pa.string()))
         except pa.ArrowException as error:
-            if (remaining := self.splitter.remove_blank_records(data)) == data:  # They may have any field count.
+            if (remaining := self.splitter.remove_blank_records(data, len(self._header.names))) == data:
                 raise self._restate_error(str(error)) from None
             delimiter = self._header.delimiter.encode()
-            self._check_blank_records(remaining.count(delimiter) < data.count(delimiter))
+            self._check_blank_lines(remaining.count(delimiter) < data.count(delimiter))
             return self._parse_records(remaining, id_indexes)
         if table.num_columns == 1:
-            self._check_blank_records(b"" in data.splitlines())
-        elif (is_blank := self._find_blank_records(table)).any():
-            self._check_blank_records(True)
-            return table.filter(~is_blank)
+            self._check_blank_lines(b"" in data.splitlines())
         return table
 
-    def _check_blank_records(self, has_blank_record: bool) -> None:
-        """Refuse a blank record if every column is a nullable feature, because it may then be a row of nulls."""
-        if has_blank_record and len(self._nullable_indexes) == len(self._header.names):
-            raise RecordError(
-                "or a later row has only empty fields, so it is either a blank line or a row of nulls; "
-                "delete it, write NaN in its fields, or add an id column"
-            )
+    def _check_blank_lines(self, has_blank_line: bool) -> None:
+        """Refuse a blank line if every column is a nullable feature, because it may then be a row of nulls."""
+        if has_blank_line and all(index in self._nullable_indexes for index in range(len(self._header.names))):
+            raise RecordError(f"or a later row {EMPTY_RECORD_CAUSE}")
+
+    def _remove_empty_records(self, table: pa.Table) -> pa.Table:
+        """Remove the records of only empty fields that a spreadsheet appends, and refuse those that may be rows.
+
+        In a file of centers, such a record is a withheld center.
+        """
+        if table.num_columns == 1 or not self._context.has_options:
+            return table
+        if not (is_empty := self._find_blank_records(table)).any():
+            return table
+        row_count = int(is_empty.argmax())
+        if not is_empty[row_count:].all() or len(self._nullable_indexes) == len(self.feature_indexes):
+            raise RecordError(EMPTY_RECORD_CAUSE, row_count)
+        return table.slice(0, row_count)
 
     def _find_blank_records(self, table: pa.Table) -> Mask:
         """Return which rows have only nulls and whitespace."""
@@ -145,21 +162,23 @@ class BlockParser:
                 )
 
     def _check_enclosed_records(self, table: pa.Table) -> None:
-        """Refuse a quoted field that continues as the rest of its record and the start of the next one.
+        """Refuse a quoted field that contains a record, or the rest of one record and the start of the next one.
 
         Two stray quotes in one column, as in `"big` and `55"`, are valid CSV but enclose the records between them.
+        A null that was written as `""` is one quote there.
         """
         delimiter, names = f"\\x{ord(self._header.delimiter):02x}", self._header.names
         fields = [rf"[^{delimiter}\r\n]*"] * len(names)
         number = NUMBER_PATTERN.replace(self._header.delimiter, "")
         for position, index in enumerate(self.feature_indexes):
-            words = TRUE_VALUES + FALSE_VALUES + ([*NULL_MARKERS, "NaN"] if position in self._nullable_indexes else [])
+            words = (
+                TRUE_VALUES + FALSE_VALUES + ([*NULL_MARKERS, "NaN", '"'] if position in self._nullable_indexes else [])
+            )
             fields[index] = rf"[ \t]*(?i:{'|'.join([number, *map(re.escape, words)])})[ \t]*"
         for index in self._text_indexes:
             if match_fields(table[index], r"[\r\n]").any():
-                pattern = (
-                    rf"^{delimiter.join(fields[index:])}[\r\n][\s{delimiter}]*{delimiter.join(fields[: index + 1])}"
-                )
+                rest, start = delimiter.join(["", *fields[index + 1 :]]), delimiter.join([*fields[:index], ""])
+                pattern = rf"{rest}[\r\n][\s{delimiter}]*{start}|[\r\n]{delimiter.join(fields)}[\r\n]"
                 for row_index in np.flatnonzero(match_fields(table[index], pattern)).tolist():
                     raise RecordError(
                         f"has ambiguous quoting: the quotes in column {names[index]!r} enclose lines that are valid "

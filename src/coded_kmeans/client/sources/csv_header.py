@@ -8,6 +8,7 @@ from collections.abc import Iterator, Sequence, Set
 from contextlib import suppress
 from typing import NamedTuple
 
+from coded_kmeans.client.sources.csv_records import ZERO_RANGE_CAUSE, ZERO_SECTOR
 from coded_kmeans.client.sources.csv_values import WORD_VALUES
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
 
@@ -59,6 +60,8 @@ def parse_header(source_name: str, head: bytes, feature_names: Sequence[str]) ->
     if not candidates or (not feature_names and _has_values(candidates[0].names)):
         raise InvalidInputError(f"{source_name}: the first line must be a header of non-numeric column names")
     header = candidates[0]
+    if ZERO_SECTOR in head[: header.data_offset]:
+        raise InvalidInputError(f"{source_name}: the header {ZERO_RANGE_CAUSE}")
     if any(header.delimiter in name and len(name.splitlines()) > 1 for name in header.names):
         raise InvalidInputError(f"{source_name}: the header has malformed quoting: a quote encloses the next line")
     return header

@@ -5,7 +5,8 @@ therefore receives only blocks in which every quoted field is closed directly be
 """
 
 import re
-from collections.abc import Iterator
+import sys
+from collections.abc import Callable, Iterator
 from typing import BinaryIO, NamedTuple
 
 import numpy as np
@@ -13,6 +14,9 @@ from numpy.typing import NDArray
 
 BLOCK_BYTES = 1 << 21
 MAXIMUM_RECORD_BYTES = 1 << 22
+ZERO_SECTOR = bytes(512)
+"""The shortest range that an interrupted copy leaves unwritten. Fewer NUL bytes may pad a text."""
+ZERO_RANGE_CAUSE = "has a range of NUL bytes, so the file is damaged or incomplete; copy or export it again"
 # Repeated groups are atomic, not possessive: Python 3.11.2 keeps the text of a failed last repetition of the latter.
 _DOUBLED_CONTENT = rb'[^"]*+(?>(?:""[^"]*+)*)'
 _BACKSLASH_CONTENT = rb'[^"\\]*+(?>(?:\\[\s\S][^"\\]*+)*)'
@@ -39,16 +43,24 @@ class Block(NamedTuple):
 
 
 class RecordSplitter:
-    """Accepts quotes that are escaped by doubling (RFC 4180) or by a backslash (Spark), in that order of preference."""
+    """Accepts quotes that are escaped by doubling (RFC 4180) or by a backslash (Spark).
 
-    def __init__(self, delimiter: str) -> None:
+    `is_unquoted` is called if a field starts with a quote, and returns whether the file's quotes are ordinary text.
+    """
+
+    def __init__(self, delimiter: str, is_unquoted: Callable[[], bool] = lambda: False) -> None:
         separators = re.escape(delimiter.encode()) + rb"\r\n"
         start, end = rb"(?<![^%b])" % separators, rb" *(?=[%b])" % separators
         doubled_field = rb'%b"%b"%b' % (start, _DOUBLED_CONTENT, end)
         backslash_field = rb'%b"%b"%b' % (start, _BACKSLASH_CONTENT, end)
         literal_quote = rb'(?<=[^%b])"' % separators  # As in the unquoted field `5" disk`.
-        records = rb'(?>(?:[^"\r\n]*+(?>(?:(?:%b)[^"\r\n]*+)*)[\r\n])*)'
+        record = rb'[^"\r\n]*+(?>(?:(?:%b)[^"\r\n]*+)*)[\r\n]'
+        records = rb"(?>(?:%b)*)" % record
+        self._doubled_record = re.compile(record % (doubled_field + b"|" + literal_quote))
         self._doubled_records = re.compile(records % (doubled_field + b"|" + literal_quote))
+        self._strict_records = re.compile(records % doubled_field)
+        self._field_with_leading_quote = re.compile(rb'"(?<![^%b]")[^%b]*' % (separators, separators))
+        self._is_unquoted = is_unquoted
         self._backslash_records = re.compile(records % backslash_field)
         blank = rb"[ \t%b]" % re.escape(delimiter.encode())
         self._blank_record = re.compile(
@@ -59,20 +71,24 @@ class RecordSplitter:
     def read_blocks(self, file: BinaryIO) -> Iterator[Block | RecordError]:
         """End with a RecordError if the record after the last yielded block is malformed."""
         pending = b""
-        while len(pending) <= MAXIMUM_RECORD_BYTES:
+        while True:
             # If `data` ends with a line, the slices below copy nothing.
             if not (data := b"".join([pending, file.read(BLOCK_BYTES), file.readline(BLOCK_BYTES // 16)])):
                 return
             is_at_end = len(data) == len(pending)
+            if b"\0" in data and (ZERO_SECTOR in data or (is_at_end and data.endswith(b"\0"))):
+                yield RecordError(f"or a later row {ZERO_RANGE_CAUSE}")
+                return
             if is_at_end and not data.endswith(b"\n"):
                 data = data.removesuffix(b"\x1a") + b"\n"  # Ctrl-Z is the end-of-file marker of DOS.
             line_end = data.rfind(b"\n") + 1
             line_end = data.rfind(b"\r", line_end, -1) + 1 or line_end  # The last byte may be half of a CRLF.
-            block, byte_count = self._match_records(data[:line_end])
+            final_offset = len(data) if is_at_end else len(data) - MAXIMUM_RECORD_BYTES
+            block, byte_count = self._match_records(data[:line_end], final_offset)
             pending = data[byte_count:]
             if byte_count:
                 yield block
-            elif is_at_end:
+            elif final_offset > 0:
                 break
         if pending:
             yield RecordError(
@@ -82,23 +98,50 @@ class RecordSplitter:
                 else f"is longer than {MAXIMUM_RECORD_BYTES} bytes"
             )
 
-    def remove_blank_records(self, data: bytes) -> bytes:
-        """Replace each record that has only empty fields or whitespace by an empty line."""
-        return self._blank_record.sub(rb"\1", data)
+    def remove_blank_records(self, data: bytes, field_count: int) -> bytes:
+        """Replace each record of only empty fields or whitespace by an empty line, unless it has `field_count`."""
+        return self._blank_record.sub(
+            lambda match: match[0] if match[1] or 1 < field_count == match[0].count(self._delimiter) + 1 else b"", data
+        )
 
-    def may_have_backslash_escapes(self, data: bytes) -> bool:
-        """Return whether a block is also valid with Spark's quoting, in which its last field may be incomplete."""
-        return b'\\"' in data and any(self._backslash_records.fullmatch(data + ending) for ending in (b"", b'"\n'))
+    def _match_records(self, lines: bytes, final_offset: int) -> tuple[Block, int]:
+        """Return a valid prefix of `lines`, and its length in `lines`.
 
-    def _match_records(self, lines: bytes) -> tuple[Block, int]:
-        """Return the longest valid prefix of `lines`, and its length in `lines`."""
-        if block := self._match_common_records(lines) if b'"' in lines else Block(lines, False):
-            return block, len(block.data)
-        if byte_count := _match_length(self._doubled_records, lines):
-            return Block(lines[:byte_count], True), byte_count
-        byte_count = _match_length(self._backslash_records, lines)
-        parts = (part.replace(b'\\"', b'""') for part in lines[:byte_count].split(b"\\\\"))
-        return Block(b"\\\\".join(parts), True), byte_count
+        No further data can complete a record that starts before `final_offset`.
+        """
+        if b'"' not in lines:
+            return Block(lines, False), len(lines)
+        if self._field_with_leading_quote.search(lines):
+            if self._is_unquoted():
+                return Block(self._field_with_leading_quote.sub(_quote_field, lines), False), len(lines)
+            if b'\\"' in lines:
+                return self._match_escaped_records(lines, final_offset)
+        block = self._match_common_records(lines) or Block(lines[: _find_end(self._doubled_records, lines)], True)
+        return block, len(block.data)
+
+    def _match_escaped_records(self, lines: bytes, final_offset: int) -> tuple[Block, int]:
+        """From each record with a backslash before a quote, use the kind of escaping that stays valid for longer.
+
+        Once the two kinds disagree on whether a byte is quoted, they never agree again, so one of them must fail.
+        """
+        parts, offset, closed_lines = [], 0, lines + b'"\n'
+        patterns = self._strict_records, self._backslash_records
+        while offset < len(lines):
+            escape_offset = lines.find(b'\\"', offset) % (len(lines) + 1)
+            end, has_backslash_escapes = _find_end(self._doubled_records, lines, offset, escape_offset), False
+            if end == offset:
+                strict_end, backslash_end = ends = [_find_end(pattern, lines, offset) for pattern in patterns]
+                end, has_backslash_escapes = max(ends), backslash_end > strict_end
+                if offset >= final_offset and any(
+                    (each < end or each == offset) and _find_end(pattern, closed_lines, each) > each
+                    for pattern, each in zip(patterns, ends, strict=True)
+                ):
+                    break  # The shorter reading is inside a quoted field that the next lines may close.
+                if end == offset and (end := _find_end(self._doubled_record, lines, offset)) == offset:
+                    break
+            parts.append(_double_escaped_quotes(lines[offset:end]) if has_backslash_escapes else lines[offset:end])
+            offset = end
+        return Block(b"".join(parts), True), offset
 
     def _match_common_records(self, lines: bytes) -> Block | None:
         """A shortcut on bit masks for two cases: no field starts with a quote, or every quote follows RFC 4180.
@@ -143,6 +186,14 @@ def _accumulate_parity(mask: BitMask) -> BitMask:
     return mask
 
 
-def _match_length(pattern: re.Pattern[bytes], data: bytes) -> int:
-    match = pattern.match(data)
-    return match.end() if match else 0
+def _find_end(pattern: re.Pattern[bytes], data: bytes, start: int = 0, limit: int = sys.maxsize) -> int:
+    match = pattern.match(data, start, limit)
+    return match.end() if match else start
+
+
+def _quote_field(field: re.Match[bytes]) -> bytes:
+    return b'"%b"' % field[0].replace(b'"', b'""')
+
+
+def _double_escaped_quotes(records: bytes) -> bytes:
+    return b"\\\\".join(part.replace(b'\\"', b'""') for part in records.split(b"\\\\"))

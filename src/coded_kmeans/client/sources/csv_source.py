@@ -6,22 +6,23 @@ from collections import deque
 from collections.abc import Iterator, Sequence, Set
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
-from functools import partial
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Any, BinaryIO
 
 import pyarrow as pa
 
 from coded_kmeans.client.sources.bzip2 import Bzip2Reader
-from coded_kmeans.client.sources.csv_blocks import BlockParser, ParsedBlock
+from coded_kmeans.client.sources.csv_blocks import EMPTY_RECORD_CAUSE, BlockParser, ParsedBlock
 from coded_kmeans.client.sources.csv_header import HEAD_BYTES, check_title_lines, parse_header
-from coded_kmeans.client.sources.csv_records import RecordError
+from coded_kmeans.client.sources.csv_records import RecordError, RecordSplitter
 from coded_kmeans.client.sources.csv_totals import TotalsCheck
 from coded_kmeans.client.sources.row_source import CsvContext
 from coded_kmeans.client.sources.tables import RowBlock, TableSource
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
 
 MAXIMUM_THREAD_COUNT = 16
+EMPTY_TABLE_CAUSE = "the table is empty: it has a header and 0 rows"
 
 
 class CsvSource(TableSource):
@@ -40,16 +41,25 @@ class CsvSource(TableSource):
         with self._open_file() as file:
             head = file.read(HEAD_BYTES)
         self._header = header = parse_header(self.name, head, feature_names)
-        self._header_bytes = head[: header.data_offset]
+        self._header_bytes, body = head[: header.data_offset], head[header.data_offset :]
         self._available_names = list(filter(None, header.names))
         self.column_names = self._match_names(
             feature_names or self._available_names, " from the first line, the header"
         )
-        if len(head) < HEAD_BYTES and not head[header.data_offset :].strip(f" \t\r\n{header.delimiter}".encode()):
-            raise EmptySourceError(f"{self.name}: the table is empty: it has a header and 0 rows")
-        self._parser = BlockParser(header, self.column_names, nullable_indexes, context)
+        if len(head) < HEAD_BYTES and not body.strip() and header.delimiter.encode() not in body:
+            raise EmptySourceError(f"{self.name}: {EMPTY_TABLE_CAUSE}")
+        splitter = RecordSplitter(header.delimiter, lambda: self._is_unquoted)
+        self._parser = BlockParser(header, self.column_names, nullable_indexes, context, splitter)
         check_title_lines(self.name, header, self._parser.feature_indexes, nullable_indexes)
-        context.upload_format.unread_names.add(self.name)
+        context.source_names.append(self.name)
+
+    @cached_property
+    def _is_unquoted(self) -> bool:
+        """Databases write tab-separated text without quoting. One malformed quote shows that for the whole file."""
+        if self._header.delimiter != "\t" or b'"' in self._header_bytes:
+            return False
+        with self._open_file() as file:
+            return any(isinstance(block, RecordError) for block in RecordSplitter("\t").read_blocks(file))
 
     @contextmanager
     def _open_file(self) -> Iterator[BinaryIO]:
@@ -71,13 +81,24 @@ class CsvSource(TableSource):
     def _read_blocks(self, id_names: list[str], is_parallel: bool) -> Iterator[RowBlock]:
         header, context, row_count = self._header, self._context, 0
         totals = TotalsCheck(header.names, self._parser.feature_indexes)
+        has_empty_records = False
         try:
-            for batch, fields, labels in filter(None, self._parse_blocks(list(map(header.names.index, id_names)))):
+            for block, ends_in_empty_records in self._parse_blocks(list(map(header.names.index, id_names))):
+                if block and has_empty_records:
+                    raise RecordError(EMPTY_RECORD_CAUSE)
+                has_empty_records |= ends_in_empty_records
+                if not block:
+                    continue
+                batch, fields, labels = block
                 totals.check_labels(labels)
                 totals.add_rows(rows := self._convert_batch(batch, row_count))
                 context.upload_format.add_block(self.name, row_count, rows, fields, self.column_names, header.delimiter)
                 yield rows, batch.columns[-1] if id_names else None
                 row_count += len(rows)
+            if has_empty_records and self.name != context.source_names[-1]:
+                raise RecordError(EMPTY_RECORD_CAUSE)
+            if has_empty_records and not row_count and len(context.source_names) == 1:
+                raise EmptySourceError(f"{self.name}: {EMPTY_TABLE_CAUSE}")
             context.upload_format.finish_file(self.name)
             if context.has_options and not context.allow_totals:
                 totals.check_sums(row_count)
@@ -86,10 +107,10 @@ class CsvSource(TableSource):
                 error.description += "; text columns, title lines and spaces as delimiters need the job's feature_names"
             raise InvalidInputError(error.format_message(self.name, row_count)) from None
 
-    def _parse_blocks(self, id_indexes: list[int]) -> Iterator[ParsedBlock | None]:
+    def _parse_blocks(self, id_indexes: list[int]) -> Iterator[tuple[ParsedBlock | None, bool]]:
         """Yield blocks in file order. The first is parsed alone, because it usually shows the format of the others."""
         thread_count = min(pa.cpu_count(), MAXIMUM_THREAD_COUNT)
-        futures: deque[Future[ParsedBlock | None]] = deque()
+        futures: deque[Future[tuple[ParsedBlock | None, bool]]] = deque()
         with self._open_file() as file, ThreadPoolExecutor(thread_count) as executor:
             if file.read(len(self._header_bytes)) != self._header_bytes:
                 raise InvalidInputError(f"{self.name}: the header changed while the file was being read")

@@ -68,22 +68,34 @@ class UploadFormat:
 
     def __init__(self, context: CsvContext) -> None:
         self._context = context
-        self.unread_names: set[str] = set()
+        self._finished_names: set[str] = set()
         self._separator = {"point": ".", "comma": ",", None: ""}[context.decimal_separator]
-        self._decisive_count = SUFFICIENT_DECISIVE_COUNT if self._separator else 0
-        self._ambiguous_count, self._ambiguity_message = 0, ""
+        self._decisive_counts = np.full(1, SUFFICIENT_DECISIVE_COUNT if self._separator else 0)
+        """By feature, like the other counts."""
+        self._ambiguous_counts = self._integer_counts = np.zeros(1, np.int64)
         self._out_of_bounds_counts = np.zeros(1, np.int64)
-        """By feature, the ambiguous values that would be outside the bounds with a thousands separator."""
+        """The ambiguous values that would be outside the bounds with a thousands separator."""
+        self._ambiguity_messages: dict[int, str] = {}
         self._row_counts: Counter[str] = Counter()
         self._has_kinds = np.zeros((2, 1, 1), bool)
         """Whether each feature has had a boolean, and whether it has had a number other than 0 and 1."""
 
     def get_decimal_point(self) -> str:
-        """Return the decimal separator, or "" while the values still have to be counted."""
-        return self._separator if self._decisive_count >= SUFFICIENT_DECISIVE_COUNT else ""
+        return self._separator or "."
 
-    def get_boolean_indexes(self) -> list[int]:
-        return list(map(int, np.flatnonzero(self._has_kinds[0])))
+    def get_feature_types(self, data: bytes, feature_count: int) -> list[pa.DataType] | None:
+        """Return types that fail on each separator that has to be counted, or None if such a separator is likely."""
+        is_decided = np.broadcast_to(self._decisive_counts >= SUFFICIENT_DECISIVE_COUNT, feature_count)
+        is_boolean = np.broadcast_to(self._has_kinds[0, :, 0], feature_count)
+        is_integer = ~is_decided & ~is_boolean
+        if (is_integer & (self._ambiguous_counts > self._integer_counts)).any():
+            return None
+        if is_integer.any() and any(letter in data and b"0" + letter in data for letter in (b"x", b"X")):
+            return None  # pyarrow accepts hexadecimal integers.
+        return [
+            pa.int64() if is_integer[index] else pa.bool_() if is_boolean[index] else pa.float64()
+            for index in range(feature_count)
+        ]
 
     def add_block(
         self,
@@ -99,6 +111,8 @@ class UploadFormat:
             return
         if fields is not None or not self._has_kinds.any(axis=0).all():
             self._add_kinds(rows.T, fields, names)
+        if (self._decisive_counts < SUFFICIENT_DECISIVE_COUNT).any():
+            self._integer_counts = self._integer_counts + _count_integers(rows.T, fields)
         if fields is not None and not self._context.decimal_separator:
             self._add_separators(rows.T, fields, names, delimiter, source_name)
         self._row_counts[source_name] += len(rows)
@@ -125,28 +139,44 @@ class UploadFormat:
                 f"has a {other!r}, unlike the decimal {name} of the first rows, so the format is ambiguous; {advice}"
             )
             raise _locate_error(masks[other], names, cause)
-        if self.get_decimal_point():
+        if (self._decisive_counts >= SUFFICIENT_DECISIVE_COUNT).all():
             return
-        is_ambiguous = match_fields(fields, r"^[-+]?[1-9]\d{0,2}[.,]\d{3}$")
-        if not self._ambiguous_count:
-            cause = f"has the ambiguous form 1{separator}234, with a thousands separator or a decimal {name}; {advice}"
-            error = _locate_error(is_ambiguous, names, cause)
-            self._ambiguity_message = error.format_message(source_name, self._row_counts[source_name])
-        self._ambiguous_count += int(is_ambiguous.sum())
+        is_ambiguous = match_fields(fields, r"^[-+]?[1-9]\d{0,2}[.,]\d{3}$").reshape(values.shape)
+        cause = f"has the ambiguous form 1{separator}234, with a thousands separator or a decimal {name}; {advice}"
+        for index in np.flatnonzero(is_ambiguous.any(axis=1) & (self._ambiguous_counts == 0)).tolist():
+            error = RecordError(cause, int(is_ambiguous[index].argmax()), names[index])
+            self._ambiguity_messages[index] = error.format_message(source_name, self._row_counts[source_name])
+        self._ambiguous_counts = self._ambiguous_counts + is_ambiguous.sum(axis=1)
         weight = SUFFICIENT_DECISIVE_COUNT if (delimiter, separator) == (",", ".") else 1
-        self._decisive_count += weight * int((masks[separator] & ~is_ambiguous).sum())
+        is_decisive = masks[separator].reshape(values.shape) & ~is_ambiguous
+        self._decisive_counts = self._decisive_counts + weight * is_decisive.sum(axis=1)
         lower, upper = np.reshape(self._context.input_bounds, (2, -1, 1)) / 1000
-        is_outside = is_ambiguous.reshape(values.shape) & ((values < lower) | (values > upper))
+        is_outside = is_ambiguous & ((values < lower) | (values > upper))
         self._out_of_bounds_counts = self._out_of_bounds_counts + is_outside.sum(axis=1)
 
     def finish_file(self, source_name: str) -> None:
-        """After the last file, refuse a separator that neither values nor bounds show to be the decimal separator."""
-        self.unread_names.discard(source_name)
-        if not self.unread_names:
-            is_decided = self._decisive_count >= min(self._ambiguous_count, SUFFICIENT_DECISIVE_COUNT)
-            if not is_decided and 2 * self._out_of_bounds_counts.max() <= self._row_counts.total():
-                raise InvalidInputError(self._ambiguity_message)
-            self._decisive_count = SUFFICIENT_DECISIVE_COUNT
+        """After the last file, refuse a separator that neither values nor bounds show to be the decimal separator.
+
+        Other features count only for a feature without integers, because `12.500` beside `980` has its own format.
+        """
+        self._finished_names.add(source_name)
+        if len(self._finished_names) < len(self._context.source_names):
+            return
+        decisive_counts, ambiguous_counts = self._decisive_counts, self._ambiguous_counts
+        is_bounded = 2 * self._out_of_bounds_counts > self._row_counts.total()
+        is_decided = is_bounded | (decisive_counts >= np.minimum(ambiguous_counts, SUFFICIENT_DECISIVE_COUNT))
+        if is_bounded.any() or decisive_counts.sum() >= min(ambiguous_counts.sum(), SUFFICIENT_DECISIVE_COUNT):
+            is_decided = is_decided | (self._integer_counts == 0)
+        for index, message in self._ambiguity_messages.items():
+            if not is_decided[index]:
+                raise InvalidInputError(message)
+        self._decisive_counts = np.full(1, SUFFICIENT_DECISIVE_COUNT)
+
+
+def _count_integers(values: NDArray[np.float64], fields: pa.Array | None) -> NDArray[np.int64]:
+    """Without `fields`, the counts are right for the features that were parsed as integers."""
+    is_integer = ~np.isnan(values) if fields is None else match_fields(fields, r"^[-+]?\d+$").reshape(values.shape)
+    return np.asarray(is_integer.sum(axis=1))
 
 
 def _find_character(fields: pa.Array, character: str) -> Mask:

@@ -3,7 +3,7 @@
 import os
 from collections.abc import Iterator, Sequence, Set
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from io import BufferedReader
 from pathlib import Path
@@ -52,6 +52,8 @@ class CsvContext:
     """The job's lower and upper bounds in input units. Each is a number, or one number per feature."""
     has_options: bool = True
     """False for a file of centers, which takes no options. A center may equal the sum of others."""
+    source_names: list[str] = field(default_factory=list)
+    """The files that have been opened, in row order."""
 
     @property
     def format_advice(self) -> str:
