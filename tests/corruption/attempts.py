@@ -204,8 +204,9 @@ class Scenario:
                     )
                 self.expected = {segment: dict(self.objects[segment])}
                 element_count = len(self.objects[segment].pop(self.repair_target)) // (1 if is_binary else 8)
+                senders = tuple(each for each in self.running_positions if each != self.repair_target)
                 self.task = RepairTask(
-                    is_binary, {segment: element_count}, (self.repair_target,), self.group.surplus_count
+                    is_binary, {segment: element_count}, (self.repair_target,), self.group.surplus_count, senders
                 )
 
     def list_stages(self):

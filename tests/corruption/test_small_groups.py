@@ -42,14 +42,12 @@ def test_further_replies_detect_a_wrong_one_and_two_locate_it(surplus_count, fur
         assert error.value.suspect_position == FAULTY
 
 
-@pytest.mark.parametrize(
-    ("group", "down_count"), [(GroupParameters(4, 1, 1, 0), 0), (GroupParameters(5, 1, 1, 1), 1)], ids=str
-)
+@pytest.mark.parametrize("down_count", [0, 1])
+@pytest.mark.parametrize("group", [GroupParameters(4, 1, 1, 0), GroupParameters(5, 1, 1, 1)], ids=str)
 def test_wrong_stored_share_fails_a_check_or_has_no_effect(group, down_count):
-    """With E = 0 the others would finish without a further answer, so the coordinator must abandon the attempt."""
     scenario = get_scenario(group, "assign", down_count)
     attempts = [run_with_wrong_share(scenario, scenario.task.segments[0], each) for each in scenario.running_positions]
     assert any(attempt.failures for attempt in attempts)
     for attempt in attempts:
         assert {failure.error_type for failure in attempt.failures} <= {ProtocolError}
-        assert scenario.is_exact(attempt) or (attempt.failures and not group.surplus_count)
+        assert scenario.is_exact(attempt)

@@ -24,6 +24,7 @@ from coded_kmeans.mpc.primitives.stripes import FROM_KINGS, TO_KINGS
 from coded_kmeans.mpc.runtime.session import HOP_BYTES
 from coded_kmeans.mpc.slices.anchors import CHECKSUM_STAGE
 from coded_kmeans.mpc.slices.runner import PAD_STAGE
+from coded_kmeans.mpc.runtime.session import PREFIX_BYTES
 from coded_kmeans.planning.masks import plan_masks
 from coded_kmeans.planning.programs import build_program
 from coded_kmeans.planning.sizing import (
@@ -110,13 +111,13 @@ TASK_PREPARATIONS = {
 
 def count_consecutive_hops(messages):
     """All parts of the deal travel at once. So do all epochs, which have a deal and a check, and all runs."""
-    steps = {message.frame_header.step for message in messages if message.frame_header}
+    steps = {(message.tag[:PREFIX_BYTES], message.frame_header.step) for message in messages if message.frame_header}
     tags = {
         message.tag
         for message in messages
         if not message.frame_header and message.stage not in ("deal", PAD_STAGE, CHECKSUM_STAGE)
     }
-    return 1 + len(tags) + 2 * (len(steps) + bool(steps))
+    return 1 + len(tags) + 2 * (len(steps) + len(dict(steps)))
 
 
 @pytest.mark.parametrize(

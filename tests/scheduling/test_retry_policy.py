@@ -33,7 +33,6 @@ class Run:
     is_validated: bool = True
     down_count: int = 0
     can_restore: bool = True
-    can_sweep: bool = True
     earlier_omissions: tuple = ()
     verdicts: list = field(default_factory=list)
     attempt_count: int = 0
@@ -41,7 +40,7 @@ class Run:
 
     def __post_init__(self):
         policy, workers = (
-            RetryPolicy(self.is_validated, self.earlier_omissions, self.can_sweep),
+            RetryPolicy(self.is_validated, self.earlier_omissions),
             list(range(self.down_count, SIZE)),
         )
         while self.outcome == "retrying" and self.attempt_count < ATTEMPT_LIMIT:
@@ -291,14 +290,6 @@ def test_located_shares_of_unvalidated_inputs_stay_omitted():
 def test_inconsistent_unvalidated_inputs_are_given_up(down_count):
     run = Run(report_garbage, is_validated=False, down_count=down_count)
     assert run.verdicts == [GiveUp()] and GIVE_UP_COUNTS[0] <= run.attempt_count <= GIVE_UP_COUNTS[1]
-
-
-@pytest.mark.parametrize("get_reports", [report_garbage, report_dealer_with_random_victims])
-def test_attempt_without_surplus_keeps_the_answers_that_detect_wrong_inputs(get_reports):
-    def detect_with_further_answers(run, participants):
-        return get_reports(run, [*participants, FAULTY]) if len(participants) >= QUORUM + 2 else {}
-
-    assert Run(detect_with_further_answers, is_validated=False, can_sweep=False).verdicts == [GiveUp()]
 
 
 def test_validated_inputs_are_never_given_up():

@@ -16,6 +16,7 @@ import numpy as np
 
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME, PRIME_FIELD
+from coded_kmeans.mpc.runtime.codeword import CHECKSUM_BYTES, append_checksum
 from coded_kmeans.mpc.runtime.execution import compute_checksum
 from coded_kmeans.mpc.slices.anchors import CHECKSUM_STAGE
 from coded_kmeans.mpc.slices.messages import SEEDS
@@ -29,6 +30,12 @@ CONFIRMATION_COUNTS = {PRIME_FIELD: 8, BINARY_FIELD: 40}
 PROBE_COUNT = 3
 """Executions that find the messages which a read affects. One suffices for a read of a whole word or more."""
 FIELD_SAMPLE_COUNT = 12
+
+
+def remove_answer_checksum(message):
+    """An answer's own checksum is not linear, and adds nothing to its receiver's view."""
+    answer = message.payload[:-CHECKSUM_BYTES]
+    return replace(message, payload=answer) if append_checksum(answer).tobytes() == message.payload else message
 
 
 def drop_pad_checksums(messages):
@@ -64,7 +71,7 @@ class Recorder:
             with self.randomness.patch_streams(randomness_scope or index, workers):
                 return network.run(build_program)
         finally:
-            for message in drop_pad_checksums(network.messages):
+            for message in map(remove_answer_checksum, drop_pad_checksums(network.messages)):
                 sender, receiver = workers[message.sender], workers[message.receiver]
                 is_renamed = (sender, receiver) != (message.sender, message.receiver)
                 self._add_message(index, replace(message, sender=sender, receiver=receiver) if is_renamed else message)

@@ -49,11 +49,14 @@ from coded_kmeans.lloyd.sums import append_holder_weights, insert_absent_holders
 from coded_kmeans.lloyd.update import update_centers
 from coded_kmeans.lloyd.validation import validate_rows
 from coded_kmeans.mpc.masks.storage import prepare_masks
-from coded_kmeans.mpc.primitives.opening import sample_check_masks, verify_shares
+from coded_kmeans.mpc.primitives.combinations import exchange_with_combinations
+from coded_kmeans.mpc.primitives.opening import open_and_compare, sample_check_masks, verify_shares
+from coded_kmeans.mpc.primitives.recomputation import RecomputingProgram, compute_checked
 from coded_kmeans.mpc.primitives.repair import repair_shares, restrict_shares
 from coded_kmeans.mpc.primitives.reshare import transfer
 from coded_kmeans.mpc.runtime.deferred_input import defer_read
 from coded_kmeans.mpc.runtime.program import Program, Sharing, concatenate, rearrange
+from coded_kmeans.mpc.runtime.session import ProtocolError
 from coded_kmeans.planning.seeding import add_start_task, read_flags
 
 Outputs: TypeAlias = dict[ObjectKind, Sharing]
@@ -63,35 +66,41 @@ CHECK_STAGE = "result check"
 def _read_sum(
     program: Program, layout: ShareLayout, kind: ShareKind, names: Iterable[str], holder_count: int = 0
 ) -> Sharing:
-    objects = (program.read_objects([name], *layout.get_format(kind, holder_count=holder_count)) for name in names)
-    return functools.reduce(Sharing.__add__, objects)
+    return program.read_sum(names, *layout.get_format(kind, holder_count=holder_count))
 
 
 def _split_columns(values: Sharing, widths: Sequence[int]) -> list[Sharing]:
     return [values[..., start:end] for start, end in itertools.pairwise(itertools.accumulate(widths, initial=0))]
 
 
-def _add_assignment(program: Program, task: AssignTask) -> Outputs:
+def _compute_assignment(program: Program, task: AssignTask, center_names: list[str]) -> Outputs:
+    """A stored mask serves only the first computation (leak)."""
     layout = ShareLayout(program.group, task.parameters)
-    center_names = [] if task.centers is None else [task.centers]
-    centers = program.read_objects(center_names, *layout.get_format("centers"))
+    mask_format = None if program.is_recomputing else task.mask_format
     rows, ranges = program.read_objects(task.segments, *layout.get_format("rows", task.block_count)), task.count_ranges
     rows = rearrange(functools.partial(append_holder_weights, ranges), rows) if ranges else rows
+    centers = program.read_objects(center_names, *layout.get_format("centers"))
     labels, totals = assign_rows(
-        rows, centers, task.parameters, task.needs_labels, task.needs_totals, task.mask_format, task.masks
+        rows, centers, task.parameters, task.needs_labels, task.needs_totals, mask_format, task.masks
     )
     outputs: Outputs = {} if labels is None else {"labels": labels}
     if totals is not None:
         outputs["totals"] = rearrange(functools.partial(insert_absent_holders, ranges), totals) if ranges else totals
+    return outputs
+
+
+def _add_assignment(program: Program, task: AssignTask) -> Outputs:
+    center_names = [] if task.centers is None else [task.centers]
+    outputs = compute_checked(program, functools.partial(_compute_assignment, program, task, center_names))
     program.stage = CHECK_STAGE
     for values in outputs.values():
         verify_shares([values])
     if task.centers is None:
-        defer_read(centers, center_names)
+        defer_read(program, center_names)
     return outputs
 
 
-def _add_update(program: Program, task: UpdateTask) -> Outputs:
+def _compute_update(program: Program, task: UpdateTask) -> Outputs:
     layout = ShareLayout(program.group, task.parameters)
     totals = _read_sum(program, layout, "totals", task.totals, task.release_rule.holder_count)
     centers = _read_sum(program, layout, "centers", [task.centers])
@@ -100,6 +109,11 @@ def _add_update(program: Program, task: UpdateTask) -> Outputs:
     outputs: Outputs = {"centers": centers, "release": build_release(centers, flags)}
     if task.stores_counts:
         outputs["counts"] = totals[:, task.parameters.feature_count, None]
+    return outputs
+
+
+def _add_update(program: Program, task: UpdateTask) -> Outputs:
+    outputs = compute_checked(program, functools.partial(_compute_update, program, task))
     program.stage = CHECK_STAGE
     verify_shares(list(outputs.values()))
     return outputs
@@ -111,12 +125,21 @@ def _read_part(program: Program, layout: ShareLayout, part: TransferPart) -> Sha
     return _read_sum(program, layout, part.kind, part.inputs, part.holder_count)
 
 
+def _transfer_checked(values: Sharing) -> Sharing:
+    """With E = 0, the receiving group opens what the syndromes would be: combinations of the messages' errors."""
+    if not values.program.verifies_products:
+        return transfer(values)
+    received, differences = exchange_with_combinations(transfer, values)
+    open_and_compare(differences, 0, functools.partial(ProtocolError, "a transfer differs from its check polynomials"))
+    return received
+
+
 def _transfer_outputs(program: Program, outputs: Outputs) -> Outputs:
     """The receiving group deals nothing, so the masks of its check travel with the values."""
     parts = list(outputs.values())
     program.stage = "reshare"
     sent = [*(values.reshape(-1) for values in parts), sample_check_masks(parts[0])]
-    *received, masks = _split_columns(transfer(concatenate(sent)), [len(values) for values in sent])
+    *received, masks = _split_columns(_transfer_checked(concatenate(sent)), [len(values) for values in sent])
     program.stage = CHECK_STAGE
     verify_shares(received, masks)
     return dict(zip(outputs, received, strict=True))
@@ -128,7 +151,7 @@ def _add_transfer(program: Program, task: TransferTask) -> Outputs:
 
 
 def _add_start(program: Program, task: StartTask) -> Outputs:
-    outputs = add_start_task(program, task)
+    outputs = compute_checked(program, functools.partial(add_start_task, program, task))
     if isinstance(task, SampleTask) and task.receiving_group_index is not None:
         return _transfer_outputs(program, outputs)
     program.stage = CHECK_STAGE
@@ -173,9 +196,16 @@ def clear_caches() -> None:
         cached.cache_clear()
 
 
+def _create_program(group: GroupParameters, task: Task) -> Program:
+    """A repair and a validation check their inputs themselves. A wrong mask fails the pass that uses it."""
+    if group.surplus_count or isinstance(task, PrepareTask | RepairTask | ValidateTask):
+        return Program(group, verifies_products=not group.surplus_count)
+    return RecomputingProgram(group)
+
+
 def build_program(group: GroupParameters, task: Task, format_name: Callable[[ObjectKind], str] = str) -> Program:
     """Return the program of `task`. `format_name` gives the object name of each output that the task does not name."""
-    program = Program(group)
+    program = _create_program(group, task)
     outputs: Outputs = {}
     match task:
         case AssignTask():

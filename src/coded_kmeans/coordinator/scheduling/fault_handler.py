@@ -34,8 +34,7 @@ class FaultHandler:
 
     def create_policy(self, group: GroupParameters, is_validation: bool = False) -> RetryPolicy:
         """Shares with E = 0 count as unvalidated, because release 0.1.0 may have stored them."""
-        has_surplus = group.surplus_count > 0
-        return RetryPolicy(has_surplus and not is_validation, self._earlier_omissions, has_surplus or is_validation)
+        return RetryPolicy(group.surplus_count > 0 and not is_validation, self._earlier_omissions)
 
     def record_success(self, policy: RetryPolicy, omitted: Collection[int]) -> None:
         if omitted and policy.is_validated:

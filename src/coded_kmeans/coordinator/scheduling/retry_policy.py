@@ -20,9 +20,7 @@ report came from the same worker, which may itself be faulty. The worker under t
 and its own replies are checked.
 
 Unvalidated inputs may be wrong through a holder's fault. They are evidence against nobody and are never discarded, and
-their task is given up after the same sweeps. With E = 0 the answers beyond the quorum are the only check, so a sweep
-would end in a wrong result: only located workers are omitted, and never the last two further answers.
-journal/fault-location.md has the alternatives.
+their task is given up after the same sweeps. journal/fault-location.md has the alternatives.
 """
 
 import math
@@ -32,7 +30,6 @@ from dataclasses import dataclass
 from random import Random
 from typing import NamedTuple, TypeAlias
 
-from coded_kmeans.coding.group import SURPLUS_COUNT
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure
 
 RETRY_DELAY_SECONDS = 0.25
@@ -51,8 +48,6 @@ SWEEP_SUSPENSION_COUNT = 4
 """Times the timeout factor: the inconsistent attempts that omit nobody after an omission met failing links."""
 GIVE_UP_COUNTS = (10, 24)
 """The least and the most inconsistent attempts after which unvalidated inputs are given up."""
-UNLOCATED_ATTEMPT_LIMIT = 3
-"""The same with E = 0, of attempts that point at nobody. Each further attempt is a chance to miss the inconsistency."""
 
 
 class Slack(NamedTuple):
@@ -83,12 +78,8 @@ Verdict: TypeAlias = Restore | Exclude | GiveUp | None
 
 
 class RetryPolicy:
-    def __init__(self, is_validated: bool, earlier_omissions: Sequence[int] = (), can_sweep: bool = True) -> None:
-        """`earlier_omissions` are the workers without which the group's last inconsistent task succeeded.
-
-        `can_sweep` is whether a bare quorum still detects wrong inputs.
-        """
-        self.can_sweep, self._unlocated_count = can_sweep, 0
+    def __init__(self, is_validated: bool, earlier_omissions: Sequence[int] = ()) -> None:
+        """`earlier_omissions` are the workers without which the group's last inconsistent task succeeded."""
         self.is_validated, self._earlier_omissions = is_validated, earlier_omissions
         self.timeout_factor, self.delay_seconds = 1, 0.0
         self.failure_count = self.inconsistent_count = 0
@@ -147,8 +138,6 @@ class RetryPolicy:
 
     def _choose_in_group(self, slack: Slack) -> list[int]:
         located = [index for index in reversed(self._located_workers) if index in slack.workers]
-        if not self.can_sweep:
-            return located[: max(slack.margin - SURPLUS_COUNT, 0)]
         if not (unswept := self._list_unswept(slack)):
             return []
         if self._sweep_count:  # Several workers may be faulty, so each sweep tries other combinations.
@@ -197,8 +186,6 @@ class RetryPolicy:
             self._swept_workers.clear()
         if self.is_validated:
             return self._judge_named_workers([index for slack in slacks for index in slack.dispensable_workers])
-        if not self.can_sweep and self._unlocated_count >= UNLOCATED_ATTEMPT_LIMIT:
-            return GiveUp()
         is_swept = self._sweep_count >= CROSS_CHECK_COUNT or not has_margin
         return GiveUp() if self.inconsistent_count >= GIVE_UP_COUNTS[0 if is_swept else 1] else None
 
@@ -207,7 +194,6 @@ class RetryPolicy:
         self._swept_workers.update(omitted)
         self._omission_counts.update(omitted)
         located = sorted({index for index in failure.reports.values() if index is not None})
-        self._unlocated_count += not located
         self._location_counts.update(located)
         self._located_workers |= dict.fromkeys(located)
         self._last_named_workers = failure.named_workers or self._record_single_reports(failure)

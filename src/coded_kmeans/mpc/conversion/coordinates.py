@@ -74,6 +74,13 @@ class _CoordinateExchange(PivotExchange):
         tile[:, : columns.shape[1]] = columns
         return self._direction.prepare_rows(rows)
 
+    def _verify_solution(self, session: Session, free_and_pivots: list[Array], rows: list[Array]) -> None:
+        """An error in the cached solver would spoil the same values in both computations of a task."""
+        code = self._code
+        coordinates = [free_and_pivots[index] for index in np.argsort(code.free_coordinates + code.pivots)]
+        if not np.array_equal(code.multiply(self._source.field, coordinates), rows):
+            raise session.create_self_check_error("a pivot")
+
     async def _solve_pivots(self, session: Session, _: Step, values: Array) -> list[Array | None]:
         code, pivot_count = self._code, self._roles.instance_count * self._roles.pivot_count
 
@@ -83,6 +90,8 @@ class _CoordinateExchange(PivotExchange):
                 for index, own_free in enumerate(zip(*free, strict=True)):
                     own_rows = list(self._select_rows(values, tiles.start + index))
                     pivots[rows, index] = code.solve(self._source.field, own_rows, own_free)
+                    if session.verifies_products:
+                        self._verify_solution(session, [*own_free, *pivots[rows, index]], own_rows)
             return pivots
 
         def solve_chunks() -> list[Array | None]:

@@ -15,7 +15,7 @@ from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.fields.field import Array, Field
 from coded_kmeans.fields.random import RandomStream
 from coded_kmeans.mpc.conversion.pivot_agreement import NO_OWNER, PivotAssignment, PivotDecision, PivotReport, Roles
-from coded_kmeans.mpc.runtime.codeword import Codeword, receive_codeword
+from coded_kmeans.mpc.runtime.codeword import CHECKSUM_BYTES, Codeword, append_checksum, receive_codeword
 from coded_kmeans.mpc.runtime.cost import Hop
 from coded_kmeans.mpc.runtime.deal import watch_deals
 from coded_kmeans.mpc.runtime.dealing import Contribution, Dealing, DealRound, Part, verify_polynomials
@@ -55,8 +55,9 @@ def _group_pivots(assignment: PivotAssignment) -> dict[int, list[int]]:
     return dict(pivots)
 
 
-def _list_openings(pivots: Array, owned: dict[int, list[int]]) -> list[tuple[int, Array]]:
-    return [(owner, pivots[indexes[0]] if len(indexes) == 1 else pivots[indexes]) for owner, indexes in owned.items()]
+def _list_openings(pivots: Array, owned: dict[int, list[int]], has_checksums: bool) -> list[tuple[int, Array]]:
+    answers = (pivots[indexes[0]] if len(indexes) == 1 else pivots[indexes] for indexes in owned.values())
+    return list(zip(owned, map(append_checksum, answers) if has_checksums else answers, strict=True))
 
 
 class CoordinateDealer:
@@ -125,18 +126,19 @@ class PivotExchange(CoordinateDealer):
             for size in self._chunk_sizes
             for _ in range(len(chunks[0]))
         ]
-        hops = [hop for size in self._chunk_sizes for hop in self._list_pivot_hops(size)]
+        hops = [hop for size in self._chunk_sizes for hop in self._list_pivot_hops(size, program.verifies_products)]
         # The adders need more memory than this step. By then only the messages for absent workers remain.
         sent_bytes, group = sum(count * size for count, size in hops), program.group
         queued_bytes = math.ceil(sent_bytes * max(group.fault_threshold, 1) / group.size)
         program.add_operation(self._exchange_pivots, chunks, targets, hops, hop_count=2, memory_bytes=queued_bytes)
         return targets
 
-    def _list_pivot_hops(self, chunk_size: int) -> list[Hop]:
+    def _list_pivot_hops(self, chunk_size: int, has_checksums: bool) -> list[Hop]:
         group, pivot_count = self._source.group, self._roles.instance_count * self._roles.pivot_count
         most_pivots = -(-pivot_count // group.quorum)  # An owner's pivots share one message.
         owner_fraction = pivot_count / most_pivots / group.size
-        opening = Hop(owner_fraction * (group.size - 1), self._get_source_part(most_pivots * chunk_size).byte_count)
+        answer_bytes = self._get_source_part(most_pivots * chunk_size).byte_count + has_checksums * CHECKSUM_BYTES
+        opening = Hop(owner_fraction * (group.size - 1), answer_bytes)
         receiver_count, message_bytes = self._get_target_part(most_pivots * chunk_size).list_hops(group)[0]
         return [opening, Hop(owner_fraction * receiver_count, message_bytes)]
 
@@ -154,7 +156,9 @@ class PivotExchange(CoordinateDealer):
             return self._deal_translation(deal_round, secrets, verify)
 
         for hop in self._get_hops(round_index, is_dealing=False):
-            codeword = await receive_codeword(session, step, hop, self._source, degree)
+            codeword = await receive_codeword(
+                session, step, hop, self._source, degree, has_checksums=session.verifies_products
+            )
             dealing = await session.channel.compute(functools.partial(deal_pivots, codeword), byte_count)
             session.send(step, hop + len(self._chunk_sizes), enumerate(dealing.messages))
 
@@ -193,7 +197,9 @@ class PivotExchange(CoordinateDealer):
             unsent_openings += ((round_index, index) for index in range(len(chunks)))
             while unsent_openings and not session.has_decision(step.number):  # A final one makes them obsolete.
                 round_index, index = unsent_openings.popleft()
-                list_openings = functools.partial(_list_openings, chunks[index], rounds[round_index])
+                list_openings = functools.partial(
+                    _list_openings, chunks[index], rounds[round_index], session.verifies_products
+                )
                 openings = await session.channel.compute(list_openings, chunks[index].nbytes)
                 session.send(step, self._get_hops(round_index, is_dealing=False)[index], openings)
         assert isinstance(decision, PivotDecision)

@@ -13,13 +13,14 @@ from collections.abc import Sequence
 import numpy as np
 
 from coded_kmeans.circuits.builder import FIRST_INPUT, ONE, ZERO
-from coded_kmeans.circuits.schedule import Circuit
+from coded_kmeans.circuits.schedule import Circuit, Layer
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.rmfe import ONES, REEMBED
 from coded_kmeans.fields.binary import BINARY_FIELD, NO_ROWS
 from coded_kmeans.fields.field import Array
 from coded_kmeans.mpc.primitives.reshare import reshare
 from coded_kmeans.mpc.runtime.cost import HOP_PRICE_BYTES
+from coded_kmeans.mpc.runtime.execution import FACTOR_SCALE
 from coded_kmeans.mpc.runtime.program import Sharing
 from coded_kmeans.mpc.runtime.session import Session, Step
 
@@ -57,6 +58,21 @@ class Wires:
         for shares in inputs:
             self._rows[start : (start := start + shares.size // width)].reshape(shares.shape)[...] = shares
 
+    def _run_gates_twice(self, layer: Layer, products: Array, reshared: Array, is_first: bool) -> Array:
+        """As `run_gates`. A second run on scaled wires must give the scaled wires, and products scaled twice."""
+        scale = functools.partial(BINARY_FIELD.multiply, FACTOR_SCALE)
+        scaled_rows, scaled_products = np.empty_like(self._rows), np.empty_like(products)
+        input_rows = slice(FIRST_INPUT + self._circuit.input_count) if is_first else layer.verified_rows
+        scaled_rows[input_rows] = scale(self._rows[input_rows])
+        BINARY_FIELD.run_gates(scaled_rows, layer.gates, scaled_products, scale(reshared))
+        checksums = BINARY_FIELD.run_gates(self._rows, layer.gates, products, reshared)
+        if not (
+            np.array_equal(scaled_products, scale(scale(products)))
+            and np.array_equal(scaled_rows[layer.saved_rows], scale(self._rows[layer.saved_rows]))
+        ):
+            raise self._session.create_self_check_error("a gate")
+        return checksums
+
     def run_layer(self, reshared: Array = NO_ROWS, needs_products: bool = True) -> Array:
         """Return the next layer's products, or finally the outputs. The caller guards the `reshared` previous ones."""
         circuit, index = self._circuit, self._layer_index
@@ -65,7 +81,10 @@ class Wires:
         if SHRINK_FACTOR * layer.row_count <= len(self._rows):
             self._rows = self._rows[: layer.row_count].copy()
         results = np.empty((layer.product_count, self._rows.shape[1]), np.uint8)
-        checksums = BINARY_FIELD.run_gates(self._rows, layer.gates, results, reshared)
+        if self._session.verifies_products:
+            checksums = self._run_gates_twice(layer, results, reshared, is_first=not index)
+        else:
+            checksums = BINARY_FIELD.run_gates(self._rows, layer.gates, results, reshared)
         if checksums[layer.verifying_gates].tobytes() != self._checksums[layer.verified_rows].tobytes():
             raise self._session.create_self_check_error("a wire")
         self._checksums[layer.saved_rows] = checksums[layer.saving_gates]

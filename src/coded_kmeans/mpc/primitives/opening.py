@@ -16,8 +16,8 @@ from coded_kmeans.mpc.primitives.sources import sample_challenge, sample_polynom
 from coded_kmeans.mpc.runtime.codeword import Codeword, receive_codeword
 from coded_kmeans.mpc.runtime.cost import Hop
 from coded_kmeans.mpc.runtime.pads import ExtractedPadPool
-from coded_kmeans.mpc.runtime.program import Sharing, compute, concatenate
-from coded_kmeans.mpc.runtime.session import Session, Step
+from coded_kmeans.mpc.runtime.program import Program, Sharing, compute, concatenate
+from coded_kmeans.mpc.runtime.session import ProtocolError, Session, Step
 
 COMPRESSED_BYTES = 8
 """One F_p element or eight of GF(2**8). A nonzero array compresses to zero with probability at most 2**-56.
@@ -88,17 +88,38 @@ def open_and_compare(values: Sharing, expected: int, create_error: Callable[[], 
     _broadcast(values, compare_slots)
 
 
+def _randomize_unless_zero(arrays: Sequence[Sharing]) -> Sharing:
+    combinations = functools.reduce(Sharing.__add__, map(compress, arrays))
+    if combinations.degree > combinations.program.group.degree:
+        combinations = reshare(combinations)
+    factors = sample_polynomials(combinations.program, combinations.field, len(combinations), len(combinations))
+    return reshare_slot_sum((factors * combinations).sum(axis=1))
+
+
+def verify_differences(program: Program) -> None:
+    """Raise ProtocolError unless `program.differences` are zero, and forget them. It reveals what `require_zero` does.
+
+    The test's own reshares need no check: an error in them cannot cancel a secret uniform value.
+    """
+    differences = list(program.differences)
+    create_error = functools.partial(ProtocolError, f"a product or a reshare was wrong before stage {program.stage!r}")
+    for field in dict.fromkeys(each.field for each in differences):
+        flat = concatenate(
+            [each.reshape(-1) if each.shape[1:] else each for each in differences if each.field is field]
+        )
+        open_and_compare(_randomize_unless_zero([flat]), 0, create_error)
+    program.differences.clear()
+
+
 def require_zero(arrays: Sequence[Sharing], create_error: Callable[[], Exception]) -> None:
     """Raise `create_error()` unless all slots of `arrays`, which have one field, are zero.
 
     Only that verdict is revealed. Each slot of their combinations is multiplied by its own secret random matrix (leak),
     and the slots are added, so the opened elements are either zero or uniform. A wrong verdict has probability 2**-55.
     """
-    combinations = functools.reduce(Sharing.__add__, map(compress, arrays))
-    if combinations.degree > combinations.program.group.degree:
-        combinations = reshare(combinations)
-    factors = sample_polynomials(combinations.program, combinations.field, len(combinations), len(combinations))
-    open_and_compare(reshare_slot_sum((factors * combinations).sum(axis=1)), 0, create_error)
+    verdict = _randomize_unless_zero(arrays)
+    verify_differences(verdict.program)
+    open_and_compare(verdict, 0, create_error)
 
 
 def sample_check_masks(values: Sharing) -> Sharing:
@@ -115,7 +136,7 @@ def verify_shares(
     """Raise ProtocolError on a worker whose shares of the degree-D `arrays`, or whose answers, are inconsistent.
 
     The group opens combinations of the polynomials plus `masks`, which are uniform polynomials of degree D that serve
-    nothing else (leak). Each worker compares its own shares of those with the first `D + 1 + E` answers, or with
+    nothing else (leak). Each worker compares its own shares of those with the first `decoding_count` answers, or with
     `answer_count`. If that is Q, any two workers that pass have shares of the same polynomials, whoever encoded them.
     `diagnose` sees the answers first, and may raise a more specific error.
     """

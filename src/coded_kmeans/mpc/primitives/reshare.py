@@ -14,6 +14,7 @@ from typing import TypeAlias
 import numpy as np
 
 from coded_kmeans.fields.field import Array, Field
+from coded_kmeans.mpc.primitives.combinations import exchange_with_combinations
 from coded_kmeans.mpc.primitives.stripes import FROM_KINGS, StripeExchange
 from coded_kmeans.mpc.runtime.pads import ExtractedPadPool, PadPool, Pads, SelfDealtPadPool
 from coded_kmeans.mpc.runtime.program import Sharing
@@ -69,7 +70,15 @@ class _DegreeReduction:
 
 def reshare(values: Sharing, slot_map: SlotMap = keep_slots, pool_type: type[PadPool] = SelfDealtPadPool) -> Sharing:
     """Return a fresh degree-D sharing of `slot_map` of the slots of `values`, in the same shape."""
-    return _DegreeReduction(values, slot_map, pool_type, is_transfer=False).output
+
+    def reduce_degree(sent: Sharing) -> Sharing:
+        return _DegreeReduction(sent, slot_map, pool_type, is_transfer=False).output
+
+    if not values.program.verifies_products:
+        return reduce_degree(values)
+    results, differences = exchange_with_combinations(reduce_degree, values)
+    values.program.differences.append(differences)
+    return results
 
 
 def reshare_slot_sum(values: Sharing) -> Sharing:

@@ -27,6 +27,8 @@ from coded_kmeans.mpc.runtime.session import Payload, Session, Step
 
 CHECKSUM_SPEEDUP = 16
 """A checksum takes about as long as a typical kernel on this many times fewer bytes."""
+FACTOR_SCALE = 0x53
+"""An element of both fields, other than 0 and 1. It scales a product, but not an error that a kernel repeats."""
 
 
 class Output(NamedTuple):
@@ -160,10 +162,20 @@ class Execution:
         is_large_view = array is not None and 2 * output.nbytes > array.nbytes and np.may_share_memory(output, array)
         return is_large_view and operation.outputs[0] not in self._results
 
+    def _verify_scaled_product(self, operation: Operation, output: Array) -> None:
+        assert operation.kernel is not None
+        multiply = operation.outputs[0].field.multiply
+        scaled_factor = multiply(self.get_shares(operation.inputs[-1]), FACTOR_SCALE)
+        (scaled_output,) = operation.kernel(*self.get_inputs(operation)[:-1], scaled_factor)
+        if scaled_output is None or not np.array_equal(scaled_output, multiply(output, FACTOR_SCALE)):
+            raise self._session.create_self_check_error("a product")
+
     def _run_kernel(self, operation: Operation) -> None:
         assert operation.kernel is not None
         inputs = self.get_inputs(operation)
         (output,) = operation.kernel(*inputs)
+        if self._session.verifies_products and operation.kind == "product" and output is not None:
+            self._verify_scaled_product(operation, output)
         if self._inherits_guard(operation, output):
             if _get_layout(output) != _get_layout(*operation.kernel(*inputs)):
                 raise self._session.create_self_check_error("a view")
@@ -208,6 +220,7 @@ async def run_program(program: Program, session: Session, late_positions: Points
     `late_positions` are at most T workers that get all their dealt shares as seeds. Background tasks go on serving
     slower workers after this returns.
     """
+    session.verifies_products = program.verifies_products
     await program.deal.run(session, late_positions)
     execution = Execution(Lifetimes(program), session)
     step_numbers = itertools.count(DEAL_STEP + 1)

@@ -157,6 +157,8 @@ class Session:
         self.inboxes: defaultdict[bytes, Inbox] = defaultdict(Inbox)
         self.pending_checks: deque[Callable[[], None]] = deque()
         """Checks of answers that may still arrive, in a group with fewer than two surplus answers."""
+        self.verifies_products = False
+        """That of the running program."""
         self.remaining_fraction = 1.0
         """Of the traffic of the program's operations. It depends on no secret."""
         self._latest_steps = [-1] * (2 * group.size)

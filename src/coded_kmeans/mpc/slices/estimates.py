@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.fields.field import DIGEST_BYTES
 from coded_kmeans.fields.random import SEED_BYTES
+from coded_kmeans.mpc.runtime.codeword import CHECKSUM_BYTES
 from coded_kmeans.mpc.runtime.cost import Hop, SliceMemory
 from coded_kmeans.mpc.runtime.dealing import Part
 from coded_kmeans.mpc.runtime.execution import count_operand_bytes
@@ -29,10 +30,11 @@ def list_hops(program: SliceProgram) -> list[Hop]:
         epoch_hops += [Hop(group.size - 1, count * DIGEST_BYTES) for count in (1 + len(slot_map.parts), 2)]
         hops += [Hop(count * count_planned_epochs(group, program.slice_count), size) for count, size in epoch_hops]
     run_count, seed_count = program.slice_count / group.size, group.privacy_threshold
+    checksum_bytes = CHECKSUM_BYTES * program.batch.verifies_products
     for exchange in program.exchanges:
         dealt_bytes = sum(part.byte_count + DIGEST_BYTES for part in exchange.dealings)
         hops += [
-            Hop(run_count * (group.size - 1), exchange.reply.byte_count),
+            Hop(run_count * (group.size - 1), exchange.reply.byte_count + checksum_bytes),
             Hop(run_count * (group.size - 1 - seed_count), dealt_bytes),
             Hop(run_count * seed_count, len(exchange.dealings) * (SEED_BYTES + DIGEST_BYTES)),
         ]

@@ -10,6 +10,7 @@ import numpy as np
 
 from coded_kmeans.coding.lagrange import Points
 from coded_kmeans.fields.field import Array
+from coded_kmeans.mpc.runtime.codeword import append_checksum, remove_checksum
 from coded_kmeans.mpc.runtime.execution import Execution, compute_checksum
 from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
 from coded_kmeans.mpc.runtime.program import Operation, Sharing
@@ -188,6 +189,8 @@ class _Runner:
                 self._schedule_follower(run_id, follower)
         elif run_id in self._leaders:
             leader, has_quorum = self._leaders[run_id]
+            if self._session.verifies_products:
+                payload = remove_checksum(payload, sender, self._program.exchanges[step].stage)
             if request := leader.record_reply(sender, step, payload):
                 self._send_frames(run_id, request)
             if leader.has_quorum:
@@ -303,6 +306,10 @@ class _Runner:
 
     def _advance_follower(self, run_id: int, follower: Follower) -> None:
         if reply := follower.advance():
+            if self._session.verifies_products:
+                reply = reply._replace(
+                    messages=[(leader, append_checksum(data).data) for leader, data in reply.messages]
+                )
             self._send_frames(run_id, reply)
         if follower.result is not None:
             follower.end()

@@ -1,0 +1,52 @@
+"""The check of products in a group without surplus answers (journal/checks-without-surplus.md).
+
+With E = 0, Q answers determine a product, and no syndrome checks them. A task therefore checks its stored inputs, which
+have degree D, and computes its outputs twice: from those inputs, and from fresh sharings of them. The two computations
+share no pad, mask or coordinate. The differences of their outputs depend on the data, so only a zero test with secret
+factors is opened (leak).
+
+An error that repeats exactly would change both computations alike. So with `Program.verifies_products`, a worker also
+repeats each local product on scaled factors, a lockstep reshare carries check polynomials, and an answer to a leader or
+an owner ends with its checksum.
+"""
+
+from collections.abc import Callable
+from typing import TypeVar
+
+from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.mpc.primitives.opening import verify_differences, verify_shares
+from coded_kmeans.mpc.primitives.reshare import reshare
+from coded_kmeans.mpc.runtime.program import Program, Sharing
+
+Key = TypeVar("Key")
+
+INPUT_CHECK_STAGE, PRODUCT_CHECK_STAGE = "input check", "product check"
+
+
+class RecomputingProgram(Program):
+    """The program of a task that reads a job's stored objects, in a group with E = 0."""
+
+    def __init__(self, group: GroupParameters) -> None:
+        super().__init__(group, verifies_products=True)
+
+    def prepare_input(self, values: Sharing) -> Sharing:
+        stage, self.stage = self.stage, INPUT_CHECK_STAGE
+        if self.is_recomputing:
+            values = reshare(values)
+        else:
+            verify_shares([values], answer_count=self.group.quorum)
+        self.stage = stage
+        return values
+
+
+def compute_checked(program: Program, add_outputs: Callable[[], dict[Key, Sharing]]) -> dict[Key, Sharing]:
+    """Return the degree-D `add_outputs()`. Every slot of them must be a function of the objects that it reads."""
+    outputs = add_outputs()
+    if program.verifies_products:
+        early_operations = list(program.early_operations)
+        program.stage, program.is_recomputing = "read", True
+        recomputed = add_outputs()
+        program.stage, program.early_operations = PRODUCT_CHECK_STAGE, early_operations
+        program.differences += [values - recomputed[key] for key, values in outputs.items() if values.size]
+        verify_differences(program)
+    return outputs
