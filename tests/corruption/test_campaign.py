@@ -43,8 +43,6 @@ DISTINCT_STAGES = {
     "compact-mask assign": {"unpack"},
 }
 """Their other stages are those of any assignment."""
-COPYING_ROLES = {"computing follower", "gates", "receiver", "anchor"}
-"""They decode or copy a share, and checksum or multiply it in the same call. An error in between escapes."""
 
 
 def test_campaign_has_at_least_1000_injections():
@@ -68,7 +66,7 @@ def test_no_worker_stores_a_wrong_output(kind, down_count):
     assert not [record.description for record in records if record.outcome in ("wrong", "stalled")]
     transient_records = [record for record in records if not record.is_persistent]
     assert not [record.description for record in transient_records if record.is_retry_exact is False]
-    assert not [each.description for each in records if each.has_wrong_factor and each.role not in COPYING_ROLES]
+    assert not [each.description for each in records if each.has_wrong_factor]
     assert "syndromes" in {record.outcome for record in records}
     # Most of a waiting run's memory is pads that are already used, or that no leader needs.
     outcomes = [record.outcome for record in records if record.role != "waiting run"]

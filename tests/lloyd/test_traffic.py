@@ -21,10 +21,9 @@ from coded_kmeans.mpc.masks import slicing
 from coded_kmeans.mpc.masks.format import MaskFormat
 from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
 from coded_kmeans.mpc.primitives.stripes import FROM_KINGS, TO_KINGS
-from coded_kmeans.mpc.runtime.session import HOP_BYTES
+from coded_kmeans.mpc.runtime.session import HOP_BYTES, PREFIX_BYTES
 from coded_kmeans.mpc.slices.anchors import CHECKSUM_STAGE
 from coded_kmeans.mpc.slices.runner import PAD_STAGE
-from coded_kmeans.mpc.runtime.session import PREFIX_BYTES
 from coded_kmeans.planning.masks import plan_masks
 from coded_kmeans.planning.programs import build_program
 from coded_kmeans.planning.sizing import (

@@ -350,3 +350,20 @@ def test_seeded_faults(first_seed):
     runs = {seed: run_seed(seed) for seed in range(first_seed, first_seed + 5)}
     assert {seed: run.violations for seed, run in runs.items() if run.violations} == {}
     assert any(run.monitor.opening_attempts for run in runs.values())
+
+
+@pytest.mark.parametrize("is_compact", [False, True])
+def test_masks_are_used_in_their_own_format_after_the_setting_changes(is_compact):
+    def prepare_cluster(cluster, _):
+        def change_setting():
+            for machine in cluster.coordinators:
+                vars(machine.service._context)["cluster"] = msgspec.structs.replace(
+                    cluster.config, compact_masks=not is_compact
+                )
+
+        cluster.scheduler.call_later(29.0, change_setting)
+
+    scenario = create_scenario(iteration_count=1, cluster_changes={"compact_masks": is_compact})
+    run = MaskedRun(scenario, prepare_cluster=prepare_cluster)
+    assert not run.violations
+    assert run.list_batches(is_masked=True) == [Success()] * 2 * BATCH_COUNT

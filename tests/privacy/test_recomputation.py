@@ -7,7 +7,6 @@ import pytest
 
 from coded_kmeans.api.tasks import RepairTask, TransferPart, TransferTask
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.mpc.primitives import opening
 from coded_kmeans.mpc.primitives.recomputation import PRODUCT_CHECK_STAGE, RecomputingProgram, compute_checked
@@ -27,14 +26,14 @@ def use_production_programs(monkeypatch):
     monkeypatch.setattr(scenarios, "build_single_computation", programs.build_program)
 
 
-def measure_product_leak(field, has_error=False):
+def measure_product_leak(has_error=False):
     """The error adds 1 to one factor of the first computation, so the outputs differ by the other factor."""
 
     def build_program(group):
         program = RecomputingProgram(group)
 
         def add_outputs():
-            left, right = (program.read_objects([name], field, (1,)) for name in ("left", "right"))
+            left, right = (program.read_objects([name], PRIME_FIELD, (1,)) for name in ("left", "right"))
             error = int(has_error and not program.is_recomputing)
             return {"product": scenarios.reshare_product((left + error) * right)}
 
@@ -42,7 +41,7 @@ def measure_product_leak(field, has_error=False):
         return program
 
     def run_scenario(recorder, variant):
-        network, shares = Network(GROUP), scenarios.create_inputs(field, GROUP, COALITION, GROUP.degree, 2, variant)
+        network, shares = Network(GROUP), scenarios.create_inputs(PRIME_FIELD, GROUP, COALITION, GROUP.degree, 2, variant)
         network.objects = {
             name: dict(enumerate(each.tobytes() for each in column))
             for name, column in zip(("left", "right"), shares.T, strict=True)
@@ -50,14 +49,13 @@ def measure_product_leak(field, has_error=False):
         with pytest.raises(ProtocolError) if has_error else contextlib.nullcontext():
             recorder.run_attempt(network, build_program)
 
-    return RankTest(run_scenario, COALITION).measure_leak(field)
+    return RankTest(run_scenario, COALITION).measure_leak(PRIME_FIELD)
 
 
-@pytest.mark.parametrize("field", [PRIME_FIELD, BINARY_FIELD], ids=["prime", "binary"])
-def test_two_computations_leak_only_if_the_check_of_their_inputs_lacks_a_uniform_mask(monkeypatch, field):
-    assert measure_product_leak(field) == 0
+def test_two_computations_leak_only_if_the_check_of_their_inputs_lacks_a_uniform_mask(monkeypatch):
+    assert measure_product_leak() == 0
     use_masks_of_lower_degree(monkeypatch)
-    assert measure_product_leak(field) > 0
+    assert measure_product_leak() > 0
 
 
 def open_differences(monkeypatch):
@@ -66,9 +64,9 @@ def open_differences(monkeypatch):
 
 @pytest.mark.parametrize("plant_leak", [open_differences, use_public_factors])
 def test_wrong_product_leaks_only_if_the_comparison_lacks_secret_factors(monkeypatch, plant_leak):
-    assert measure_product_leak(PRIME_FIELD, has_error=True) == 0
+    assert measure_product_leak(has_error=True) == 0
     plant_leak(monkeypatch)
-    assert measure_product_leak(PRIME_FIELD, has_error=True) > 0
+    assert measure_product_leak(has_error=True) > 0
 
 
 def measure_task_leak(is_transfer):

@@ -34,7 +34,7 @@ class Layer:
     """(opcode, destination, left, right) rows. They read the previous layer's reshared products in place."""
     product_count: int
     verified_rows: Array
-    """The rows that the layer reads from earlier layers."""
+    """The rows that the layer reads from earlier layers, the constants and the inputs."""
     verifying_gates: Array
     """The index of the gate that takes the checksum of each, just before its last use in this layer."""
     saved_rows: Array
@@ -165,8 +165,9 @@ class _Scheduler:
             source, self.rows[wire] = self.rows[wire], self.allocate_row()
             self.gates.append((XOR_GATE, self.rows[wire], source, ZERO))
 
-    def build_layer(self, new_rows: set[int], result_rows: set[int], products: Word) -> Layer:
-        """End a layer that began with fresh values in `new_rows`, and after which `result_rows` are read."""
+    def build_layer(self, result_rows: set[int], products: Word) -> Layer:
+        """End a layer, after which `result_rows` are read."""
+        new_rows: set[int] = set()
         last_reads: dict[int, int] = {}
         first_uses: dict[int, int] = {}
         for index, (opcode, destination, left, right) in enumerate(self.gates):
@@ -213,12 +214,11 @@ def compile_circuit(builder: CircuitBuilder, outputs: Word) -> Circuit:
         for index, wire in enumerate(layer_products):
             scheduler.compute_product(wire, FIRST_PRODUCT_ROW + index)
         scheduler.copy_reshared_wires(products[len(layers) - 1] if layers else ())
-        new_rows = set(() if layers else range(builder.inputs.stop))
         result_rows = {scheduler.rows[wire] for wire in outputs} if len(layers) == depth else set()
-        layers.append(scheduler.build_layer(new_rows, result_rows, layer_products))
+        layers.append(scheduler.build_layer(result_rows, layer_products))
     row_count = 0
     for index, layer in reversed(list(enumerate(layers))):
-        row_count = max(row_count, layer.row_count)
+        row_count = max(row_count, layer.row_count, 0 if index else builder.inputs.stop)
         layers[index] = replace(layer, row_count=row_count, checksum=layer.compute_checksum())
     output_rows = [scheduler.rows[wire] for wire in outputs]
     return Circuit(len(builder.inputs), tuple(layers), np.array(output_rows, np.intp), sum(output_rows))

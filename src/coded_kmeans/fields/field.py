@@ -2,7 +2,7 @@
 
 import math
 from abc import ABC, abstractmethod
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -122,6 +122,10 @@ class Field(ABC):
     def compute_digests(self, rows: tuple[Buffer, ...]) -> list[int]:
         """Return the field's sum of the words of DIGEST_BYTES in each row. It is linear, and detects any wrong word."""
         return _kernels.compute_digests(self._kernel_field, rows)
+
+    def compute_digest_elements(self, rows: Iterable[Buffer]) -> Array:
+        """Return `compute_digests` as elements[row, :]."""
+        return np.array(self.compute_digests(tuple(rows)), np.uint64)[:, None].view(self.dtype)
 
     @abstractmethod
     def add_digests(self, left: int, right: int) -> int:

@@ -16,7 +16,7 @@ from coded_kmeans.circuits.builder import FIRST_INPUT, ONE, ZERO
 from coded_kmeans.circuits.schedule import Circuit, Layer
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.rmfe import ONES, REEMBED
-from coded_kmeans.fields.binary import BINARY_FIELD, NO_ROWS
+from coded_kmeans.fields.binary import BINARY_FIELD, CHECKSUM_GATE, FIRST_RESHARED_ROW, NO_ROWS
 from coded_kmeans.fields.field import Array
 from coded_kmeans.mpc.primitives.reshare import reshare
 from coded_kmeans.mpc.runtime.cost import HOP_PRICE_BYTES
@@ -57,13 +57,24 @@ class Wires:
         self._rows[ZERO], self._rows[ONE], start = 0, ONES, FIRST_INPUT
         for shares in inputs:
             self._rows[start : (start := start + shares.size // width)].reshape(shares.shape)[...] = shares
+        constants = np.repeat(np.array([0, ONES], np.uint8), width)
+        self._checksums[:start] = np.concatenate([self._compute_checksums(each) for each in (constants, *inputs)])
 
-    def _run_gates_twice(self, layer: Layer, products: Array, reshared: Array, is_first: bool) -> Array:
+    def _compute_checksums(self, shares: Array) -> Array:
+        """Return the checksum that each wire of shares[..., unit] has as a row of the matrix."""
+        gates = np.zeros((shares.size // self._rows.shape[1], 4), np.int32)
+        gates[:, 0], gates[:, 2] = CHECKSUM_GATE, FIRST_RESHARED_ROW + np.arange(len(gates))
+        return BINARY_FIELD.run_gates(self._rows, gates, reshared=np.ascontiguousarray(shares))
+
+    def _verify_outputs(self, outputs: Array) -> None:
+        if not np.array_equal(self._compute_checksums(outputs), self._checksums[self._circuit.outputs]):
+            raise self._session.create_self_check_error("an output wire")
+
+    def _run_gates_twice(self, layer: Layer, products: Array, reshared: Array) -> Array:
         """As `run_gates`. A second run on scaled wires must give the scaled wires, and products scaled twice."""
         scale = functools.partial(BINARY_FIELD.multiply, FACTOR_SCALE)
         scaled_rows, scaled_products = np.empty_like(self._rows), np.empty_like(products)
-        input_rows = slice(FIRST_INPUT + self._circuit.input_count) if is_first else layer.verified_rows
-        scaled_rows[input_rows] = scale(self._rows[input_rows])
+        scaled_rows[layer.verified_rows] = scale(self._rows[layer.verified_rows])
         BINARY_FIELD.run_gates(scaled_rows, layer.gates, scaled_products, scale(reshared))
         checksums = BINARY_FIELD.run_gates(self._rows, layer.gates, products, reshared)
         if not (
@@ -82,7 +93,7 @@ class Wires:
             self._rows = self._rows[: layer.row_count].copy()
         results = np.empty((layer.product_count, self._rows.shape[1]), np.uint8)
         if self._session.verifies_products:
-            checksums = self._run_gates_twice(layer, results, reshared, is_first=not index)
+            checksums = self._run_gates_twice(layer, results, reshared)
         else:
             checksums = BINARY_FIELD.run_gates(self._rows, layer.gates, results, reshared)
         if checksums[layer.verifying_gates].tobytes() != self._checksums[layer.verified_rows].tobytes():
@@ -90,6 +101,7 @@ class Wires:
         self._checksums[layer.saved_rows] = checksums[layer.saving_gates]
         if is_last:
             results = np.take(self._rows, circuit.outputs, axis=0)
+            self._session.output_checks.append(functools.partial(self._verify_outputs, results))
         # A circuit is cached for hours, and an error in it would select a wrong factor (leak).
         is_intact = layer is whole_layer or whole_layer.compute_checksum() == whole_layer.checksum
         if (

@@ -9,12 +9,13 @@ decoding take a third of the multiplications of a dense matrix.
 """
 
 import functools
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Sequence
 
 from coded_kmeans.coding.lagrange import Shares, get_code
-from coded_kmeans.fields.field import Array, split_rows
+from coded_kmeans.fields.field import Array, Buffer, split_rows
 from coded_kmeans.mpc.runtime.codeword import Codeword, receive_codeword
 from coded_kmeans.mpc.runtime.cost import Hop
+from coded_kmeans.mpc.runtime.dealing import verify_polynomials
 from coded_kmeans.mpc.runtime.pads import PadPool, Pads
 from coded_kmeans.mpc.runtime.program import Sharing
 from coded_kmeans.mpc.runtime.session import Result, Session, Step
@@ -91,9 +92,28 @@ class StripeExchange:
                 offsets, values[:count], bit_transposed=answers.bit_transposed, addends=values[count:]
             )
             # The kings would have sent an anchor's inbox bit-transposed.
-            return code.field.transpose_bits(stripes) if own_inbox else stripes
+            stripes = code.field.transpose_bits(stripes) if own_inbox else stripes
+            session.output_checks.append(functools.partial(self._verify_stripes, session, answers, values, stripes))
+            return stripes
 
         return (await self.compute(session, decode_stripes)).ravel()[: self._values.size].reshape(self._values.shape)
+
+    def _verify_stripes(self, session: Session, answers: Codeword, values: Sequence[Buffer], stripes: Array) -> None:
+        """Check on digests that `values` complete the `answers`, and differ from `stripes` by a degree below T.
+
+        The stripes may become factors (leak). Parity checks use none of the matrices that have decoded them.
+        """
+        code, count = self.code, self.group.privacy_threshold
+
+        def compute_digests(rows: Iterable[Buffer], bit_transposed: bool) -> Array:
+            digests = code.field.compute_digest_elements(rows)
+            return code.field.transpose_bits(digests) if bit_transposed else digests
+
+        rows = dict(zip(answers.points, answers.answers.values(), strict=True)) | dict(enumerate(values))
+        digests = compute_digests(map(rows.__getitem__, points := sorted(rows)), answers.bit_transposed)
+        offsets = code.field.subtract(digests[count : len(values)], compute_digests(stripes, self._bit_transposed))
+        verify_polynomials(session, code, answers.degree, dict(zip(points, digests, strict=True)), None)
+        verify_polynomials(session, code, count - 1, dict(enumerate([*digests[:count], *offsets])), None)
 
     async def compute(self, session: Session, kernel: Callable[[], Result]) -> Result:
         """Run `kernel`, which touches about one hop's messages."""

@@ -4,7 +4,7 @@ Receivers' syndromes protect the result from a wrong share, but not privacy from
 factor puts `e` times this worker's share of the other into a syndrome (leak). So every product is computed twice, and
 its factors must still have the checksums that they had when they were made. The same holds for every local function
 on the way to a factor, back to the disk or to the last message, and for the results. Boolean circuits have checksums of
-their own, and are not repeated. A worker whose error escapes this, as in the decoding of a message, counts towards T.
+their own, and are not repeated. A decoded or copied share is compared with its source after it has its checksum.
 
 A large product may bring a cheaper check than a second run. A view of most of an array inherits that array's checksum,
 so a reshape reads no memory.
@@ -134,6 +134,9 @@ class Execution:
             self.shares[sharing] = shares
         if self._has_guarded_outputs(operation):
             self.guards |= dict(zip(operation.outputs, map(_Guard, outputs, _compute_checksums(outputs)), strict=True))
+            for check_output in self._session.output_checks:
+                check_output()
+        self._session.output_checks.clear()
 
     def _verify_operation(self, operation: Operation, repeated: Sequence[Array | None]) -> None:
         """Compare `repeated`, if there was a second run, and the inputs with their checksums."""

@@ -25,7 +25,7 @@ class Pads(NamedTuple):
     receivers: Points
     """The workers that need a message."""
     own_inbox: dict[int, Array] | None = None
-    """If this worker is an anchor and dealt its polynomials: `degree + 1` of their shares, by position."""
+    """If this worker is an anchor and dealt its polynomials: `degree + 2` of their shares, or all n, by position."""
 
 
 class PadPool(ABC):
@@ -107,7 +107,11 @@ class SelfDealtPadPool(PadPool):
 
     def generate(self, deal_round: DealRound) -> list[Dealing]:
         (dealing,) = super().generate(deal_round)
-        self._own_readers = dealing.open_readers(dealing.seeded_positions)
+        readers = dealing.open_readers(dealing.seeded_positions)
+        # One further share checks the anchor's inbox. It is a copy, so that the other messages can be freed.
+        for position in [each for each in self.code.worker_points if each not in readers][:1]:
+            readers[position] = ShareReader(dealing.part, dealing.messages[position].tobytes(), is_seed=False)
+        self._own_readers = dict(sorted(readers.items()))
         return [dealing]
 
     def allocate_columns(self, width: int) -> int:

@@ -157,6 +157,8 @@ class Session:
         self.inboxes: defaultdict[bytes, Inbox] = defaultdict(Inbox)
         self.pending_checks: deque[Callable[[], None]] = deque()
         """Checks of answers that may still arrive, in a group with fewer than two surplus answers."""
+        self.output_checks: list[Callable[[], None]] = []
+        """They compare the current operation's outputs with their source, once those have their checksums (leak)."""
         self.verifies_products = False
         """That of the running program."""
         self.remaining_fraction = 1.0

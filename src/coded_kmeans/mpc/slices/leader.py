@@ -4,13 +4,13 @@ What a leader decodes is uniform only for a coalition that includes no further v
 a digest of it may reach another worker, the coordinator or a log (leak). A follower gets the digest of its own share.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
 from coded_kmeans.coding.group import SURPLUS_COUNT, GroupParameters
 from coded_kmeans.coding.lagrange import Points, Shares, get_code
-from coded_kmeans.fields.field import DIGEST_BYTES, LINE_BYTES, Array, Buffer, Field
+from coded_kmeans.fields.field import DIGEST_BYTES, LINE_BYTES, Array, Field
 from coded_kmeans.mpc.runtime.codeword import PENDING_CHECK_COUNT, Codeword
 from coded_kmeans.mpc.runtime.dealing import Part, ShareReader, compute_shares, verify_polynomials
 from coded_kmeans.mpc.runtime.session import Payload, ProtocolError, Session
@@ -28,11 +28,6 @@ def _decode_replies(session: Session, replies: Codeword, digests: Array) -> Arra
         if replies.code.is_consistent(replies.answers, replies.degree):
             raise session.create_self_check_error("a decoding") from None
         raise
-
-
-def _compute_digests(field: Field, rows: Iterable[Buffer]) -> Array:
-    """Return digests[row, :] as elements."""
-    return np.array(field.compute_digests(tuple(rows)), np.uint64)[:, None].view(field.dtype)
 
 
 def _allocate_digests(field: Field, count: int) -> Array:
@@ -59,7 +54,7 @@ class _Messages:
         has_shares[seeded_positions] = False
         digests[has_shares] = computed[part.degree + 1 :]
         seeded_shares = [ShareReader(part, seed, is_seed=True).read() for seed in seeds.values()]
-        digests[seeded_positions] = _compute_digests(field, seeded_shares)
+        digests[seeded_positions] = field.compute_digest_elements(seeded_shares)
         encoded = encode_digests(field, digests)
         rows[:, part.byte_count :][:, :DIGEST_BYTES] = encoded[has_shares]
         for position, seed in seeds.items():
@@ -93,10 +88,10 @@ def deal_answers(
     secrets, messages = exchange.translate(slots), _Messages(group, exchange.dealings)
     dealt = [messages.add_dealing(part, create_seeds(index), secrets) for index, part in enumerate(exchange.dealings)]
     # The second translation of an opening reads the slots again, so their digests must follow the first.
-    slot_digests = _compute_digests(field, slots) if exchange.is_opening else decoded[reply_count:][: len(slots)]
+    slot_digests = field.compute_digest_elements(slots) if exchange.is_opening else decoded[reply_count:][: len(slots)]
     _verify_digests(session, exchange.reply, dict(zip(replies.answers, decoded, strict=False)), slot_digests)
     if exchange.is_opening:
-        secret_digests = _compute_digests(exchange.dealings[0].field, exchange.translate(slots))
+        secret_digests = exchange.dealings[0].field.compute_digest_elements(exchange.translate(slots))
     else:
         secret_digests = exchange.translate(slot_digests)
     for part, digests in zip(exchange.dealings, dealt, strict=True):
