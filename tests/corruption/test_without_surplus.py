@@ -16,7 +16,6 @@ from coded_kmeans.fields.binary import BINARY_FIELD, NO_ROWS
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.mpc.conversion.coordinates import _CoordinateExchange
 from coded_kmeans.mpc.masks.encoding import NO_SEED
-from coded_kmeans.mpc.primitives import recomputation
 from coded_kmeans.mpc.primitives.evaluator import Wires
 from coded_kmeans.mpc.primitives.repair import repair_shares
 from coded_kmeans.mpc.primitives.reshare import reshare
@@ -76,7 +75,7 @@ def test_wrong_share_of_a_stored_mask_needs_the_second_computation():
     def run_attempt():
         return run_with_wrong_share(scenario, scenario.task.masks[0], position, offset)
 
-    assert_only_check_detects(scenario, run_attempt, recomputation.compute_checked, {"verify_differences(": "("})
+    assert_only_check_detects(scenario, run_attempt, programs._add_assignment, {"verify_differences(": "("})
 
 
 @pytest.mark.parametrize("kind", ["assign", "stored-mask assign", "update", "validate", "transfer", "repair"])

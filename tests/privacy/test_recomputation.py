@@ -41,7 +41,10 @@ def measure_product_leak(has_error=False):
         return program
 
     def run_scenario(recorder, variant):
-        network, shares = Network(GROUP), scenarios.create_inputs(PRIME_FIELD, GROUP, COALITION, GROUP.degree, 2, variant)
+        network, shares = (
+            Network(GROUP),
+            scenarios.create_inputs(PRIME_FIELD, GROUP, COALITION, GROUP.degree, 2, variant),
+        )
         network.objects = {
             name: dict(enumerate(each.tobytes() for each in column))
             for name, column in zip(("left", "right"), shares.T, strict=True)

@@ -3,9 +3,12 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
+import numpy as np
+
 from coded_kmeans.circuits.tournament import build_argmin_circuit, build_masked_argmin_circuit, plan_tournament
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.fields.binary import BINARY_FIELD
+from coded_kmeans.fields.field import Array
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.products import multiply_matrices
 from coded_kmeans.lloyd.sums import sum_clusters
@@ -16,9 +19,10 @@ from coded_kmeans.mpc.masks.slicing import Slicing, plan_slices, plan_stored_sli
 from coded_kmeans.mpc.masks.storage import load_stored_masks
 from coded_kmeans.mpc.masks.values import ValueMasks, get_scale, open_masked_values
 from coded_kmeans.mpc.primitives.opening import verify_shares
+from coded_kmeans.mpc.primitives.recomputation import create_copies, merge_copies
 from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum
 from coded_kmeans.mpc.primitives.sources import encode_constant
-from coded_kmeans.mpc.runtime.program import Sharing, concatenate
+from coded_kmeans.mpc.runtime.program import Sharing, concatenate, rearrange
 from coded_kmeans.mpc.slices.primitives import evaluate_circuit, get_depth_price, reshare_bits
 from coded_kmeans.mpc.slices.program import SliceProgram
 from coded_kmeans.mpc.slices.runner import run_slices
@@ -31,13 +35,32 @@ class Assignment(NamedTuple):
     totals: Sharing | None
 
 
-def plan_batch(
-    group: GroupParameters, parameters: JobParameters, block_count: int, mask_format: MaskFormat | None = None
+def _plan_copy(
+    group: GroupParameters, parameters: JobParameters, block_count: int, mask_format: MaskFormat | None
 ) -> Slicing:
-    """Return the slices of a batch, which has stored masks if there is a `mask_format`."""
     if mask_format:
         return plan_stored_slices(group, mask_format, block_count, parameters.cluster_count)
     return plan_slices(group, parameters.score_bits, block_count, parameters.cluster_count)
+
+
+def plan_batch(
+    group: GroupParameters, parameters: JobParameters, block_count: int, mask_format: MaskFormat | None = None
+) -> Slicing:
+    """Return the slices of a batch, which has stored masks if there is a `mask_format`.
+
+    With E = 0, the second half of the slices computes a copy of the first half, with its own masks (leak).
+    """
+    slicing = _plan_copy(group, parameters, block_count, mask_format)
+    return slicing if group.surplus_count else slicing._replace(slice_count=2 * slicing.slice_count)
+
+
+def _join_copies(copies: Sequence[Sharing], width: int) -> Sharing:
+    """Return copies[:, column] side by side, each starting at a multiple of `width`."""
+
+    def join_shares(first: Array, second: Array) -> Array:
+        return np.concatenate([first, np.zeros((len(first), width - first.shape[1]), first.dtype), second], axis=1)
+
+    return rearrange(join_shares, *copies) if len(copies) > 1 else copies[0]
 
 
 def compute_score_weights(centers: Sharing, parameters: JobParameters) -> Sharing:
@@ -83,30 +106,39 @@ def assign_rows(
     """
     batch, block_count = rows.program, rows.shape[1] // LANE_COUNT
     bit_count, column_count = parameters.score_bits, parameters.feature_count + 1
+    row_copies = create_copies(rows)
     if not parameters.label_bits:
         batch.stage = "sums"
         return Assignment(
             encode_constant(batch, BINARY_FIELD, 0, 0, block_count) if needs_labels else None,
-            reshare_slot_sum(rows.sum(axis=1)[None]) if needs_totals else None,
+            merge_copies([reshare_slot_sum(each.sum(axis=1)[None]) for each in row_copies]) if needs_totals else None,
         )
     if mask_format and mask_format.bit_count != bit_count:
         raise ValueError(f"{mask_format} does not fit scores of {bit_count} bits")
-    slicing = plan_batch(batch.group, parameters, block_count, mask_format)
-    program = SliceProgram(batch, slicing.slice_count)
-    own_rows, label_masks = program.load_columns(rows, slicing.item_count * LANE_COUNT), None
+    slicing = _plan_copy(batch.group, parameters, block_count, mask_format)
+    slices_per_copy, width = slicing.slice_count, slicing.item_count * LANE_COUNT
+    program = SliceProgram(batch, len(row_copies) * slices_per_copy)
+    own_rows, label_masks = program.load_columns(_join_copies(row_copies, slices_per_copy * width), width), None
     if mask_format:
         masks, label_masks = load_stored_masks(program, mask_format, mask_names, slicing.mask_count, needs_totals)
-        weights, program.stage = compute_score_weights(centers, parameters), "scores"
-        scores = multiply_matrices(program.load_whole(weights * get_scale(bit_count)), own_rows[:column_count])
-        labels = _select_nearest_with_masks(scores, masks)
+        weights = [compute_score_weights(each, parameters) * get_scale(bit_count) for each in create_copies(centers)]
+        program.stage = "scores"
+        own_weights = program.load(lambda index, *copies: copies[index // slices_per_copy], weights, weights[0])
+        labels = _select_nearest_with_masks(multiply_matrices(own_weights, own_rows[:column_count]), masks)
     else:
-        weights = compute_score_weights(centers, parameters)
-        labels = _select_nearest(convert_in_slices(program, multiply_matrices(weights, rows[:column_count]), slicing))
+        scores = [
+            multiply_matrices(compute_score_weights(center_copy, parameters), row_copy[:column_count])
+            for center_copy, row_copy in zip(create_copies(centers), row_copies, strict=True)
+        ]
+        labels = _select_nearest(convert_in_slices(program, _join_copies(scores, slices_per_copy * width), slicing))
     outputs = [reshare_bits(labels)] if needs_labels else []
     if needs_totals:
         label_bits = convert_with_label_masks(labels, label_masks or compute_label_masks(program, labels.size))
         outputs.append(sum_clusters(own_rows, label_bits, parameters.cluster_count))
-    results = run_slices(program, outputs)
+    results = [
+        each if len(row_copies) == 1 else merge_copies([each[:slices_per_copy], each[slices_per_copy:]])
+        for each in run_slices(program, outputs)
+    ]
     return Assignment(
         results[0].swap_axes(0, 1).reshape(len(labels), -1)[:, :block_count] if needs_labels else None,
         results[-1].sum(axis=0) if needs_totals else None,

@@ -51,7 +51,7 @@ from coded_kmeans.lloyd.validation import validate_rows
 from coded_kmeans.mpc.masks.storage import prepare_masks
 from coded_kmeans.mpc.primitives.combinations import exchange_with_combinations
 from coded_kmeans.mpc.primitives.opening import open_and_compare, sample_check_masks, verify_shares
-from coded_kmeans.mpc.primitives.recomputation import RecomputingProgram, compute_checked
+from coded_kmeans.mpc.primitives.recomputation import PRODUCT_CHECK_STAGE, RecomputingProgram, compute_checked
 from coded_kmeans.mpc.primitives.repair import repair_shares, restrict_shares
 from coded_kmeans.mpc.primitives.reshare import transfer
 from coded_kmeans.mpc.runtime.deferred_input import defer_read
@@ -73,30 +73,31 @@ def _split_columns(values: Sharing, widths: Sequence[int]) -> list[Sharing]:
     return [values[..., start:end] for start, end in itertools.pairwise(itertools.accumulate(widths, initial=0))]
 
 
-def _compute_assignment(program: Program, task: AssignTask, center_names: list[str]) -> Outputs:
-    """A stored mask serves only the first computation (leak)."""
+def _add_assignment(program: Program, task: AssignTask) -> Outputs:
     layout = ShareLayout(program.group, task.parameters)
-    mask_format = None if program.is_recomputing else task.mask_format
+    center_names = [] if task.centers is None else [task.centers]
+    centers = program.read_unchecked(center_names, *layout.get_format("centers"))
     rows, ranges = program.read_objects(task.segments, *layout.get_format("rows", task.block_count)), task.count_ranges
     rows = rearrange(functools.partial(append_holder_weights, ranges), rows) if ranges else rows
-    centers = program.read_objects(center_names, *layout.get_format("centers"))
     labels, totals = assign_rows(
-        rows, centers, task.parameters, task.needs_labels, task.needs_totals, mask_format, task.masks
+        rows,
+        program.prepare_input(centers),
+        task.parameters,
+        task.needs_labels,
+        task.needs_totals,
+        task.mask_format,
+        task.masks,
     )
     outputs: Outputs = {} if labels is None else {"labels": labels}
     if totals is not None:
         outputs["totals"] = rearrange(functools.partial(insert_absent_holders, ranges), totals) if ranges else totals
-    return outputs
-
-
-def _add_assignment(program: Program, task: AssignTask) -> Outputs:
-    center_names = [] if task.centers is None else [task.centers]
-    outputs = compute_checked(program, functools.partial(_compute_assignment, program, task, center_names))
+    program.stage = PRODUCT_CHECK_STAGE
+    verify_differences(program)
     program.stage = CHECK_STAGE
     for values in outputs.values():
         verify_shares([values])
     if task.centers is None:
-        defer_read(program, center_names)
+        defer_read(centers, center_names)
     return outputs
 
 

@@ -10,7 +10,7 @@ repeats each local product on scaled factors, a lockstep reshare carries check p
 an owner ends with its checksum.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import TypeVar
 
 from coded_kmeans.coding.group import GroupParameters
@@ -28,6 +28,8 @@ class RecomputingProgram(Program):
 
     def __init__(self, group: GroupParameters) -> None:
         super().__init__(group, verifies_products=True)
+        self.is_recomputing = False
+        """Whether the objects that are read next belong to the second computation."""
 
     def prepare_input(self, values: Sharing) -> Sharing:
         stage, self.stage = self.stage, INPUT_CHECK_STAGE
@@ -39,14 +41,27 @@ class RecomputingProgram(Program):
         return values
 
 
+def create_copies(values: Sharing) -> list[Sharing]:
+    """Return `values` and, if their program verifies its products, a fresh sharing of them."""
+    return [values, reshare(values)] if values.program.verifies_products else [values]
+
+
+def merge_copies(copies: Sequence[Sharing]) -> Sharing:
+    """Return the first of the degree-D `copies`. The next `verify_differences` compares it with the others."""
+    copies[0].program.differences += [copies[0] - each for each in copies[1:]]
+    return copies[0]
+
+
 def compute_checked(program: Program, add_outputs: Callable[[], dict[Key, Sharing]]) -> dict[Key, Sharing]:
-    """Return the degree-D `add_outputs()`. Every slot of them must be a function of the objects that it reads."""
+    """Return the degree-D `add_outputs()`. Every slot of them must be a function of the objects that it reads.
+
+    The two computations run in sequence. A pass runs them side by side instead, on `create_copies` of its inputs.
+    """
     outputs = add_outputs()
-    if program.verifies_products:
-        early_operations = list(program.early_operations)
+    if isinstance(program, RecomputingProgram):
         program.stage, program.is_recomputing = "read", True
         recomputed = add_outputs()
-        program.stage, program.early_operations = PRODUCT_CHECK_STAGE, early_operations
-        program.differences += [values - recomputed[key] for key, values in outputs.items() if values.size]
+        outputs = {key: merge_copies([values, recomputed[key]]) for key, values in outputs.items()}
+        program.stage = PRODUCT_CHECK_STAGE
         verify_differences(program)
     return outputs

@@ -2,18 +2,18 @@
 
 from coded_kmeans.fields.field import Array
 from coded_kmeans.mpc.runtime.messages import INPUT_STEP, InputDecision
-from coded_kmeans.mpc.runtime.program import Operation, Program
+from coded_kmeans.mpc.runtime.program import Operation, Sharing
 from coded_kmeans.mpc.runtime.session import Session, Step
 
 WAIT_STAGE = "wait for input"
 
 
-def defer_read(program: Program, names: list[str]) -> None:
-    """Move the first `read_objects` of the empty list `names` to the first use of its result.
+def defer_read(values: Sharing, names: list[str]) -> None:
+    """Move the `read_objects` of the empty list `names`, which gave `values`, to their first use.
 
     The program must be complete. Its `early_operations` and the wait for the name then precede that read.
     """
-    values = next(sharing for sharing, read_names in program.read_names.items() if read_names is names)
+    program = values.program
 
     async def receive_name(session: Session, _: Step) -> list[Array | None]:
         decision = await session.receive_decision(INPUT_STEP)

@@ -137,16 +137,12 @@ class Program:
         self.group = group
         self.verifies_products = verifies_products
         """Whether the checks of `primitives.recomputation` replace the syndromes that a group with E = 0 lacks."""
-        self.is_recomputing = False
-        """Whether the operations that are added next belong to the second computation."""
         self.differences: list[Sharing] = []
         """Sharings that are zero unless an answer was wrong, and that `verify_differences` has yet to test."""
         self.deal = Deal(group)
         self.operations: list[Operation] = []
         self.early_operations: list[Operation] = []
         """They run only before the wait for a deferred input. Otherwise a later operation does their work."""
-        self.read_names: dict[Sharing, Sequence[str]] = {}
-        """The objects of each read, in the order of the reads."""
         self.outputs: dict[str, Sharing] = {}
         """The results, by the name under which they are stored."""
         self.stage = "read"
@@ -177,14 +173,16 @@ class Program:
 
         Unless they are required, a worker that lacks one holds no shares of the result.
         """
-        return self.prepare_input(self._add_read(names, field, shape, is_required))
+        return self.prepare_input(self.read_unchecked(names, field, shape, is_required))
 
     def read_sum(self, names: Iterable[str], field: Field, shape: Shape) -> Sharing:
         """Return the sum of the stored degree-D objects `names`, each of `shape`."""
-        objects = (self._add_read([name], field, shape, is_required=True) for name in names)
+        objects = (self.read_unchecked([name], field, shape) for name in names)
         return self.prepare_input(functools.reduce(Sharing.__add__, objects))
 
-    def _add_read(self, names: Sequence[str], field: Field, shape: Shape, is_required: bool) -> Sharing:
+    def read_unchecked(self, names: Sequence[str], field: Field, shape: Shape, is_required: bool = True) -> Sharing:
+        """As `read_objects`, for a caller that calls `prepare_input` itself."""
+
         async def run(session: Session, _: Step) -> list[Array | None]:
             if session.position >= self.group.size:  # The receiving group of a transfer has no inputs.
                 return [None]
@@ -198,7 +196,6 @@ class Program:
             ]
 
         output = Sharing(self, field, self.group.degree, shape)
-        self.read_names[output] = names
         self.add_operation(run, [], [output], kind="function", memory_bytes=output.size * field.dtype.itemsize)
         return output
 
