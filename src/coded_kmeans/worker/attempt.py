@@ -15,7 +15,7 @@ import msgspec
 from coded_kmeans.api.control import Failed, Finished, Plan, Reported, WorkerMessage
 from coded_kmeans.api.frames import format_header
 from coded_kmeans.api.objects import format_object_name, is_mask_name, parse_encoding_id
-from coded_kmeans.api.tasks import AssignTask, Task, TransferTask, UpdateTask, ValidateTask
+from coded_kmeans.api.tasks import AssignTask, PrepareTask, Task, TransferTask, UpdateTask, ValidateTask
 from coded_kmeans.api.worker_requests import StageMetrics
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.lloyd.commitment import open_commitment
@@ -213,7 +213,10 @@ class WorkerAttempt:
         session.enter_stage("prepare")
         if plan.follows_failure:
             clear_caches()
-        format_name = functools.partial(format_object_name, plan.job_id, suffix=plan.attempt_id.hex())
+        suffix = plan.attempt_id.hex()
+        if isinstance(plan.task, PrepareTask):
+            suffix = plan.task.mask_format.format_suffix(suffix)
+        format_name = functools.partial(format_object_name, plan.job_id, suffix=suffix)
         program = await self.compute(
             lambda: build_program(session.group, plan.task, format_name), THREAD_THRESHOLD_BYTES
         )

@@ -2,6 +2,8 @@
 
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from coded_kmeans.api.objects import format_object_name
 from coded_kmeans.api.records import list_group_segments
 from coded_kmeans.api.requests import MaskStatus
@@ -55,13 +57,24 @@ def get_members(context: Context, group_index: int) -> Members:
     return Members(context.cluster.group, responsive, build_mask(set(present) - context.suspects.excluded_workers))
 
 
+def format_mask_prefix(job_id: str, plan: MaskPlan) -> str:
+    return format_object_name(job_id, "mask", plan.mask_format.format_suffix())
+
+
 def get_mask_plan(context: Context, progress: JobProgress) -> MaskPlan | None:
-    job, layout = progress.job, progress.layout
-    return plan_masks(context.cluster, layout, job.batch_block_limit, layout.count_blocks(job.segment_row_count))
+    """A job keeps the form of its existing masks if `compact_masks` changes."""
+    job, layout, cluster = progress.job, progress.layout, context.cluster
+    arguments = layout, job.batch_block_limit, layout.count_blocks(job.segment_row_count)
+    for each in (cluster, replace(cluster, compact_masks=not cluster.compact_masks)):
+        if plan := plan_masks(each, *arguments):
+            prefix = format_mask_prefix(job.job_id, plan)
+            if any(name.startswith(prefix) for name in context.registry.job_objects.get(job.job_id, ())):
+                return plan
+    return plan_masks(cluster, *arguments)
 
 
-def find_usable_objects(context: Context, job_id: str, group_index: int) -> set[str]:
-    members, prefix = get_members(context, group_index), format_object_name(job_id, "mask", "")
+def find_usable_objects(context: Context, job_id: str, plan: MaskPlan, group_index: int) -> set[str]:
+    members, prefix = get_members(context, group_index), format_mask_prefix(job_id, plan)
     names, locations = context.registry.job_objects.get(job_id, ()), context.registry.location_masks
     return {name for name in names if name.startswith(prefix) and members.can_use(locations[name])}
 
@@ -77,7 +90,7 @@ def measure_supply(context: Context, progress: JobProgress, plan: MaskPlan, grou
     needed_count = plan.count_job_objects(block_counts, missing_block_count)
     if not plan.fits_batch(sum(block_counts)):
         return MaskSupply(set(), needed_count, 0)
-    names = find_usable_objects(context, job.job_id, group_index)
+    names = find_usable_objects(context, job.job_id, plan, group_index)
     writable_workers = iterate_mask(get_writable_mask(context, group_index))
     free_sizes = sorted(links[index].heartbeat.free_mask_bytes for index in writable_workers)
     free_bytes = min(free_sizes[count_tolerated_workers(layout.group) :], default=0)

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from coded_kmeans.api.control import DeleteObjects
-from coded_kmeans.api.objects import format_object_name, parse_object_name
+from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.records import JobRecord
 from coded_kmeans.api.tasks import AssignTask, PrepareTask
 from coded_kmeans.coordinator.context import Context
@@ -18,6 +18,7 @@ from coded_kmeans.coordinator.maintenance.jobs import MAXIMUM_DELETIONS
 from coded_kmeans.coordinator.masks.inventory import (
     CATCH_UP_SECONDS,
     find_usable_objects,
+    format_mask_prefix,
     get_mask_plan,
     get_members,
     measure_supply,
@@ -84,7 +85,8 @@ class MaskPool:
         unchecked = {name for each in self._preparations if not each.has_succeeded for name in each.names}
         members = get_members(context, self._group_index)._replace(responsive=build_mask(workers))
         names, holders, object_count = [], -1, plan.count_batch_objects(task.block_count)
-        for name in sorted(find_usable_objects(context, job_id, self._group_index) - self._spent_names - unchecked):
+        usable_names = find_usable_objects(context, job_id, plan, self._group_index)
+        for name in sorted(usable_names - self._spent_names - unchecked):
             if members.can_use(common_holders := holders & context.registry.location_masks[name]):
                 names.append(name)
                 holders = common_holders
@@ -186,7 +188,7 @@ class MaskPool:
             memory=self._memory,
         )
         self._attempt_ids.append(attempt.plan.attempt_id)
-        prefix = format_object_name(job_id, "mask", attempt.plan.attempt_id.hex())
+        prefix = format_mask_prefix(job_id, plan) + attempt.plan.attempt_id.hex()
         names = [f"{prefix}-{index}" for index in range(count)]
         return _Preparation(attempt, names)
 
@@ -250,13 +252,18 @@ class MaskPool:
             self._unusable_since.clear()
             return set()
         previous_times, self._unusable_since, useless_names = self._unusable_since, {}, set()
+        prefixes = tuple(
+            format_mask_prefix(job_id, plan)
+            for job_id, each in context.view.jobs.items()
+            if _may_be_sealed(context, each.job) and (plan := get_mask_plan(context, each))
+        )
         for name in [name for name in context.registry.mask_names if locations[name] & members.responsive]:
             progress = context.view.jobs.get(parse_object_name(name)[0])
             if progress and progress.job.state == "running":
                 continue
             if progress is None or not _may_be_sealed(context, progress.job) or name in self._spent_names:
                 useless_names.add(name)
-            elif name not in pending and not members.can_use(locations[name]):
+            elif name not in pending and not (name.startswith(prefixes) and members.can_use(locations[name])):
                 self._unusable_since[name] = previous_times.get(name, now)
         useless_names.update(name for name, since in self._unusable_since.items() if now > since + DISCARD_SECONDS)
         return useless_names

@@ -1,5 +1,7 @@
 """The public sizes of masks. A mask hides a fixed number of units."""
 
+import hashlib
+
 import msgspec
 
 from coded_kmeans.coding.conversion_code import ConversionCode, get_conversion_code
@@ -24,6 +26,10 @@ class MaskFormat(msgspec.Struct, frozen=True):
     label_unit_count: int = 0
     """The units of label bits that a mask also hides."""
     masks_per_object: int = 1
+
+    def format_suffix(self, suffix: str = "") -> str:
+        """Return the suffix of an object's name. It identifies this format, because no other can read the object."""
+        return f"{hashlib.sha256(msgspec.msgpack.encode(self)).hexdigest()[:16]}-{suffix}"
 
     def add_label_masks(self, group: GroupParameters, cluster_count: int, label_bits: int) -> "MaskFormat":
         """Return the format with masks for the labels of its scores. A compact one saves more with further masks."""
