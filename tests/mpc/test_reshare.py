@@ -82,7 +82,8 @@ def test_repaired_shares_equal_the_lost_ones(field, group, count, seed):
     targets = tuple(sorted(np.random.default_rng(seed).permutation(group.size)[: group.fault_threshold].tolist()))
     remaining = [None if position in targets else share for position, share in enumerate(shares)]
     network = Network(group, seed, ALL_FAULTS)
-    outputs = network.run_function(partial(repair_shares, targets=targets), remaining)
+    repair = partial(repair_shares, targets=targets, sender_count=group.minimum_sender_count)
+    outputs = network.run_function(repair, remaining)
     np.testing.assert_array_equal(list(outputs.values()), shares)
 
 

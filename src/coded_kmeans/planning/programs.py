@@ -50,7 +50,7 @@ from coded_kmeans.lloyd.update import update_centers
 from coded_kmeans.lloyd.validation import validate_rows
 from coded_kmeans.mpc.masks.storage import prepare_masks
 from coded_kmeans.mpc.primitives.combinations import exchange_with_combinations
-from coded_kmeans.mpc.primitives.opening import open_and_compare, sample_check_masks, verify_shares
+from coded_kmeans.mpc.primitives.opening import open_and_compare, sample_check_masks, verify_differences, verify_shares
 from coded_kmeans.mpc.primitives.recomputation import PRODUCT_CHECK_STAGE, RecomputingProgram, compute_checked
 from coded_kmeans.mpc.primitives.repair import repair_shares, restrict_shares
 from coded_kmeans.mpc.primitives.reshare import transfer
