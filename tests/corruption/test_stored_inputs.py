@@ -82,7 +82,7 @@ def test_update_needs_its_count_check():
         mock.patch.object(scenario, "task", task),
     ):
         assert not scenario.run_attempt().outputs
-        with plant_bug(update_centers, {"check_row_count(counts[:, 0], row_count)": "pass"}):
+        with plant_bug(update_centers, {"check_row_count(": "("}):
             assert not scenario.is_exact(scenario.run_attempt())
 
 

@@ -51,10 +51,11 @@ def draw_jobs(draw):
     return group, draw(strategies.sampled_from([each for each in candidates if fits_mask(group, each.score_bits)]))
 
 
-def check_slicing(group, slicing, item_count, item_unit_count):
+def check_slicing(group, slicing, item_count, item_unit_count, copy_count=1):
     """No slice is empty, and no object is unused."""
     mask_format, total_mask_count = slicing.mask_format, slicing.slice_count * slicing.mask_count
-    assert (slicing.slice_count - 1) * slicing.item_count < item_count <= slicing.slice_count * slicing.item_count
+    slice_count = slicing.slice_count / copy_count
+    assert (slice_count - 1) * slicing.item_count < item_count <= slice_count * slicing.item_count
     assert slicing.mask_count * mask_format.count_units(group) >= slicing.item_count * item_unit_count
     assert 0 <= slicing.object_count * mask_format.masks_per_object - total_mask_count < mask_format.masks_per_object
     assert mask_format.bit_count <= MAXIMUM_BIT_COUNT or not mask_format.uses_rotation_code
@@ -65,7 +66,7 @@ def check_slicing(group, slicing, item_count, item_unit_count):
 def test_one_computed_mask_covers_a_slice(job, block_count):
     group, parameters = job
     slicing = plan_batch(group, parameters, block_count)
-    check_slicing(group, slicing, block_count, parameters.cluster_count)
+    check_slicing(group, slicing, block_count, parameters.cluster_count, 1 if group.surplus_count else 2)
     assert (slicing.mask_count, slicing.mask_format.bit_count) == (1, parameters.score_bits)
 
 
@@ -89,7 +90,7 @@ def test_stored_masks_cover_a_batch_of_any_other_size(job, expected_block_count,
     mask_format = replace(mask_format, masks_per_object=masks_per_object)
     mask_format = mask_format.add_label_masks(group, parameters.cluster_count, parameters.label_bits)
     slicing = plan_batch(group, parameters, block_count, mask_format)
-    check_slicing(group, slicing, block_count, parameters.cluster_count)
+    check_slicing(group, slicing, block_count, parameters.cluster_count, 1 if group.surplus_count else 2)
     assert slicing.mask_format == mask_format
     assert slicing.mask_count * mask_format.label_unit_count >= slicing.item_count * parameters.label_bits
 

@@ -19,7 +19,7 @@ from coded_kmeans.mpc.masks.slicing import Slicing, plan_slices, plan_stored_sli
 from coded_kmeans.mpc.masks.storage import load_stored_masks
 from coded_kmeans.mpc.masks.values import ValueMasks, get_scale, open_masked_values
 from coded_kmeans.mpc.primitives.opening import verify_shares
-from coded_kmeans.mpc.primitives.recomputation import create_copies, merge_copies
+from coded_kmeans.mpc.primitives.recomputation import create_copies, merge_copies, merge_stacked_copies
 from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum
 from coded_kmeans.mpc.primitives.sources import encode_constant
 from coded_kmeans.mpc.runtime.program import Sharing, concatenate, rearrange
@@ -135,10 +135,7 @@ def assign_rows(
     if needs_totals:
         label_bits = convert_with_label_masks(labels, label_masks or compute_label_masks(program, labels.size))
         outputs.append(sum_clusters(own_rows, label_bits, parameters.cluster_count))
-    results = [
-        each if len(row_copies) == 1 else merge_copies([each[:slices_per_copy], each[slices_per_copy:]])
-        for each in run_slices(program, outputs)
-    ]
+    results = list(map(merge_stacked_copies, run_slices(program, outputs)))
     return Assignment(
         results[0].swap_axes(0, 1).reshape(len(labels), -1)[:, :block_count] if needs_labels else None,
         results[-1].sum(axis=0) if needs_totals else None,

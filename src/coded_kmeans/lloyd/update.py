@@ -58,11 +58,12 @@ def update_centers(
 ) -> tuple[Sharing, Sharing]:
     """Return the next degree-D centers[center, feature] and flags[center, 1].
 
-    totals[center, feature + count + holder] must have the cluster counts of `rule.holder_count` holders.
+    totals[center, feature + count + holder] must have the cluster counts of `rule.holder_count` holders. Copies of the
+    centers may follow the first `cluster_count`.
     """
     program, precision_bits, feature_count = totals.program, parameters.precision_bits, parameters.feature_count
     bit_count, counts = parameters.get_division_bits(row_count), totals[:, feature_count, None]
-    check_row_count(counts[:, 0], row_count)
+    check_row_count(counts[: parameters.cluster_count, 0], row_count)
     fallback = centers + flags * (1 << precision_bits)
     if rule.holder_count:
         fallback += count_dominant_holders(counts, totals[:, feature_count + 1 :], row_count) * (2 << precision_bits)

@@ -51,7 +51,13 @@ from coded_kmeans.lloyd.validation import validate_rows
 from coded_kmeans.mpc.masks.storage import prepare_masks
 from coded_kmeans.mpc.primitives.combinations import exchange_with_combinations
 from coded_kmeans.mpc.primitives.opening import open_and_compare, sample_check_masks, verify_differences, verify_shares
-from coded_kmeans.mpc.primitives.recomputation import PRODUCT_CHECK_STAGE, RecomputingProgram, compute_checked
+from coded_kmeans.mpc.primitives.recomputation import (
+    PRODUCT_CHECK_STAGE,
+    RecomputingProgram,
+    compute_checked,
+    merge_stacked_copies,
+    stack_copies,
+)
 from coded_kmeans.mpc.primitives.repair import repair_shares, restrict_shares
 from coded_kmeans.mpc.primitives.reshare import transfer
 from coded_kmeans.mpc.runtime.deferred_input import defer_read
@@ -101,20 +107,18 @@ def _add_assignment(program: Program, task: AssignTask) -> Outputs:
     return outputs
 
 
-def _compute_update(program: Program, task: UpdateTask) -> Outputs:
+def _add_update(program: Program, task: UpdateTask) -> Outputs:
     layout = ShareLayout(program.group, task.parameters)
     totals = _read_sum(program, layout, "totals", task.totals, task.release_rule.holder_count)
     centers = _read_sum(program, layout, "centers", [task.centers])
-    flags = read_flags(program, task)
+    totals, centers, flags = map(stack_copies, (totals, centers, read_flags(program, task)))
     centers, flags = update_centers(totals, centers, flags, task.parameters, task.row_count, task.release_rule)
     outputs: Outputs = {"centers": centers, "release": build_release(centers, flags)}
     if task.stores_counts:
         outputs["counts"] = totals[:, task.parameters.feature_count, None]
-    return outputs
-
-
-def _add_update(program: Program, task: UpdateTask) -> Outputs:
-    outputs = compute_checked(program, functools.partial(_compute_update, program, task))
+    outputs = {kind: merge_stacked_copies(values) for kind, values in outputs.items()}
+    program.stage = PRODUCT_CHECK_STAGE
+    verify_differences(program)
     program.stage = CHECK_STAGE
     verify_shares(list(outputs.values()))
     return outputs

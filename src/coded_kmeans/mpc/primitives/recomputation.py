@@ -16,7 +16,7 @@ from typing import TypeVar
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.mpc.primitives.opening import verify_differences, verify_shares
 from coded_kmeans.mpc.primitives.reshare import reshare
-from coded_kmeans.mpc.runtime.program import Program, Sharing
+from coded_kmeans.mpc.runtime.program import Program, Sharing, concatenate
 
 Key = TypeVar("Key")
 
@@ -52,10 +52,21 @@ def merge_copies(copies: Sequence[Sharing]) -> Sharing:
     return copies[0]
 
 
+def stack_copies(values: Sharing) -> Sharing:
+    """Return `create_copies(values)`, joined along the first axis."""
+    return concatenate(create_copies(values)) if values.program.verifies_products else values
+
+
+def merge_stacked_copies(values: Sharing) -> Sharing:
+    """As `merge_copies`, for copies that are joined along the first axis."""
+    count = len(values) // 2
+    return merge_copies([values[:count], values[count:]]) if values.program.verifies_products else values
+
+
 def compute_checked(program: Program, add_outputs: Callable[[], dict[Key, Sharing]]) -> dict[Key, Sharing]:
     """Return the degree-D `add_outputs()`. Every slot of them must be a function of the objects that it reads.
 
-    The two computations run in sequence. A pass runs them side by side instead, on `create_copies` of its inputs.
+    The two computations run in sequence. Passes and updates save those hops with `create_copies` of their inputs.
     """
     outputs = add_outputs()
     if isinstance(program, RecomputingProgram):
