@@ -23,13 +23,14 @@ from coded_kmeans.mpc.primitives.stripes import StripeExchange
 from coded_kmeans.mpc.runtime.codeword import remove_checksum
 from coded_kmeans.mpc.runtime.execution import Execution
 from coded_kmeans.mpc.runtime.session import ProtocolError
-from coded_kmeans.mpc.slices.messages import REPLY
+from coded_kmeans.mpc.slices.messages import REPLY, RunSelection
 from coded_kmeans.planning import programs
+from tests.corruption.attempts import fix_planning
 from tests.corruption.campaign import MESSAGE_ROLE, run_campaign
 from tests.corruption.planted_bugs import plant_bug
 from tests.corruption.scenarios import get_scenario
 from tests.corruption.test_stored_inputs import run_with_wrong_share
-from tests.support.protocol import CURRENT_POSITION
+from tests.support.protocol import ALL_FAULTS, CURRENT_POSITION, Network
 
 GROUP = GroupParameters(4, 1, 1)
 OTHER_GROUPS = GroupParameters(7, 2, 2), GroupParameters(9, 1, 1)
@@ -90,6 +91,19 @@ def test_wrong_message_in_any_stage_gives_no_wrong_output(kind):
     assert sum(record.outcome != "harmless" for record in records) > len(records) / 3
 
 
+@pytest.mark.parametrize("kind", ["assign", "stored-mask assign", "update", "prepare"])
+def test_two_computations_never_share_an_epoch(kind):
+    """With T = 1, one wrong share of an anchor's pad would cause the same error in all runs of its epoch."""
+    scenario = get_scenario(GROUP, kind, 1)
+    network = Network(GROUP, faults=ALL_FAULTS)
+    network.objects = scenario.objects
+    with fix_planning(GROUP):
+        network.run(lambda group: programs.build_program(group, scenario.task))
+    (selection,) = (each for each in network.decisions if isinstance(each, RunSelection))
+    first_epochs, second_epochs = np.split(np.array(selection.run_ids) // GROUP.size, 2)
+    assert set(first_epochs).isdisjoint(second_epochs)
+
+
 def test_same_error_in_the_replies_of_both_computations_is_detected():
     scenario = get_scenario(GROUP, "assign", 1)
 
@@ -104,12 +118,12 @@ def test_same_error_in_the_replies_of_both_computations_is_detected():
 
 
 def repeat_lockstep_error(scenario, stage):
-    """One worker adds 1 to the first share that it sends to the kings, in every exchange of `stage`."""
+    """One worker adds 1 to every share that it sends to the kings, in every exchange of `stage`."""
     send_to_kings = StripeExchange.send_to_kings
 
     async def send_wrong_shares(exchange, session, step, pads, shares):
         if (session.position, step.stage) == (get_faulty_position(scenario), stage):
-            shares.flat[0] = exchange.code.field.add(shares.flat[0], 1)
+            shares[...] = exchange.code.field.add(shares, 1)
         await send_to_kings(exchange, session, step, pads, shares)
 
     return mock.patch.object(StripeExchange, "send_to_kings", send_wrong_shares)
@@ -143,7 +157,7 @@ def test_same_error_in_every_solution_for_the_pivots_is_detected(monkeypatch):
 
 @contextlib.contextmanager
 def repeat_product_error(position, stage):
-    """Every run of a product kernel of `stage` adds 1 to its first element."""
+    """Every run of a product kernel of `stage` adds 1 to each element."""
     run_kernel = Execution._run_kernel
 
     def run_faulty_kernel(execution, operation):
@@ -153,8 +167,7 @@ def repeat_product_error(position, stage):
 
         def add_error(*factors):
             (product,) = kernel(*factors)
-            product.flat[0] = PRIME_FIELD.add(product.flat[0], 1)
-            return [product]
+            return [PRIME_FIELD.add(product, 1)]
 
         with mock.patch.dict(vars(operation), kernel=add_error):
             return run_kernel(execution, operation)

@@ -109,10 +109,10 @@ TASK_PREPARATIONS = {
 
 
 def count_consecutive_hops(messages):
-    """All parts of the deal travel at once. So do all epochs, which have a deal and a check, and all runs."""
+    """All parts of the deal travel at once. So do all epochs, which have a deal and a check, runs and chunks."""
     steps = {(message.tag[:PREFIX_BYTES], message.frame_header.step) for message in messages if message.frame_header}
     tags = {
-        message.tag
+        (message.tag[:PREFIX_BYTES], message.tag[-1] > 0)
         for message in messages
         if not message.frame_header and message.stage not in ("deal", PAD_STAGE, CHECKSUM_STAGE)
     }

@@ -3,12 +3,9 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
-import numpy as np
-
 from coded_kmeans.circuits.tournament import build_argmin_circuit, build_masked_argmin_circuit, plan_tournament
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.fields.binary import BINARY_FIELD
-from coded_kmeans.fields.field import Array
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.products import multiply_matrices
 from coded_kmeans.lloyd.sums import sum_clusters
@@ -19,10 +16,10 @@ from coded_kmeans.mpc.masks.slicing import Slicing, plan_slices, plan_stored_sli
 from coded_kmeans.mpc.masks.storage import load_stored_masks
 from coded_kmeans.mpc.masks.values import ValueMasks, get_scale, open_masked_values
 from coded_kmeans.mpc.primitives.opening import verify_shares
-from coded_kmeans.mpc.primitives.recomputation import create_copies, merge_copies, merge_stacked_copies
+from coded_kmeans.mpc.primitives.recomputation import create_copies, join_copies, merge_copies, merge_stacked_copies
 from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum
 from coded_kmeans.mpc.primitives.sources import encode_constant
-from coded_kmeans.mpc.runtime.program import Sharing, concatenate, rearrange
+from coded_kmeans.mpc.runtime.program import Sharing, concatenate
 from coded_kmeans.mpc.slices.primitives import evaluate_circuit, get_depth_price, reshare_bits
 from coded_kmeans.mpc.slices.program import SliceProgram
 from coded_kmeans.mpc.slices.runner import run_slices
@@ -52,15 +49,6 @@ def plan_batch(
     """
     slicing = _plan_copy(group, parameters, block_count, mask_format)
     return slicing if group.surplus_count else slicing._replace(slice_count=2 * slicing.slice_count)
-
-
-def _join_copies(copies: Sequence[Sharing], width: int) -> Sharing:
-    """Return copies[:, column] side by side, each starting at a multiple of `width`."""
-
-    def join_shares(first: Array, second: Array) -> Array:
-        return np.concatenate([first, np.zeros((len(first), width - first.shape[1]), first.dtype), second], axis=1)
-
-    return rearrange(join_shares, *copies) if len(copies) > 1 else copies[0]
 
 
 def compute_score_weights(centers: Sharing, parameters: JobParameters) -> Sharing:
@@ -117,8 +105,8 @@ def assign_rows(
         raise ValueError(f"{mask_format} does not fit scores of {bit_count} bits")
     slicing = _plan_copy(batch.group, parameters, block_count, mask_format)
     slices_per_copy, width = slicing.slice_count, slicing.item_count * LANE_COUNT
-    program = SliceProgram(batch, len(row_copies) * slices_per_copy)
-    own_rows, label_masks = program.load_columns(_join_copies(row_copies, slices_per_copy * width), width), None
+    program = SliceProgram(batch, len(row_copies) * slices_per_copy, len(row_copies))
+    own_rows, label_masks = program.load_columns(join_copies(row_copies, slices_per_copy * width), width), None
     if mask_format:
         masks, label_masks = load_stored_masks(program, mask_format, mask_names, slicing.mask_count, needs_totals)
         weights = [compute_score_weights(each, parameters) * get_scale(bit_count) for each in create_copies(centers)]
@@ -130,7 +118,7 @@ def assign_rows(
             multiply_matrices(compute_score_weights(center_copy, parameters), row_copy[:column_count])
             for center_copy, row_copy in zip(create_copies(centers), row_copies, strict=True)
         ]
-        labels = _select_nearest(convert_in_slices(program, _join_copies(scores, slices_per_copy * width), slicing))
+        labels = _select_nearest(convert_in_slices(program, join_copies(scores, slices_per_copy * width), slicing))
     outputs = [reshare_bits(labels)] if needs_labels else []
     if needs_totals:
         label_bits = convert_with_label_masks(labels, label_masks or compute_label_masks(program, labels.size))

@@ -7,6 +7,7 @@ enough for one slice: its steps then cost a worker one frame each, instead of on
 """
 
 import functools
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -20,6 +21,7 @@ from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
 from coded_kmeans.mpc.masks.direct import convert_in_slices
 from coded_kmeans.mpc.masks.slicing import plan_slices
 from coded_kmeans.mpc.primitives.opening import open_and_compare
+from coded_kmeans.mpc.primitives.recomputation import join_copies, unstack_copies
 from coded_kmeans.mpc.primitives.reshare import reshare_slot_sum
 from coded_kmeans.mpc.primitives.sources import encode_public
 from coded_kmeans.mpc.runtime.program import Sharing, compute, concatenate, pad_rows, rearrange
@@ -42,15 +44,18 @@ def check_row_count(counts: Sharing, row_count: int) -> None:
     open_and_compare(counts[:, None].sum(axis=0), row_count, functools.partial(ProtocolError, message))
 
 
-def _evaluate_in_slices(circuit: Circuit, operands: Sharing) -> Sharing:
-    """Return the F_p outputs[wire, column] of `circuit`, whose input words are the operands[word, column]."""
-    batch, unit_count = operands.program, operands.shape[1] // LANE_COUNT
-    slicing = plan_slices(batch.group, circuit.input_count // len(operands), unit_count, len(operands))
-    program = SliceProgram(batch, slicing.slice_count)
-    bits = convert_in_slices(program, operands, slicing)
+def _evaluate_in_slices(circuit: Circuit, copies: Sequence[Sharing]) -> Sharing:
+    """Return the F_p outputs[wire, copy * column] of `circuit`, whose input words are each of copies[word, column]."""
+    batch, word_count, unit_count = copies[0].program, len(copies[0]), copies[0].shape[1] // LANE_COUNT
+    slicing = plan_slices(batch.group, circuit.input_count // word_count, unit_count, word_count)
+    program = SliceProgram(batch, len(copies) * slicing.slice_count, len(copies))
+    bits = convert_in_slices(
+        program, join_copies(copies, slicing.slice_count * slicing.item_count * LANE_COUNT), slicing
+    )
     program.stage = "division"
     (outputs,) = run_slices(program, [reshare_bits(evaluate_circuit(circuit, bits.swap_axes(0, 1)))])
-    return convert_to_prime(outputs.swap_axes(0, 1).reshape(len(circuit.outputs), -1)[:, :unit_count])
+    outputs = outputs.swap_axes(0, 1).reshape(len(circuit.outputs), len(copies), -1)[..., :unit_count]
+    return convert_to_prime(outputs.reshape(len(outputs), -1))
 
 
 def update_centers(
@@ -58,26 +63,33 @@ def update_centers(
 ) -> tuple[Sharing, Sharing]:
     """Return the next degree-D centers[center, feature] and flags[center, 1].
 
-    totals[center, feature + count + holder] must have the cluster counts of `rule.holder_count` holders. Copies of the
-    centers may follow the first `cluster_count`.
+    totals[center, feature + count + holder] must have the cluster counts of `rule.holder_count` holders. All arguments
+    and results are as from `stack_copies`.
     """
     program, precision_bits, feature_count = totals.program, parameters.precision_bits, parameters.feature_count
     bit_count, counts = parameters.get_division_bits(row_count), totals[:, feature_count, None]
     check_row_count(counts[: parameters.cluster_count, 0], row_count)
     fallback = centers + flags * (1 << precision_bits)
     if rule.holder_count:
-        fallback += count_dominant_holders(counts, totals[:, feature_count + 1 :], row_count) * (2 << precision_bits)
+        dominant_counts = [
+            count_dominant_holders(each[:, feature_count, None], each[:, feature_count + 1 :], row_count)
+            for each in unstack_copies(totals)
+        ]
+        fallback += concatenate(dominant_counts) * (2 << precision_bits)
     program.stage = "open to binary"
     counts = rearrange(lambda shares: np.broadcast_to(shares, centers.shape), counts)
     operands = [totals[:, :feature_count] * 2 + counts, counts * 2, fallback]
     slot_count = program.group.slot_count
     selectors = encode_public(program, PRIME_FIELD, np.eye(slot_count, dtype=np.uint64))
-    padded = concatenate([pad_rows(operand, LANE_COUNT * slot_count) for operand in operands])
-    packed = (padded.reshape(-1, slot_count) @ selectors[:, None]).reshape(len(operands), -1)
+    packed = []
+    for copy in zip(*map(unstack_copies, operands), strict=True):
+        padded = concatenate([pad_rows(operand, LANE_COUNT * slot_count) for operand in copy])
+        packed.append((padded.reshape(-1, slot_count) @ selectors[:, None]).reshape(len(operands), -1))
     sizes = parameters.minimum_cluster_size, rule.minimum_size, rule.unconditional_size
     circuit = build_division_circuit(bit_count, precision_bits, *(2 * size for size in sizes))
     bits = _evaluate_in_slices(circuit, packed)
     results = concatenate([recompose_bits(bits[:-1])[None], bits[-1:]])
-    selected = (results[..., None] * selectors).reshape(2, -1)[:, : centers.size].reshape(2, *centers.shape)
+    selected = (results[..., None] * selectors).reshape(2, len(packed), -1)[..., : centers.size // len(packed)]
+    selected = selected.reshape(2, *centers.shape)
     unpacked = reshare_slot_sum(concatenate([selected[0], selected[1, :, :1]], axis=1))
     return unpacked[:, :-1], unpacked[:, -1:]

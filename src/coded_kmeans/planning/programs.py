@@ -202,7 +202,7 @@ def clear_caches() -> None:
 
 
 def _create_program(group: GroupParameters, task: Task) -> Program:
-    """A repair and a validation check their inputs themselves. A wrong mask fails the pass that uses it."""
+    """A repair and a validation check their inputs themselves, and a preparation has none."""
     if group.surplus_count or isinstance(task, PrepareTask | RepairTask | ValidateTask):
         return Program(group, verifies_products=not group.surplus_count)
     return RecomputingProgram(group)

@@ -29,6 +29,8 @@ class Tiles(NamedTuple):
     column_count: int
     coordinate_unit_count: int
     unit_size: int
+    copy_count: int = 1
+    """The tiles form this many equal ranges, which share no chunk, and therefore no seed and no message."""
 
 
 class _CoordinateExchange(PivotExchange):
@@ -38,12 +40,21 @@ class _CoordinateExchange(PivotExchange):
         program, group = values.program, values.program.group
         if values.degree > direction.source_degree:
             raise ValueError(f"coordinates of degree {direction.source_degree} cannot mask degree {values.degree}")
-        tiles_per_instance = -(-tiles.tile_count // code.instance_count)
+        self._copy_count, self._tiles_per_copy = tiles.copy_count, tiles.tile_count // tiles.copy_count
+        tiles_per_instance = -(-self._tiles_per_copy // code.instance_count)
         super().__init__(
-            program, values.field, direction, tiles.coordinate_unit_count, tiles.unit_size, tiles_per_instance
+            program,
+            values.field,
+            direction,
+            tiles.coordinate_unit_count,
+            tiles.unit_size,
+            tiles_per_instance,
+            tiles.copy_count,
         )
         self._code, self._column_count = code, tiles.column_count
-        self._roles = Roles(-(-tiles.tile_count // tiles_per_instance), len(code.pivots), len(code.free_coordinates))
+        self._roles = Roles(
+            -(-self._tiles_per_copy // tiles_per_instance), len(code.pivots), len(code.free_coordinates)
+        )
         pivot_count = self._roles.instance_count * len(code.pivots)
         chunks = [
             values.derive(degree=direction.source_degree, shape=(pivot_count, size, self._source_size))
@@ -58,11 +69,13 @@ class _CoordinateExchange(PivotExchange):
         """Yield each instance's tiles and pivots in one chunk, and the shares[tile, :] of each free coordinate."""
         roles, size = self._roles, self._chunk_sizes[chunk_index]
         readers = self._contributions[chunk_index].take_shares(part_index)
+        copy_index, earlier_count = divmod(chunk_index, len(self._chunk_sizes) // self._copy_count)
+        first_tile = copy_index * self._tiles_per_copy
         for instance in range(roles.instance_count):
-            start = roles.instance_count * sum(self._chunk_sizes[:chunk_index]) + instance * size
+            start = first_tile + roles.instance_count * sum(self._chunk_sizes[:earlier_count]) + instance * size
             owners = roles.get_free_owners(self._deal.dealers, instance)
             yield (
-                slice(start, start + size),
+                slice(start, min(start + size, first_tile + self._tiles_per_copy)),
                 slice(instance * roles.pivot_count, (instance + 1) * roles.pivot_count),
                 [readers[owner].read().reshape(size, -1) for owner in owners],
             )

@@ -71,13 +71,15 @@ class CoordinateDealer:
         unit_count: int,
         unit_size: int,
         coordinate_count: int,
+        copy_count: int = 1,
     ) -> None:
-        """Each worker deals `coordinate_count` free coordinates, with one contribution per chunk."""
+        """Each worker deals `coordinate_count` free coordinates per copy, with one contribution per chunk."""
         self._deal, self._direction, self._source = program.deal, direction, get_code(field, program.group)
         self._source_size, self._target_size = unit_count * unit_size, unit_count * direction.target_unit_size
         dealing_bytes = program.group.size * self._get_target_part(coordinate_count).byte_count
         chunk_count = min(-(-dealing_bytes // MAXIMUM_DEALING_BYTES), coordinate_count)
         self._chunk_sizes = [len(range(index, coordinate_count, chunk_count)) for index in range(chunk_count)]
+        self._chunk_sizes *= copy_count
         self._contributions = list(map(self._reserve_free_coordinates, self._chunk_sizes))
 
     def _reserve_free_coordinates(self, coordinate_count: int) -> Contribution:

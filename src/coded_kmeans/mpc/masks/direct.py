@@ -21,7 +21,7 @@ def convert_in_slices(program: SliceProgram, values: Sharing, slicing: Slicing) 
     """
     bit_count, width = slicing.mask_format.bit_count, slicing.mask_format.coordinate_unit_count
     code = slicing.mask_format.get_code(program.group)
-    tiles = Tiles(program.slice_count, slicing.item_count * LANE_COUNT, width, LANE_COUNT)
+    tiles = Tiles(program.slice_count, slicing.item_count * LANE_COUNT, width, LANE_COUNT, program.copy_count)
     program.batch.stage, program.stage = "open to binary", "adders"
     words = exchange_tile_coordinates(values, code, create_scaling_direction(program.group, code, bit_count), tiles)
     circuit = build_conversion_circuit(code, bit_count).order_outputs_by_bit(bit_count)

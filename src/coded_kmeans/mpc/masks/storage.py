@@ -19,7 +19,8 @@ from coded_kmeans.mpc.masks.format import MaskFormat
 from coded_kmeans.mpc.masks.labels import LabelMasks, compute_label_masks
 from coded_kmeans.mpc.masks.packing import pack_bits, unpack_bits
 from coded_kmeans.mpc.masks.values import ValueMasks, compute_value_masks
-from coded_kmeans.mpc.primitives.opening import verify_product_shares, verify_shares
+from coded_kmeans.mpc.primitives.opening import verify_differences, verify_product_shares, verify_shares
+from coded_kmeans.mpc.primitives.recomputation import merge_stacked_copies
 from coded_kmeans.mpc.runtime.program import Program, Sharing
 from coded_kmeans.mpc.runtime.session import Payload, Session, Step
 from coded_kmeans.mpc.slices.program import SliceProgram
@@ -48,7 +49,9 @@ def prepare_masks(batch: Program, mask_format: MaskFormat, object_count: int) ->
     masks = compute_value_masks(program, mask_format)
     _verify_encodings(batch, masks)
     label_masks = compute_label_masks(program, mask_format.label_unit_count) if mask_format.label_unit_count else ()
-    parts = run_slices(program, [masks.bits.reshape(-1), *label_masks])
+    if batch.verifies_products:
+        program.duplicate_slices()
+    parts = list(map(merge_stacked_copies, run_slices(program, [masks.bits.reshape(-1), *label_masks])))
     batch.stage = "result check"
     for part in parts:
         verify_shares([part])
@@ -56,13 +59,14 @@ def prepare_masks(batch: Program, mask_format: MaskFormat, object_count: int) ->
         batch.stage = "pack"
         parts[0] = pack_bits(parts[0], mask_format)
         verify_product_shares(parts[0])
+    verify_differences(batch)
 
     def join_parts(arrays: Sequence[Array], start: int) -> Array:
         own_parts = [np.ascontiguousarray(part[start:][:count]).view(np.uint8).ravel() for part in arrays[: len(parts)]]
         return np.concatenate([*own_parts, *arrays[len(parts) + start :][:count]])
 
     async def run(session: Session, _: Step, *arrays: Array) -> Sequence[Array]:
-        starts = range(0, program.slice_count, count)
+        starts = range(0, object_count * count, count)
         return await session.channel.compute(lambda: [join_parts(arrays, start) for start in starts], parts[0].size)
 
     shape = (mask_format.estimate_bytes(batch.group),)

@@ -2,7 +2,7 @@
 
 With E = 0, Q answers determine a product, and no syndrome checks them. A task therefore checks its stored inputs, which
 have degree D, and computes its outputs twice: from those inputs, and from fresh sharings of them. The two computations
-share no pad, mask or coordinate. The differences of their outputs depend on the data, so only a zero test with secret
+share no epoch, mask or tile. The differences of their outputs depend on the data, so only a zero test with secret
 factors is opened (leak).
 
 An error that repeats exactly would change both computations alike. So with `Program.verifies_products`, a worker also
@@ -13,10 +13,13 @@ an owner ends with its checksum.
 from collections.abc import Callable, Sequence
 from typing import TypeVar
 
+import numpy as np
+
 from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.fields.field import Array
 from coded_kmeans.mpc.primitives.opening import verify_differences, verify_shares
 from coded_kmeans.mpc.primitives.reshare import reshare
-from coded_kmeans.mpc.runtime.program import Program, Sharing, concatenate
+from coded_kmeans.mpc.runtime.program import Program, Sharing, concatenate, rearrange
 
 Key = TypeVar("Key")
 
@@ -46,6 +49,15 @@ def create_copies(values: Sharing) -> list[Sharing]:
     return [values, reshare(values)] if values.program.verifies_products else [values]
 
 
+def join_copies(copies: Sequence[Sharing], width: int) -> Sharing:
+    """Return copies[:, column] side by side, each starting at a multiple of `width`."""
+
+    def join_shares(first: Array, second: Array) -> Array:
+        return np.concatenate([first, np.zeros((len(first), width - first.shape[1]), first.dtype), second], axis=1)
+
+    return rearrange(join_shares, *copies) if len(copies) > 1 else copies[0]
+
+
 def merge_copies(copies: Sequence[Sharing]) -> Sharing:
     """Return the first of the degree-D `copies`. The next `verify_differences` compares it with the others."""
     copies[0].program.differences += [copies[0] - each for each in copies[1:]]
@@ -57,10 +69,15 @@ def stack_copies(values: Sharing) -> Sharing:
     return concatenate(create_copies(values)) if values.program.verifies_products else values
 
 
+def unstack_copies(values: Sharing) -> list[Sharing]:
+    """Return the copies that are joined along the first axis of `values`."""
+    count = len(values) // 2
+    return [values[:count], values[count:]] if values.program.verifies_products else [values]
+
+
 def merge_stacked_copies(values: Sharing) -> Sharing:
     """As `merge_copies`, for copies that are joined along the first axis."""
-    count = len(values) // 2
-    return merge_copies([values[:count], values[count:]]) if values.program.verifies_products else values
+    return merge_copies(unstack_copies(values))
 
 
 def compute_checked(program: Program, add_outputs: Callable[[], dict[Key, Sharing]]) -> dict[Key, Sharing]:

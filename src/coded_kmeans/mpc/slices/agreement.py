@@ -70,8 +70,8 @@ def count_epoch_slices(group: GroupParameters) -> int:
     return min(math.ceil(PLANNED_LEADER_FRACTION * group.size), group.quorum)
 
 
-def count_planned_epochs(group: GroupParameters, slice_count: int) -> int:
-    return -(-slice_count // count_epoch_slices(group))
+def count_planned_epochs(group: GroupParameters, slice_count: int, copy_count: int = 1) -> int:
+    return copy_count * -(-slice_count // (copy_count * count_epoch_slices(group)))
 
 
 def _has_capacity(weight: float) -> bool:
@@ -97,6 +97,8 @@ class SliceReport(Report, frozen=True):
     """The dealings that the worker has received as seeds, because it was among the T latest, and as shares."""
     has_inputs: bool = True
     """False while the worker only deals pads, before a deferred input."""
+    copy_count: int = 1
+    """That of the `SliceProgram`. Copy `c` runs only in the epochs that equal `c` modulo this count."""
 
     def create_agreement(self, group: GroupParameters, dealers: Sequence[int], load: LeaderLoad) -> "SliceAgreement":
         return SliceAgreement(group, self, load)
@@ -129,6 +131,7 @@ class SliceAgreement:
         self._group, self._load = group, load
         self._step, self._step_count = first_report.step, first_report.step_count
         self._slices: list[list[_Run]] = [[] for _ in range(first_report.slice_count)]
+        self._copy_count = first_report.copy_count
         self._runs: dict[int, _Run] = {}
         self._free_leaders: list[int] = []
         """For each agreed epoch, the bitmask of the workers that have not led with it."""
@@ -183,7 +186,7 @@ class SliceAgreement:
         arrived = responsive & self._input_holders
         leaders = arrived & self._load.timely or arrived
         started_runs = self._start_runs(now, waiting, leaders)
-        opened_epochs = self._open_epoch(len(waiting) - len(started_runs), leaders, responsive & self._load.timely)
+        opened_epochs = self._open_epoch(waiting[len(started_runs) :], leaders, responsive & self._load.timely)
         if opened_epochs or agreed_epochs or started_runs or cancelled_runs:
             return RunSchedule(self._step, opened_epochs, agreed_epochs, started_runs, cancelled_runs)
         return None
@@ -260,12 +263,19 @@ class SliceAgreement:
         self._free_leaders.append(build_mask(range(group.size)))
         return {len(self._free_leaders) - 1: tuple(sorted(dealers[:count]))}
 
-    def _open_epoch(self, waiting_count: int, leaders: int, running: int) -> dict[int, tuple[int, ...]]:
+    def _list_epochs(self, slice_index: int) -> range:
+        """Return the agreed epochs that the slice may use. One wrong pad share affects all runs of its epoch alike."""
+        return range(slice_index * self._copy_count // len(self._slices), len(self._free_leaders), self._copy_count)
+
+    def _open_epoch(self, waiting: list[int], leaders: int, running: int) -> dict[int, tuple[int, ...]]:
         group, epoch = self._group, len(self._free_leaders)
-        lacks_pads = waiting_count > sum((free & leaders).bit_count() for free in self._free_leaders)
+        lacks_pads = any(
+            count > sum((self._free_leaders[each] & leaders).bit_count() for each in epochs)
+            for epochs, count in Counter(map(self._list_epochs, waiting)).items()
+        )
         self._load.lacks_pads = lacks_pads and self._deals is None
-        spare_count = epoch + 1 - count_planned_epochs(group, len(self._slices))
-        spare_limit = SPARE_EPOCH_COUNT if lacks_pads and self._load.has_spare_epoch_memory else 0
+        spare_count = epoch + 1 - count_planned_epochs(group, len(self._slices), self._copy_count)
+        spare_limit = SPARE_EPOCH_COUNT * self._copy_count if lacks_pads and self._load.has_spare_epoch_memory else 0
         if self._deals is not None or spare_count > spare_limit:
             return {}
         self._load.spare_epoch_count = max(spare_count, 0)
@@ -350,7 +360,8 @@ class SliceAgreement:
         if len(waiting) >= size / 2 and self._free_leaders and not self._runs and load.pool.has_pending_batches:
             load.awaited_leaders = load.pool.find_starting_leaders()
         for index in () if load.awaited_leaders else waiting:
-            candidates = leaders & functools.reduce(operator.or_, self._free_leaders, 0)
+            free_leaders = {epoch: self._free_leaders[epoch] for epoch in self._list_epochs(index)}
+            candidates = leaders & functools.reduce(operator.or_, free_leaders.values(), 0)
             candidates &= ~build_mask(run.leader for run in self._slices[index] if run.is_active)
             candidates = candidates & ~slow_leaders or candidates
             ranks = [
@@ -360,7 +371,7 @@ class SliceAgreement:
             if not ranks or not _has_capacity(weights[leader := min(ranks)[2]]):
                 load.awaited_leaders = candidates
                 break
-            epoch = next(epoch for epoch, free in enumerate(self._free_leaders) if free >> leader & 1)
+            epoch = next(epoch for epoch, free in free_leaders.items() if free >> leader & 1)
             self._free_leaders[epoch] ^= 1 << leader
             run = self._runs[epoch * size + leader] = _Run(epoch * size + leader, leader, [(now, 0)])
             if self._slices[index]:

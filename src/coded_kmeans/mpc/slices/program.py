@@ -70,8 +70,10 @@ def _select_columns(width: int, slice_index: int, shares: Array) -> Array:
 class SliceProgram(Program):
     """The program of each of `slice_count` slices of `batch`. The index of an exchange is its *step*."""
 
-    def __init__(self, batch: Program, slice_count: int) -> None:
+    def __init__(self, batch: Program, slice_count: int, copy_count: int = 1) -> None:
+        """The slices form `copy_count` equal ranges, whose results the caller compares."""
         super().__init__(batch.group)
+        self.copy_count = copy_count
         self.batch, self.slice_count, self.stage = batch, slice_count, batch.stage
         self.pad_layout = PadLayout(batch.group)
         self.loads: list[Load] = []
@@ -97,6 +99,15 @@ class SliceProgram(Program):
         """Return each slice's own `width` entries along the last axis of `values`."""
         template = values.derive(shape=(*values.shape[:-1], width))
         return self.load(functools.partial(_select_columns, width), [values], template)
+
+    def duplicate_slices(self) -> None:
+        """Append a copy of every slice, with the same inputs. No `load` may follow."""
+        count, self.slice_count, self.copy_count = self.slice_count, 2 * self.slice_count, 2
+
+        def select_original(select: Callable[..., Array], slice_index: int, *shares: Array) -> Array:
+            return select(slice_index % count, *shares)
+
+        self.loads = [load._replace(select=functools.partial(select_original, load.select)) for load in self.loads]
 
     def add_interaction(
         self,

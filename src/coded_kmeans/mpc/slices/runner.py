@@ -157,6 +157,7 @@ class _Runner:
             self._frame_counts[SEEDS] + self._frame_counts[SEEDS | REQUEST],
             self._frame_counts[SHARES] + self._frame_counts[SHARES | REQUEST],
             has_inputs=self._load_slice is not None,
+            copy_count=self._program.copy_count,
         )
         self._session.channel.report(report, is_urgent)
 
