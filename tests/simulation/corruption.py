@@ -1,6 +1,5 @@
 """Faults that flip bits in the workers' messages, local arrays and stored shares, and that set clocks wrong."""
 
-import math
 import statistics
 from collections import Counter
 from unittest import mock
@@ -17,7 +16,6 @@ from tests.simulation.faults import FaultInjector
 TRANSIENT_CORRUPTION_KINDS = ("flip_sent_bit", "flip_received_bit", "flip_computed_bit")
 PERMANENT_CORRUPTION_KINDS = ("corrupt_sender", "corrupt_dealer", "corrupt_receiver", "corrupt_arithmetic")
 """One worker stays faulty. The job must finish, and no other worker may be excluded."""
-SHORTAGE_SECONDS = 30.0
 CLOCK_SKEWS_SECONDS = (-400 * 86400, -86400, -60, 60, 86400, 400 * 86400)
 
 
@@ -100,21 +98,7 @@ class CorruptionInjector(FaultInjector):
         names = [name for name, data in objects.items() if data and parse_object_name(name)[1] == "rows"]
         for name in names:
             objects[name] = bytes(flip_bit(objects[name], self._random))
-        self._scheduler.call_later(SHORTAGE_SECONDS, self._end_outage_if_copies_are_too_few, index, names)
         yield index
-
-    def _end_outage_if_copies_are_too_few(self, corrupted_index, names):
-        """Of Q copies, S down and one wrong can leave fewer than D + 1 + E. The job must then wait for the S workers.
-
-        A copy counts if it was ever written, so one that the system itself discarded is no excuse.
-        """
-        cluster = self._cluster
-        running = {index for index, each in enumerate(cluster.workers) if each.is_up and not each.loop.is_paused}
-        quorum_names = cluster.monitor.list_quorum_objects().intersection(names)
-        counts = [len(cluster.monitor.list_writers(name) & running - {corrupted_index}) for name in quorum_names]
-        if min(counts, default=math.inf) < self._group.decoding_count:
-            self.coverage["too few copies for a repair", "protocol"] += 1
-            self.end_permanent_faults()
 
     def _corrupt_permanently(self, seam, index, condition):
         """At the fault's end the hardware is fixed, and the operator readmits the worker."""

@@ -146,7 +146,7 @@ def describe_missing_checks(cluster: ClusterConfig) -> str | None:
     advice = f"use groups of at least {size} workers" if size else "lower the thresholds"
     return (
         f"groups of {group.size} workers have room for {group.surplus_count} of the {SURPLUS_COUNT} surplus answers "
-        f"that check every result, so a worker's wrong answer can go undetected; for full checks, {advice}"
+        f"that locate a faulty worker, and without any they compute everything twice; for both, {advice}"
     )
 
 

@@ -49,8 +49,17 @@ class GroupParameters:
 
     @property
     def minimum_sender_count(self) -> int:
-        """The fewest shares from which an object is repaired. One that a quorum stored must survive S losses."""
-        return min(self.decoding_count, self.quorum - self.fault_threshold)
+        """The fewest shares from which an object is repaired.
+
+        One that a quorum stored must survive S losses, and also one wrong share if D + 2 right ones then remain.
+        """
+        remaining_count = self.quorum - self.fault_threshold
+        return min(self.decoding_count, remaining_count, max(remaining_count - 1, self.degree + 2))
+
+    @property
+    def checked_sender_count(self) -> int:
+        """The fewest shares from which an object is repaired while one of its shares is known to be wrong."""
+        return max(self.minimum_sender_count, self.degree + 2)
 
     @property
     def slot_count(self) -> int:

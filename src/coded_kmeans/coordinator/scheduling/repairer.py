@@ -20,7 +20,7 @@ from coded_kmeans.api.tasks import RepairTask, ValidateTask
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.maintenance.validation import has_input_quorum
-from coded_kmeans.coordinator.scheduling.attempt import Attempt
+from coded_kmeans.coordinator.scheduling.attempt import MISSED_HEARTBEAT_SECONDS, Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Success
 from coded_kmeans.coordinator.scheduling.fault_handler import FaultHandler
 from coded_kmeans.coordinator.scheduling.repair_runner import Repair, RepairRunner
@@ -85,10 +85,9 @@ class GroupRepairer:
         progress = self._context.view.jobs.get(parse_object_name(name)[0])
         return progress.live_objects.get(name) if progress else None
 
-    def _count_needed_senders(self, name: str, live_object: LiveObject) -> int:
+    def _count_needed_senders(self, name: str, group: GroupParameters) -> int:
         """Shares that have been inconsistent are never repaired from too few to detect it."""
-        group = self._context.cluster.get_group(live_object.surplus_count)
-        return group.decoding_count if name in self._failure_times else group.minimum_sender_count
+        return group.checked_sender_count if name in self._failure_times else group.minimum_sender_count
 
     def _get_eligible_targets(self, is_background: bool) -> int:
         """Return the mask of the usable workers that can store shares, and have not failed recently."""
@@ -145,7 +144,7 @@ class GroupRepairer:
                 continue
             if not live_object.surplus_count and now < self._failure_times.get(name, -math.inf) + GIVE_UP_DELAY_SECONDS:
                 continue
-            needed_count = self._count_needed_senders(name, live_object)
+            needed_count = self._count_needed_senders(name, context.cluster.get_group(live_object.surplus_count))
             if locations[name].bit_count() < needed_count:
                 continue
             if chosen:  # Leave enough common senders for S of them to pause.
@@ -178,7 +177,14 @@ class GroupRepairer:
             if context.registry.links[index].objects.issuperset(task.element_counts)
         }
         suspects = senders & context.suspects.suspect_workers
-        return (senders - suspects, suspects) if len(senders - suspects) >= group.decoding_count else (senders, set())
+        others = senders - suspects
+        return (others, suspects) if len(others) >= group.checked_sender_count else (senders, set())
+
+    def _list_awaited_senders(self, task: RepairTask, group: GroupParameters, senders: set[int]) -> tuple[int, ...]:
+        """Return the positions of `senders`, without those that have missed a heartbeat if the others suffice."""
+        timely = self._context.registry.get_responsive_workers(sorted(senders), MISSED_HEARTBEAT_SECONDS)
+        is_enough = all(len(timely) >= self._count_needed_senders(name, group) for name in task.element_counts)
+        return tuple(sorted(map(self._context.get_members(self._group_index).index, timely if is_enough else senders)))
 
     def _get_slack(self, task: RepairTask, policy: RetryPolicy, senders: set[int], needed_count: int) -> Slack:
         """An attempt needs a quorum of dealers, enough senders, and one target. That target changes with each retry."""
@@ -214,7 +220,7 @@ class GroupRepairer:
         slacks = [self._get_slack(task, policy, senders, group.decoding_count)]
         omitted = policy.choose_omitted(slacks)
         if group.minimum_sender_count < group.decoding_count:
-            task = replace(task, senders=tuple(sorted(map(members.index, senders - omitted))))
+            task = replace(task, senders=self._list_awaited_senders(task, group, senders - omitted))
         repair.attempt = attempt = Attempt(
             context.registry,
             group,

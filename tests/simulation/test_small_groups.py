@@ -1,0 +1,112 @@
+"""Wrong shares and faulty workers in small groups, mostly while S workers are down."""
+
+from random import Random
+from unittest import mock
+
+import pytest
+
+from coded_kmeans.coding.conversion_code import ConversionCode
+from coded_kmeans.errors import CodedKMeansError
+from coded_kmeans.mpc.conversion.coordinates import _CoordinateExchange
+from coded_kmeans.mpc.conversion.pivot_agreement import PivotAgreement, PivotAssignment
+from coded_kmeans.worker.attempt import WorkerAttempt
+from tests.simulation.bit_flips import create_flipping_methods, get_stage
+from tests.simulation.recovery import ROWS, start_recovery_cluster
+
+
+def flip_stored_bit(cluster, worker_index, name_part):
+    objects = cluster.disks[worker_index].objects
+    (name,) = (name for name in objects if name_part in name)
+    objects[name] = bytes([objects[name][0] ^ 0x40]) + objects[name][1:]
+
+
+def create_job_with_wrong_share(cluster, missing_indexes=()):
+    """Worker 1 has the wrong share. The workers `missing_indexes` are down during the upload, and then worker 0."""
+    with cluster.stop_machines([cluster.workers[index] for index in missing_indexes]):
+        job_id = cluster.create_job()
+        cluster.run_until(lambda: cluster.count_copies("/rows-") == len(cluster.workers) - len(missing_indexes))
+        flip_stored_bit(cluster, 1, "/rows-")
+        cluster.workers[0].kill()
+    cluster.advance_time(2)
+    return job_id
+
+
+def test_job_without_surplus_fails_on_a_wrong_share_and_omits_it_once_all_workers_are_up():
+    with start_recovery_cluster(group_size=4) as cluster:
+        job_id = create_job_with_wrong_share(cluster)
+        with pytest.raises(CodedKMeansError, match="input check"):
+            cluster.finish_job(job_id, "a")
+        cluster.workers[0].start()
+        cluster.advance_time(2)
+        cluster.call("admin", "retry_job", job_id)
+        cluster.assert_result(job_id, "a")
+
+
+def test_object_with_one_missing_one_absent_and_one_wrong_copy_is_repaired():
+    with start_recovery_cluster(group_size=6) as cluster:
+        cluster.finish_job(create_job_with_wrong_share(cluster, missing_indexes=[5]), "a")
+
+
+@pytest.mark.parametrize("group_size", [4, 6])
+def test_valid_upload_is_acknowledged_although_a_needed_staged_share_is_wrong(group_size):
+    with start_recovery_cluster(group_size=group_size) as cluster:
+        job_id = cluster.create_job(holders="")
+        cluster.workers[0].kill()
+        upload = cluster.start_call("a", "upload", job_id, ROWS["a"], name="rows")
+        cluster.run_until(lambda: any("/upload-" in name for name in cluster.disks[1].objects))
+        flip_stored_bit(cluster, 1, "/upload-")
+        cluster.run_until(upload.done)
+        upload.result()
+        cluster.finish_job(job_id, "a")
+
+
+@pytest.mark.parametrize("group_size", [4, 6])
+def test_valid_upload_outlasts_the_fault_of_a_needed_worker(group_size):
+    def is_flip_due(seam, attempt, _):
+        return (seam, attempt.session.position) == ("sent", 1) and get_stage(attempt) not in ("prepare", "deal")
+
+    with start_recovery_cluster(group_size=group_size) as cluster:
+        job_id = cluster.create_job(holders="b")
+        cluster.workers[0].kill()
+        with mock.patch.multiple(WorkerAttempt, **create_flipping_methods(is_flip_due, Random(0))):
+            upload = cluster.start_call("a", "upload", job_id, ROWS["a"], name="rows")
+            cluster.advance_time(3)
+            upload.cancel()
+            cluster.call("admin", "seal_job", job_id)
+            cluster.advance_time(60)
+        cluster.assert_result(job_id, "ab")
+
+
+def test_wrong_coordinate_share_in_one_validation_without_surplus_does_not_refuse_the_upload(monkeypatch):
+    solve, wrong_calls = ConversionCode.solve, [True]
+
+    def solve_with_wrong_share(code, field, values, free):
+        error = wrong_calls.pop() << 58 if wrong_calls else 0
+        return solve(code, field, values, [field.add(each, error) for each in free])
+
+    monkeypatch.setattr(ConversionCode, "solve", solve_with_wrong_share)
+    monkeypatch.setattr(_CoordinateExchange, "_verify_solution", lambda *_: None)  # It would see the same wrong share.
+    with start_recovery_cluster(group_size=4) as cluster:
+        cluster.workers[0].kill()
+        cluster.finish_job(cluster.create_job(), "a")
+    assert not wrong_calls
+
+
+@pytest.mark.parametrize("is_paused", [False, True], ids=["killed", "paused"])
+def test_job_finishes_if_a_conversion_runs_out_of_pivot_owners(monkeypatch, is_paused):
+    decide, stopped_owners = PivotAgreement.decide, []
+
+    def stop_first_owner(agreement, now, responsive):
+        if isinstance(decision := decide(agreement, now, responsive), PivotAssignment) and not stopped_owners:
+            stopped_owners.append(owner := cluster.workers[decision.owners[0]])
+            (owner.loop.pause if is_paused else owner.kill)()
+            agreement._role_holders = [-1] * len(agreement._role_holders)
+        return decision
+
+    with start_recovery_cluster() as cluster:
+        job_id = cluster.create_job()
+        monkeypatch.setattr(PivotAgreement, "decide", stop_first_owner)
+        start_time = cluster.scheduler.now
+        cluster.finish_job(job_id, "a")
+        print(cluster.scheduler.now - start_time)
+    assert stopped_owners
