@@ -106,7 +106,5 @@ def test_job_finishes_if_a_conversion_runs_out_of_pivot_owners(monkeypatch, is_p
     with start_recovery_cluster() as cluster:
         job_id = cluster.create_job()
         monkeypatch.setattr(PivotAgreement, "decide", stop_first_owner)
-        start_time = cluster.scheduler.now
         cluster.finish_job(job_id, "a")
-        print(cluster.scheduler.now - start_time)
     assert stopped_owners

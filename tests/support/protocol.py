@@ -31,7 +31,7 @@ TIMEOUT_SECONDS = 600.0
 OPERATION_STAGE = "operation"
 """The stage of a program's operations, until it names one of its own."""
 LOSS_TOLERANT_STAGES = {OPERATION_STAGE, "scores", "adders", "argmin", "one-hot", "sums", "count check", "division"}
-LOSS_TOLERANT_STAGES |= {"exchange", "release", "result check", "degree check", "verdict"}
+LOSS_TOLERANT_STAGES |= {"exchange", "release", "result check", "mask check", "degree check", "verdict"}
 """Stages without an agreement. In the others a worker needs every agreed deal, so a dropped message arrives late."""
 
 CURRENT_POSITION = contextvars.ContextVar("CURRENT_POSITION", default=None)

@@ -144,6 +144,8 @@ class Failed(Message, frozen=True):
     """The sender that the syndromes point at. Another worker's fault, or the reporter's own, can look the same."""
     is_invalid_upload: bool = False
     """The checked verdict of a ValidateTask: a value, a weight or a padding row is wrong."""
+    is_worker_fault: bool = False
+    """A check of a ValidateTask failed in a stage that no holder's shares can make inconsistent."""
 
 
 class RecordContent(Message, frozen=True):

@@ -40,6 +40,9 @@ from coded_kmeans.mpc.slices.primitives import reshare
 from coded_kmeans.mpc.slices.program import SliceProgram
 from coded_kmeans.mpc.slices.runner import run_slices
 
+DEGREE_CHECK_STAGE = "degree check"
+INPUT_STAGES = ("read", DEGREE_CHECK_STAGE)
+"""Only in these can a holder's shares cause a ProtocolError: through their commitment, or through their degree."""
 SUBSET_SUM_COUNT = 44
 MAXIMUM_SET_BITS = 14
 """Larger sets widen every value's conversion, and smaller ones need more sums (journal/range-check.md)."""
@@ -69,8 +72,9 @@ def _check_degree(rows: Sharing) -> None:
         suspect_position = sorted(positions)[session.position % len(positions)]
         raise ProtocolError(f"the answers are inconsistent in stage {codeword.stage!r}", suspect_position)
 
-    if can_locate:
-        verify_shares([masks], answer_count=group.quorum)
+    rows.program.stage = "mask check"
+    verify_shares([masks], answer_count=group.quorum)
+    rows.program.stage = DEGREE_CHECK_STAGE
     verify_shares([rows], masks, group.quorum, diagnose_answers)
 
 
@@ -108,7 +112,6 @@ def validate_rows(rows: Sharing, layout: ShareLayout, row_counts: Sequence[int])
     A worker raises InvalidUploadError for an invalid upload, and ProtocolError if workers may be at fault instead.
     """
     program, precision_bits = rows.program, layout.parameters.precision_bits
-    program.stage = "degree check"
     _check_degree(rows)
     program.stage = "range check"
     values = rows[:-1].reshape(-1, LANE_COUNT)

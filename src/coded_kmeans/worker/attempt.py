@@ -19,7 +19,7 @@ from coded_kmeans.api.tasks import AssignTask, PrepareTask, Task, TransferTask, 
 from coded_kmeans.api.worker_requests import StageMetrics
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.lloyd.commitment import open_commitment
-from coded_kmeans.lloyd.validation import InvalidUploadError
+from coded_kmeans.lloyd.validation import INPUT_STAGES, InvalidUploadError
 from coded_kmeans.mpc.runtime.execution import Output, compute_checksum, run_program
 from coded_kmeans.mpc.runtime.messages import Report
 from coded_kmeans.mpc.runtime.session import Payload, ProtocolError, Session
@@ -246,7 +246,12 @@ class WorkerAttempt:
             error = errors.exceptions[0]
             logger.error("attempt %s failed: %s", self.plan.attempt_id.hex(), describe_exception(error))
             if isinstance(error, ProtocolError):
-                self._notify(Failed(self.plan.attempt_id, str(error), True, error.suspect_position))
+                is_worker_fault = isinstance(self.plan.task, ValidateTask) and self.session.stage not in INPUT_STAGES
+                self._notify(
+                    Failed(
+                        self.plan.attempt_id, str(error), True, error.suspect_position, is_worker_fault=is_worker_fault
+                    )
+                )
                 self.end()
             elif isinstance(error, InvalidUploadError):
                 self._notify(Failed(self.plan.attempt_id, str(error), is_invalid_upload=True))

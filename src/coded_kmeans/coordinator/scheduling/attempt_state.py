@@ -90,6 +90,8 @@ class Failure:
     names_links: bool = False
     reports: Mapping[int, int | None] = field(default_factory=dict)
     """For each worker index that reported a failed check, the worker index that it pointed at."""
+    is_worker_fault: bool = False
+    """Whether every report rules out the task's inputs as the cause."""
 
     @property
     def named_workers(self) -> list[int]:
@@ -115,7 +117,7 @@ class AttemptState:
         self._timeout_fraction = self._degraded_seconds = self._collection_seconds = 0.0
         self._last_failure = "their connections closed"
         self._reports: dict[int, int | None] = {}
-        self._first_report = ""
+        self._first_report, self._is_worker_fault = "", True
         self._invalid_reasons: dict[int, str] = {}
 
     def handle_event(self, event: Received | Tick) -> list[Instruction]:
@@ -143,6 +145,7 @@ class AttemptState:
         else:
             return
         self._first_report = self._first_report or self._last_failure
+        self._is_worker_fault &= message.is_worker_fault
 
     def _handle_tick(self, tick: Tick) -> list[Instruction]:
         elapsed_seconds, self._ticked_at = min(tick.now - self._ticked_at, MAXIMUM_TICK_GAP_SECONDS), tick.now
@@ -154,7 +157,7 @@ class AttemptState:
             return [Success()]
         if not self._has_quorums(live | self.finished):
             return [Failure("lost", f"too few workers remain in group {self._plan.group_index}: {self._last_failure}")]
-        if self._has_lost_surplus_sender(responsive):
+        if self._has_lost_surplus_sender(live & tick.timely):
             return [Failure("lost", f"a sender of a repair in group {self._plan.group_index} stopped responding")]
         self._advance_timeouts(tick, elapsed_seconds, live)
         if self._timeout_fraction > 1 or self._degraded_seconds > self._timeout_factor * STALL_SECONDS:
@@ -173,17 +176,21 @@ class AttemptState:
             return [Failure("invalid", Counter(self._invalid_reasons.values()).most_common(1)[0][0])]
         reports = self._reports | {index: index for index in self._invalid_reasons}
         reason = f"shares failed a check at {len(reports)} workers, first at {self._first_report}"
-        failure = Failure("inconsistent", reason, reports=reports)
+        failure = Failure("inconsistent", reason, reports=reports, is_worker_fault=self._is_worker_fault)
         is_pending = responsive & ~self.finished and self._collection_seconds < COLLECTION_SECONDS
         return [] if is_pending and (self._invalid_reasons or not failure.named_workers) else [failure]
 
     def _has_quorums(self, positions: int) -> bool:
         return all((positions & mask).bit_count() >= self._group.quorum for mask in self._group_masks)
 
-    def _has_lost_surplus_sender(self, responsive: int) -> bool:
+    def _has_lost_surplus_sender(self, timely: int) -> bool:
         """Return whether a repair waits for a sender without which a new attempt could proceed."""
         senders = build_mask(self._plan.task.senders) if isinstance(self._plan.task, RepairTask) else 0
-        return (senders & responsive).bit_count() < self._group.decoding_count <= senders.bit_count()
+        awaited_count = min(senders.bit_count(), self._group.decoding_count)
+        return (
+            self._has_quorums(timely)
+            and self._group.minimum_sender_count <= (senders & timely).bit_count() < awaited_count
+        )
 
     def _is_complete(self, responsive: int) -> bool:
         if isinstance(self._plan.task, RepairTask):

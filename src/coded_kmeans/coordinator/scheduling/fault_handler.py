@@ -34,7 +34,8 @@ class FaultHandler:
 
     def create_policy(self, group: GroupParameters, is_validation: bool = False) -> RetryPolicy:
         """Shares with E = 0 count as unvalidated, because release 0.1.0 may have stored them."""
-        return RetryPolicy(group.surplus_count > 0 and not is_validation, self._earlier_omissions)
+        has_surplus = group.surplus_count > 0
+        return RetryPolicy(has_surplus and not is_validation, self._earlier_omissions, is_validation, not has_surplus)
 
     def record_success(self, policy: RetryPolicy, omitted: Collection[int]) -> None:
         if omitted and policy.is_validated:
@@ -63,6 +64,9 @@ class FaultHandler:
         suspects.inconsistency_counts[self._group_index] += failure.kind == "inconsistent"
         with contextlib.suppress(UnavailableError):
             match verdict:
+                case Restore(index) if policy.is_staged:
+                    if await self._discard_inputs(index, group, inputs, is_staged=True):
+                        policy.record_restoration(index)
                 case Restore(index) if index in suspects.suspect_workers or await self._record_suspect(index):
                     if await self._discard_inputs(index, group, inputs):
                         policy.record_restoration(index)
@@ -81,7 +85,9 @@ class FaultHandler:
             logger.warning("worker %d is a suspect: its shares failed the checks in several attempts", worker_index)
         return is_recorded
 
-    async def _discard_inputs(self, worker_index: int, group: GroupParameters, inputs: Collection[str]) -> bool:
+    async def _discard_inputs(
+        self, worker_index: int, group: GroupParameters, inputs: Collection[str], is_staged: bool = False
+    ) -> bool:
         """Return whether the worker now lacks `inputs`. Repair must be able to restore them from the other copies."""
         context, registry = self._context, self._context.registry
         async with self._discard_lock:
@@ -92,7 +98,7 @@ class FaultHandler:
             other_suspects = others & build_mask(context.suspects.suspect_workers)
             names = sorted(link.objects.intersection(inputs))
             # A quorum of copies remains, or one less with S workers down. Repair makes missing ones first.
-            needed_count = max(group.quorum - (others.bit_count() < group.quorum), group.decoding_count)
+            needed_count = max(group.quorum - (others.bit_count() < group.quorum), group.minimum_sender_count)
             for name in names:
                 copies = registry.location_masks[name] & others
                 if other_suspects & ~copies or copies.bit_count() < needed_count:
@@ -100,7 +106,7 @@ class FaultHandler:
             critical_names = [
                 name for name in names if (registry.location_masks[name] & others).bit_count() == group.decoding_count
             ]
-            for name in critical_names:
+            for name in () if is_staged else critical_names:
                 if not await self._check_other_copies(worker_index, group, name):
                     return False
             link.send(DeleteObjects(names))

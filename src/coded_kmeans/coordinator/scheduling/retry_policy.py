@@ -19,8 +19,10 @@ In slices only one leader sees a wrong reply. A single report therefore names a 
 report came from the same worker, which may itself be faulty. The worker under test leads a run, so that its dealings
 and its own replies are checked.
 
-Unvalidated inputs may be wrong through a holder's fault. They are evidence against nobody and are never discarded, and
-their task is given up after the same sweeps. journal/fault-location.md has the alternatives.
+Unvalidated inputs may be wrong through a holder's fault. They are evidence against nobody, and their task is given up
+after the same sweeps. Without a complete sweep, only the failures that the inputs can have caused count towards that.
+If nobody can be omitted, a named worker's staged shares are restored once. Their commitment checks that repair.
+journal/fault-location.md has the alternatives.
 """
 
 import math
@@ -60,7 +62,7 @@ class Slack(NamedTuple):
 
 
 class Restore(NamedTuple):
-    """Record the worker as a suspect, and have it discard the task's inputs. Then call `record_restoration`."""
+    """Have the worker discard the task's inputs, and call `record_restoration`. Validated ones make it a suspect."""
 
     worker_index: int
 
@@ -78,9 +80,20 @@ Verdict: TypeAlias = Restore | Exclude | GiveUp | None
 
 
 class RetryPolicy:
-    def __init__(self, is_validated: bool, earlier_omissions: Sequence[int] = ()) -> None:
-        """`earlier_omissions` are the workers without which the group's last inconsistent task succeeded."""
+    def __init__(
+        self,
+        is_validated: bool,
+        earlier_omissions: Sequence[int] = (),
+        is_staged: bool = False,
+        confirms_verdict: bool = False,
+    ) -> None:
+        """`earlier_omissions` are the workers without which the group's last inconsistent task succeeded.
+
+        With `confirms_verdict`, two attempts must find an upload invalid. At E = 0 one error can falsify a verdict.
+        """
+        self._needs_confirmation = confirms_verdict
         self.is_validated, self._earlier_omissions = is_validated, earlier_omissions
+        self.is_staged, self._input_failure_count = is_staged, 0
         self.timeout_factor, self.delay_seconds = 1, 0.0
         self.failure_count = self.inconsistent_count = 0
         self._delay_count = self._sweep_count = self._naming_attempt_count = 0
@@ -178,6 +191,9 @@ class RetryPolicy:
         else:
             self.delay_seconds = min(self._delay_count * RETRY_DELAY_SECONDS, MAXIMUM_DELAY_SECONDS)
             self._delay_count += 1
+        if failure.kind == "invalid" and self._needs_confirmation:
+            self._needs_confirmation = False
+            return None
         if failure.kind != "inconsistent":
             return GiveUp() if failure.kind == "invalid" else None
         self._record_reports(failure, omitted)
@@ -186,8 +202,17 @@ class RetryPolicy:
             self._swept_workers.clear()
         if self.is_validated:
             return self._judge_named_workers([index for slack in slacks for index in slack.dispensable_workers])
-        is_swept = self._sweep_count >= CROSS_CHECK_COUNT or not has_margin
-        return GiveUp() if self.inconsistent_count >= GIVE_UP_COUNTS[0 if is_swept else 1] else None
+        return self._judge_unvalidated_inputs(failure, has_margin)
+
+    def _judge_unvalidated_inputs(self, failure: Failure, has_margin: bool) -> Verdict:
+        self._input_failure_count += not failure.is_worker_fault
+        is_swept = self._sweep_count >= CROSS_CHECK_COUNT and self.inconsistent_count >= GIVE_UP_COUNTS[0]
+        if is_swept or self._input_failure_count >= GIVE_UP_COUNTS[has_margin]:
+            return GiveUp()
+        if self.is_staged and not (has_margin or failure.is_worker_fault or self.restored_workers):
+            named = [index for index in self._last_named_workers if self._naming_counts[index] >= SUSPECT_COUNT]
+            return Restore(named[0]) if named else None
+        return None
 
     def _record_reports(self, failure: Failure, omitted: Collection[int]) -> None:
         self.inconsistent_count += 1

@@ -178,6 +178,11 @@ class Session:
         first_position = self.position - self.position % self.group.size
         return range(first_position, first_position + self.group.size)
 
+    @property
+    def stage(self) -> str:
+        """The argument of the latest `enter_stage`."""
+        return self._stage
+
     def enter_stage(self, stage: str) -> None:
         """Name the part of the program that follows, for metrics and errors."""
         if stage != self._stage:
