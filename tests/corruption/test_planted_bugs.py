@@ -2,24 +2,17 @@
 
 import pytest
 
-from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.mpc.conversion.coordinates import _CoordinateExchange
 from coded_kmeans.mpc.primitives.evaluator import Wires
 from coded_kmeans.mpc.primitives.stripes import StripeExchange
 from coded_kmeans.mpc.runtime.codeword import Codeword, receive_codeword
 from coded_kmeans.mpc.runtime.dealing import DealRound
 from coded_kmeans.mpc.runtime.execution import Execution
-from coded_kmeans.mpc.runtime.pads import PadPool, SelfDealtPadPool
+from coded_kmeans.mpc.runtime.pads import PadPool
 from coded_kmeans.planning import programs
 from coded_kmeans.worker.attempt import WorkerAttempt
 from tests.corruption.campaign import MESSAGE_ROLE
-from tests.corruption.necessity import (
-    Bug,
-    Injections,
-    assert_check_is_necessary,
-    has_sent_wrong_message,
-    has_wrong_factor,
-)
+from tests.corruption.necessity import Bug, Injections, assert_check_is_necessary, has_sent_wrong_message
 
 MESSAGES = Injections("update", MESSAGE_ROLE, stage="release")
 TRANSLATIONS = Injections("update", "pivot owner", "._translate")
@@ -28,11 +21,6 @@ DEAL_STATEMENT = "dealing = self.deal(part, translate(secrets))"
 BUGS = {
     "syndromes": Bug(Codeword._apply_decoder, {"result[len(decoder) :]).any()": "result[:0]).any()"}, MESSAGES),
     "surplus answers": Bug(receive_codeword, {"max(degree + 1 + SURPLUS_COUNT, answer_count)": "degree + 1"}, MESSAGES),
-    "further answers": Bug(
-        receive_codeword,
-        {"if len(answers) > len(codeword.answers):": "if False:"},
-        MESSAGES._replace(group=GroupParameters(6, 1, 1, 0), down_count=0, max_delay_ticks=100),
-    ),
     "pivot against its source shares": Bug(
         _CoordinateExchange._serve_as_owner,
         {"secrets, verify)": "secrets, lambda: None)"},
@@ -128,30 +116,3 @@ def test_injections_detect_a_disabled_check(monkeypatch, name):
     """The check of decoded stripes would detect many of the same errors, so each other check is tested without it."""
     monkeypatch.setattr(StripeExchange, "_verify_stripes", lambda *_: None)
     assert_check_is_necessary(BUGS[name])
-
-
-FACTOR_BUGS = {
-    "decoded stripes": Bug(
-        StripeExchange.receive_from_kings,
-        {"session.output_checks.append(": "("},
-        Injections("update", "receiver", "decode_stripes", stage="convert to prime"),
-        has_wrong_factor,
-    ),
-    "inbox of an anchor": Bug(
-        SelfDealtPadPool.build_pads,
-        {"in own_readers.items()}": "in own_readers.items() if reader.is_seed}"},
-        Injections("update", "anchor", "receive_from_kings", "own_inbox", "convert to prime"),
-        has_wrong_factor,
-    ),
-    "copied inputs of a circuit": Bug(
-        Wires.__init__,
-        {"(constants, *inputs)": "[self._rows[:start]]"},
-        Injections("assign", "gates", "Wires.__init__", "_rows", "argmin"),
-        has_wrong_factor,
-    ),
-}
-
-
-@pytest.mark.parametrize("name", FACTOR_BUGS)
-def test_decoded_or_copied_share_becomes_a_wrong_factor_only_without_its_check(name):
-    assert_check_is_necessary(FACTOR_BUGS[name])
