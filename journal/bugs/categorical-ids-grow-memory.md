@@ -1,11 +1,13 @@
 # Memory grows with categorical ids
 
-State: fixed. Harm: false refusal.
+State: partly fixed. Harm: false refusal.
 
 - **Found by:** an independent, model-run test of the input files.
 - **Symptom:** `score` took 310 MiB for 1 million rows and 1,050 MiB for 8 million.
 - **Cause:** Each batch carried the column's whole dictionary.
-- **Fix:** Such a column is read without the stored Arrow schema, as plain values.
+- **Fix:** Such a column is read without the stored Arrow schema, as plain values, which gave 214 and 526 MiB. Releasing each row group before the
+  next gives 211 and 412 MiB. The rest remains: the writer puts all categories in one page of every row group, 80 MB here, and pyarrow holds 2.7 times
+  a page.
 - **Cost:** Saved ids have no dictionary type.
 - **Test:** `tests/client/test_exports.py::test_block_of_categorical_ids_does_not_carry_every_category` failed before the fix and passes with it. The
-  reproduction script and its control pass.
+  reproduction script, whose limit is a factor of 2, passes narrowly.

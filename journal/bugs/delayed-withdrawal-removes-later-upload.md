@@ -9,3 +9,4 @@ State: fixed. Harm: lost data.
 - **Cost:** One more round trip per withdrawal.
 - **Test:** `tests/coordinator/test_delayed_requests.py::test_delayed_withdrawal_does_not_remove_an_upload_that_was_confirmed_later` failed before the
   fix and passes with it. The reproduction script and its control pass.
+  The script was adapted to delay the sixth message of the tunnel instead of the fifth, which is now the read of the revision.

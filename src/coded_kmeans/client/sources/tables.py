@@ -211,8 +211,17 @@ class ParquetSource(TypedTableSource):
             self._has_unknown_types, metadata = True, _read_plain_metadata(file)
         if names and pq.ParquetFile(file, metadata=metadata).schema_arrow != self._schema:
             raise InvalidInputError(f"{self.name}: the schema changed while the file was being read")
-        has_dictionary = any(pa.types.is_dictionary(self._schema.field(name).type) for name in names)
-        return _read_plain_metadata(file) if has_dictionary else metadata
+        return _read_plain_metadata(file) if self._has_dictionary(names) else metadata
+
+    def _has_dictionary(self, names: Sequence[str]) -> bool:
+        return any(pa.types.is_dictionary(self._schema.field(name).type) for name in names)
+
+    def _iterate_batches(self, file: pq.ParquetFile, names: list[str], is_parallel: bool) -> Iterator[pa.RecordBatch]:
+        """Each row group of a categorical column has all categories in one page. Release it before reading the next."""
+        for row_groups in [[index] for index in range(file.num_row_groups)] if self._has_dictionary(names) else [None]:
+            yield from file.iter_batches(self._batch_row_count, row_groups, names, use_threads=is_parallel)
+            if row_groups:
+                pa.default_memory_pool().release_unused()
 
     @contextmanager
     def _open_file(self, names: Sequence[str] = ()) -> Iterator[pq.ParquetFile]:
@@ -233,7 +242,7 @@ class ParquetSource(TypedTableSource):
 
     def _read_batches(self, names: list[str], is_parallel: bool) -> Iterator[pa.RecordBatch]:
         with self._open_file(names) as file, ThreadPoolExecutor(1) as executor:
-            row_count, batches = 0, file.iter_batches(self._batch_row_count, columns=names, use_threads=is_parallel)
+            row_count, batches = 0, self._iterate_batches(file, names, is_parallel)
             next_batch = executor.submit(next, batches, None)
             while (batch := next_batch.result()) is not None:
                 next_batch = executor.submit(next, batches, None)  # Decoding overlaps the caller's conversion.
