@@ -122,6 +122,8 @@ class Heartbeat(Message, frozen=True):
     """For each attempt, a count of kernels and disk operations. It defers a stall, but shows no use of the links."""
     transmitting_attempts: tuple[bytes, ...] = ()
     """The attempts whose queued frames, or those ahead of them, have advanced since the previous heartbeat."""
+    monotonic_time: float = 0.0
+    """The worker's monotonic clock. It distinguishes a delayed heartbeat from a wall clock that was set back."""
 
 
 class Reported(Message, frozen=True):

@@ -157,6 +157,7 @@ class Worker:
                 now,
                 store.free_mask_bytes,
                 write_error=store.write_error,
+                monotonic_time=asyncio.get_running_loop().time(),
                 local_progress={attempt.plan.attempt_id: attempt.local_progress for attempt in attempts},
                 transmitting_attempts=tuple(
                     each.plan.attempt_id for each in attempts if each.poll_is_transmitting(written_bytes)

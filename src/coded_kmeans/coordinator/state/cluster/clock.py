@@ -41,7 +41,9 @@ class ClusterClock:
     def _find_bound(self, workers: Sequence[int], is_upper: bool) -> float | None:
         """Return None if the known clocks of `workers` and the local one are not a majority."""
         local_time, majority = self.get_local_time(), (len(self._list_members()) + 1) // 2 + 1
-        times = sorted([local_time, *self._read_worker_clocks(workers).values()], reverse=not is_upper)
+        delays = self._registry.heartbeat_delays if is_upper else {}
+        worker_times = (time + delays.get(index, 0.0) for index, time in self._read_worker_clocks(workers).items())
+        times = sorted([local_time, *worker_times], reverse=not is_upper)
         if len(times) < majority:
             return None
         bound = times[majority - 1]

@@ -31,6 +31,8 @@ from coded_kmeans.mpc.runtime.messages import build_mask
 from coded_kmeans.net.interface import Buffer, Connection
 
 RESPONSIVE_SECONDS = 3.0
+MAXIMUM_CLOCK_DRIFT = 0.001
+"""The relative difference of the rates of two monotonic clocks."""
 MAXIMUM_BACKLOG_BYTES = 8 * 2**20
 """A connection to a worker that has stopped reading is closed at this backlog."""
 
@@ -43,10 +45,19 @@ class WorkerLink:
     connection: Connection
     heartbeat: Heartbeat = field(default_factory=lambda: Heartbeat(b"", 0, b"", {}))
     last_seen: float = 0.0
+    minimum_lag: float = math.inf
+    """The least difference between the local monotonic clock and that of a heartbeat."""
     objects: set[str] = field(default_factory=set)
     record_digests: dict[str, str] = field(default_factory=dict)
     record_reads: dict[str, asyncio.Future[bytes]] = field(default_factory=dict)
     largest_record_bytes: int = 0
+
+    def measure_delay(self, heartbeat: Heartbeat) -> float:
+        """Call this before `heartbeat` replaces the previous one."""
+        lag = self.last_seen - heartbeat.monotonic_time
+        drift = MAXIMUM_CLOCK_DRIFT * (heartbeat.monotonic_time - self.heartbeat.monotonic_time)
+        self.minimum_lag = min(self.minimum_lag + drift, lag)
+        return lag - self.minimum_lag
 
     def send(self, message: CoordinatorMessage | bytes, payload: Buffer = b"", key: bytes | None = None) -> None:
         """`message` may be encoded already."""
@@ -97,6 +108,8 @@ class WorkerRegistry:
         """By scope, the number of changes to `record_masks`."""
         self.clock_offsets: dict[int, float] = {}
         """Each worker's wall clock minus the event loop's monotonic clock, as of its last heartbeat."""
+        self.heartbeat_delays: dict[int, float] = {}
+        """The seconds by which each worker's last heartbeat was slower than the fastest one of its connection."""
         self.attempt_handlers: dict[bytes, Callable[[WorkerLink, Reported | Finished | Failed], None]] = {}
         self.changed = ChangeSignal()
         self.link_added = ChangeSignal()
@@ -127,6 +140,7 @@ class WorkerRegistry:
         link.last_seen = self._loop.time()
         match message := _decoder.decode(header):
             case Heartbeat():
+                self.heartbeat_delays[link.index] = link.measure_delay(message)
                 is_first, link.heartbeat = not link.heartbeat.incarnation, message
                 if message.wall_time is not None and math.isfinite(message.wall_time):
                     self.clock_offsets[link.index] = message.wall_time - link.last_seen
