@@ -12,6 +12,7 @@ import pytest
 from coded_kmeans.coordinator.scheduling.admission import BatchLoad
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure
 from coded_kmeans.coordinator.scheduling.group_driver import INPUT_STALL_SECONDS, GroupDriver
+from coded_kmeans.mpc.runtime.messages import encode_mask
 from tests.cli.support import wait_until
 from tests.coordinator.support import ROWS, start_cluster
 from tests.coordinator.test_losses import wait_for_reason
@@ -35,6 +36,8 @@ class DrivenGroup:
         self.context.cluster.worker_memory_budget_bytes = 2**30
         self.context.describe_suspects.return_value = ""
         self.context.registry.location_masks = dict.fromkeys(jobs, ALL_WORKERS)
+        link = mock.Mock(**{"heartbeat.connected_peers": encode_mask(ALL_WORKERS)})
+        self.context.registry.links = dict.fromkeys(range(GROUP.size), link)
         self._driver, self._failing_job_id = GroupDriver(self.context, 0, {"lease": 1}), failing_job_id
         self._driver._tasks, self._driver._create_attempt = asyncio.get_running_loop(), self._create_attempt
         self._driver._faults.handle_failure = mock.AsyncMock(return_value=None)

@@ -14,6 +14,7 @@ from coded_kmeans.api.tasks import RepairTask
 from coded_kmeans.client.async_client import AsyncClient
 from coded_kmeans.client.job_file import JobSpec
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
+from coded_kmeans.coordinator.scheduling.attempt_state import STALL_SECONDS, Failure
 from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
 from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.catalog import JOB_PREFIX
@@ -23,6 +24,7 @@ from coded_kmeans.worker.attempt import WorkerAttempt
 from coded_kmeans.worker.shares import ShareStore
 from tests.masks.test_simulation import BATCH_COUNT, create_scenario
 from tests.simulation import metadata, runner
+from tests.simulation.network import format_host
 from tests.simulation.workload import call_until_answered, wait_until
 
 
@@ -282,3 +284,27 @@ def test_job_stays_paused_while_its_groups_are_cut_off_from_each_other():
     run_script(
         separate_groups, cluster=structs.replace(create_scenario().cluster, worker_addresses=addresses, **changes)
     )
+
+
+def test_s_broken_links_stall_only_the_first_attempts(monkeypatch):
+    async def break_links(job):
+        await job.upload_rows()
+        await asyncio.sleep(3)
+        links = [(f"worker-{index}", f"worker-{index ^ 1}") for index in range(6)]
+        job.cluster.fabric.block_links(links)
+        for connection in list(job.cluster.fabric.connections):
+            if (format_host(connection.identity), format_host(connection.peer)) in links:
+                connection.reset()
+        await job.finish_job()
+        assert max(failure_times, default=0) - min(failure_times, default=0) < STALL_SECONDS
+
+    async def record_failure(attempt, **options):
+        if isinstance(outcome := await run_attempt(attempt, **options), Failure):
+            failure_times.append(asyncio.get_running_loop().time())
+        return outcome
+
+    failure_times, run_attempt = [], Attempt.run
+    monkeypatch.setattr(Attempt, "run", record_failure)
+    addresses = tuple(f"worker-{index}:1" for index in range(12))
+    cluster = structs.replace(create_scenario().cluster, worker_addresses=addresses, fault_threshold=3, group_size=12)
+    run_script(break_links, iteration_count=3, cluster=cluster)

@@ -12,6 +12,7 @@ from coded_kmeans.coordinator.masks.pool import MaskPool
 from coded_kmeans.coordinator.scheduling.admission import BatchLoad, admits_batch
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure, Success
+from coded_kmeans.coordinator.scheduling.broken_links import BrokenLinks
 from coded_kmeans.coordinator.scheduling.fault_handler import FaultHandler
 from coded_kmeans.coordinator.scheduling.group_memory import GroupMemory
 from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
@@ -47,7 +48,8 @@ class GroupDriver:
         (self._fence_revision,) = fence.values()
         self._loop = asyncio.get_running_loop()
         self._faults = FaultHandler(context, group_index, fence)
-        self._repairer = GroupRepairer(context, group_index, self._fence_revision, self._faults)
+        self._links = BrokenLinks(context.registry)
+        self._repairer = GroupRepairer(context, group_index, self._fence_revision, self._faults, self._links)
         self._memory = GroupMemory(context.cluster.worker_memory_budget_bytes)
         self._memory_queue: dict[TaskKey, None] = {}
         """The running tasks whose next attempt waits for memory, in the order of their arrival."""
@@ -218,6 +220,14 @@ class GroupDriver:
             for index, mask in zip(self._list_groups(ready), masks, strict=True)
         ]
 
+    def _avoid_broken_links(self, ready: ReadyTask) -> tuple[set[int], list[Slack]]:
+        """Return the workers to omit for their missing connections, and the slacks without them."""
+        slacks = self._get_slacks(ready)
+        workers = [index for each in self._list_groups(ready) for index in self._context.list_usable_workers(each)]
+        return self._links.choose_omitted(
+            workers, slacks, sorted(set(workers).difference(*(each.workers for each in slacks)))
+        )
+
     def _has_quorums(self, ready: ReadyTask) -> bool:
         return all(slack.margin >= 0 for slack in self._get_slacks(ready))
 
@@ -273,7 +283,7 @@ class GroupDriver:
             while not is_validation or self._has_quorums(ready):
                 ready = await self._wait_for_centers(ready) if policy.failure_count else self._refresh_task(ready)
                 await self._wait_for_quorum(ready)
-                slacks = self._get_slacks(ready)
+                disconnected, slacks = self._avoid_broken_links(ready)
                 chosen = policy.choose_omitted(slacks)
                 omitted = chosen | self._list_omitted_without_inputs(policy, slacks[0])
                 task = ready.task
@@ -286,6 +296,7 @@ class GroupDriver:
                     continue
                 if isinstance(task, AssignTask):
                     self._masks.spend_masks(task.masks)
+                omitted |= disconnected
                 attempt, uses_masks = self._create_attempt(ready, task, policy, omitted), task is not ready.task
                 outcome = await self._run_attempt(ready, attempt, policy)
                 ready = self._refresh_task(ready)
@@ -304,6 +315,8 @@ class GroupDriver:
                     )
                     return
                 logger.warning("%s: attempt abandoned: %s", key, outcome.reason)
+                if outcome.kind == "stalled":
+                    self._links.start_avoidance()
                 if ready.merged_keys:  # Each of its validations now runs alone.
                     return
                 match await self._faults.handle_failure(

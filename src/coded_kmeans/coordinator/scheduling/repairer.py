@@ -22,6 +22,7 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.maintenance.validation import has_input_quorum
 from coded_kmeans.coordinator.scheduling.attempt import MISSED_HEARTBEAT_SECONDS, Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Success
+from coded_kmeans.coordinator.scheduling.broken_links import BrokenLinks
 from coded_kmeans.coordinator.scheduling.fault_handler import FaultHandler
 from coded_kmeans.coordinator.scheduling.repair_runner import Repair, RepairRunner
 from coded_kmeans.coordinator.scheduling.retry_policy import GiveUp, RetryPolicy, Slack
@@ -61,9 +62,11 @@ def _count_bytes(element_count: int, is_binary: bool) -> int:
 
 
 class GroupRepairer:
-    def __init__(self, context: Context, group_index: int, fence: int, faults: FaultHandler) -> None:
+    def __init__(
+        self, context: Context, group_index: int, fence: int, faults: FaultHandler, links: BrokenLinks
+    ) -> None:
         self._context, self._group_index, self._fence, self._faults = context, group_index, fence, faults
-        self._loop = asyncio.get_running_loop()
+        self._links, self._loop = links, asyncio.get_running_loop()
         self._needed: Counter[str] = Counter()
         self._blocking: Counter[str] = Counter()
         self._target_failures: dict[int, tuple[float, float]] = {}
@@ -218,7 +221,8 @@ class GroupRepairer:
             policy = self._faults.create_policy(group, is_validation=bool(validation))
         senders, ignored_senders = self._find_senders(task, group)
         slacks = [self._get_slack(task, policy, senders, group.decoding_count)]
-        omitted = policy.choose_omitted(slacks)
+        disconnected, slacks = self._links.choose_omitted(context.list_usable_workers(self._group_index), slacks)
+        omitted = policy.choose_omitted(slacks) | disconnected
         if group.minimum_sender_count < group.decoding_count:
             task = replace(task, senders=self._list_awaited_senders(task, group, senders - omitted))
         repair.attempt = attempt = Attempt(
@@ -243,10 +247,12 @@ class GroupRepairer:
         if isinstance(outcome, Success):
             for name in task.element_counts:
                 self._failure_times.pop(name, None)
-            self._faults.record_success(policy, omitted)
+            self._faults.record_success(policy, omitted - disconnected)
             await self._faults.clear_suspects(policy.restored_workers.keys() - omitted)
             return None
         logger.warning("repair abandoned: %s", outcome.reason)
+        if outcome.kind == "stalled":
+            self._links.start_avoidance()
         verdict = await self._faults.handle_failure(policy, outcome, slacks, omitted, group, task.element_counts)
         if verdict == GiveUp() and validation:
             if self._is_blocked(validation):

@@ -1,0 +1,61 @@
+"""Chooses workers to omit, so that no two members of an attempt lack a connection.
+
+An agreement that includes both ends of a broken link can lose both of them, so S such links could leave no quorum.
+"""
+
+import asyncio
+import math
+from collections.abc import Collection
+
+from coded_kmeans.coordinator.scheduling.retry_policy import Slack
+from coded_kmeans.coordinator.state.cluster.registry import WorkerRegistry
+from coded_kmeans.mpc.runtime.messages import build_mask, decode_mask, iterate_mask
+
+AVOIDANCE_SECONDS = 60.0
+"""Since a stall or the last omission. At other times a missing connection is probably being established."""
+
+
+class BrokenLinks:
+    def __init__(self, registry: WorkerRegistry) -> None:
+        self._registry, self._loop, self._expiry_time = registry, asyncio.get_running_loop(), -math.inf
+
+    def start_avoidance(self) -> None:
+        self._expiry_time = self._loop.time() + AVOIDANCE_SECONDS
+
+    def _find_missing_peers(self, workers: Collection[int]) -> dict[int, set[int]]:
+        missing_peers: dict[int, set[int]] = {index: set() for index in workers}
+        mask = build_mask(workers)
+        for index in workers:
+            connected = decode_mask(self._registry.links[index].heartbeat.connected_peers) | 1 << index
+            for peer in iterate_mask(mask & ~connected):
+                missing_peers[index].add(peer)
+                missing_peers[peer].add(index)
+        return missing_peers
+
+    def choose_omitted(
+        self, workers: Collection[int], slacks: list[Slack], optional_workers: Collection[int] = ()
+    ) -> tuple[set[int], list[Slack]]:
+        """Return one end of each broken link among `workers`, and what remains of `slacks`.
+
+        Omitting one of `optional_workers` uses no margin. Nobody is omitted if the margins do not suffice.
+        """
+        if self._loop.time() > self._expiry_time:
+            return set(), slacks
+        missing_peers, remaining, omitted = self._find_missing_peers(workers), slacks, set[int]()
+        while counts := {index: len(peers - omitted) for index, peers in missing_peers.items() if peers - omitted}:
+            candidates = [index for index in optional_workers if index in counts] or [
+                index for slack in remaining if slack.margin > 0 for index in slack.workers if index in counts
+            ]
+            if not candidates:
+                return set(), slacks
+            omitted.add(chosen := max(candidates, key=counts.__getitem__))
+            del missing_peers[chosen]
+            remaining = [_remove_worker(slack, chosen) for slack in remaining]
+        if omitted:
+            self.start_avoidance()
+        return omitted, remaining
+
+
+def _remove_worker(slack: Slack, worker_index: int) -> Slack:
+    workers = [index for index in slack.workers if index != worker_index]
+    return slack._replace(workers=workers, margin=slack.margin - (len(slack.workers) - len(workers)))
