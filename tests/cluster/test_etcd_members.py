@@ -16,6 +16,7 @@ from coded_kmeans.cluster.directory import initialize_bundles, initialize_cluste
 from coded_kmeans.cluster.inventory import Host, Inventory
 from coded_kmeans.cluster.launcher import LocalCluster, MemberStartError
 from coded_kmeans.errors import CodedKMeansError
+from coded_kmeans.metadata.identity import create_store_id
 from tests.support.etcd import EtcdCluster
 
 SUPPORTED_RELEASES = [("3.4.16", "1.13.15"), ("3.5.8", "1.19.8"), ("3.5.16", "1.24.0"), ("3.6.0", "1.23.9")]
@@ -99,6 +100,17 @@ class FiveHosts:
             self.launchers[index].stop()
             shutil.rmtree(self.launchers[index].directory / f"metadata/{index}/data")
 
+    def replace_store(self):
+        """Hosts 0, 3 and 4 start an empty store, while hosts 1 and 2 are down with the earlier one."""
+        self.etcd.run_with_store(create_store_id)
+        for launcher in self.launchers:
+            launcher.stop()
+        shutil.rmtree(self.launchers[0].directory / "metadata/0/data")
+        for index in (0, 3, 4):
+            (self.launchers[index].directory / "metadata/bootstrapped").unlink()
+        self.start_hosts(0, 3, 4)
+        self.etcd.run_with_store(lambda store: store.transact({}, {"later": b""}), [0, 3, 4])
+
     def assert_recovered(self):
         for index in (3, 4):
             assert self.etcd.run_with_store(lambda store: store.get("key"), [index]).value == b"saved"
@@ -143,3 +155,12 @@ def test_two_of_five_members_rejoin_in_turn_and_the_workers_run_meanwhile(hosts,
     hosts.start_hosts(4)
     hosts.start_hosts(3)
     hosts.assert_recovered()
+
+
+def test_members_of_a_replaced_store_rejoin_without_its_data(hosts):
+    hosts.replace_store()
+    hosts.start_hosts(1, 2)
+    for index in (1, 2):
+        assert hosts.etcd.get_member_id(index) not in hosts.old_ids
+        keys = {entry.key for entry in hosts.etcd.run_with_store(lambda store: store.get_range(""), [index])}
+        assert keys & {"key", "later"} == {"later"}

@@ -2,13 +2,16 @@
 
 import http.client
 import json
+import mmap
 import os
 import re
 import shutil
 import subprocess
 import sys
+import time
+from base64 import b64decode, b64encode
 from collections.abc import Collection
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
 
@@ -16,10 +19,13 @@ from coded_kmeans.api.config import Credentials
 from coded_kmeans.cluster.addresses import get_host, get_port
 from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.metadata.factory import create_etcd_ssl_context
+from coded_kmeans.metadata.identity import STORE_ID_KEY, STORE_ID_PATTERN
 from coded_kmeans.metadata.interface import MAXIMUM_VALUE_BYTES, SUPPORTED_ETCD_RELEASES
 from coded_kmeans.metadata.keys import MAXIMUM_OPERATION_COUNT
 
 REQUEST_TIMEOUT_SECONDS = 10.0
+STORE_ID_TIMEOUT_SECONDS = 3.0
+"""A member that has had no quorum since its start accepts connections, and does not answer."""
 
 
 class MemberConfig(Credentials, frozen=True, kw_only=True):
@@ -36,6 +42,15 @@ class MemberConfig(Credentials, frozen=True, kw_only=True):
 
     def has_write_ahead_log(self) -> bool:
         return any(self.data_directory.glob("member/wal/*.wal"))
+
+    def read_store_ids(self) -> set[bytes]:
+        """Return the ids in the member's files. Its log may also have those of failed transactions."""
+        store_ids: set[bytes] = set()
+        for path in (self.data_directory / "member/snap/db", *self.data_directory.glob("member/wal/*.wal")):
+            if path.exists() and path.stat().st_size:
+                with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content:
+                    store_ids.update(STORE_ID_PATTERN.findall(content))
+        return store_ids
 
 
 def find_etcd() -> str:
@@ -92,9 +107,9 @@ def build_member_command(member: MemberConfig, joined_peer_urls: Collection[str]
 
 
 def remove_member(member: MemberConfig, endpoint: str) -> None:
-    for entry in _post_request(member, endpoint, "list", {})["members"]:
+    for entry in _post_request(member, endpoint, "cluster/member/list", {})["members"]:
         if member.peer_url in entry["peerURLs"]:
-            _post_request(member, endpoint, "remove", {"ID": entry["ID"]})
+            _post_request(member, endpoint, "cluster/member/remove", {"ID": entry["ID"]})
 
 
 def replace_member(member: MemberConfig, endpoint: str) -> list[str]:
@@ -105,17 +120,32 @@ def replace_member(member: MemberConfig, endpoint: str) -> list[str]:
     So if two members are lost, both are removed before either is added, and the first joins a smaller cluster.
     """
     remove_member(member, endpoint)
-    members = _post_request(member, endpoint, "add", {"peerURLs": [member.peer_url]})["members"]
+    members = _post_request(member, endpoint, "cluster/member/add", {"peerURLs": [member.peer_url]})["members"]
     return [url for entry in members for url in entry["peerURLs"]]
 
 
-def _post_request(member: MemberConfig, endpoint: str, operation: str, request: dict[str, Any]) -> Any:
+def archive_foreign_data(member: MemberConfig) -> None:
+    """Rename the files of the stopped `member` if a quorum of the other members has started another store."""
+    if not (own_ids := member.read_store_ids()):
+        return
+    request = {"key": b64encode(STORE_ID_KEY.encode()).decode()}
+    for endpoint in member.endpoints[: member.index] + member.endpoints[member.index + 1 :]:
+        with suppress(UnavailableError):
+            entries = _post_request(member, endpoint, "kv/range", request, STORE_ID_TIMEOUT_SECONDS).get("kvs", ())
+            if own_ids.isdisjoint(b64decode(entry["value"]) for entry in entries):
+                (member.data_directory / "member").rename(member.data_directory / f"replaced-{time.time_ns()}")
+            return
+
+
+def _post_request(
+    member: MemberConfig, endpoint: str, path: str, request: dict[str, Any], timeout_seconds: float | None = None
+) -> Any:
     context = create_etcd_ssl_context(member.ca_certificate, member.certificate, member.private_key)
     try:
         with closing(
-            http.client.HTTPSConnection(endpoint, timeout=REQUEST_TIMEOUT_SECONDS, context=context)
+            http.client.HTTPSConnection(endpoint, timeout=timeout_seconds or REQUEST_TIMEOUT_SECONDS, context=context)
         ) as connection:
-            connection.request("POST", f"/v3/cluster/member/{operation}", json.dumps(request))
+            connection.request("POST", f"/v3/{path}", json.dumps(request))
             response = connection.getresponse()
             body = response.read().decode()
     except (OSError, http.client.HTTPException) as error:

@@ -16,7 +16,7 @@ import psutil
 
 from coded_kmeans.api.config import CoordinatorConfig, WorkerConfig, load_config
 from coded_kmeans.cluster.addresses import is_listening
-from coded_kmeans.cluster.etcd import MemberConfig, build_member_command, replace_member
+from coded_kmeans.cluster.etcd import MemberConfig, archive_foreign_data, build_member_command, replace_member
 from coded_kmeans.cluster.process import LocalProcess, ProcessStatus
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 
@@ -155,7 +155,10 @@ class LocalCluster:
             marker_path.touch()
 
     def _restart_members(self, members: Mapping[LocalProcess, MemberConfig], process_group: int | None) -> None:
-        """A member without a write-ahead log joins under a new member id."""
+        """A member without a write-ahead log, or with that of a replaced store, joins under a new member id."""
+        for process, member in members.items():
+            if not process.is_alive():
+                archive_foreign_data(member)
         wiped = {process: member for process, member in members.items() if not member.has_write_ahead_log()}
         if any(2 * len(wiped) >= len(member.endpoints) for member in wiped.values()):
             raise CodedKMeansError(

@@ -63,7 +63,7 @@ def _get_creation_time(context: Context, job_id: str | None) -> float:
     return progress.job.created_at if progress else 0.0
 
 
-def _get_entry_time(context: Context, job_id: str | None = None) -> float:
+def get_entry_time(context: Context, job_id: str | None = None) -> float:
     """A revocation or a replacement must be possible while most workers, and therefore their clocks, are unknown."""
     try:
         return context.get_time()
@@ -76,14 +76,14 @@ def create_entry(
 ) -> Records:
     """As `create_entry_at`, for the current time. An `actor` of None means this coordinator."""
     actor = actor or Identity("coordinator", str(context.index))
-    return create_entry_at(_get_entry_time(context, job_id), actor, action, job_id, **details)
+    return create_entry_at(get_entry_time(context, job_id), actor, action, job_id, **details)
 
 
 async def create_throttled_entry(
     context: Context, holder: str, action: AuditAction, job_id: str, **details: AuditDetail
 ) -> tuple[Records, dict[str, int]]:
     """Return the records, if any, and the conditions for an action that `holder` can repeat without a limit."""
-    key, now = f"{format_throttle_prefix(job_id)}{action}/{holder}", _get_entry_time(context, job_id)
+    key, now = f"{format_throttle_prefix(job_id)}{action}/{holder}", get_entry_time(context, job_id)
     stored, revision = await context.catalog.read(key, _Throttle)
     throttle = stored or _Throttle()
     if throttle.entry_count >= UNTHROTTLED_ENTRY_COUNT and now < throttle.last_time + THROTTLE_SECONDS:
@@ -143,7 +143,7 @@ async def read_page(context: Context, peer: Identity, request: ListAuditEntries)
 
 async def delete_expired_entries(context: Context) -> None:
     """Delete up to TRANSACTION_SIZE of the entries that are older than RETENTION_SECONDS."""
-    end = _format_time_prefix(max(_get_entry_time(context) - RETENTION_SECONDS, 0.0))
+    end = _format_time_prefix(max(get_entry_time(context) - RETENTION_SECONDS, 0.0))
     expired_keys = [
         stored.key
         for stored in await context.catalog.store.get_range(AUDIT_PREFIX, limit=TRANSACTION_SIZE, end=end)

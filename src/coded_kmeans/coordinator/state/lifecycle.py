@@ -14,7 +14,7 @@ from coded_kmeans.api.messages import Revision
 from coded_kmeans.api.records import WITHDRAWAL_CAPACITY, JobRecord, Manifest, Withdrawal, describe_excess_batches
 from coded_kmeans.api.requests import MAXIMUM_CUTOFF_DAYS
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.coordinator.state.audit import Records, create_entry, create_throttled_entry
+from coded_kmeans.coordinator.state.audit import Records, create_entry, create_throttled_entry, get_entry_time
 from coded_kmeans.coordinator.state.catalog import (
     JOB_PREFIX,
     REPORTED_PREFIX,
@@ -408,7 +408,7 @@ async def delete_job(
         if not is_stored and job_id not in context.registry.job_objects:
             raise NotFoundError(f"job {job_id} does not exist")
         conditions = {tombstone_key: 0} if revision is None else {key: revision}
-        records = {key: None, tombstone_key: context.get_time(), **create_entry(context, actor, "delete", job_id)}
+        records = {key: None, tombstone_key: get_entry_time(context), **create_entry(context, actor, "delete", job_id)}
         if await catalog.write(conditions | fence.conditions, records | fence.create_records()):
             break
         if revision is not None:
