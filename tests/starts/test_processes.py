@@ -2,10 +2,12 @@
 
 import shutil
 from collections import Counter
+from dataclasses import replace
 
 import numpy as np
 import pytest
 
+from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.seeding.plan import SAMPLE_ROW_COUNT
 from tests.cli.support import SMALL_CLUSTER, CommandRunner, wait_until
 from tests.cluster.test_exactness import pause_workers
@@ -17,6 +19,7 @@ from tests.starts.support import (
     create_reference,
     create_uploads,
     finish_job,
+    set_seeding_version,
     start_job,
 )
 
@@ -123,3 +126,21 @@ def test_simulate_and_reference_agree_without_a_start_in_the_job_file(tmp_path):
     runner.run_command("reference", "job.toml", "b.npy", "a.npy", "--output-directory", "plain")
     for name in ("centers.npy", "labels/a.npy", "labels/b.npy"):
         assert (tmp_path / "coded" / name).read_bytes() == (tmp_path / "plain" / name).read_bytes()
+
+
+def test_new_job_with_seeding_version_1_is_refused(cluster):
+    job = create_job()
+    with pytest.raises(InvalidInputError, match="seeding_version must be 2, got 1"):
+        cluster.admin.create_job(replace(job, parameters=set_seeding_version(job.parameters, 1)))
+
+
+@pytest.mark.parametrize(("options", "seeding_version"), [((), 2), (("--seeding-version", "1"), 1)])
+def test_reference_reproduces_both_seeding_versions(tmp_path, options, seeding_version):
+    keys = "cluster_count = 4\nfeature_count = 2\niteration_count = 1\nprecision_bits = 8\n"
+    (tmp_path / "job.toml").write_text(keys + "lower_bounds = 0\nupper_bounds = 255\n")
+    parameters = set_seeding_version(create_job().parameters, seeding_version)
+    reference = create_reference(parameters, uploads := create_uploads(parameters, [300]))
+    reference.run_iteration(uploads)
+    np.save(tmp_path / "a.npy", uploads[0])
+    CommandRunner(tmp_path).run_command("reference", "job.toml", "a.npy", "--output-directory", "plain", *options)
+    np.testing.assert_array_equal(np.load(tmp_path / "plain/centers.npy"), reference.centers)
