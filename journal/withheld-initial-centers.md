@@ -37,4 +37,4 @@ The first version failed on 100 equal rows beside 400 others: each split added o
 dominated and was omitted, and so on until too few were left. A part that ends in equal rows now takes up to 10 others.
 
 With 100,000 rows, 32 features and 64 clusters (one run each, loaded machine), fitting took 5.3 s instead of 3.7 s on
-normal rows, and 20.6 s instead of 15.6 s on Cauchy rows. Two outliers of similar size in one set still show as their sum.
+normal rows, and 20.6 s instead of 15.6 s on Cauchy rows. Two outliers of similar size in one set still showed as their sum, until [a later fix](bugs/fit-centers-reveals-outlier-pair.md).
