@@ -44,14 +44,15 @@ SCORES_PER_TRIAL_ROW = 6
 MINIMUM_TASK_SCORE_COUNT = 2**17
 """A packing or a perturbation is not split below the memory of this many scores per slot."""
 MAXIMUM_TASK_SCORE_COUNT = 2**22
-"""Per slot. It keeps a task's messages far below the frame limit, whatever the memory budget."""
+"""Per slot, recomputations included. It keeps a task's messages far below the frame limit under any memory budget."""
 SCORES_PER_CENTER_VALUE = 40
 """The cipher and the division of one coordinate, in each slot."""
 
 
 def _count_batch_scores(layout: ShareLayout, batch_block_limit: int) -> int:
     score_count = batch_block_limit * layout.group.block_row_count * layout.parameters.cluster_count
-    return min(score_count, MAXIMUM_TASK_SCORE_COUNT * layout.group.slot_count)
+    computation_count = 1 if layout.group.surplus_count else 2
+    return min(score_count, MAXIMUM_TASK_SCORE_COUNT * layout.group.slot_count // computation_count)
 
 
 def _count_task_scores(layout: ShareLayout, batch_block_limit: int) -> int:
