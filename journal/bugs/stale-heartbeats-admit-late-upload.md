@@ -10,3 +10,4 @@ State: fixed. Harm: wrong answer.
   the upper bound. Rejected: keeping the greatest offset, which would ignore the correction of a fast clock.
 - **Cost:** 9 more bytes and a field name per heartbeat.
 - **Test:** `tests/simulation/test_delayed_heartbeats.py` failed before the fix and passes with it. The reproduction script and its control pass.
+  The script is no evidence for this fix by itself: a resumed coordinator now also refuses that upload because too few workers have reported.
