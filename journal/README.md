@@ -83,6 +83,7 @@ Each file records one design decision: the problem, the options with their figur
 - [metadata-restore.md](metadata-restore.md): Recovering from a loss of the metadata
 - [etcd-recovery.md](etcd-recovery.md): Two lost etcd members of five, and releases without TLS 1.3
 - [agreed-time.md](agreed-time.md): No single clock decides a seal or a deletion
+- [faulty-disks.md](faulty-disks.md): Workers that send heartbeats but cannot do their work
 - [operations.md](operations.md): Keys, revocation and monitoring
 - [audit-log.md](audit-log.md): Recording who did what
 - [missed-cutoff.md](missed-cutoff.md): A missed cutoff, unique names and alerts
