@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from coded_kmeans.api.control import DeleteObjects
 from coded_kmeans.api.records import Commit, encode_record
-from coded_kmeans.coordinator.state.catalog import LEASE_PREFIX, VERSION_KEY, format_commit_key
+from coded_kmeans.coordinator.state.catalog import LEASE_PREFIX, VERSION_KEY, Generation, format_commit_key
 from coded_kmeans.coordinator.state.cluster.suspects import SuspectRecord, format_suspect_key
 from coded_kmeans.errors import CodedKMeansError, NotFoundError, UnavailableError
 from coded_kmeans.net.interface import Identity
@@ -324,3 +324,34 @@ def test_returning_coordinator_leaves_the_lease_of_a_group_with_a_pending_valida
             upload.cancel()
         cluster.advance_time(10)
         assert cluster.read_records(LEASE_PREFIX, int) == [1]
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_attempt_under_a_lost_lease_does_not_block_the_group(is_wiped):
+    with start_recovery_cluster(coordinator_count=2) as cluster:
+        job_id, (owner, standby) = cluster.create_job(), cluster.coordinators
+        exclude_workers(cluster, [0, 1])
+        cluster.call("admin", "seal_job", job_id)
+        with cluster.stop_machines([standby]):
+            with cluster.stop_machines([owner]):
+                cluster.advance_time(6)
+                cluster.database.transact({}, dict.fromkeys(map(format_suspect_key, [0, 1])), None)
+                saved = cluster.empty_store if is_wiped else cluster.save_store()
+                for _ in range(1000):
+                    cluster.database.transact({}, {VERSION_KEY: b""}, None)
+            cluster.run_until(lambda: all(each.service._router.attempts for each in cluster.workers))
+            owner.loop.pause()
+            cluster.load_store(saved)
+        cluster.assert_result(job_id, "a")
+
+
+def test_rollback_during_a_reconciliation_does_not_hide_a_job(cluster):
+    job_id = cluster.create_job()
+    cluster.load_store(cluster.empty_store)
+    cluster.run_until(lambda: "generation" in cluster.database.entries)
+    saved = cluster.save_store()
+    cluster.run_until(lambda: cluster.read_job(job_id))
+    cluster.load_store(saved)
+    cluster.run_until(lambda: cluster.read_record("generation", Generation).state == "active")
+    assert cluster.read_record("generation", Generation).unverified_workers == ()
+    cluster.finish_job(job_id, "a")

@@ -94,7 +94,8 @@ class History:
         assert self._is_cancelled in (None, status.state == "cancelled"), status
         assert status.cutoff >= self._cutoff.timestamp() and status.committed_iteration >= self._iteration, status
         assert status.state != "failed" and not (self._is_closed and status.state == "open"), status
-        self._iteration, self._is_closed = status.committed_iteration, status.state != "open"
+        self._iteration = status.committed_iteration
+        self._is_closed |= status.state not in ("open", "paused") or status.sealed_at is not None
         if status.sealed_at:
             self._is_included = {name: name in holders for name in ROWS}
         return sorted(holders)

@@ -26,7 +26,7 @@ class Plan(Message, frozen=True, kw_only=True):
     pass_index: int
     group_index: int
     fence: int
-    """The revision of the group's lease. A plan supersedes the group's attempts that have a lower one."""
+    """The revision of the group's lease. A plan supersedes the group's attempts of a lower `rank`."""
     workers: tuple[int, ...]
     """The worker index at each position: the group, followed by the receiving group of a transfer."""
     incarnations: tuple[bytes, ...]
@@ -40,6 +40,12 @@ class Plan(Message, frozen=True, kw_only=True):
     """An earlier attempt of the task failed a check, perhaps because of a corrupted cache."""
     ignored_senders: tuple[int, ...] = ()
     """Positions that take part in a repair as if they lacked its objects, because their shares may be wrong."""
+    generation_number: int = 0
+
+    @property
+    def rank(self) -> tuple[int, int]:
+        """Revisions restart when the store loses writes, so the generation takes precedence over `fence`."""
+        return self.generation_number, self.fence
 
 
 class Decided(Message, frozen=True):
@@ -124,6 +130,8 @@ class Heartbeat(Message, frozen=True):
     """The attempts whose queued frames, or those ahead of them, have advanced since the previous heartbeat."""
     monotonic_time: float = 0.0
     """The worker's monotonic clock. It distinguishes a delayed heartbeat from a wall clock that was set back."""
+    highest_rank: tuple[int, int] = (0, 0)
+    """Of the plans that the worker runs for any coordinator."""
 
 
 class Reported(Message, frozen=True):

@@ -158,6 +158,7 @@ class Worker:
                 store.free_mask_bytes,
                 write_error=store.write_error,
                 monotonic_time=asyncio.get_running_loop().time(),
+                highest_rank=max((each.plan.rank for each in self._router.attempts.values()), default=(0, 0)),
                 local_progress={attempt.plan.attempt_id: attempt.local_progress for attempt in attempts},
                 transmitting_attempts=tuple(
                     each.plan.attempt_id for each in attempts if each.poll_is_transmitting(written_bytes)
@@ -236,8 +237,8 @@ class Worker:
         if plan.incarnations[position] != link.incarnation or self._router.is_known(plan.attempt_id):
             return
         for other in [attempt.plan for attempt in self._router.attempts.values()]:
-            if other.group_index == plan.group_index and other.fence != plan.fence:
-                stale = min(other, plan, key=lambda candidate: candidate.fence)
+            if other.group_index == plan.group_index and other.rank != plan.rank:
+                stale = min(other, plan, key=lambda candidate: candidate.rank)
                 self._router.end_attempt(stale.attempt_id)
                 self._broadcast_failure(stale)
                 if stale is plan:

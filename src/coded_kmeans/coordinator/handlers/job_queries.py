@@ -77,11 +77,10 @@ class JobQueries:
         return self._summarize_job((await self.get_progress(job_id)).job)
 
     def _summarize_job(self, job: JobRecord) -> JobSummary:
-        state = _get_public_state(job)
         return JobSummary(
             job_id=job.job_id,
             name=job.name,
-            state="paused" if state == "running" and self._find_pause_reason(job.job_id) else state,
+            state="paused" if self._find_pause_reason(job) else _get_public_state(job),
             cutoff=job.cutoff,
             original_cutoff=job.original_cutoff,
             created_at=job.created_at,
@@ -100,8 +99,12 @@ class JobQueries:
                 return JobList(tuple(page), _get_cursor(progress))
         return JobList(tuple(page))
 
-    def _find_pause_reason(self, job_id: str) -> str | None:
-        context = self._context
+    def _find_pause_reason(self, job: JobRecord) -> str | None:
+        """An open job is paused too if its seal is in the store, and waits for the workers' copies."""
+        context, job_id = self._context, job.job_id
+        latest = context.view.jobs.get(job_id) if job.accepts_uploads else None
+        if _get_public_state(latest.job if latest else job) != "running":
+            return None
         others = [record for index, record in context.view.coordinators.items() if index != context.index]
         for group_index in range(context.cluster.group_count):
             if not context.has_quorum(group_index) and not any(group_index in each.reachable_groups for each in others):
@@ -114,7 +117,7 @@ class JobQueries:
     def describe_job(self, peer: Identity, progress: JobProgress) -> JobStatus:
         job = progress.job
         state = _get_public_state(job)
-        pause_reason = self._find_pause_reason(job.job_id) if state == "running" else None
+        pause_reason = self._find_pause_reason(job)
         receipts = {
             each.sequence: UploadReceipt(
                 each.holder, each.name if peer.role == "admin" or each.holder == peer.name else "", each.row_count

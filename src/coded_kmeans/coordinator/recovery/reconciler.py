@@ -21,6 +21,7 @@ from coded_kmeans.coordinator.recovery.record_table import RecordTable
 from coded_kmeans.coordinator.state.audit import create_entry
 from coded_kmeans.coordinator.state.catalog import (
     GENERATION_KEY,
+    JOB_PREFIX,
     RECONCILER_KEY,
     REPORTED_PREFIX,
     Generation,
@@ -74,9 +75,10 @@ class Reconciler:
                 scope: {version: mask & trusted for version, mask in each.items() if mask & trusted}
                 for scope, each in masks.items()
             }
-            if await self._merge_records(votes, fence):
+            if (merged_jobs := await self._merge_records(votes, fence)) is not None:
                 # An absent spare stays trusted: it may hold a replacement that the reporting workers have missed.
                 trusted |= build_mask(view.placement.spare_workers) & ~connected
+                trusted &= ~await self._find_outvoted_workers(merged_jobs)
                 await self._activate_generation(replace(generation, number=previous.number + 1), trusted, fence)
         finally:
             renewal.cancel()
@@ -93,8 +95,8 @@ class Reconciler:
         if not await self._context.catalog.write_in_chunks({GENERATION_KEY: fence}, encode_records(writes)):
             raise UnavailableError("the metadata changed during the reconciliation")
 
-    async def _merge_records(self, masks: Mapping[str, Mapping[RecordVersion, int]], fence: int) -> bool:
-        """Return False if the placement has changed. The quorums must then be counted again."""
+    async def _merge_records(self, masks: Mapping[str, Mapping[RecordVersion, int]], fence: int) -> Writes | None:
+        """Return the merged JobRecords by job id, or None if the quorums must be counted in a new placement."""
         context, table, view = self._context, self._table, self._context.view
         view.invalidate(view.stored_jobs)
         await view.refresh()
@@ -102,23 +104,31 @@ class Reconciler:
         await self._apply_writes(await merge_cluster(context, votes, self._reader), fence)
         await view.refresh()
         if view.placement != placement:
-            return False
+            return None
+        merged_jobs: Writes = {}
         for job_id in sorted(masks.keys() - {CLUSTER_SCOPE}):
             if table.is_divergent(job_id, masks[job_id].keys()):
                 merge = JobMerge(context, job_id, Votes(masks[job_id], table.get_records(job_id)), self._reader)
-                await self._apply_writes(await merge.compute_writes(), fence)
+                await self._apply_writes(writes := await merge.compute_writes(), fence)
+                merged_jobs[job_id] = writes[JOB_PREFIX + job_id]
                 logger.info("job %s: recovered from the workers' records", job_id)
-        return True
+        return merged_jobs
 
-    async def _activate_generation(self, generation: Generation, trusted: int, fence: int) -> None:
-        context, view = self._context, self._context.view
-        view.invalidate(view.stored_jobs)
+    async def _find_outvoted_workers(self, merged_jobs: Writes) -> int:
+        """Return the holders of the records that the merge has rejected. Any other difference remains evidence."""
+        view, workers = self._context.view, 0
+        view.invalidate(merged_jobs)
         await view.refresh()
-        for scope, outvoted in self._table.find_divergent_scopes(trusted).items():
-            trusted &= -1 if scope == CLUSTER_SCOPE else ~outvoted
+        for job_id, holders in self._table.find_divergent_scopes(workers=-1).items():
+            if (progress := view.stored_jobs.get(job_id)) and progress.job == merged_jobs.get(job_id):
+                workers |= holders
         for version, difference in self._table.list_differences(CLUSTER_SCOPE).items():
             if difference == "conflicting" and parse_object_name(version.name)[1] == "placement":
-                trusted &= ~self._table.get_holders(version)
+                workers |= self._table.get_holders(version)
+        return workers
+
+    async def _activate_generation(self, generation: Generation, trusted: int, fence: int) -> None:
+        context = self._context
         unverified = tuple(index for index in range(len(context.cluster.worker_addresses)) if not trusted >> index & 1)
         writes: Writes = dict.fromkeys(each.key for each in await context.catalog.store.get_range(REPORTED_PREFIX))
         await self._apply_writes(writes, fence)

@@ -85,15 +85,30 @@ class Recovery:
             return
         if reported:
             logger.warning("the metadata lacks or contradicts records that workers hold, for %s", sorted(reported))
-            view.reset()
-            next_generation = replace(generation, generation_id=secrets.token_hex(8), state="reconciling")
-            await context.catalog.write({GENERATION_KEY: revision}, {GENERATION_KEY: next_generation})
-            await view.refresh()
+            await self._end_generation()
             return
         self._compared_workers |= reporting
         self._compared_count = max(self._compared_count, min(context.count_members(self._compared_workers)))
         if self._compared_count >= context.read_quorum:
+            context.registry.generation_number = generation.number
             view.confirm_generation()
+
+    async def _end_generation(self) -> None:
+        view = self._context.view
+        view.reset()
+        generation = replace(view.generation, generation_id=secrets.token_hex(8), state="reconciling")
+        await self._context.catalog.write({GENERATION_KEY: view.generation_revision}, {GENERATION_KEY: generation})
+        await view.refresh()
+
+    async def _compare_plans(self) -> None:
+        """An attempt under a lease that the store has lost would outrank every new one of the same generation."""
+        view = self._context.view
+        ranks = [link.heartbeat.highest_rank for link in self._context.registry.links.values()]
+        await view.refresh()
+        number, revision = max(ranks, default=(0, 0))
+        if view.is_reconciled and number == view.generation.number and revision > (view.version or revision):
+            logger.warning("workers run attempts under lease revision %d, which the metadata lacks", revision)
+            await self._end_generation()
 
     def _is_compared(self, report_count: int) -> bool:
         view = self._context.view
@@ -163,6 +178,7 @@ class Recovery:
             if self._identified_reset_count != (reset_count := view.reset_count):
                 await create_store_id(context.catalog.store)
                 self._identified_reset_count = reset_count
+            await self._compare_plans()
         elif view.generation.state == "reconciling":
             if self._describe_missing_reports(self._collect_reports(), quorum):
                 return

@@ -110,6 +110,8 @@ class WorkerRegistry:
         """Each worker's wall clock minus the event loop's monotonic clock, as of its last heartbeat."""
         self.heartbeat_delays: dict[int, float] = {}
         """The seconds by which each worker's last heartbeat was slower than the fastest one of its connection."""
+        self.generation_number = 0
+        """Of the generation that this coordinator's plans belong to."""
         self.attempt_handlers: dict[bytes, Callable[[WorkerLink, Reported | Finished | Failed], None]] = {}
         self.changed = ChangeSignal()
         self.link_added = ChangeSignal()
