@@ -6,7 +6,7 @@ from hypothesis import given, settings, strategies
 from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.mpc.conversion.pivot_agreement import NO_OWNER, PivotAgreement, PivotAssignment, PivotReport, Roles
-from coded_kmeans.mpc.runtime.arbiter import Arbiter
+from coded_kmeans.mpc.runtime.arbiter import CONNECTED_QUORUM_TIMEOUT_SECONDS, Arbiter, ReceiptTable
 from coded_kmeans.mpc.runtime.messages import DEAL_STEP, DealReport, build_mask, encode_mask
 from tests.support.sharing import SEEDS, draw_groups
 
@@ -27,7 +27,9 @@ def test_deal_needs_a_responsive_quorum_that_holds_a_quorum_of_dealers():
     assert (6, 4) in arbiter.find_failing_links(all_positions)
     report_dealers(arbiter, [4], [2, 3, 4, 5, 6])
     assert arbiter.decide(0, build_mask(range(1, 7))) == []
-    assert [decision.dealers for decision in arbiter.decide(0, all_positions)] == [(2, 3, 4, 5, 6)]
+    assert arbiter.decide(0, all_positions) == []
+    decisions = arbiter.decide(CONNECTED_QUORUM_TIMEOUT_SECONDS, all_positions)
+    assert [decision.dealers for decision in decisions] == [(2, 3, 4, 5, 6)]
 
 
 def test_deal_is_decided_once():
@@ -86,3 +88,25 @@ def test_replacement_of_an_owner_gets_as_much_time_as_the_first_owners_took():
     report_deals()
     report_deals(agreement.decide(0, everybody).owners[0])
     assert [now for now in range(5, 20) if agreement.decide(now, everybody)] == [10, 16]
+
+
+def list_reachable_workers(position):
+    """Of 15 workers, with the failed links 0-1, 2-3, 4-5 and 6-7."""
+    return [each for each in range(15) if position >= 8 or each != position ^ 1]
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_agreed_dealers_reach_each_other_despite_s_failed_links(seed):
+    arbiter, decisions = Arbiter(GroupParameters(15, 2, 4, 2)), []
+    for position in random.Random(seed).sample(range(15), 15):
+        report_dealers(arbiter, [position], list_reachable_workers(position))
+        decisions += arbiter.decide(0, build_mask(range(15)))
+    (decision,) = decisions
+    assert all(set(decision.dealers) <= set(list_reachable_workers(each)) for each in decision.dealers)
+
+
+def test_failed_link_excludes_only_one_of_its_ends_from_the_holders():
+    table = ReceiptTable(11)
+    for position in range(15):
+        table.record_items(position, list_reachable_workers(position))
+    assert sorted(table.select_common(range(15), build_mask(range(15)), int)) == [0, 2, 4, 6, *range(8, 15)]

@@ -119,7 +119,7 @@ class PivotAgreement:
             max(candidates, key=lambda deal: (self._receipts.count_holders(deal, responsive), deal))
             for candidates in self._candidates
         ]
-        held = set(self._receipts.select_common(dict.fromkeys(best), responsive))
+        held = set(self._receipts.select_common(dict.fromkeys(best), responsive, lambda deal: deal[1]))
         failed = [pivot for pivot, deal in enumerate(best) if deal not in held]
         if not failed:
             return PivotDecision(self._step, tuple(round_index for round_index, _ in best))

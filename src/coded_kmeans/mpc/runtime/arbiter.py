@@ -7,8 +7,9 @@ An arbiter is never restored or replaced, because a second decision on the same 
 difference (leak). If it is lost, so is the attempt.
 """
 
+import math
 from collections import defaultdict
-from collections.abc import Hashable, Iterable
+from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 from typing import Generic, TypeVar
 
 from coded_kmeans.coding.group import GroupParameters
@@ -25,6 +26,9 @@ from coded_kmeans.mpc.runtime.messages import (
 )
 
 Item = TypeVar("Item", bound=Hashable)
+
+CONNECTED_QUORUM_TIMEOUT_SECONDS = 1.0
+"""How long the arbiter prefers to wait for dealers that hold each other's deals, once it could agree on others."""
 
 
 class ReceiptTable(Generic[Item]):
@@ -43,14 +47,33 @@ class ReceiptTable(Generic[Item]):
         """Return how many positions in the bitmask `responsive` hold `item`."""
         return (self.masks[item] & responsive).bit_count()
 
-    def select_common(self, items: Iterable[Item], responsive: int) -> list[Item]:
-        """Return items that one responsive quorum holds together, most widely held first."""
+    def select_common(self, items: Iterable[Item], responsive: int, get_dealer: Callable[[Item], int]) -> list[Item]:
+        """Return items that one responsive quorum holds together, most widely held first.
+
+        A dealer that lacks a selected item excludes no further holder, so a failed link costs only one of its ends.
+        """
         selected, common = [], responsive
         for item in sorted(items, key=lambda item: -self.count_holders(item, responsive)):
-            if self.count_holders(item, common) >= self._quorum:
+            is_excluded = (responsive & ~common) >> get_dealer(item) & 1
+            if self.count_holders(item, common) >= (common.bit_count() if is_excluded else self._quorum):
                 selected.append(item)
                 common &= self.masks[item]
         return selected
+
+
+def find_connected_workers(received: Sequence[int], receivers: Mapping[int, int], workers: int, quorum: int) -> int:
+    """Return at least `quorum` of the bitmask `workers` that hold each other's deals, or 0 if the search finds none.
+
+    `received` has the dealers of each receiver, and `receivers` the converse. The failed links are covered greedily.
+    """
+    while workers.bit_count() >= quorum:
+        unreached = {each: workers & ~(received[each] & receivers[each]) for each in iterate_mask(workers)}
+        if not any(unreached.values()):
+            return workers
+        # If a worker has only one failed link, some smallest cover contains the other end.
+        ends = [mask.bit_length() - 1 for mask in unreached.values() if mask.bit_count() == 1]
+        workers ^= 1 << max((unreached[each].bit_count(), each) for each in ends or unreached)[1]
+    return 0
 
 
 class Arbiter:
@@ -63,6 +86,7 @@ class Arbiter:
         self._received_deals = [0] * group.size
         self._deals = ReceiptTable[int](group.quorum)
         self._dealers: tuple[int, ...] = ()
+        self._fallback_time = math.inf
         self._agreements: dict[int, Agreement] = {}
         self._decided_steps: set[int] = set()
 
@@ -79,21 +103,29 @@ class Arbiter:
             self._agreements[report.step] = report.create_agreement(self._group, self._dealers, self.load)
         self._agreements[report.step].record_report(position, report)
 
-    def _select_dealers(self, responsive: int) -> tuple[int, ...]:
-        """A repair is useless if its targets lack an agreed deal, for example because one of their links fails."""
+    def _select_dealers(self, now: float, responsive: int) -> tuple[int, ...]:
+        """A repair is useless if its targets lack an agreed deal, for example because one of their links fails.
+
+        If only a quorum holds the agreed deals, every later step needs all links within it.
+        """
         quorum, received = self._group.quorum, [self._received_deals[each] for each in iterate_mask(self._targets)]
         for candidates in received or [(1 << self._group.size) - 1]:
             if candidates.bit_count() >= quorum:
-                dealers = self._deals.select_common(iterate_mask(candidates), responsive)
+                connected = find_connected_workers(
+                    self._received_deals, self._deals.masks, candidates & responsive, quorum
+                )
+                dealers = self._deals.select_common(iterate_mask(connected or candidates), responsive, int)
                 if len(dealers) >= quorum:
-                    return tuple(sorted(dealers[:quorum]))
+                    self._fallback_time = min(self._fallback_time, now + CONNECTED_QUORUM_TIMEOUT_SECONDS)
+                    if connected or now >= self._fallback_time:
+                        return tuple(sorted(dealers[:quorum]))
         return ()
 
     def decide(self, now: float, responsive: int) -> list[Decision]:
         """Return the new decisions. Only the positions in the bitmask `responsive` count towards a quorum."""
         decisions: list[Decision] = []
         if not self._dealers:
-            self._dealers = self._select_dealers(responsive)
+            self._dealers = self._select_dealers(now, responsive)
             if self._dealers:
                 decisions.append(DealDecision(DEAL_STEP, self._dealers))
         decisions += filter(None, [agreement.decide(now, responsive) for agreement in self._agreements.values()])

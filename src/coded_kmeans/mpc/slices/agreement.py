@@ -257,7 +257,7 @@ class SliceAgreement:
     def _agree_on_epoch(self, responsive: int) -> dict[int, tuple[int, ...]]:
         """All sets are complete, or the epoch is never used (leak)."""
         group, count = self._group, count_anchor_sets(self._group) * self._group.privacy_threshold
-        if self._deals is None or len(dealers := self._deals.select_common(range(group.size), responsive)) < count:
+        if self._deals is None or len(dealers := self._deals.select_common(range(group.size), responsive, int)) < count:
             return {}
         self._deals = None
         self._free_leaders.append(build_mask(range(group.size)))
