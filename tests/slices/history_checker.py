@@ -9,6 +9,7 @@ from coded_kmeans.coordinator.scheduling.attempt import MISSED_HEARTBEAT_SECONDS
 from coded_kmeans.coordinator.scheduling.attempt_state import Success
 from coded_kmeans.fields.field import DIGEST_BYTES
 from coded_kmeans.fields.random import SEED_BYTES
+from coded_kmeans.mpc.runtime.codeword import remove_checksum
 from coded_kmeans.mpc.runtime.dealing import ShareReader
 from coded_kmeans.mpc.runtime.session import get_step_number
 from coded_kmeans.mpc.slices.messages import REPLY, SEEDS, SHARES, RunSchedule, RunSelection
@@ -68,7 +69,9 @@ def _check_frame_order(record, slice_indexes):
             continue
         name = f"step {step} of run {run_id}"
         assert follower not in frames[run_id, step, is_reply], f"{name} has two frames for follower {follower}"
-        frames[run_id, step, is_reply][follower] = flags, each.payload
+        has_checksum = is_reply and not group.surplus_count
+        payload = bytes(remove_checksum(each.payload, follower, name)) if has_checksum else each.payload
+        frames[run_id, step, is_reply][follower] = flags, payload
         if is_reply:
             has_dealings = all((run_id, earlier, False, follower) in received for earlier in range(step))
             assert has_dealings, f"worker {follower} replies to {name} without an earlier dealing"
