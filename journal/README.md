@@ -40,6 +40,7 @@ Each file records one design decision: the problem, the options with their figur
 ## Checks and validation
 
 - [answer-checks.md](answer-checks.md): Checking every element of every answer
+- [checks-without-surplus.md](checks-without-surplus.md): Checking products and repairs in groups without surplus answers
 - [download-checks.md](download-checks.md): How many shares a client decodes and checks
 - [fault-location.md](fault-location.md): Finding a faulty worker without excluding a healthy one
 - [upload-validation.md](upload-validation.md): Validation in the service, limits per holder, and lost shares
