@@ -13,10 +13,13 @@ from coded_kmeans.api.control import InventoryChange
 from coded_kmeans.api.frames import ATTEMPT_ID_BYTES
 from coded_kmeans.api.requests import Segment
 from coded_kmeans.api.tasks import UpdateTask, ValidateTask
+from coded_kmeans.api.upload_requests import UploadReceipt
+from coded_kmeans.client.connections import session as client_session
 from coded_kmeans.client.connections.revocations import Revocations
 from coded_kmeans.client.transfer import share_writer, upload
 from coded_kmeans.coding.lagrange import LagrangeCode
 from coded_kmeans.coordinator.handlers import uploads
+from coded_kmeans.coordinator.handlers.requests import RequestHandler
 from coded_kmeans.coordinator.maintenance import validation
 from coded_kmeans.coordinator.maintenance.jobs import JobMaintenance
 from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
@@ -288,7 +291,7 @@ def skip_checks(set_attribute):
 
 def acknowledge_before_quorum(set_attribute):
     """Bug: one receipt completes a segment, and the staged shares become the job's rows without a validation."""
-    wrap_attribute(set_attribute, share_writer, "is_quorum_decided")(lambda original, calls, _: original(calls, 1))
+    wrap_attribute(set_attribute, client_session, "is_quorum_decided")(lambda original, calls, _: original(calls, 1))
     wrap_attribute(set_attribute, share_writer, "check_quorum")(lambda *_: None)
     wrap_attribute(set_attribute, commitment, "count_commitment_elements")(lambda *_: 0)
     set_attribute(upload, "compute_commitments", lambda shares, group: share_writer.create_empty_commitments(shares))
@@ -297,6 +300,11 @@ def acknowledge_before_quorum(set_attribute):
     wrap_attribute(set_attribute, uploads, "plan_validations")(lambda *_: asyncio.sleep(0, []))
     wrap_attribute(set_attribute, validation, "_is_on_quorum")(lambda *_: True)
     wrap_attribute(set_attribute, JobMaintenance, "_list_unused_names")(lambda *_: set())
+
+    @wrap_attribute(set_attribute, RequestHandler, "_wait_for_record_copies")
+    async def skip_manifest_quorum(original, handler, request, response):
+        if not isinstance(response, UploadReceipt):
+            await original(handler, request, response)
 
     @wrap_attribute(set_attribute, Staging, "list_validated_segments")
     def list_staged_segments(_, staging, layout):
