@@ -314,14 +314,16 @@ def test_revocation_on_the_workers_applies_before_the_reconciliation(cluster):
             cluster.call("a", "get_cluster_status")
 
 
-def test_returning_coordinator_leaves_the_lease_of_a_group_with_a_pending_validation(monkeypatch):
+@pytest.mark.parametrize("downtime_seconds", [0.1, 8])
+def test_restarted_coordinator_leaves_a_group_with_a_pending_validation_to_the_other(monkeypatch, downtime_seconds):
     monkeypatch.setattr("coded_kmeans.coordinator.scheduling.group_driver.GroupDriver._can_start", lambda *_: False)
     with start_recovery_cluster(coordinator_count=2) as cluster:
+        upload = cluster.start_call("a", "upload", cluster.create_job(""), ROWS["a"])
+        cluster.advance_time(2)
+        upload.cancel()
+        assert cluster.read_records(LEASE_PREFIX, int) == [0]
         with cluster.stop_machines(cluster.coordinators[:1]):
-            cluster.run_until(lambda: cluster.read_records(LEASE_PREFIX, int) == [1])
-            upload = cluster.start_call("a", "upload", cluster.create_job(""), ROWS["a"])
-            cluster.advance_time(2)
-            upload.cancel()
+            cluster.advance_time(downtime_seconds)
         cluster.advance_time(10)
         assert cluster.read_records(LEASE_PREFIX, int) == [1]
 
