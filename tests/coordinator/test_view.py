@@ -3,6 +3,7 @@
 import asyncio
 from unittest import mock
 
+import pytest
 from msgspec.structs import replace
 
 from coded_kmeans.api.control import ConnectPeers, StoreRecord
@@ -21,10 +22,12 @@ from coded_kmeans.coordinator.state.cluster.registry import MAXIMUM_BACKLOG_BYTE
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.view import MetadataView
 from coded_kmeans.coordinator.waiting import wait_until
+from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.release import ReleaseRule
 from coded_kmeans.net.peer_certificates import PeerCertificates
 from tests.simulation.metadata import MemoryDatabase, MemoryStore
+from tests.simulation.recovery import start_recovery_cluster
 from tests.simulation.scenario import draw_scenario
 from tests.simulation.scheduler import run_in_virtual_time
 
@@ -104,3 +107,11 @@ def test_seal_above_the_backlog_limit_does_not_close_the_link():
         connection.queued_bytes = factor * MAXIMUM_BACKLOG_BYTES
         link.send(ConnectPeers(()))
         assert connection.close.called == is_closed
+
+
+def test_store_of_another_cluster_is_refused():
+    with start_recovery_cluster() as cluster:
+        catalog = Catalog(MemoryStore(cluster.database))
+    view = MetadataView(replace(cluster.config, cluster_id="other"), catalog, PeerCertificates())
+    with pytest.raises(InvalidInputError, match="belongs to cluster simulation, not to other"):
+        asyncio.run(view.refresh())

@@ -1,5 +1,7 @@
 """Recoveries of the metadata store that can still go wrong."""
 
+from pathlib import Path
+
 import pytest
 
 from tests.cluster.test_etcd_members import hosts  # noqa: F401
@@ -12,4 +14,4 @@ def test_member_of_a_replaced_store_does_not_start_on_its_data_while_the_others_
         hosts.launchers[index].stop()
     hosts.start_hosts(1)
     [member] = hosts.launchers[1].get_processes()["metadata"]
-    assert member.state == "stopped" or any(member.data_directory.glob("replaced-*"))
+    assert member.state == "stopped" or any(Path(member.data_directory).glob("replaced-*"))

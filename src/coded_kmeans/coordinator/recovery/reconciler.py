@@ -133,6 +133,7 @@ class Reconciler:
         writes: Writes = dict.fromkeys(each.key for each in await context.catalog.store.get_range(REPORTED_PREFIX))
         await self._apply_writes(writes, fence)
         entry = create_entry(context, None, "reconcile", generation_id=generation.generation_id)
-        generation = replace(generation, state="active", unverified_workers=unverified)
+        cluster_id = context.cluster.cluster_id
+        generation = replace(generation, state="active", unverified_workers=unverified, cluster_id=cluster_id)
         await self._apply_writes({GENERATION_KEY: generation, **entry}, fence)
         logger.info("cluster generation %s is active", generation.generation_id)

@@ -216,6 +216,6 @@ class Recovery:
                 context.registry.links[index].send(DeleteRecords(copies[index], generation.number))
         verified = responsive.difference(copies)
         remaining = tuple(index for index in generation.unverified_workers if index not in verified)
-        if remaining != generation.unverified_workers:
-            generation = replace(generation, unverified_workers=remaining)
+        generation = replace(generation, unverified_workers=remaining, cluster_id=context.cluster.cluster_id)
+        if generation != view.generation:
             await context.catalog.write({GENERATION_KEY: view.generation_revision}, {GENERATION_KEY: generation})

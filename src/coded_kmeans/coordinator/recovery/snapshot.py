@@ -88,6 +88,7 @@ async def restore_snapshot(
     if snapshot.cluster_id != cluster_id:
         raise InvalidInputError(f"the snapshot is of cluster {snapshot.cluster_id}, not of cluster {cluster_id}")
     catalog = Catalog(store)
+    (await catalog.read_generation())[0].check_cluster(cluster_id)
     generation, revision = await _begin_restore(catalog)
     kept_prefixes = AUDIT_PREFIX, REVOCATION_PREFIX
     keys = (entry.key for entry in await store.get_range("") if not entry.key.startswith(kept_prefixes))

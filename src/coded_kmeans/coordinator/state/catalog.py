@@ -12,7 +12,7 @@ from coded_kmeans.api.migrations import decode_commit, is_result_obsolete
 from coded_kmeans.api.records import Commit, JobRecord, Manifest, decode_record, encode_record
 from coded_kmeans.api.requests import TaskKind
 from coded_kmeans.coordinator.waiting import ChangeSignal
-from coded_kmeans.errors import NotFoundError
+from coded_kmeans.errors import InvalidInputError, NotFoundError
 from coded_kmeans.metadata.interface import MAXIMUM_VALUE_BYTES, MetadataStore
 
 Record = TypeVar("Record")
@@ -125,6 +125,12 @@ class Generation(msgspec.Struct, frozen=True):
     """The workers that took no part in a reconciliation, and whose record copies have not been verified since."""
     number: int = 0
     """Increases with each activation. Workers hold a copy of every generation from number 1."""
+    cluster_id: str = ""
+    """Empty if an earlier release activated the generation."""
+
+    def check_cluster(self, cluster_id: str) -> None:
+        if self.cluster_id not in ("", cluster_id):
+            raise InvalidInputError(f"the metadata store belongs to cluster {self.cluster_id}, not to {cluster_id}")
 
 
 class CoordinatorRecord(msgspec.Struct, frozen=True):

@@ -134,6 +134,7 @@ class MetadataView:
         self.version, self._is_invalid, invalid_job_ids = None, False, set(self._invalid_job_ids)
         # Read first: a reconciliation activates its generation after its other writes.
         generation, generation_revision = await catalog.read_generation()
+        generation.check_cluster(self._cluster.cluster_id)
         # After a loss of metadata, revisions may repeat and an iteration may be committed with other objects.
         if version < self._highest_version or generation.generation_id != self.generation.generation_id:
             self.stored_jobs, self.generation, self.generation_revision = {}, Generation(generation.generation_id), -1
