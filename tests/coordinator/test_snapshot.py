@@ -15,10 +15,12 @@ from coded_kmeans.coordinator.recovery.snapshot import (
 )
 from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, Catalog, Generation
 from coded_kmeans.errors import InvalidInputError, RefusedError, UnavailableError
+from coded_kmeans.metadata.interface import MAXIMUM_VALUE_BYTES
 from coded_kmeans.metadata.sqlite import SqliteStore
 from tests.support.etcd import run_with_store, start_etcd
 
-VALUES = {f"data/{index}": b"x" for index in range(250)} | {f"job/{index}": bytes(700_000) for index in range(3)}
+LARGE_VALUE = bytes(MAXIMUM_VALUE_BYTES * 2 // 3)
+VALUES = {f"data/{index}": b"x" for index in range(250)} | {f"job/{index}": LARGE_VALUE for index in range(3)}
 SNAPSHOT = Snapshot("cluster", VALUES)
 
 
