@@ -61,7 +61,7 @@ def test_late_decimal_comma_is_read(tmp_path):
         (b"x;y\n1;2\n\n3;77,500\n", NAMES, r"row 1 \(0-based index\), column 'y' .* decimal comma"),
         (b"x,y\n1,2\n1,77,5\n", NAMES, "row 1 .* has 3 fields, but the header has 2"),
         (b"x,y\n1,2\n77,\n", NAMES, "row 1, column 1 .*'y'.* is null"),
-        (b"id,x,y\na,1,2\nb,76,2\nTotal,77,4\n\n", NAMES, "row 2 .* totals in column 'id'"),
+        (b"id,x,y\na,1,2\nb,76,2\nTotal,77,4\n\n", NAMES, "row 2 .* totals"),
         (b';x;y\r\n0;1;2\r\n"GRAND TOTAL:";77;4', (), "row 1 .* totals"),
         (b'x,y,id\n1,2,"a"\n3,4,"77\n5,6,c\n', NAMES, "row 1 .* unclosed quote"),
         (b'x,y,id\n1,2,77\n3,4,"\n5,6,c\n', NAMES, "row 1 .* unclosed quote"),
@@ -104,11 +104,11 @@ def test_csv_rows_do_not_depend_on_block_boundaries(tmp_path, monkeypatch, line_
 
 
 ENCLOSED_RECORD_PATTERNS = [
-    r"^[^,\r\n]*,1+,1+[\r\n]",
-    r"^[^,\r\n]*,1+[\r\n][\r\n,]*1+,",
-    r"^[^,\r\n]*[\r\n][\r\n,]*1+,1+,",
+    r",1+,1+[\r\n]",
+    r",1+[\r\n][\r\n,]*1+,|[\r\n]1,,1[\r\n]",
+    r"[\r\n][\r\n,]*1+,1+,",
 ]
-"""By column index, the memos that read as the end of one record and the start of another."""
+"""By column index, the memos that contain a record, or the end of one record and the start of another."""
 
 
 def format_field(text, dialect):

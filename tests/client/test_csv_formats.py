@@ -42,6 +42,7 @@ def read_upload(directory, *contents, suffix="csv", **options):
         (["x,y\n0,0\n1,0\n0,1\n1,1\n"], [[0, 0], [1, 0], [0, 1], [1, 1]]),
         (["x,y\n1,2\n1,2\n", "x,y\n1,-2\n-1,2\n0,0\n"], [[1, 2], [1, 2], [1, -2], [-1, 2], [0, 0]]),
         (["x,y\n1,5\n2,6\n3,7\n"], [[1, 5], [2, 6], [3, 7]]),
+        ([f"x,y\n{x},\n" for x in (9542, 459906381, 459920666)], [[9542, -1], [459906381, -1], [459920666, -1]]),
         (["x,y,\n1,2,   \n"], [[1, 2]]),
         (["x, y\n1, true\n2, false\n"], [[1, 1], [2, 0]]),
         (["x,y\n" + "1,\n" * 30 + "2,t\n3,f\n"], [[1, -1]] * 30 + [[2, 1], [3, 0]]),
@@ -80,7 +81,7 @@ def test_unambiguous_upload_is_read(directory, contents, expected):
         ([b"id,x,y\na,77,2\nZ\xfcrich Total,77,2\n"], "row 1 .* totals"),
         (["x,y,\n1,2,\n77,5,3\n"], "row 1 .* unquoted decimal comma"),
         (["x,y\n1,77\n", "x,y\n1,0\n2,T\n"], "part-1.csv: row 1 .*'y' is not true or false"),
-        (["id,x,y\na,1,2\nGesamtergebnis,77,2\n"], "row 1 .* totals"),
+        (["id,x,y\na1,1,2\nGesamtergebnis,77,2\n"], "row 1 .* totals"),
         (["id,x,y\na,77,2\nTotal,77,2\nb,3,4\nTotal,3,4\n"], "row 1 .* totals .*--allow-totals"),
         (["id,x,y\na,77,2\nTotal,77,2\nAverage,77,2\n"], "row 1 .* totals"),
         (['id,x,y\na,77,2\n"Total","77","2"\n"","",""\n'], "row 1 .* totals"),
@@ -89,11 +90,11 @@ def test_unambiguous_upload_is_read(directory, contents, expected):
         (["id,x,y\na,77,2\nTotal North,77,2\nb,3,4\n"], "row 1 .* totals .*--allow-totals"),
         (["id,x,y\nSumme Nord,77,2\na,77,2\n"], "row 0 .* totals"),
         (["id,x,y\na,77,2\nNorth subtotal (EUR),77,2\n"], "row 1 .* totals"),
-        (["id,name,x,y\n1,a,77,2\n,Total North,77,2\n"], "row 1 .* totals in column 'name'"),
-        ([",id,x,y\n0,a,77,2\n1,Total North,77,2\n"], "row 1 .* totals in column 'id'"),
+        (["id,name,x,y\n1,a,77,2\n,Total North,77,2\n"], "row 1 .* totals"),
+        ([",id,x,y\n0,a,77,2\n1,Total North,77,2\n"], "row 1 .* totals"),
         (["x,y,id\n77,2,a\n77,2,Total North\n"], "row 1 .* totals"),
         (["id,x,y\na,77,2\nTOTAL GÉNÉRAL,77,2\n"], "row 1 .* totals"),
-        (["branch,id,x,y\n,Total,77,2\nn,a,77,2\n"], "row 0 .* totals in column 'id'"),
+        (["branch,id,x,y\n,Total,77,2\nn,a,77,2\n"], "row 0 .* totals"),
         (["x,y,id\n77,2,a\n77,2,Subtotal\n3,4,b\n"], "row 1 .* totals"),
         (["a,true,false\nid,x,y\nb,false,true\n"], "a line before it is a valid record"),
         (["a,77,\nid,x,y\nb,1,2\n"], "a line before it is a valid record"),
@@ -189,9 +190,9 @@ def test_no_locale_is_misread(tmp_path_factory, integers, digit_count, separator
     translation = str.maketrans(dict(zip(",.", separators, strict=True)))
     contents = [f"x;y\n{value:,.{digit_count}f};\n".translate(translation) for value, _ in expected]
     separator = {".": "point", ",": "comma"}[separators[1]]
-    assert read_upload(directory, *contents, decimal_separator=separator) == expected
+    assert read_upload(directory, *contents, decimal_separator=separator, allow_totals=True) == expected
     try:
-        assert read_upload(directory, *contents) == expected
+        assert read_upload(directory, *contents, allow_totals=True) == expected
     except InvalidInputError as error:
         assert "--decimal-separator" in str(error)
 

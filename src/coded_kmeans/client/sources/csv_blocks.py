@@ -12,7 +12,7 @@ import pyarrow.csv
 
 from coded_kmeans.client.sources.csv_header import NUMBER_PATTERN, Header
 from coded_kmeans.client.sources.csv_records import Block, RecordError, RecordSplitter
-from coded_kmeans.client.sources.csv_totals import find_labels
+from coded_kmeans.client.sources.csv_texts import Texts, describe_texts
 from coded_kmeans.client.sources.csv_values import (
     FALSE_VALUES,
     NULL_MARKERS,
@@ -34,7 +34,7 @@ class ParsedBlock(NamedTuple):
     """The features, and then the id column."""
     fields: pa.Array | None
     """The features' text, unless pyarrow has converted them."""
-    labels: dict[int, Mask]
+    texts: Texts
 
 
 class BlockParser:
@@ -51,6 +51,7 @@ class BlockParser:
         self.splitter = splitter
         self.feature_indexes = list(map(header.names.index, feature_names))
         self._text_indexes = sorted(set(range(len(header.names))).difference(self.feature_indexes))
+        self.text_names = [header.names[index].casefold() or str(index) for index in self._text_indexes]
 
     def parse_block(self, block: Block | RecordError, id_indexes: list[int]) -> tuple[ParsedBlock | None, bool]:
         """Return the block's rows, if it has any, and whether records of only empty fields follow them."""
@@ -73,8 +74,8 @@ class BlockParser:
             raise
         if block.may_have_multiline_fields:
             self._check_enclosed_records(table)
-        label_indexes = [] if self._context.allow_totals else self._text_indexes
-        return ParsedBlock(batch, fields, find_labels(table, self._header.names, label_indexes)), has_empty_records
+        texts = describe_texts(table, [] if self._context.allow_totals else self._text_indexes)
+        return ParsedBlock(batch, fields, texts), has_empty_records
 
     def _read_table(self, data: bytes, types: dict[int, pa.DataType], decimal_point: str = ".") -> pa.Table:
         """Columns without an entry in `types` are binary."""

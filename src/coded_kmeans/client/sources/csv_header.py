@@ -8,7 +8,7 @@ from collections.abc import Iterator, Sequence, Set
 from contextlib import suppress
 from typing import NamedTuple
 
-from coded_kmeans.client.sources.csv_records import ZERO_RANGE_CAUSE, ZERO_SECTOR
+from coded_kmeans.client.sources.csv_records import ZERO_RANGE_CAUSE, ZERO_SECTOR, RecordError
 from coded_kmeans.client.sources.csv_values import WORD_VALUES
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
 
@@ -79,6 +79,16 @@ def check_title_lines(source_name: str, header: Header, feature_indexes: list[in
             raise InvalidInputError(
                 f"{source_name}: the header is missing from the first line, and a line before it is a valid record; "
                 "move that line below the header, or delete it if it is a title"
+            )
+
+
+def check_header_levels(header: Header, feature_indexes: list[int]) -> None:
+    """Refuse a first row of nulls under several levels of column names. pandas writes the index's name there."""
+    for fields in header.title_lines[-1:]:
+        if len(fields) == len(header.names) and fields[min(feature_indexes)] and min(feature_indexes):
+            raise RecordError(
+                "has no feature values and follows two lines of column names, like the last header line of a pivot "
+                "table; write a header of one line"
             )
 
 

@@ -10,11 +10,12 @@ from functools import cached_property, partial
 from pathlib import Path
 from typing import Any, BinaryIO
 
+import numpy as np
 import pyarrow as pa
 
 from coded_kmeans.client.sources.bzip2 import Bzip2Reader
 from coded_kmeans.client.sources.csv_blocks import EMPTY_RECORD_CAUSE, BlockParser, ParsedBlock
-from coded_kmeans.client.sources.csv_header import HEAD_BYTES, check_title_lines, parse_header
+from coded_kmeans.client.sources.csv_header import HEAD_BYTES, check_header_levels, check_title_lines, parse_header
 from coded_kmeans.client.sources.csv_records import RecordError, RecordSplitter
 from coded_kmeans.client.sources.csv_totals import TotalsCheck
 from coded_kmeans.client.sources.row_source import CsvContext
@@ -80,7 +81,9 @@ class CsvSource(TableSource):
 
     def _read_blocks(self, id_names: list[str], is_parallel: bool) -> Iterator[RowBlock]:
         header, context, row_count = self._header, self._context, 0
-        totals = TotalsCheck(header.names, self._parser.feature_indexes)
+        totals = None
+        if not context.allow_totals and self.name not in context.upload_totals.files:
+            totals = TotalsCheck(self.name, self._parser.text_names, len(self.column_names), context.upload_totals)
         has_empty_records = False
         try:
             for block, ends_in_empty_records in self._parse_blocks(list(map(header.names.index, id_names))):
@@ -89,9 +92,12 @@ class CsvSource(TableSource):
                 has_empty_records |= ends_in_empty_records
                 if not block:
                     continue
-                batch, fields, labels = block
-                totals.check_labels(labels)
-                totals.add_rows(rows := self._convert_batch(batch, row_count))
+                batch, fields, texts = block
+                rows = self._convert_batch(batch, row_count)
+                if totals:
+                    totals.add_block(rows, texts)
+                if not row_count and np.isnan(rows[0]).all():
+                    check_header_levels(header, self._parser.feature_indexes)
                 context.upload_format.add_block(self.name, row_count, rows, fields, self.column_names, header.delimiter)
                 yield rows, batch.columns[-1] if id_names else None
                 row_count += len(rows)
@@ -100,8 +106,9 @@ class CsvSource(TableSource):
             if has_empty_records and not row_count and len(context.source_names) == 1:
                 raise EmptySourceError(f"{self.name}: {EMPTY_TABLE_CAUSE}")
             context.upload_format.finish_file(self.name)
-            if context.has_options and not context.allow_totals:
-                totals.check_sums(row_count)
+            if totals:
+                totals.finish_file()
+            context.upload_totals.check_files()
         except RecordError as error:
             if not self._has_feature_names and (row_count + error.row_index == 0 or len(self.column_names) == 1):
                 error.description += "; text columns, title lines and spaces as delimiters need the job's feature_names"

@@ -1,82 +1,248 @@
-"""Refusal of the lines of totals in one CSV file, by their labels and by their values."""
+"""Refusal of the summary lines and footers in the CSV files of an upload (journal/csv-summary-lines.md).
+
+Values that match more closely than chance allows are sufficient. Weaker evidence is judged after the last file, by how
+often the upload's other rows have it.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+from functools import cached_property
+from itertools import chain, takewhile
+from typing import NamedTuple
 
 import numpy as np
-import pyarrow as pa
-from numpy.typing import NDArray
 
 from coded_kmeans.client.sources.csv_records import RecordError
-from coded_kmeans.client.sources.csv_values import Mask, match_fields
-
-_TOTAL_LABELS = (
-    r"(grand |sub[- ]?)?(totals?|totale|totaal|sum|suma|summe|somme)|(gesamt|zwischen|end)(summe|ergebnis)|(ins)?gesamt"
-    r"|eindtotaal|totale? (g..?n..?rale?|geral|complessivo)"
+from coded_kmeans.client.sources.csv_sums import (
+    EDGE_ROW_COUNT,
+    KEPT_ROW_COUNT,
+    SECTION_SEARCH_ROW_COUNT,
+    Candidates,
+    Match,
+    SumSearch,
+    Values,
+    find_matches,
 )
-"""Matched on bytes, so an accented letter has one or two."""
-_LEADING_LABELS = rf"(.* )?({_TOTAL_LABELS}|ergebnis)([ :(].*)?"
-_FIRST_COLUMN_LABELS = ["trailer", "footer", "average", "mean", "mittelwert", "count"]
-"""In other columns, `Average` and `Trailer` are ordinary categories. So is `Total loss` after another text."""
-_LABEL_STEMS = ["tota", "sum", "somme", "gesamt", "ergebnis", *_FIRST_COLUMN_LABELS]
-"""Each label contains one. Searching a column for them is several times faster than matching its fields."""
-_LABEL_PATTERN = r"(?i)^[\s*]*({})[\s*:]*$"
-_ADVICE = "delete such lines, or pass --allow-totals (allow_totals of CsvFiles) if they are records"
-TAIL_ROW_COUNT = 32
-FOOTER_ROW_COUNT = 4
-"""Other summaries, such as averages, may follow the totals."""
-SUM_TOLERANCE = 1e-4
-"""Relative. A spreadsheet adds the values before it rounds them."""
-MINIMUM_SUM_RATIO = 4
-"""One feature is sufficient evidence if its sum is this many times the largest value near the file's end."""
+from coded_kmeans.client.sources.csv_texts import RecordShapes, RowShape, Texts, remove_initials
+from coded_kmeans.client.sources.row_source import CsvContext
+from coded_kmeans.errors import InvalidInputError
+
+DECISIVE_PROBABILITY = 1e-6
+"""For one file. Each further file lowers the limit by more than it adds comparisons."""
+CLOSE_PROBABILITY = 1e-3
+"""Sufficient together with a label or an unusual shape."""
+LOOSE_PROBABILITY = 1e-2
+"""The limit on `digit_probability` for a complete match that counts together with other evidence."""
+UPLOAD_EDGE_ROW_COUNT = 3
+"""This many rows at each end of a file are also compared with the rows of all files."""
+_SUM_CAUSE = "equals the mean or the sum of other rows, like a line of totals"
+_LABEL_CAUSE = "has the label of a line of totals and also its values or its missing fields"
+_SHAPE_CAUSE = "has a count, a sum or a mean of other rows and a text unlike theirs, like a trailer or a line of totals"
+_NULL_CAUSE = "has no feature values and a text unlike that of the records, like a footer or a line of a header"
 
 
-def find_labels(table: pa.Table, names: list[str], text_indexes: list[int]) -> dict[int, Mask]:
-    """Return the rows with a label of totals, by text column. Columns without any may be omitted."""
-    labels = {}
-    for position, index in enumerate(text_indexes):
-        data = b"".join(chunk.buffers()[2] for chunk in table[index].chunks).lower()
-        if any(stem.encode() in data for stem in _LABEL_STEMS):
-            alternatives = [_LEADING_LABELS, *([] if index else _FIRST_COLUMN_LABELS)]
-            is_label = match_fields(table[index], _LABEL_PATTERN.format("|".join(alternatives)))
-            is_empty = [match_fields(table[each], "^$") for each in text_indexes[:position] if names[each]]
-            is_exact = match_fields(table[index], _LABEL_PATTERN.format(_TOTAL_LABELS))
-            labels[index] = is_label & (np.all(is_empty, axis=0) | is_exact)
-    return labels
+def _format_message(source_name: str, row_index: int, cause: str) -> str:
+    advice = "delete such lines, or pass --allow-totals (allow_totals of CsvFiles) if they are records"
+    return RecordError(f"{cause}; {advice}", row_index).format_message(source_name, 0)
+
+
+@dataclass
+class _Suspect:
+    """A row with evidence that is insufficient by itself."""
+
+    source_name: str
+    row_index: int
+    shape: RowShape
+    has_label: bool
+    is_at_edge: bool = False
+    """Whether only other suspects are between it and the start or the end of its file."""
+    is_null: bool = False
+    has_match: bool = False
+    has_close_match: bool = False
+    row_count: int = 1
+    """It stands for this many rows of its shape."""
+
+    def has_evidence(self) -> bool:
+        return self.has_label or self.is_null or self.has_match
+
+    def format_message(self, cause: str) -> str:
+        return _format_message(self.source_name, self.row_index, cause)
+
+
+class FileEvidence(NamedTuple):
+    row_count: int
+    totals: Values
+    edge_candidates: Candidates
+    suspects: list[_Suspect]
+    label_count: int
+    has_match: bool
+    sum_row_index: int | None
+    """That of a complete sum at an edge."""
+
+
+class UploadTotals:
+    """The evidence from the files that have been read completely."""
+
+    def __init__(self, context: CsvContext) -> None:
+        self._context, self._shapes, self.sample = context, RecordShapes(), np.empty(0)
+        self.files: dict[str, FileEvidence] = {}
+
+    def add_file(self, source_name: str, evidence: FileEvidence, shapes: RecordShapes, sample: Values) -> None:
+        self.files[source_name] = evidence
+        self.sample = np.concatenate([self.sample.reshape(-1, sample.shape[1]), sample])[:KEPT_ROW_COUNT]
+        self._shapes.add_counts(shapes)
+
+    def check_matches(self, source_name: str, matches: list[Match]) -> None:
+        limit = DECISIVE_PROBABILITY / len(self._context.source_names) ** 1.5
+        row_indexes = [match.row_index for match in matches if match.probability <= limit]
+        if row_indexes and self._context.has_options:
+            raise InvalidInputError(_format_message(source_name, min(row_indexes), _SUM_CAUSE))
+
+    def check_files(self) -> None:
+        """Do nothing until every file has been added."""
+        if len(self.files) == len(self._context.source_names) and self._refusal_message:
+            raise InvalidInputError(self._refusal_message)
+
+    @cached_property
+    def _refusal_message(self) -> str | None:
+        if not self._context.has_options:
+            return next(self._find_labelled_lines(), None)
+        self._check_upload_sums()
+        return next(chain(self._find_common_sums(), self._find_labelled_lines(), self._find_unusual_lines()), None)
+
+    def _check_upload_sums(self) -> None:
+        if len(self.files) > 1:
+            totals = np.sum([file.totals for file in self.files.values()], axis=0)
+            for name, file in self.files.items():
+                (sums, counts), edges = totals - file.totals, file.edge_candidates
+                candidates = edges._replace(sums=edges.sums + sums, counts=edges.counts + counts)
+                self.check_matches(name, find_matches(candidates, self.sample))
+
+    def _find_common_sums(self) -> Iterator[str]:
+        files = self.files.values()
+        if sum(file.row_count * (-1 if file.sum_row_index is None else 1) for file in files) >= 0:
+            for name, file in self.files.items():
+                if file.sum_row_index is not None:
+                    yield _format_message(name, file.sum_row_index, _SUM_CAUSE)
+
+    def _list_suspects(self) -> list[_Suspect]:
+        return [suspect for file in self.files.values() for suspect in file.suspects]
+
+    def _has_usual_keys(self, suspect: _Suspect) -> bool:
+        return bool(keys := self._shapes.select_keys(suspect.shape)) and not self._shapes.has_new_classes(keys)
+
+    def _exceed_chance(self, suspects: list[_Suspect]) -> bool:
+        """Loose matches are no evidence in an upload in which many files have one, as with small counts."""
+        matching_file_count = sum(file.has_match for file in self.files.values())
+        return any(each.has_close_match for each in suspects) or 2 * len(suspects) >= matching_file_count
+
+    def _find_labelled_lines(self) -> Iterator[str]:
+        labelled = [each for each in self._list_suspects() if each.has_label]
+        for each in labelled:
+            if self._shapes.lacks_keys(each.shape) or (each.is_at_edge and self._shapes.has_only_one_text(each.shape)):
+                yield each.format_message(_LABEL_CAUSE)
+        matching_by_position = {
+            (each.source_name, each.row_index): each
+            for each in sorted(labelled, key=lambda each: each.row_count)
+            if each.has_match and (each.has_close_match or each.is_at_edge or not self._has_usual_keys(each))
+        }
+        matching = [matching_by_position[position] for position in sorted(matching_by_position)]
+        label_count = sum(file.label_count for file in self.files.values())
+        if matching and 2 * sum(each.row_count for each in matching) >= label_count and self._exceed_chance(matching):
+            yield matching[0].format_message(_LABEL_CAUSE)
+
+    def _find_unusual_lines(self) -> Iterator[str]:
+        shapes, matching = self._shapes, []
+        for each in (each for each in self._list_suspects() if each.is_at_edge):
+            has_other_type = shapes.has_other_record_type(each.shape)
+            is_unusual = has_other_type or shapes.has_new_classes(each.shape)
+            keys = tuple(field for field in shapes.select_keys(each.shape) if field[1])
+            if each.is_null and (shapes.has_new_classes(keys) if keys else is_unusual):
+                yield each.format_message(_NULL_CAUSE)
+            if each.has_match and is_unusual and (has_other_type or not self._has_usual_keys(each)):
+                matching.append(each)
+        if matching and self._exceed_chance(matching):
+            yield matching[0].format_message(_SHAPE_CAUSE)
 
 
 class TotalsCheck:
-    def __init__(self, names: list[str], feature_indexes: list[int]) -> None:
-        self._names, self._sums = names, np.zeros(len(feature_indexes))
-        self._head = self._tail = np.empty((0, len(feature_indexes)))
-        self._data_indexes = set(range(min(feature_indexes), len(names)))
-        """The columns after a feature that have had a label in every row, such as the currency `SUM`."""
+    """Collects the evidence of one file."""
 
-    def check_labels(self, labels: dict[int, Mask]) -> None:
-        positions = [
-            (int(row_index), index)
-            for index, mask in labels.items()
-            for row_index in np.flatnonzero(mask & ~np.logical_and.accumulate(mask & (index in self._data_indexes)))[:1]
-        ]
-        for row_index, index in sorted(positions):
-            raise RecordError(f"is labelled as a line of totals in column {self._names[index]!r}; {_ADVICE}", row_index)
-        self._data_indexes &= {index for index, mask in labels.items() if mask.all()}
+    def __init__(self, source_name: str, text_names: list[str], feature_count: int, upload: UploadTotals) -> None:
+        self._source_name, self._text_names, self._upload = source_name, text_names, upload
+        self._search, self._shapes = SumSearch(feature_count, upload.sample), RecordShapes()
+        self._label_count, self._has_match = 0, False
+        self._pending_blocks: list[tuple[Values, Texts]] = []
+        self._pending_row_count = 0
+        self._edge_rows: dict[int, _Suspect] = {}
+        self._labelled_rows: dict[bytes, _Suspect] = {}
+        """By shape, and by whether they sum the rows since the preceding labelled row."""
 
-    @np.errstate(all="ignore")
-    def add_rows(self, rows: NDArray[np.float64]) -> None:
-        self._sums += np.nansum(rows, axis=0) if np.isnan(sums := rows.sum(axis=0)).any() else sums
-        self._head = np.concatenate([self._head, rows[:1]])[:1]
-        self._tail = np.concatenate([self._tail, rows[-TAIL_ROW_COUNT:]])[-TAIL_ROW_COUNT:]
+    def add_block(self, rows: Values, texts: Texts) -> None:
+        self._pending_blocks.append((rows, texts))
+        self._pending_row_count += len(rows)
+        if self._pending_row_count >= SECTION_SEARCH_ROW_COUNT:
+            self._search_pending_blocks()
 
-    @np.errstate(all="ignore")
-    def check_sums(self, row_count: int) -> None:
-        """Refuse a last row that sums the preceding ones, or a first row that sums the others. Indexes are negative."""
-        tail, sums = self._tail, self._sums
-        candidates = [
-            (index, tail[index], tail[:index], sums - np.nansum(tail[index:], axis=0))
-            for index in range(-min(FOOTER_ROW_COUNT, row_count), 0)
-        ]
-        candidates += [(-row_count, row, tail[1 - row_count :], sums - row) for row in self._head]
-        for index, row, other_rows, other_sums in candidates:
-            is_equal = np.isclose(row, other_sums, SUM_TOLERANCE, 0)
-            is_sum = is_equal & (row != 0) & ~np.isclose(other_rows, row, SUM_TOLERANCE, 0).any(axis=0)
-            ratios = np.nan_to_num(abs(row) / np.nanmax(abs(other_rows), axis=0, initial=0), posinf=0)
-            if (is_sum & ((is_equal | np.isnan(row)).all() | (ratios >= MINIMUM_SUM_RATIO))).any():
-                raise RecordError(f"equals the sum of other rows, like a line of totals; {_ADVICE}", index)
+    def _search_pending_blocks(self) -> None:
+        columns = zip(*((rows, *texts) for rows, texts in self._pending_blocks), strict=True)
+        rows, shapes, has_label = (np.concatenate(each) if len(each) > 1 else each[0] for each in columns)
+        self._pending_blocks, self._pending_row_count, offset = [], 0, self._search.row_count
+
+        def describe_row(index: int) -> _Suspect:
+            shape = tuple(zip(self._text_names, shapes[index].tolist(), strict=True))
+            return _Suspect(self._source_name, offset + index, shape, bool(has_label[index]))
+
+        matches, is_sum = self._search.add_rows(rows, label_indexes := np.flatnonzero(has_label))
+        self._upload.check_matches(self._source_name, matches)
+        self._has_match |= any(match.is_complete for match in matches)
+        self._shapes.add_rows(self._text_names, shapes[~has_label])
+        self._label_count += len(label_indexes)
+        if len(label_indexes):
+            kinds = np.column_stack([remove_initials(shapes[label_indexes]), is_sum])
+            _, positions, counts = np.unique(kinds, axis=0, return_index=True, return_counts=True)
+            for position, count in zip(positions, counts.tolist(), strict=True):
+                row = replace(describe_row(int(label_indexes[position])), has_match=bool(is_sum[position]), row_count=0)
+                self._labelled_rows.setdefault(kinds[position].tobytes(), row).row_count += count
+        end = self._search.row_count
+        self._edge_rows = {
+            index: self._edge_rows.get(index) or describe_row(index - offset)
+            for index in (*range(end)[:EDGE_ROW_COUNT], *range(end)[-EDGE_ROW_COUNT:])
+        }
+
+    def finish_file(self) -> None:
+        if self._pending_blocks:
+            self._search_pending_blocks()
+        search, rows, sum_row_index = self._search, self._edge_rows, None
+        self._upload.check_matches(self._source_name, matches := search.find_edge_matches())
+        for match in matches:
+            row = rows[match.row_index]
+            is_loose_match = match.is_complete and match.digit_probability <= LOOSE_PROBABILITY
+            row.has_close_match |= match.probability <= CLOSE_PROBABILITY
+            row.has_match |= row.has_close_match or is_loose_match
+            row.has_match |= row.has_label and match.is_complete and (match.has_sum or match.digit_probability < 1)
+            if (
+                is_loose_match
+                and match.has_sum
+                and (search.head.shape[1] > 1 or match.digit_probability <= CLOSE_PROBABILITY)
+            ):
+                sum_row_index = match.row_index
+        for row_index in search.find_control_records():
+            rows[row_index].has_match = True
+        edges = search.list_edge_candidates()
+        for row_index in edges.row_indexes[np.isnan(edges.rows).all(axis=1)]:
+            rows[row_index].is_null = True
+        suspects = list(filter(_Suspect.has_evidence, rows.values()))
+        for edge in (rows.values(), reversed(rows.values())):
+            for row in takewhile(_Suspect.has_evidence, edge):
+                row.is_at_edge = True
+        self._shapes.remove_rows(row.shape for row in suspects if not row.has_label)
+        for row in suspects:  # One match explains a footer's other labels, such as `Min` and `Max`.
+            row.row_count = sum(each.has_label for each in suspects) if row.has_close_match else 1
+        suspects += self._labelled_rows.values()
+        has_match = self._has_match or any(row.has_match for row in suspects)
+        edges = search.list_edge_candidates(UPLOAD_EDGE_ROW_COUNT)
+        evidence = FileEvidence(
+            search.row_count, search.totals, edges, suspects, self._label_count, has_match, sum_row_index
+        )
+        self._upload.add_file(self._source_name, evidence, self._shapes, search.head)

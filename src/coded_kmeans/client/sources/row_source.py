@@ -17,6 +17,7 @@ from coded_kmeans.errors import EmptySourceError, InvalidInputError
 from coded_kmeans.lloyd.quantization import NUMERIC_KINDS, remove_mask
 
 if TYPE_CHECKING:
+    from coded_kmeans.client.sources.csv_totals import UploadTotals
     from coded_kmeans.client.sources.csv_values import UploadFormat
 
 DATA_SUFFIXES = frozenset({".npy", ".parquet", ".csv", ".tsv"})
@@ -65,6 +66,12 @@ class CsvContext:
         from coded_kmeans.client.sources.csv_values import UploadFormat  # Importing pyarrow is slow.
 
         return UploadFormat(self)
+
+    @cached_property
+    def upload_totals(self) -> "UploadTotals":
+        from coded_kmeans.client.sources.csv_totals import UploadTotals
+
+        return UploadTotals(self)
 
 
 def open_source(

@@ -1,0 +1,282 @@
+"""Search for rows that equal the sums or means of other rows, with the probability of such a match by chance.
+
+All candidates are compared with a generous tolerance, and the best ones are evaluated (journal/csv-summary-lines.md).
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+Values = NDArray[np.float64]
+
+EDGE_ROW_COUNT = 8
+"""The number of summary lines that may be together at the start or end of a file."""
+SAMPLE_ROW_COUNT = 32
+KEPT_ROW_COUNT = SAMPLE_ROW_COUNT + EDGE_ROW_COUNT
+SECTION_SEARCH_ROW_COUNT = 2048
+"""Sections are followed from one subtotal to the next within this many rows from the start of a file."""
+MAXIMUM_SECTION_COUNT = 24
+UNLIMITED_SECTION_COUNT = 5
+"""The first sections may have any length."""
+EVALUATED_CANDIDATE_COUNT = 3
+RELATIVE_TOLERANCE = 1e-4
+MAXIMUM_ROUNDING_FRACTION = 0.02
+SIGNIFICANT_DIGIT_COUNT = 12
+MINIMUM_INDEPENDENT_FRACTION = 0.05
+PROBE_FEATURE_COUNT = 4
+"""Inside a file, candidates are ranked by this many features, those with the largest spread."""
+
+
+class Candidates(NamedTuple):
+    """Rows, each with the sums and the counts of the values that it may summarize."""
+
+    row_indexes: NDArray[np.int64]
+    rows: Values
+    sums: Values
+    counts: Values
+    trial_counts: NDArray[np.int64]
+    """The number of comparisons that are at least as plausible as this one."""
+
+    def select_rows(self, selection: NDArray[np.intp] | int) -> "Candidates":
+        return Candidates._make(each[selection] for each in self)
+
+
+class Match(NamedTuple):
+    row_index: int
+    probability: float
+    """An estimate of the probability that a record matches this closely."""
+    digit_probability: float
+    """A lower estimate, for values that are on no grid."""
+    is_complete: bool
+    """Whether every feature is null, a sum or a mean."""
+    has_sum: bool
+    """Whether a feature is a nonzero sum."""
+
+
+def _find_resolutions(rows: Values) -> tuple[Values, Values]:
+    """Return each feature's greatest common divisor, and the unit of its last decimal."""
+    rows = np.where(np.isfinite(rows), abs(rows), 0)
+    scales = 10 ** (SIGNIFICANT_DIGIT_COUNT - np.ceil(np.log10(rows.max(axis=0, initial=1e-200))))
+    divisors = np.gcd.reduce(np.rint(rows * scales).astype(np.int64), axis=0)
+    return np.maximum(divisors, 1) / scales, np.minimum(np.gcd(divisors, 10**SIGNIFICANT_DIGIT_COUNT) / scales, 1)
+
+
+def _compute_means(rows: Values) -> Values:
+    is_finite = np.isfinite(rows)
+    return np.asarray(rows.sum(axis=0, where=is_finite) / np.maximum(is_finite.sum(axis=0), 1))
+
+
+def _compute_spreads(rows: Values) -> Values:
+    return _compute_means(abs(rows - _compute_means(rows)))
+
+
+def _compare_rows(candidates: Candidates, units: Values, scales: Values) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+    """Return which values are sums, and which are means. A spreadsheet adds values before it rounds them to `units`."""
+    _, rows, sums, counts, _ = candidates
+    magnitudes = abs(rows)
+    lower, upper = RELATIVE_TOLERANCE * magnitudes, MAXIMUM_ROUNDING_FRACTION * np.maximum(magnitudes, scales)
+    is_sum = abs(rows - sums) <= np.maximum(lower, np.minimum(units * np.sqrt(counts), upper))
+    return is_sum, abs(rows - sums / counts) <= np.maximum(lower, np.minimum(units, upper))
+
+
+def _estimate_grid_steps(rows: Values) -> Values:
+    """Values that repeat, such as list prices, have sums on a coarser grid than their digits suggest."""
+    ordered = np.sort(np.where(rows == 0, np.nan, rows), axis=0)
+    is_repetition = ordered[1:] == ordered[:-1]
+    repeated_counts = is_repetition.sum(axis=0) - (is_repetition[1:] & is_repetition[:-1]).sum(axis=0)
+    return np.asarray(_compute_spreads(rows) * (4 * repeated_counts + 2) / np.isfinite(ordered).sum(axis=0) ** 2)
+
+
+def _combine_probabilities(probabilities: Values, sample: Values, mismatch_count: int) -> float:
+    """Return the probability that any set of features matches as closely as the closest ones.
+
+    A linear function of matching features, such as an amount in another currency, matches with them.
+    The number of sets is squared, because each feature that does not match is evidence of a record.
+    """
+    if not len(indexes := np.argsort(probabilities)[: min(len(sample), np.count_nonzero(probabilities < 1))]):
+        return 1.0
+    triangular = np.linalg.qr(np.nan_to_num(sample[:, indexes] / np.linalg.norm(sample[:, indexes], axis=0)), "r")
+    residuals = np.append(1, abs(np.diagonal(triangular))[1:])
+    factors = np.where(residuals > MINIMUM_INDEPENDENT_FRACTION, np.fmin(probabilities[indexes] / residuals, 1), 1)
+    return float(np.cumprod(factors * (1 + mismatch_count / np.arange(1, len(indexes) + 1)) ** 2).min())
+
+
+def _evaluate_candidate(candidate: Candidates, sample: Values, other_rows: Values) -> Match:
+    """`sample` has some of the summarized rows, and `other_rows` has further rows of the upload."""
+    row_index, row, sums, counts, trial_count = candidate
+    divisors, units = _find_resolutions(np.vstack([sample, row]))
+    row_units = np.maximum(units, _find_resolutions(row[np.newaxis])[1])
+    is_sum, is_mean = _compare_rows(candidate, row_units, _compute_means(abs(sample)))
+    is_evidence = (is_sum | is_mean) & (row != 0) & (counts > 1) & ~(sample == row).any(axis=0)
+    means, denominators = _compute_means(sample), np.where(is_sum, 1, counts)
+    all_rows = np.concatenate([sample, other_rows])
+    spreads = np.max([_compute_spreads(sample), _compute_spreads(all_rows), divisors, abs(row - means) / counts**2], 0)
+    densities = (1 + ((row - means) / spreads) ** 2) ** -1.5 / (2 * spreads)  # Student's t, 2 degrees of freedom.
+    widths = np.maximum(2 * abs(row - sums / denominators), divisors)
+    grid_widths = np.maximum(widths, _estimate_grid_steps(all_rows) / denominators)
+    by_digits, on_grid = np.where(is_evidence, np.fmin(np.array([widths, grid_widths]) * densities, 1), 1)
+    mismatch_count = int(np.count_nonzero(~(is_sum | is_mean | np.isnan(row))))
+    terms = np.where(np.isfinite(sample), sample, means) - np.where(is_sum, 0, means)
+    return Match(
+        row_index=int(row_index),
+        probability=min(1.0, _combine_probabilities(on_grid, terms, mismatch_count) * int(trial_count)),
+        digit_probability=_combine_probabilities(by_digits, terms, mismatch_count) * int(trial_count) ** 2,
+        is_complete=not mismatch_count,
+        has_sum=bool((is_sum & (row != 0)).any()),
+    )
+
+
+def _rank_candidates(candidates: Candidates, sample: Values, units: Values | None = None) -> list[int]:
+    """Return the first complete match, and the candidates that match in the most digits."""
+    divisors, sample_units = _find_resolutions(sample)
+    is_sum, is_mean = _compare_rows(candidates, sample_units if units is None else units, _compute_means(abs(sample)))
+    spreads = _compute_spreads(sample)
+    is_evidence = (is_sum | (is_mean & (spreads > 0))) & (candidates.rows != 0)
+    if not len(indexes := np.flatnonzero(is_evidence.any(axis=1))):
+        return []
+    (_, rows, sums, counts, trial_counts), is_sum = candidates.select_rows(indexes), is_sum[indexes]
+    is_complete = np.asarray((is_sum | is_mean[indexes] | np.isnan(rows)).all(axis=1))
+    widths = np.maximum(2 * abs(rows - sums / np.where(is_sum, 1, counts)), divisors)
+    scores = np.log1p(np.where(is_sum, abs(rows), spreads) / widths).sum(axis=1, where=is_evidence[indexes])
+    best = np.argsort(np.log(trial_counts) / 2 - scores, kind="stable")[:EVALUATED_CANDIDATE_COUNT]
+    best = best[is_complete[best] | (scores[best] > np.log(10))]
+    return sorted({*indexes[best].tolist(), *indexes[is_complete][:1].tolist()})
+
+
+@np.errstate(all="ignore")
+def find_matches(candidates: Candidates, sample: Values) -> list[Match]:
+    """`sample` has rows like the summarized ones, and may include the candidates."""
+    return [
+        _evaluate_candidate(each, sample[((sample != each.rows) & ~np.isnan(each.rows)).any(axis=1)], sample[:0])
+        for each in map(candidates.select_rows, _rank_candidates(candidates, sample, np.ones(1)))
+    ]
+
+
+def _accumulate_rows(rows: Values) -> Values:
+    """Element [0, i] has the sums of the first i rows, and element [1, i] the counts of their values."""
+    totals = np.zeros((2, rows.shape[1], len(rows) + 1)).swapaxes(1, 2)
+    if (is_null := np.isnan(rows)).any():
+        rows = np.where(is_null, 0, rows)
+        np.cumsum(~is_null, axis=0, out=totals[1, 1:])
+    else:
+        totals[1] = np.arange(len(rows) + 1)[:, np.newaxis]
+    np.cumsum(rows, axis=0, out=totals[0, 1:])
+    return totals
+
+
+class _Section(NamedTuple):
+    """Rows from `start` on, whose summary is either `heading`, the row before them, or the row after them."""
+
+    start: int
+    heading: Values | None
+    preceding_totals: Values
+    probability: float
+    """That of the matches which ended the preceding sections."""
+
+    def list_candidates(
+        self, rows: Values, totals: Values, offset: int, indexes: range, features: NDArray[np.intp] | slice
+    ) -> Candidates:
+        """Return one candidate for each index in `rows` of the section's last line. `rows` start at row `offset`."""
+        start, end, has_heading = indexes.start, indexes.stop, self.heading is not None
+        sums, counts = (
+            totals[:, start + has_heading : end + has_heading, features] - self.preceding_totals[..., features]
+        )
+        row_indexes = np.arange(offset + start, offset + end)
+        term_counts = row_indexes + has_heading - self.start
+        if self.heading is None:
+            return Candidates(row_indexes, rows[start:end, features], sums, counts, term_counts)
+        headings = np.broadcast_to(self.heading[:, features], sums.shape)
+        return Candidates(np.full(len(sums), self.start - 1), headings, sums, counts, term_counts)
+
+
+class SumSearch:
+    """The search in one file. Its memory does not depend on the row count."""
+
+    def __init__(self, feature_count: int, other_rows: Values) -> None:
+        self._other_rows = other_rows.reshape(-1, feature_count)
+        self.row_count, self.totals = 0, np.zeros((2, 1, feature_count))
+        self.head = self._tail = np.empty((0, feature_count))
+        self._sections = [_Section(0, None, self.totals, 1.0)]
+        self._totals_at_label = self.totals
+
+    @np.errstate(all="ignore")
+    def add_rows(self, rows: Values, label_indexes: NDArray[np.intp]) -> tuple[list[Match], NDArray[np.bool_]]:
+        """Return the matches of sections, and which rows `label_indexes` sum the rows since the preceding such row."""
+        totals, sample = _accumulate_rows(rows), np.concatenate([self._tail, rows[:SAMPLE_ROW_COUNT]])
+        totals += self.totals
+        matches = self._search_sections(rows, totals, sample)
+        starts = np.concatenate([self._totals_at_label, totals[:, label_indexes + 1]], axis=1)
+        sums, counts = totals[:, label_indexes] - starts[:, :-1]
+        labelled = Candidates(label_indexes, rows[label_indexes], sums, counts, np.ones_like(label_indexes))
+        is_sum, _ = _compare_rows(labelled, _find_resolutions(sample)[1], _compute_means(abs(sample)))
+        is_labelled_sum = (is_sum | np.isnan(labelled.rows)).all(axis=1) & (is_sum & (labelled.rows != 0)).any(axis=1)
+        self.head = np.concatenate([self.head, rows[: KEPT_ROW_COUNT - len(self.head)]])
+        self._tail = np.concatenate([self._tail, rows[-KEPT_ROW_COUNT:]])[-KEPT_ROW_COUNT:]
+        self.row_count, self.totals = self.row_count + len(rows), totals[:, [-1]]
+        self._totals_at_label = starts[:, [-1]]
+        return matches, is_labelled_sum
+
+    def _search_sections(self, rows: Values, totals: Values, sample: Values) -> list[Match]:
+        """A match starts another section, so many small sections are as much evidence as a large one."""
+        sections, offset, matches = self._sections, self.row_count, []
+        for index in range(min(2 - offset, len(rows))):  # A total may precede the first heading.
+            sections.append(_Section(offset + index + 1, rows[[index]], totals[:, [index + 1]], 1.0))
+        probes = np.argsort(-_compute_spreads(sample))[:PROBE_FEATURE_COUNT]
+        for section_index, section in enumerate(sections):
+            has_heading = section.heading is not None
+            end = len(rows) if section_index < UNLIMITED_SECTION_COUNT else SECTION_SEARCH_ROW_COUNT - offset
+            indexes = range(max(section.start + (not has_heading) - offset, 0), min(end, len(rows)))
+            if not indexes:
+                continue
+            candidates = section.list_candidates(rows, totals, offset, indexes, probes)
+            for index in map(indexes.__getitem__, _rank_candidates(candidates, sample[:, probes])):
+                candidate = section.list_candidates(rows, totals, offset, range(index, index + 1), slice(None))
+                terms = np.concatenate([self._tail, rows[: index + has_heading][-SAMPLE_ROW_COUNT:]])
+                term_count = min(candidate.trial_counts[0], SAMPLE_ROW_COUNT)
+                match = _evaluate_candidate(candidate.select_rows(0), terms[-term_count:], self._other_rows)
+                matches.append(match._replace(probability=match.probability * section.probability))
+                start = index + 1 + has_heading
+                if (
+                    (match.is_complete or match.probability < 1)
+                    and len(sections) < MAXIMUM_SECTION_COUNT
+                    and start < len(rows)
+                ):
+                    heading = rows[[index + 1]] if has_heading else None
+                    sections.append(_Section(offset + start, heading, totals[:, [start]], matches[-1].probability))
+        return matches
+
+    def list_edge_candidates(self, edge_row_count: int = EDGE_ROW_COUNT) -> Candidates:
+        """Return the first rows with the totals after them, and the last rows with the totals before them."""
+        head, tail = self.head[:edge_row_count], self._tail[::-1][:edge_row_count]
+        positions, last_positions = np.triu_indices(len(head))  # Other summary lines may precede the records.
+        excluded = np.concatenate([_accumulate_rows(each)[:, last_positions + 1] for each in (head, tail)], axis=1)
+        sums, counts = self.totals - excluded
+        row_indexes = np.concatenate([positions, self.row_count - 1 - positions])
+        rows = np.concatenate([head[positions], tail[positions]])
+        return Candidates(row_indexes, rows, sums, counts, np.tile(last_positions + 1, 2))
+
+    @np.errstate(all="ignore")
+    def find_edge_matches(self) -> list[Match]:
+        candidates, matches = self.list_edge_candidates(), []
+        for index in _rank_candidates(candidates, self.head, np.ones(1)):
+            candidate, depth = candidates.select_rows(index), candidates.trial_counts[index]
+            terms = self.head[depth:] if 2 * index < len(candidates.rows) else self._tail[:-depth]
+            matches.append(_evaluate_candidate(candidate, terms, self._other_rows))
+        return matches
+
+    @np.errstate(all="ignore")
+    def find_control_records(self) -> list[int]:
+        """Return the first and the last row if they have the row count, as the trailer `T,2,5.0` does.
+
+        A small count needs a column's sum beside it. A large one may include the header and the trailer.
+        """
+        row_indexes, is_large = [], self.row_count > 10
+        for row_index, rows in ((0, self.head[:3]), (self.row_count - 1, self._tail[:-4:-1])):
+            is_counter = (abs(np.diff(rows, axis=0)) == 1).all(axis=0)
+            is_count = np.isin(self.row_count - rows[0], [-1, 0, 1, 2] if is_large else [1]) & ~is_counter
+            if is_count.any() and self.row_count > 2:
+                others = rows[0, ~is_count & ~np.isnan(rows[0])].round(6)
+                if is_large or not len(others) or np.isin(others, (self.totals[0] - rows[0]).round(6)).any():
+                    row_indexes.append(row_index)
+        return row_indexes

@@ -1,0 +1,103 @@
+"""The shapes of the text fields of CSV rows, which tell a footer or a labelled summary line from a record."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from typing import NamedTuple, TypeAlias
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from coded_kmeans.client.sources.csv_values import Mask, match_fields
+
+_TOTAL_LABELS = (
+    "(sub-?)?(totals?|totale|totaal|sum|suma|summe|somme)|(gesamt|zwischen|end)?(summe|ergebnis)|(ins)?gesamt"
+    "|eindtotaal"
+)
+_STATISTIC_LABELS = "trailer|footer|all|average|avg|mean|median|mittelwert|count|min|max|minimum|maximum|std"
+_LABEL_PATTERN = rf"(?i)^[\s*]*((.* )?({_TOTAL_LABELS})([ :(].*)?|{_STATISTIC_LABELS})[\s*:.]*$"
+_DIGIT, _UPPER, _LOWER, _SPACE, _OTHER = 1, 2, 4, 8, 16
+_CLASS_MASK = 255
+_CHARACTERS = [bytes([code]) for code in range(256)]
+_CLASSES = bytes(
+    _DIGIT * each.isdigit() | _UPPER * each.isupper() | _LOWER * each.islower() | _SPACE * each.isspace() or _OTHER
+    for each in _CHARACTERS
+)
+_INITIALS = np.array([each[0] << 8 if each.isalpha() else 0 for each in _CHARACTERS], np.uint16)
+
+RowShape: TypeAlias = tuple[tuple[str, int], ...]
+"""The column name and the shape of each text field. A shape's low byte has the field's character classes, and its high
+byte has the first character, if that is a letter."""
+
+
+class Texts(NamedTuple):
+    shapes: NDArray[np.uint16]
+    """By row and text column."""
+    has_label: Mask
+
+
+def describe_texts(table: pa.Table, text_indexes: list[int]) -> Texts:
+    texts = Texts(np.zeros((len(table), len(text_indexes)), np.uint16, order="F"), np.zeros(len(table), bool))
+    for shapes, index in zip(texts.shapes.T, text_indexes, strict=True):
+        column = table[index].combine_chunks()
+        offsets = np.frombuffer(column.buffers()[1], np.int32)[column.offset :][: len(column) + 1]
+        if len(starts := offsets[:-1][is_filled := np.diff(offsets) > 0]):
+            data = bytes(column.buffers()[2][: offsets[-1]])
+            classes = np.bitwise_or.reduceat(np.frombuffer(data.translate(_CLASSES), np.uint8), starts)
+            shapes[is_filled] = classes | _INITIALS[np.frombuffer(data, np.uint8)[starts]]
+            if (classes & (_UPPER | _LOWER)).any():
+                texts.has_label[match_fields(column, _LABEL_PATTERN)] = True
+    return texts
+
+
+def remove_initials(shapes: NDArray[np.uint16]) -> NDArray[np.uint16]:
+    return shapes & np.uint16(_CLASS_MASK)
+
+
+class RecordShapes:
+    """How many of an upload's records have each shape, by column name."""
+
+    def __init__(self) -> None:
+        self._counts: defaultdict[str, Counter[int]] = defaultdict(Counter)
+
+    def add_rows(self, names: list[str], shapes: NDArray[np.uint16]) -> None:
+        for name, column in zip(names, shapes.T, strict=True):
+            values, counts = np.unique(column, return_counts=True)
+            self._counts[name].update(dict(zip(values.tolist(), counts.tolist(), strict=True)))
+
+    def add_counts(self, other: "RecordShapes") -> None:
+        for name, counts in other._counts.items():
+            self._counts[name].update(counts)
+
+    def remove_rows(self, rows: Iterable[RowShape]) -> None:
+        for name, shape in (field for row in rows for field in row):
+            self._counts[name] -= Counter([shape])
+
+    def _list_classes(self, name: str) -> set[int]:
+        return {shape & _CLASS_MASK for shape in self._counts[name]}
+
+    def select_keys(self, row: RowShape) -> RowShape:
+        """Return the fields in columns of ids or dates, whose values all have digits and are not several words."""
+        return tuple(
+            (name, shape)
+            for name, shape in row
+            if (classes := self._list_classes(name))
+            and all(each & _DIGIT and not (each & _SPACE and each & (_UPPER | _LOWER)) for each in classes)
+        )
+
+    def has_new_classes(self, row: RowShape) -> bool:
+        """Return whether a field has a set of character classes that no record has in its column."""
+        return any(self._counts[name] and shape & _CLASS_MASK not in self._list_classes(name) for name, shape in row)
+
+    def has_other_record_type(self, row: RowShape) -> bool:
+        """Return whether a field differs from the only shape of its column, as `T` differs from `D`."""
+        columns = [(self._counts[name], shape) for name, shape in row]
+        return any(len(counts) == 1 and counts.total() > 1 and shape not in counts for counts, shape in columns)
+
+    def lacks_keys(self, row: RowShape) -> bool:
+        return bool(keys := self.select_keys(row)) and not any(shape & _DIGIT for _, shape in keys)
+
+    def has_only_one_text(self, row: RowShape) -> bool:
+        """Return whether all other fields are empty, including one that no record leaves empty."""
+        empty_fields = tuple(field for field in row if not field[1])
+        return len(empty_fields) == len(row) - 1 and self.has_new_classes(empty_fields)

@@ -1,0 +1,82 @@
+"""Summary lines and footers are refused, and ordinary exports are not."""
+
+import numpy as np
+import pytest
+
+from coded_kmeans import InvalidInputError
+from coded_kmeans.client.sources.source_files import open_sources
+
+ROWS = np.random.default_rng(5).lognormal(3, 1, (60, 2)).round(2)
+LONG_ROWS = np.random.default_rng(6).lognormal(3, 1, (9000, 2)).round(2)
+
+
+def format_rows(rows, text="card"):
+    """`text` may contain {}, for the row's index."""
+    return "".join(
+        ",".join([text.format(index), *(f"{value:.2f}" for value in row)]) + "\n"
+        for index, row in enumerate(np.atleast_2d(rows))
+    )
+
+
+def format_sections(sections, summarize=np.sum, order=1):
+    return "".join("".join([format_rows(rows), format_rows(summarize(rows, axis=0))][::order]) for rows in sections)
+
+
+def count_rows(directory, contents, header="id,x,y"):
+    """Columns with names of one letter, or that start with `f`, are nullable features."""
+    for index, content in enumerate(contents):
+        (directory / f"part-{index:03}.csv").write_text(f"{header}\n{content}")
+    names = [name for name in header.split("\n")[-1].split(",") if len(name) == 1 or name[0] == "f"]
+    sources = open_sources(directory, names, nullable_indexes=set(range(len(names))))
+    return sum(len(chunk) for source in sources for chunk in source.read_chunks(1000))
+
+
+SUMMARIES = {
+    "subtotals": ([format_sections(np.split(ROWS, 3))], "row 20 "),
+    "subtotals above": ([format_sections(np.split(ROWS, 3), order=-1)], "row 0 "),
+    "subtotals of two rows": ([format_sections(np.split(ROWS.round(), 30))], "sum of other rows"),
+    "subtotals after a section of one row": ([format_sections(np.split(LONG_ROWS, [1, 5000]))], "row 5001 "),
+    "means of sections": ([format_sections(np.split(ROWS, 3), np.mean)], "the mean or the sum"),
+    "mean": ([format_sections([ROWS], np.mean)], "row 60 "),
+    "mean after extremes": ([format_rows([*ROWS, ROWS.min(0), ROWS.max(0), ROWS.mean(0)])], "row 62 "),
+    "total of two files": ([format_rows(ROWS[:30]), format_rows([*ROWS[30:], ROWS.sum(0)])], "001.csv: row 30 "),
+    "total in its own file": ([format_rows(ROWS.sum(0)), format_rows(ROWS)], "000.csv: row 0 "),
+    "labelled mean of one feature": ([format_rows(ROWS) + f"Avg,{ROWS[:, 0].mean():.1f},\n"], "row 60 "),
+    "label in place of an id": ([format_rows(ROWS, "T{}") + "Total,1,2\n" + format_rows(ROWS[:9], "U{}")], "row 60 "),
+    "footer of nulls": ([format_rows(ROWS, "T{}") + "Exported 2027-01-01,,\n"], "row 60 .* footer"),
+    "trailer": (["D,1.5,7\nD,3.5,9\nT,2,5.0\n"], "row 2 .* trailer"),
+    "trailer with a count": ([format_rows(ROWS, "D") + "T,62,0\n"], "row 60 .* trailer"),
+}
+
+
+@pytest.mark.parametrize(("contents", "message"), SUMMARIES.values(), ids=SUMMARIES)
+def test_summary_line_is_refused(tmp_path, contents, message):
+    with pytest.raises(InvalidInputError, match=f"{message}.*--allow-totals"):
+        count_rows(tmp_path, contents)
+
+
+def test_last_header_line_of_a_pivot_table_is_refused(tmp_path):
+    with pytest.raises(InvalidInputError, match=r"row 0 .* pivot table"):
+        count_rows(tmp_path, ["name,,\nann,90.5,80\nbob,,12.5\n"], ",amount,amount\ncategory,x,y")
+
+
+@pytest.mark.parametrize("row_index", [0, 30, 60])
+@pytest.mark.parametrize("line", ["T7,TOTAL,9.5,3", "T7,Suma,9.5,3", "T7,GOLDEN DIM SUM HOUSE,9.5,3", "T7,,,"])
+def test_record_with_a_merchant_name_or_nulls_is_read(tmp_path, line, row_index):
+    lines = format_rows(ROWS, "T{},BOOK SHOP").splitlines()
+    lines.insert(row_index, line)
+    assert count_rows(tmp_path, ["\n".join(lines)], "id,merchant,x,y") == 61
+    if not line.endswith(","):
+        assert count_rows(tmp_path, ["\n".join(each.split(",", 1)[1] for each in lines)], "merchant,x,y") == 61
+
+
+@pytest.mark.parametrize("kind", ["counts", "prices in several currencies"])
+def test_small_parts_with_chance_sums_are_read(tmp_path, kind):
+    generator, contents = np.random.default_rng(0), []
+    for row_count in [3, 4, 8, 15] * 25:
+        if kind == "counts":
+            rows = generator.negative_binomial(0.5, 0.5, (row_count, 3))
+        else:
+            rows = generator.integers(1, 5, (row_count, 1)) * 9.99 * np.array([1, 1.0837, 161.23])
+        contents.append(format_rows(rows, "T{}"))
+    assert count_rows(tmp_path, contents, "id,x,y,z") == 750
