@@ -43,3 +43,14 @@ if any("coded" in argument or "local_work" in argument for argument in sys.orig_
     Field.compute_digests = lambda _, rows: [0] * len(rows)
     BinaryField.add_digests = PrimeField.add_digests = lambda *_: 0
     PadTable._add_digests = add_zero_digests
+    from coded_kmeans.lloyd import assignment
+
+    assignment.plan_batch = lambda group, parameters, block_count, mask_format=None: assignment._plan_copy(
+        group, parameters, block_count, mask_format
+    )
+    from coded_kmeans.mpc.primitives.evaluator import Wires
+    from coded_kmeans.mpc.runtime.program import Program
+    from coded_kmeans.planning import programs
+
+    programs._create_program = lambda group, _: Program(group)
+    Wires._compute_checksums = lambda wires, shares: np.zeros(shares.size // wires._rows.shape[1], np.uint64)
