@@ -2,14 +2,13 @@
 
 import pytest
 
-from coded_kmeans.api.tasks import OrderTask, ReseedTask, SampledRows, SeedTask
+from coded_kmeans.api.tasks import OrderTask, ReseedTask, SampledRows
 from coded_kmeans.coding.group import GroupParameters
 from tests.planning.test_task_memory import check_task_size
 from tests.starts.support import create_job
 
 PARAMETERS, ROW_COUNT = create_job(64, 64, 16).parameters, 2**15
 TASKS = {
-    "round": SeedTask(PARAMETERS, ROW_COUNT, (), None, 0, 1),
     "reseeding": ReseedTask(PARAMETERS, 2**12, (), "", "", None, False),
     "order": OrderTask(PARAMETERS, SampledRows((), ROW_COUNT, ((0, ROW_COUNT),)), ((128, ROW_COUNT // 128),)),
 }

@@ -9,15 +9,15 @@ from msgspec.structs import replace
 
 from coded_kmeans.api.records import JobRecord, Manifest
 from coded_kmeans.api.requests import Segment
-from coded_kmeans.api.tasks import AssignTask, PerturbTask
+from coded_kmeans.api.tasks import AssignTask, PerturbTask, SeedTask
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.lloyd.layout import ShareLayout
-from coded_kmeans.lloyd.seeding.plan import SAMPLE_ROW_COUNT
+from coded_kmeans.lloyd.seeding.plan import SAMPLE_ROW_COUNT, SeedingPlan
 from coded_kmeans.net.interface import MAXIMUM_PAYLOAD_BYTES
 from coded_kmeans.planning.batches import plan_batches
 from coded_kmeans.planning.programs import build_program
 from coded_kmeans.planning.sample_tasks import SampleTasks
-from coded_kmeans.planning.seeding import choose_perturbed_center_count
+from coded_kmeans.planning.seeding import choose_perturbed_center_count, choose_trial_count
 from coded_kmeans.planning.sizing import RESERVED_MEMORY_BYTES, choose_batch_block_limit, compute_attempt_memory_limit
 from tests.simulation.scenario import draw_scenario
 from tests.starts.support import create_job
@@ -63,6 +63,17 @@ def test_batches_of_many_holders(holder_count, release_size, is_split):
     task = AssignTask(parameters, (), max(batch_sizes) * block_count, "", True, True, count_ranges=ranges)
     check_task_size(cluster.group, task, cluster.worker_memory_budget_bytes)
     assert sum(batch_sizes) == holder_count and (len(batch_sizes) > 1) == is_split
+
+
+@pytest.mark.parametrize("group", [(4, 1, 1), (9, 2, 2, 2), (15, 4, 4, 2), (27, 8, 8, 2)])
+def test_trials_of_one_task_fit_512_mib(group):
+    group, plan = GroupParameters(*group), SeedingPlan(create_job(64, 32, 16).parameters, SAMPLE_ROW_COUNT)
+    cluster, layout = (
+        SimpleNamespace(group=group, worker_memory_budget_bytes=512 << 20),
+        ShareLayout(group, plan.parameters),
+    )
+    trial_count = choose_trial_count(layout, plan, choose_batch_block_limit(cluster, plan.parameters))
+    check_task_size(group, SeedTask(plan.parameters, plan.row_count, (), None, 0, 1, 0, trial_count), 512 << 20)
 
 
 def test_tournament_of_a_thousand_clusters_is_built_within_half_of_the_reserve():

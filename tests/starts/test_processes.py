@@ -42,6 +42,7 @@ def test_sample_of_several_batches_in_both_groups_with_paused_workers(cluster):
         finish_job(cluster, job_id, uploads, create_reference(job.parameters, uploads.values()))
     counts = Counter(task.group_index for task in cluster.admin.list_tasks(job_id) if task.kind == "sample")
     assert min(counts[0], counts[1]) > 1
+    assert {"order", "pack", "trial"} <= {task.kind for task in cluster.admin.list_tasks(job_id)}
 
 
 def test_holder_names_upload_names_and_arrival_order_do_not_matter(cluster):

@@ -103,6 +103,19 @@ def test_uploads_with_equal_linear_keys_depend_on_their_order_only_in_version_1(
     assert not np.array_equal(*(check_seeding(PACKED_GROUP, old_parameters, uploads) for uploads in orders))
 
 
+@pytest.mark.parametrize("precision_bits", [1, 8], ids=["tied_trials", "distinct_trials"])
+def test_round_in_one_task_per_trial_stores_the_state_of_the_whole_round(precision_bits):
+    parameters = create_job(precision_bits=precision_bits).parameters
+    rows = np.array([[0, 0], [0, 1], [1, 0], [1, 1]]) if precision_bits == 1 else create_uploads(parameters, [40])[0]
+    runner, incumbent = TaskRunner(PACKED_GROUP, parameters), None
+    sample = run_sampling(runner, [rows])[1]
+    arguments = *sample, runner.run_task(SeedTask(*sample, None, 0, 1))["seeding"], 1, 2
+    for trial in range(plan.SeedingPlan(parameters, len(rows)).trial_count):
+        incumbent = runner.run_task(SeedTask(*arguments, trial, trial + 1, incumbent))["seeding"]
+    code, names = get_code(PRIME_FIELD, PACKED_GROUP), (incumbent, runner.run_task(SeedTask(*arguments))["seeding"])
+    np.testing.assert_array_equal(*(code.decode(runner.objects[name], PACKED_GROUP.degree) for name in names))
+
+
 def test_sample_that_several_tasks_order_and_pack(monkeypatch):
     monkeypatch.setattr(seeding, "MINIMUM_TASK_SCORE_COUNT", 400)
     monkeypatch.setattr("coded_kmeans.planning.sample_tasks.ORDER_PAIR_COUNT", 2)

@@ -19,7 +19,19 @@ from coded_kmeans.lloyd.parameters import JobParameters
 
 JobState: TypeAlias = Literal["open", "running", "paused", "succeeded", "failed", "cancelled"]
 TaskKind: TypeAlias = Literal[
-    "assign", "gather", "update", "scatter", "validate", "sample", "order", "pack", "seed", "reseed", "start", "copy"
+    "assign",
+    "gather",
+    "update",
+    "scatter",
+    "validate",
+    "sample",
+    "order",
+    "pack",
+    "trial",
+    "seed",
+    "reseed",
+    "start",
+    "copy",
 ]
 StartKind: TypeAlias = Literal["file", "k-means++", "job"]
 HolderName: TypeAlias = Annotated[str, msgspec.Meta(pattern=rf"\A{IDENTIFIER_PATTERN}\Z")]

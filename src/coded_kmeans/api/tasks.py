@@ -126,10 +126,15 @@ class SeedTask(Message, frozen=True, tag="seed"):
     """None before the first round."""
     first_round: int
     end_round: int
+    first_trial: int = 0
+    end_trial: int | None = None
+    """Set if later tasks run the remaining trials of the only round."""
+    incumbent: str | None = None
+    """The state after the best of the round's earlier trials."""
 
     @property
     def inputs(self) -> tuple[str, ...]:
-        return (*self.sample, *filter(None, [self.state]))
+        return (*self.sample, *filter(None, [self.state, self.incumbent]))
 
 
 class ReseedTask(Message, frozen=True, tag="reseed"):

@@ -32,7 +32,7 @@ from coded_kmeans.lloyd.seeding.rounds import (
     get_sample_format,
     get_state_format,
 )
-from coded_kmeans.lloyd.seeding.sample import extract_rows, pack_sample
+from coded_kmeans.lloyd.seeding.sample import extract_rows, pack_sample, select_columns
 from coded_kmeans.mpc.primitives.reshare import reshare
 from coded_kmeans.mpc.primitives.sources import encode_constant
 from coded_kmeans.mpc.runtime.program import Program, Sharing, concatenate, rearrange
@@ -66,6 +66,12 @@ def choose_round_count(layout: ShareLayout, plan: SeedingPlan, batch_block_limit
     return min(max(score_count // (SCORES_PER_TRIAL_ROW * plan.trial_count * plan.row_count), 1), MAXIMUM_ROUND_COUNT)
 
 
+def choose_trial_count(layout: ShareLayout, plan: SeedingPlan, batch_block_limit: int) -> int:
+    """Return how many trials of a round one task runs. It runs alone, and may take two batches' memory."""
+    score_count = 2 * _count_task_scores(layout, batch_block_limit) * layout.group.slot_count
+    return min(max(score_count // (SCORES_PER_TRIAL_ROW * plan.row_count), 1), plan.trial_count)
+
+
 def choose_pack_column_count(layout: ShareLayout, plan: SeedingPlan, batch_block_limit: int) -> int:
     """Return how many columns of the sample one task packs. Dropping bits converts each remaining bit to F_p."""
     column_score_count = plan.parameters.feature_count * (plan.parameters.precision_bits if plan.dropped_bits else 1)
@@ -81,13 +87,13 @@ def choose_perturbed_center_count(layout: ShareLayout, plan: SeedingPlan, batch_
 
 
 def _read_rows(program: Program, rows: SampledRows, feature_count: int) -> Sharing:
-    """Return rows[row, feature]."""
-    values = program.read_objects(rows.inputs, PRIME_FIELD, (feature_count, rows.input_row_count))
+    """Return rows[row, feature]. The caller passes the part that it needs to `prepare_input`, which may reshare it."""
+    values = program.read_unchecked(rows.inputs, PRIME_FIELD, (feature_count, rows.input_row_count))
     return rearrange(lambda shares: np.concatenate([shares.T[start:end] for start, end in rows.ranges]), values)
 
 
 def _add_ordering(program: Program, task: OrderTask) -> Sharing:
-    rows = _read_rows(program, task.rows, task.parameters.feature_count)
+    rows = program.prepare_input(_read_rows(program, task.rows, task.parameters.feature_count))
     starts = itertools.accumulate((upload_count * row_count for upload_count, row_count in task.runs), initial=0)
     runs = [
         rows[start:end].reshape(upload_count, -1)
@@ -98,7 +104,8 @@ def _add_ordering(program: Program, task: OrderTask) -> Sharing:
 
 def _add_packing(program: Program, task: PackTask) -> Sharing:
     rows = _read_rows(program, task.rows, task.parameters.feature_count)
-    return pack_sample(rows, SeedingPlan(task.parameters, len(rows)), range(task.first_column, task.end_column))
+    slots = program.prepare_input(select_columns(rows, range(task.first_column, task.end_column)))
+    return pack_sample(slots, SeedingPlan(task.parameters, len(rows)))
 
 
 def _read_state(sample: Sharing, name: str, plan: SeedingPlan, center_count: int) -> SeedingState:
@@ -110,10 +117,11 @@ def _add_rounds(program: Program, task: SeedTask) -> dict[ObjectKind, Sharing]:
     plan, rounds = SeedingPlan(task.parameters, task.sample_row_count), range(task.first_round, task.end_round)
     sample = program.read_objects(task.sample, *get_sample_format(program.group, plan))
     state = _read_state(sample, task.state, plan, rounds.start) if task.state else create_initial_state(program, plan)
-    draws = derive_draws(sample, plan, rounds)
+    incumbent = _read_state(sample, task.incumbent, plan, rounds.stop) if task.incumbent else None
+    draws = derive_draws(sample, plan, rounds)[:, task.first_trial : task.end_trial]
     for index in range(len(rounds)):
-        state = choose_center(sample, state, draws[index], plan)
-    if rounds.stop < task.parameters.cluster_count or task.parameters.seeding_version > 1:
+        state = choose_center(sample, state, draws[index], plan, incumbent)
+    if task.end_trial or rounds.stop < task.parameters.cluster_count or task.parameters.seeding_version > 1:
         return {"seeding": concatenate(state)}
     return {"centers": state.centers * (1 << plan.dropped_bits)}
 

@@ -5,7 +5,7 @@ job's while the job is open, or runs k-means++ after the seal. A `start` transfe
 
 k-means++ has one `sample` task per batch, followed by `order` and `pack` tasks. Each `seed` task continues from the
 latest stored state, and has the number of points in its own: first the k seed points, and then their k centers. All
-have pass index 0, and can be recomputed.
+have pass index 0, and can be recomputed. If a round does not fit the memory, `trial` tasks run its first trials.
 
 A warm start gets its seed points from one `reseed` task instead. In seeding version 1, the seed points are the centers.
 """
@@ -16,6 +16,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from coded_kmeans.api.objects import ObjectKind, format_object_name
 from coded_kmeans.api.records import Batch, JobRecord, Manifest
@@ -37,7 +38,7 @@ from coded_kmeans.lloyd.release import keeps_source_flags
 from coded_kmeans.lloyd.seeding.plan import choose_sampled_rows
 from coded_kmeans.lloyd.seeding.rounds import get_state_format
 from coded_kmeans.planning.sample_tasks import SampleTasks
-from coded_kmeans.planning.seeding import choose_perturbed_center_count, choose_round_count
+from coded_kmeans.planning.seeding import choose_perturbed_center_count, choose_round_count, choose_trial_count
 
 HOME_GROUP_INDEX = 0
 
@@ -175,7 +176,18 @@ class JobStart:
         job, plan, first = self.job, self._sample.later_tasks.plan, self._count_chosen_centers()
         end = min(first + choose_round_count(self.layout, plan, job.batch_block_limit), job.parameters.cluster_count)
         state = self._get_output("seed", first, "seeding") if first else None
-        return self._create_task("seed", end, SeedTask(job.parameters, plan.row_count, packed, state, first, end))
+        number = max(self._list_trial_numbers(), default=0)
+        first_trial, incumbent = number % plan.trial_count, self._get_output("trial", number, "seeding")
+        task = SeedTask(job.parameters, plan.row_count, packed, state, first, end, first_trial, None, incumbent)
+        end_trial = first_trial + choose_trial_count(self.layout, plan, job.batch_block_limit)
+        if end_trial < plan.trial_count:
+            return self._create_task("trial", first * plan.trial_count + end_trial, replace(task, end_trial=end_trial))
+        return self._create_task("seed", end, task)
+
+    def _list_trial_numbers(self) -> list[int]:
+        """Return those of the current round's results. A `trial` task's number counts the trials of all rounds."""
+        numbers, index = [key.number for key in self.results if key.kind == "trial"], self._count_chosen_centers()
+        return [number for number in numbers if number // self._sample.later_tasks.plan.trial_count == index]
 
     def _create_reseed_task(self, packed: tuple[str, ...]) -> PlacedTask:
         copies, row_count = self._list_copies(), self._sample.later_tasks.plan.row_count
@@ -244,6 +256,9 @@ class JobStart:
                 plan, point_count = self._sample.later_tasks.plan, number or job.parameters.cluster_count
                 state_format = get_state_format(group, plan, point_count)
                 yield self._get_output(kind, number, "seeding"), HOME_GROUP_INDEX, state_format
+        for number in self._list_trial_numbers():
+            state_format = get_state_format(group, self._sample.later_tasks.plan, self._count_chosen_centers() + 1)
+            yield self._get_output("trial", number, "seeding"), HOME_GROUP_INDEX, state_format
 
     def _get_sample_format(self, kind: TaskKind, number: int) -> ObjectFormat:
         (tasks, later_tasks), feature_count = self._sample, self.job.parameters.feature_count

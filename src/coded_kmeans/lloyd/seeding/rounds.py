@@ -140,18 +140,24 @@ def compute_fractions(bits: Sharing) -> Sharing:
     return bits.swap_axes(0, 1) @ powers
 
 
-def choose_center(sample: Sharing, state: SeedingState, draws: Sharing, plan: SeedingPlan) -> SeedingState:
-    """Run one round with draws[trial, bit], and return the state with one more center."""
+def choose_center(
+    sample: Sharing, state: SeedingState, draws: Sharing, plan: SeedingPlan, incumbent: SeedingState | None = None
+) -> SeedingState:
+    """Run one round with draws[trial, bit], and return the state with one more center. An `incumbent` wins ties."""
     program, bit_count = sample.program, plan.potential_bits
     program.stage = "trials"
     candidates = _draw_candidates(sample, state, draws, plan)
     distances = _lower_distances(sample, state.distances, candidates, plan)
+    candidates = candidates[:, :-1]
+    if incumbent is not None:
+        distances = concatenate([incumbent.distances[None], distances])
+        candidates = concatenate([incumbent.centers[None, len(state.centers) :], candidates])
     potentials = reshare_slot_sum(distances.sum(axis=1))
     # One conversion yields both the order of the potentials and their bits.
     differences = offset_differences(subtract_pairs(potentials), bit_count)
     bits = decompose_values(concatenate([differences, potentials[:, None]], axis=1), bit_count + 1)
     program.stage = "trials"
     is_winner = _multiply_rows(1 - bits[-1, :, :-1].swap_axes(0, 1))
-    outcomes = concatenate([distances, compute_fractions(bits[:-1, :, -1]), candidates[:, :-1]], axis=1)
+    outcomes = concatenate([distances, compute_fractions(bits[:-1, :, -1]), candidates], axis=1)
     winner = SeedingState.split(reshare(is_winner @ outcomes)[0], len(state.distances))
     return winner._replace(centers=concatenate([state.centers, winner.centers]))

@@ -40,15 +40,20 @@ def drop_low_bits(values: Sharing, plan: SeedingPlan) -> Sharing:
     return recompose_bits(bits[:-1].reshape(len(bits) - 1, -1)).reshape(*values.shape)
 
 
-def pack_sample(rows: Sharing, plan: SeedingPlan, columns: range) -> Sharing:
-    """Return `columns` of the degree-D sample[feature + squared norm, column] of rows[row, feature].
+def select_columns(rows: Sharing, columns: range) -> Sharing:
+    """Return slots[slot, column * feature] of rows[row, feature].
 
-    With C columns, row `r` is in slot `r // C` of column `r % C`, without the dropped bits. Padding rows are zero.
+    With C columns in all, row `r` is in slot `r // C` of column `r % C`. Padding rows are zero.
     """
-    program, (row_count, feature_count) = rows.program, rows.shape
+    row_count, feature_count = rows.shape
+    slots = pad_rows(rows, -(-row_count // rows.program.group.slot_count) * feature_count)
+    return slots[:, columns.start * feature_count : columns.stop * feature_count]
+
+
+def pack_sample(slots: Sharing, plan: SeedingPlan) -> Sharing:
+    """Return the degree-D sample[feature + squared norm, column] of `select_columns`, without the dropped bits."""
+    program, feature_count = slots.program, plan.parameters.feature_count
     program.stage = "pack"
-    slots = pad_rows(rows, -(-row_count // program.group.slot_count) * feature_count)
-    slots = slots[:, columns.start * feature_count : columns.stop * feature_count]
     sample = reshare(_encode_slot_indicators(program)[None, : len(slots)] @ slots)
     sample = drop_low_bits(sample.reshape(-1, feature_count).swap_axes(0, 1), plan)
     program.stage = "pack"
