@@ -42,7 +42,8 @@ def check_seeding(group, parameters, uploads, faults=NO_FAULTS, configure_networ
     return centers
 
 
-@settings(max_examples=20, deadline=None, derandomize=True)
+@pytest.mark.parametrize("seeding_version", [1, 2])
+@settings(max_examples=10, deadline=None, derandomize=True)
 @given(
     cluster_count=st.integers(1, 5),
     feature_count=st.integers(1, 3),
@@ -50,7 +51,6 @@ def check_seeding(group, parameters, uploads, faults=NO_FAULTS, configure_networ
     row_counts=st.lists(st.sampled_from([1, 2, 9, 30]), min_size=1, max_size=5),
     seed=st.integers(0, 2**63 - 1),
     round_count=st.integers(1, 3),
-    seeding_version=st.sampled_from([2, 2, 1]),
 )
 def test_any_job(cluster_count, feature_count, precision_bits, row_counts, seed, round_count, seeding_version):
     parameters = create_job(cluster_count, feature_count, precision_bits, seed=seed).parameters
