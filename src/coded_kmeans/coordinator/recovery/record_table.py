@@ -23,7 +23,6 @@ from coded_kmeans.api.records import (
     format_commit_name,
     format_generation_name,
     format_job_name,
-    format_manifest_name,
     format_placement_name,
     format_readmission_name,
     format_revocation_name,
@@ -64,11 +63,10 @@ def _list_job_records(progress: JobProgress) -> ExpectedRecords:
     if job.sealed_at is not None:
         records[format_commit_name(job_id, 0)] = create_seal(job, progress.manifests)
         records |= {format_commit_name(job_id, index): each for index, each in enumerate(progress.commits, 1)}
-    manifests = progress.manifests if job.sealed_at is None else ()
     return {
         **{RecordVersion(each.format_record_name(), ""): each for each in _list_copied_stagings(progress)},
         **{RecordVersion(name, compute_record_digest(record)): record for name, record in records.items()},
-        **{RecordVersion(format_manifest_name(job_id, each), each.digest): each for each in manifests},
+        **(progress.index.by_version if job.sealed_at is None else {}),
     }
 
 

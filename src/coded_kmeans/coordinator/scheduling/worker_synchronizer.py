@@ -26,6 +26,8 @@ def _is_superseded(name: str, progress: JobProgress) -> bool:
     _, kind, suffix = parse_object_name(name)
     if progress.job.state == "succeeded":
         return kind != "commit"
+    if kind == "staging":
+        return suffix.partition("-")[0] in progress.manifest_digests
     if kind == "job":
         return int(suffix) < progress.job.state_version
     return name[: name.rfind("-") + 1] in progress.withdrawn_prefixes

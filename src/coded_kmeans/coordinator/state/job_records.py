@@ -35,7 +35,7 @@ class JobRecords:
 
     @functools.cached_property
     def index(self) -> ManifestIndex:
-        return self.partial_index.add_manifests(self.manifests[len(self.partial_index.by_name) :])
+        return self.partial_index.add_manifests(self.job.job_id, self.manifests[len(self.partial_index.by_name) :])
 
     @functools.cached_property
     def active_stagings(self) -> list[Staging]:

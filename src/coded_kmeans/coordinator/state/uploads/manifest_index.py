@@ -5,7 +5,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from coded_kmeans.api.holder_minimums import HolderMinimums
-from coded_kmeans.api.records import Manifest, find_column_digest
+from coded_kmeans.api.record_versions import RecordVersion
+from coded_kmeans.api.records import Manifest, find_column_digest, format_manifest_name
 
 
 @dataclass(frozen=True)
@@ -21,8 +22,10 @@ class ManifestIndex:
     column_digest: str | None = None
     minimums: dict[str, HolderMinimums] = field(default_factory=dict)
     """By holder."""
+    by_version: dict[RecordVersion, object] = field(default_factory=dict)
+    """By the name and digest of the workers' copies."""
 
-    def add_manifests(self, manifests: Sequence[Manifest]) -> "ManifestIndex":
+    def add_manifests(self, job_id: str, manifests: Sequence[Manifest]) -> "ManifestIndex":
         """Return an index that also has `manifests`."""
         if not manifests:
             return self
@@ -37,4 +40,6 @@ class ManifestIndex:
             row_counts,
             self.column_digest or find_column_digest(manifests),
             self.minimums | {each.holder: each.minimums for each in manifests},
+            self.by_version
+            | {RecordVersion(format_manifest_name(job_id, each), each.digest): each for each in manifests},
         )
