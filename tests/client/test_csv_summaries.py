@@ -43,6 +43,7 @@ SUMMARIES = {
     "total in its own file": ([format_rows(ROWS.sum(0)), format_rows(ROWS)], "000.csv: row 0 "),
     "labelled mean of one feature": ([format_rows(ROWS) + f"Avg,{ROWS[:, 0].mean():.1f},\n"], "row 60 "),
     "label in place of an id": ([format_rows(ROWS, "T{}") + "Total,1,2\n" + format_rows(ROWS[:9], "U{}")], "row 60 "),
+    "weighted means of a pivot table": ([format_rows(ROWS) + "All,21.5,40.25\n"], "row 60 "),
     "footer of nulls": ([format_rows(ROWS, "T{}") + "Exported 2027-01-01,,\n"], "row 60 .* footer"),
     "trailer": (["D,1.5,7\nD,3.5,9\nT,2,5.0\n"], "row 2 .* trailer"),
     "trailer with a count": ([format_rows(ROWS, "D") + "T,62,0\n"], "row 60 .* trailer"),
@@ -53,6 +54,11 @@ SUMMARIES = {
 def test_summary_line_is_refused(tmp_path, contents, message):
     with pytest.raises(InvalidInputError, match=f"{message}.*--allow-totals"):
         count_rows(tmp_path, contents)
+
+
+def test_last_line_with_only_a_caption_is_refused_in_any_language(tmp_path):
+    with pytest.raises(InvalidInputError, match=r"row 60 .* in place of an id"):
+        count_rows(tmp_path, [format_rows(ROWS, "T{},BOOK SHOP") + "Mediana,,20,21\n"], "id,merchant,x,y")
 
 
 def test_last_header_line_of_a_pivot_table_is_refused(tmp_path):

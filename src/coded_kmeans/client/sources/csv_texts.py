@@ -16,6 +16,8 @@ _TOTAL_LABELS = (
 )
 _STATISTIC_LABELS = "trailer|footer|all|average|avg|mean|median|mittelwert|count|min|max|minimum|maximum|std"
 _LABEL_PATTERN = rf"(?i)^[\s*]*((.* )?({_TOTAL_LABELS})([ :(].*)?|{_STATISTIC_LABELS})[\s*:.]*$"
+_MARGIN_PATTERN = "^(All|(?i:grand total|gesamtergebnis|eindtotaal|totale? (g..?n..?rale?|geral|complessivo)))$"
+"""What pandas and spreadsheets call a pivot table's last row. Matched on bytes, so an accented letter has up to two."""
 _DIGIT, _UPPER, _LOWER, _SPACE, _OTHER = 1, 2, 4, 8, 16
 _CLASS_MASK = 255
 _CHARACTERS = [bytes([code]) for code in range(256)]
@@ -34,6 +36,7 @@ class Texts(NamedTuple):
     shapes: NDArray[np.uint16]
     """By row and text column."""
     has_label: Mask
+    ends_in_margin: bool = False
 
 
 def describe_texts(table: pa.Table, text_indexes: list[int]) -> Texts:
@@ -47,7 +50,13 @@ def describe_texts(table: pa.Table, text_indexes: list[int]) -> Texts:
             shapes[is_filled] = classes | _INITIALS[np.frombuffer(data, np.uint8)[starts]]
             if (classes & (_UPPER | _LOWER)).any():
                 texts.has_label[match_fields(column, _LABEL_PATTERN)] = True
-    return texts
+    last_fields = (table[index][-1:].cast(pa.binary()) for index in text_indexes if texts.has_label[-1])
+    return texts._replace(ends_in_margin=any(match_fields(each, _MARGIN_PATTERN)[0] for each in last_fields))
+
+
+def is_caption(row: RowShape) -> bool:
+    """Return whether one of several text fields is filled, and has no digit."""
+    return len(row) > 1 and [shape & _DIGIT for _, shape in row if shape] == [0]
 
 
 def remove_initials(shapes: NDArray[np.uint16]) -> NDArray[np.uint16]:

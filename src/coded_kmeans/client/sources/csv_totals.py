@@ -23,7 +23,7 @@ from coded_kmeans.client.sources.csv_sums import (
     Values,
     find_matches,
 )
-from coded_kmeans.client.sources.csv_texts import RecordShapes, RowShape, Texts, remove_initials
+from coded_kmeans.client.sources.csv_texts import RecordShapes, RowShape, Texts, is_caption, remove_initials
 from coded_kmeans.client.sources.row_source import CsvContext
 from coded_kmeans.errors import InvalidInputError
 
@@ -38,6 +38,7 @@ UPLOAD_EDGE_ROW_COUNT = 3
 _SUM_CAUSE = "equals the mean or the sum of other rows, like a line of totals"
 _LABEL_CAUSE = "has the label of a line of totals and also its values or its missing fields"
 _SHAPE_CAUSE = "has a count, a sum or a mean of other rows and a text unlike theirs, like a trailer or a line of totals"
+_CAPTION_CAUSE = "has a word in place of an id or a date and no other text, like a line of totals"
 _NULL_CAUSE = "has no feature values and a text unlike that of the records, like a footer or a line of a header"
 
 
@@ -57,13 +58,15 @@ class _Suspect:
     is_at_edge: bool = False
     """Whether only other suspects are between it and the start or the end of its file."""
     is_null: bool = False
+    is_caption: bool = False
+    is_margin: bool = False
     has_match: bool = False
     has_close_match: bool = False
     row_count: int = 1
     """It stands for this many rows of its shape."""
 
     def has_evidence(self) -> bool:
-        return self.has_label or self.is_null or self.has_match
+        return self.has_label or self.is_null or self.is_caption or self.has_match
 
     def format_message(self, cause: str) -> str:
         return _format_message(self.source_name, self.row_index, cause)
@@ -138,8 +141,12 @@ class UploadTotals:
 
     def _find_labelled_lines(self) -> Iterator[str]:
         labelled = [each for each in self._list_suspects() if each.has_label]
+        label_count = sum(file.label_count for file in self.files.values())
+        has_only_margins = label_count == sum(each.is_margin for each in labelled)
         for each in labelled:
-            if self._shapes.lacks_keys(each.shape) or (each.is_at_edge and self._shapes.has_only_one_text(each.shape)):
+            has_missing_texts = each.is_at_edge and self._shapes.has_only_one_text(each.shape)
+            is_margin = each.is_margin and has_only_margins and not self._has_usual_keys(each)
+            if has_missing_texts or is_margin or self._shapes.lacks_keys(each.shape):
                 yield each.format_message(_LABEL_CAUSE)
         matching_by_position = {
             (each.source_name, each.row_index): each
@@ -147,7 +154,6 @@ class UploadTotals:
             if each.has_match and (each.has_close_match or each.is_at_edge or not self._has_usual_keys(each))
         }
         matching = [matching_by_position[position] for position in sorted(matching_by_position)]
-        label_count = sum(file.label_count for file in self.files.values())
         if matching and 2 * sum(each.row_count for each in matching) >= label_count and self._exceed_chance(matching):
             yield matching[0].format_message(_LABEL_CAUSE)
 
@@ -159,6 +165,8 @@ class UploadTotals:
             keys = tuple(field for field in shapes.select_keys(each.shape) if field[1])
             if each.is_null and (shapes.has_new_classes(keys) if keys else is_unusual):
                 yield each.format_message(_NULL_CAUSE)
+            if each.is_caption and shapes.lacks_keys(keys) and shapes.has_only_one_text(each.shape):
+                yield each.format_message(_CAPTION_CAUSE)
             if each.has_match and is_unusual and (has_other_type or not self._has_usual_keys(each)):
                 matching.append(each)
         if matching and self._exceed_chance(matching):
@@ -171,7 +179,7 @@ class TotalsCheck:
     def __init__(self, source_name: str, text_names: list[str], feature_count: int, upload: UploadTotals) -> None:
         self._source_name, self._text_names, self._upload = source_name, text_names, upload
         self._search, self._shapes = SumSearch(feature_count, upload.sample), RecordShapes()
-        self._label_count, self._has_match = 0, False
+        self._label_count, self._has_match, self._ends_in_margin = 0, False, False
         self._pending_blocks: list[tuple[Values, Texts]] = []
         self._pending_row_count = 0
         self._edge_rows: dict[int, _Suspect] = {}
@@ -185,8 +193,9 @@ class TotalsCheck:
             self._search_pending_blocks()
 
     def _search_pending_blocks(self) -> None:
-        columns = zip(*((rows, *texts) for rows, texts in self._pending_blocks), strict=True)
+        columns = zip(*((rows, texts.shapes, texts.has_label) for rows, texts in self._pending_blocks), strict=True)
         rows, shapes, has_label = (np.concatenate(each) if len(each) > 1 else each[0] for each in columns)
+        self._ends_in_margin = self._pending_blocks[-1][1].ends_in_margin
         self._pending_blocks, self._pending_row_count, offset = [], 0, self._search.row_count
 
         def describe_row(index: int) -> _Suspect:
@@ -232,6 +241,8 @@ class TotalsCheck:
         edges = search.list_edge_candidates()
         for row_index in edges.row_indexes[np.isnan(edges.rows).all(axis=1)]:
             rows[row_index].is_null = True
+        if last_row := rows.get(search.row_count - 1):
+            last_row.is_caption, last_row.is_margin = is_caption(last_row.shape), self._ends_in_margin
         suspects = list(filter(_Suspect.has_evidence, rows.values()))
         for edge in (rows.values(), reversed(rows.values())):
             for row in takewhile(_Suspect.has_evidence, edge):
