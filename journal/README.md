@@ -101,6 +101,7 @@ Each file records one design decision: the problem, the options with their figur
 - [table-readers.md](table-readers.md): Reading CSV and Parquet quickly
 - [input-validation.md](input-validation.md): Inputs that changed the rows silently
 - [csv-format.md](csv-format.md): Decimal separators and lines of totals in CSV
+- [csv-summary-lines.md](csv-summary-lines.md): Telling summary lines from records by the probability of their values
 - [feature-transforms.md](feature-transforms.md): One scaling of the features for all holders
 - [holder-report.md](holder-report.md): A holder's view of the result's quality
 - [fraud-scores.md](fraud-scores.md): Which score finds which kind of fraud

@@ -36,6 +36,8 @@ so the methods that read rows need no new parameter.
 
 ## Totals
 
+Release 0.4.0 replaced these rules: see [csv-summary-lines.md](csv-summary-lines.md).
+
 Labels are searched in every row of every column that is not a feature. A merchant named `Total` is therefore refused
 too, and needs `--allow-totals`. Checking only the first column would avoid that, but would miss `North,Total,...`.
 `Average` and `Trailer` are ordinary categories, so they count only in the first column.
