@@ -308,3 +308,19 @@ def test_s_broken_links_stall_only_the_first_attempts(monkeypatch):
     addresses = tuple(f"worker-{index}:1" for index in range(12))
     cluster = structs.replace(create_scenario().cluster, worker_addresses=addresses, fault_threshold=3, group_size=12)
     run_script(break_links, iteration_count=3, cluster=cluster)
+
+
+def test_worker_that_cannot_connect_to_the_lease_owner_is_repaired():
+    async def wipe_worker(job):
+        cluster = job.cluster
+        await job.upload_rows()
+        await asyncio.sleep(3)
+        cluster.workers[3].kill()
+        cluster.disks[3].wipe()
+        await asyncio.sleep(1)
+        cluster.fabric.block_links([("worker-3", cluster.coordinators[cluster.read_record("lease/group/0", int)].host)])
+        cluster.workers[3].start()
+        await asyncio.sleep(15)
+        assert sorted(job.list_names(3, "rows")) == sorted(job.list_names(0, "rows"))
+
+    run_script(wipe_worker)

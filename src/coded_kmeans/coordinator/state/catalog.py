@@ -143,6 +143,9 @@ class CoordinatorRecord(msgspec.Struct, frozen=True):
     is_reconciled: bool
     claims: tuple[tuple[TaskKey, int], ...] = ()
     """The running tasks that two groups can run, each with the index of the group that has started it."""
+    disconnected_workers: tuple[int, ...] = ()
+    unresponsive_workers: tuple[int, ...] = ()
+    """The members that are disconnected or silent."""
 
 
 def encode_records(records: Mapping[str, object | None]) -> dict[str, bytes | None]:

@@ -30,6 +30,14 @@ def format_group_resource(group_index: int) -> str:
     return f"group/{group_index}"
 
 
+def _reaches_less(record: CoordinatorRecord, other: CoordinatorRecord) -> bool:
+    """A transfer needs both of its groups, and only the owner of a group's lease repairs its workers."""
+    if record.reachable_groups != other.reachable_groups:
+        return set(record.reachable_groups) < set(other.reachable_groups)
+    disconnected = set(record.disconnected_workers)
+    return disconnected > set(other.disconnected_workers) and not disconnected <= set(other.unresponsive_workers)
+
+
 @dataclass
 class _HeldLease:
     revision: int
@@ -60,14 +68,19 @@ class LeaseKeeper:
             await self._context.catalog.store.revoke_lease(self._lease)
 
     async def _publish_record(self) -> None:
-        context = self._context
+        context, members = self._context, sum(self._context.view.placement.groups, ())
         reachable_groups = tuple(filter(context.has_quorum, range(context.cluster.group_count)))
         stalls = {
             key.job_id: context.stalls[key].reason for key in sorted(context.stalls, key=context.stalls.__getitem__)
         }
         records: dict[str, object | None] = {
             f"{COORDINATOR_PREFIX}{context.index}": CoordinatorRecord(
-                reachable_groups, stalls, context.view.shows_jobs, context.view.list_shared_claims()
+                reachable_groups,
+                stalls,
+                context.view.shows_jobs,
+                context.view.list_shared_claims(),
+                tuple(index for index in members if index not in context.registry.links),
+                tuple(sorted(set(members).difference(context.registry.get_responsive_workers(members)))),
             ),
             SKEW_PREFIX + context.clock.name: context.clock.measure_skews().get(context.clock.name),
         }
@@ -77,10 +90,9 @@ class LeaseKeeper:
                 self._published = records, context.view.reset_count
 
     def _exclude_partitioned(self, live: list[int]) -> list[int]:
-        """Drop the coordinators that reach only some of another one's groups: a transfer needs both of its groups."""
-        now = asyncio.get_running_loop().time()
-        groups = {index: set(self._context.view.coordinators[index].reachable_groups) for index in live}
-        partitioned = [index for index in live if any(groups[index] < other for other in groups.values())]
+        """Drop the coordinators that have reached less than another one for PARTITION_SECONDS."""
+        now, records = asyncio.get_running_loop().time(), self._context.view.coordinators
+        partitioned = [index for index in live if any(_reaches_less(records[index], records[each]) for each in live)]
         self._partition_times = {index: self._partition_times.get(index, now) for index in partitioned}
         return [index for index in live if now - self._partition_times.get(index, now) < PARTITION_SECONDS]
 
