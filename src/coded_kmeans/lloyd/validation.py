@@ -103,7 +103,10 @@ def _combine_high_bits(values: Sharing, bit_count: int, first_bit: int) -> Shari
     bits = convert_in_slices(program, values.reshape(1, -1), slicing)
     program.stage = "range check"
     combinations = compress(bits[first_bit:], lambda _, *shape: program.load_whole(sample_challenge(batch, *shape)))
-    return run_slices(program, [reshare(combinations)])[0]
+    (results,) = run_slices(program, [reshare(combinations)])
+    batch.stage = "range check"
+    verify_shares([results])  # They become factors of the zero test (leak).
+    return results
 
 
 def validate_rows(rows: Sharing, layout: ShareLayout, row_counts: Sequence[int]) -> None:
