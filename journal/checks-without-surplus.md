@@ -54,9 +54,9 @@ Predicted by `predict_cost`, for 100,000 rows, 16 clusters, 8 features and 16 bi
 
 | n, T, S | MB per worker in a pass | Hops of a pass | Hops of an update | Hops of a validation | Blocks per batch at the default budget |
 |---|---|---|---|---|---|
-| 4, 1, 1 | 143, 306 | 187, 202 | 283, 295 | 147, 157 | 241,578, 123,108 |
-| 7, 2, 2 | 375, 776 | 191, 206 | 287, 299 | 153, 163 | 100,405, 51,575 |
-| 7, 1, 2 | 70, 151 | 181, 196 | 283, 295 | 149, 159 | 291,200, 173,400 |
+| 4, 1, 1 | 143, 306 | 187, 202 | 283, 295 | 147, 158 | 241,578, 123,108 |
+| 7, 2, 2 | 375, 776 | 191, 206 | 287, 299 | 153, 164 | 100,405, 51,575 |
+| 7, 1, 2 | 70, 151 | 181, 196 | 283, 295 | 149, 160 | 291,200, 173,400 |
 
 A pass needs twice the stored masks, and each takes twice the work to prepare. A stored job keeps its batch size, so its batches need twice the memory.
 

@@ -8,6 +8,7 @@ from coded_kmeans.mpc.masks.coordinates import MaskCoordinates
 from coded_kmeans.mpc.masks.storage import _verify_encodings, prepare_masks
 from coded_kmeans.mpc.primitives.evaluator import Wires
 from coded_kmeans.mpc.primitives.sources import encode_public
+from coded_kmeans.mpc.primitives.stripes import StripeExchange
 from coded_kmeans.mpc.runtime.execution import Execution
 from coded_kmeans.mpc.slices.anchors import Epoch
 from coded_kmeans.mpc.slices.follower import Follower
@@ -51,12 +52,12 @@ BUGS = {
     ),
     "leader's second translation of a reshare": Bug(
         deal_answers,
-        {"exchange.translate(slot_digests)": "_compute_digests(field, secrets)"},
+        {"exchange.translate(slot_digests)": "field.compute_digest_elements(secrets)"},
         Injections(KIND, "leader", "_add_prime_slots", stage="sums"),
     ),
     "leader's second translation of an opening": Bug(
         deal_answers,
-        {"field, exchange.translate(slots))": "field, secrets)"},
+        {"(exchange.translate(slots))": "(secrets)"},
         Injections(KIND, "leader", "<locals>.translate", stage="open to binary"),
     ),
     "leader's dealing": Bug(
@@ -67,7 +68,7 @@ BUGS = {
     ),
     "leader's checked digests in its messages": Bug(
         _Messages.add_dealing,
-        {"= encoded[has_shares]": "= encode_digests(field, _compute_digests(field, rows[:, : part.byte_count]))"},
+        {"= encoded[has_shares]": "= encode_digests(field, field.compute_digest_elements(rows[:, : part.byte_count]))"},
         Injections(KIND, "leader", "add_dealing", "rows", "argmin"),
         has_wrong_factor,
     ),
@@ -228,7 +229,9 @@ BUGS = {
 
 
 @pytest.mark.parametrize("name", BUGS)
-def test_injections_detect_a_disabled_check(name):
+def test_injections_detect_a_disabled_check(monkeypatch, name):
+    """The check of decoded stripes would also detect a wrong norm, so each other check is tested without it."""
+    monkeypatch.setattr(StripeExchange, "_verify_stripes", lambda *_: None)
     assert_check_is_necessary(BUGS[name], maximum_injection_count=120)
 
 
