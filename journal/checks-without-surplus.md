@@ -58,6 +58,8 @@ Predicted by `predict_cost`, for 100,000 rows, 16 clusters, 8 features and 16 bi
 | 7, 2, 2 | 375, 776 | 191, 206 | 287, 299 | 153, 164 | 100,405, 51,575 |
 | 7, 1, 2 | 70, 151 | 181, 196 | 283, 295 | 149, 160 | 291,200, 173,400 |
 
+The fault scenarios have a budget of 768 KiB. Their batches shrank from 165 to 75 blocks, so a pass had four times the messages. Budgets of at most 8 MiB now size the batches as before.
+
 A pass needs twice the stored masks, and each takes twice the work to prepare. A stored job keeps its batch size, so its batches need twice the memory.
 
 Measured once each on an overloaded machine, with the sequential version: four simulated schedules took 1.6 to 1.9 times the CPU time, and three small runs of

@@ -15,6 +15,8 @@ from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.net.tls import parse_address
 
 DEFAULT_MEMORY_BUDGET_BYTES = 5 * 2**30
+NEGLIGIBLE_MEMORY_BYTES = 16 * 2**20
+"""Less than the interpreter needs. Smaller batches would save nothing, and cost more attempts."""
 
 
 class Config(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -55,6 +57,14 @@ class ClusterConfig(Config, frozen=True, kw_only=True):
     def group(self) -> GroupParameters:
         """The parameters of a new job. Those of an existing job come from `JobRecord.get_layout`."""
         return GroupParameters(self.group_size, self.privacy_threshold, self.fault_threshold).add_surplus()
+
+    @property
+    def batch_budget_bytes(self) -> int:
+        """The budget that sizes and admits batches. With E = 0, a tiny one covers only one of the two computations."""
+        budget_bytes = self.worker_memory_budget_bytes
+        if self.group.surplus_count:
+            return budget_bytes
+        return max(budget_bytes, min(2 * budget_bytes, NEGLIGIBLE_MEMORY_BYTES))
 
     def get_group(self, surplus_count: int) -> GroupParameters:
         """Return the parameters of a job. Every accepted `surplus_count` leaves T random pads and at least one slot."""
