@@ -58,7 +58,12 @@ fail on the earlier code. The new code passed the first 100 seeds, and later one
   during the merge, those were all workers, and the job was reported as unknown. Now only the holders of a record that the
   merge rejected are distrusted.
 
-A job whose seal had too few copies first showed as `open`. Seed 62 of the schedules requires `paused`, which it now shows.
+A job whose seal had too few copies first showed as `open`. Seed 62 of the schedules requires `paused`, which it now shows. In seed
+30003, a coordinator that was cut off from one group showed an old state for ever, because no client asked the other one. The
+other now updates `reported/<job>` by itself in that case.
+
+Deletions, revocations and replacements first needed S + 1 reports. A test then could not rebuild a group that had lost five of
+six workers after the coordinator's restart.
 
 Several tests had paused more than S workers to hold a task back, and then expected a confirmation. Two helpers had edited jobs
 in the store, which is now repaired as damage.

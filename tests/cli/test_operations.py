@@ -7,13 +7,16 @@ import sys
 from types import SimpleNamespace
 
 import psutil
+import pytest
 
+from coded_kmeans.api.requests import ChangeJob
 from coded_kmeans.cli.output.job_status import list_progress_rows
 from coded_kmeans.cluster.enrollment import create_requests, install_certificates, sign_requests
 from coded_kmeans.cluster.launcher import LocalCluster
+from coded_kmeans.errors import UnavailableError
 from coded_kmeans.net.handshake import PROTOCOL_VERSION
 from tests.cli.support import SMALL_CLUSTER, wait_until
-from tests.coordinator.support import start_cluster
+from tests.coordinator.support import ADMIN, COORDINATOR, start_cluster
 
 
 def test_estimated_finish_is_compared_with_the_window():
@@ -41,8 +44,10 @@ def test_watch_and_metrics_of_an_unfinished_job(runner):
         with runner.start_command("job", "status", job_id, "--watch", *admin) as process:
             for expected in ("paused", "has 2 responsive workers and needs 3", "estimated finish", "group 0: -1"):
                 assert any(expected in line for line in process.stdout)
-            cluster.start_processes()
-            cluster.admin.cancel_job(job_id)
+            with pytest.raises(UnavailableError, match="too few workers have stored the latest change"):
+                cluster.send_request(ADMIN, COORDINATOR, ChangeJob(job_id, "cancel"))
+            assert cluster.admin.get_status(job_id).state == "paused"
+            cluster.start_processes()  # The unconfirmed cancellation then gets its copies.
             assert "ended in state cancelled" in process.communicate()[1] and process.returncode == 1
 
 

@@ -7,6 +7,7 @@ import pytest
 
 from coded_kmeans.api.records import Commit, decode_record, encode_record
 from coded_kmeans.api.requests import JobList, ListJobs
+from coded_kmeans.client.sync_client import Client
 from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, Catalog, Generation
 from coded_kmeans.errors import NotFoundError, RefusedError, UnavailableError
 from tests.cli.support import COMMAND, wait_until
@@ -140,6 +141,13 @@ def test_requests_wait_for_a_quorum_and_an_absent_worker_loses_its_record_copies
         assert record_path.read_bytes() == record
         cluster.kill_processes("workers", 0)
         cluster.assert_result(job_id, 2)
+        cluster.kill_processes("workers", 1)
+        assert cluster.admin.get_status(job_id).state == "succeeded"
+        with (
+            Client(cluster.directory / "profiles/a.toml", 5) as holder,
+            pytest.raises(UnavailableError, match="2 of 4 workers succeeded and 3 are required"),
+        ):
+            holder.download(job_id)
 
 
 def test_restore_refuses_a_live_coordinator_and_can_be_repeated_after_an_interruption():

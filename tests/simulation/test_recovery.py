@@ -357,3 +357,31 @@ def test_rollback_during_a_reconciliation_does_not_hide_a_job(cluster):
     cluster.run_until(lambda: cluster.read_record("generation", Generation).state == "active")
     assert cluster.read_record("generation", Generation).unverified_workers == ()
     cluster.finish_job(job_id, "a")
+
+
+def test_coordinator_without_workers_shows_the_progress_that_another_has_copied():
+    with start_recovery_cluster(coordinator_count=2) as cluster:
+        job_id, (isolated, other) = cluster.create_job(), cluster.coordinators
+        cluster.call("admin", "seal_job", job_id)
+        with (
+            cluster.block_links(cluster.workers, [isolated]),
+            cluster.block_links(cluster.client_machines.values(), [other]),
+        ):
+            cluster.assert_result(job_id, "a")
+
+
+def test_restarted_coordinator_rebuilds_a_group_with_one_surviving_worker():
+    with start_recovery_cluster(spare_count=4) as cluster:
+        job_id = cluster.create_job()
+        for machine in cluster.workers[:5]:
+            machine.kill()
+        cluster.restart_coordinators(cluster.save_store())
+        revocation_ids = [compute_identity_revocation_id(Identity("holder", "c"))]
+        requests = [("delete_job", job_id), ("delete_job", "0" * 16), ("add_revocations", revocation_ids)]
+        for request in requests + [("replace_worker", index) for index in range(3)]:
+            with pytest.raises(UnavailableError, match="outcome is unknown"):
+                cluster.call("admin", *request)
+        status = cluster.call("admin", "replace_worker", 3)
+        assert (status.groups, list(status.revocation_ids)) == (((6, 7, 8, 9, 4, 5),), revocation_ids)
+        assert cluster.call("admin", "list_jobs") == []
+        cluster.finish_job(cluster.create_job(), "a")

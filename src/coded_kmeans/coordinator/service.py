@@ -60,7 +60,8 @@ class Coordinator:
         table = RecordTable(self._context)
         self._recovery, self._publisher = Recovery(self._context, table), RecordPublisher(self._context, table)
         catalog.fence_write = self._recovery.fence_write
-        self._handler = RequestHandler(self._context, self._recovery, Confirmation(self._context, self._publisher))
+        self._confirmation = Confirmation(self._context, self._publisher)
+        self._handler = RequestHandler(self._context, self._recovery, self._confirmation)
         self._deleted_jobs: set[str] = set()
         self._last_creation_time = 0.0
 
@@ -81,6 +82,8 @@ class Coordinator:
                 tasks.create_task(repeat_forever(JobMaintenance(context).maintain_jobs, view.changed, PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(self._apply_deadlines, view.changed, PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(self._finish_deletions, ChangeSignal(), RENEWAL_SECONDS))
+                report_jobs = self._confirmation.report_durable_jobs
+                tasks.create_task(repeat_forever(report_jobs, ChangeSignal(), PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(self._update_metrics, ChangeSignal(), RENEWAL_SECONDS))
                 expire_entries = functools.partial(audit.delete_expired_entries, context)
                 tasks.create_task(repeat_forever(expire_entries, ChangeSignal(), AUDIT_EXPIRY_SECONDS))

@@ -37,10 +37,14 @@ from coded_kmeans.errors import InvalidInputError, PermissionDeniedError, Refuse
 from coded_kmeans.net.interface import Buffer, Connection, Identity
 
 
-def _is_repair_request(request: CoordinatorRequest) -> bool:
-    """Return whether an operator needs `request` to rebuild a group that has lost most of its workers."""
-    is_deletion = isinstance(request, ChangeJob) and request.action == "delete"
-    return is_deletion or isinstance(request, AddRevocations | ReplaceWorker | GetRevision)
+def _count_required_reports(context: Context, request: CoordinatorRequest) -> int:
+    """Return the reports per group. Requests that depend on no job let an operator rebuild a lost group."""
+    match request:
+        case ChangeJob(action="delete") | AddRevocations() | GetRevision():
+            return 0
+        case ReplaceWorker():
+            return context.cluster.fault_threshold + 1 if context.view.stored_jobs else 0
+    return context.read_quorum
 
 
 def _find_changed_job_id(request: CoordinatorRequest) -> str | None:
@@ -60,7 +64,7 @@ class RequestHandler:
         view = self._context.view
         needs_records = peer.role in ("holder", "admin") and not isinstance(request, GetClusterStatus)
         if needs_records:
-            await self._recovery.check_available(_is_repair_request(request))
+            await self._recovery.check_reports(_count_required_reports(self._context, request))
         # The connection may have been accepted before this coordinator had read or recovered the revocations.
         view.peer_certificates.check_connection(connection)
         if not needs_records:
@@ -70,6 +74,7 @@ class RequestHandler:
             response = await self._answer_request(peer, request)
         except (InvalidInputError, RefusedError):
             if job_id := _find_changed_job_id(request):
+                await self._recovery.check_available()
                 await self._confirmation.check_durable(job_id)
             await self._check_same_store(request, reset_count)
             raise
@@ -79,7 +84,7 @@ class RequestHandler:
 
     async def _check_same_store(self, request: CoordinatorRequest, reset_count: int) -> None:
         """A reconciliation that begins after this check finds the copies that preceded it."""
-        await self._recovery.check_available(_is_repair_request(request))
+        await self._recovery.check_reports(_count_required_reports(self._context, request))
         if self._context.view.reset_count != reset_count:
             raise UnavailableError("the metadata store lost writes during the request")
 

@@ -111,6 +111,16 @@ class Confirmation:
                 records = self._publisher.table.get_records(job_id)
                 raise self._create_error(job_id, self._publisher.count_copies(job_id, records))
 
+    async def report_durable_jobs(self) -> None:
+        """Tell a coordinator that cannot count the copies of some group which states it may show."""
+        context, publisher = self._context, self._publisher
+        others = [record for index, record in context.view.coordinators.items() if index != context.index]
+        if any(len(record.reachable_groups) < context.cluster.group_count for record in others):
+            for job_id in list(context.view.jobs):
+                progress, records = context.view.jobs.get(job_id), publisher.table.get_records(job_id)
+                if progress and publisher.count_copies(job_id, records) >= context.cluster.group.quorum:
+                    await self._record_report(progress.job)
+
     def _is_reported(self, job: JobRecord) -> bool:
         epoch, position = self._reported_positions.get(job.job_id, (None, ()))
         return epoch == self._context.view.epoch and position >= _get_position(job)

@@ -111,18 +111,15 @@ class Recovery:
             await self._end_generation()
 
     def _is_compared(self, report_count: int) -> bool:
-        view = self._context.view
-        return view.generation.state == "active" and self._epoch == view.epoch and self._compared_count >= report_count
+        view, has_reports = self._context.view, bool(self._compared_workers) and self._compared_count >= report_count
+        return view.generation.state == "active" and self._epoch == view.epoch and has_reports
 
-    async def check_available(self, is_repair: bool = False) -> None:
-        """Raise UnavailableError unless requests about jobs can be answered.
+    async def check_available(self) -> None:
+        """Raise UnavailableError unless requests about jobs can be answered."""
+        await self.check_reports(self._context.read_quorum)
 
-        With `is_repair`, S + 1 reports suffice. Deletions, revocations and replacements depend on no job's state.
-        """
-        await self._check_reports(self._context.cluster.fault_threshold + 1 if is_repair else self._context.read_quorum)
-
-    async def _check_reports(self, report_count: int) -> None:
-        """Raise UnavailableError unless the store agrees with `report_count` workers of each group."""
+    async def check_reports(self, report_count: int) -> None:
+        """Raise UnavailableError unless the store agrees with `report_count` workers per group, and at least one."""
         context, deadline = self._context, self._loop.time() + REPORT_WAIT_SECONDS
         while True:
             await self._compare_records()
@@ -143,10 +140,8 @@ class Recovery:
         """Return the further conditions of a transaction, or raise UnavailableError if it may not change jobs now."""
         if not any(key.startswith((JOB_PREFIX, TOMBSTONE_PREFIX)) for key in values):
             return {}
-        if any(key.startswith(TOMBSTONE_PREFIX) for key in values):
-            await self.check_available(is_repair=True)
-        else:
-            await self._check_reports(self._context.cluster.group.quorum)
+        is_deletion = any(key.startswith(TOMBSTONE_PREFIX) for key in values)
+        await self.check_reports(0 if is_deletion else self._context.cluster.group.quorum)
         return {GENERATION_KEY: self._context.view.generation_revision}
 
     @property
