@@ -15,7 +15,8 @@ starts another section, and the probabilities of consecutive sections multiply. 
 |---|---|
 | Multiply the features' probabilities, corrected for their correlation | 8 of 21 nights of list prices in three currencies were refused: such sums are on a grid, and all currencies match together. |
 | Estimate the grid from repeated values, and ignore dependent features | 0 of 8, but estimates fell to 8e-8, because a chance sum selects terms with a small spread. |
-| **Also take the spread from other files, and square the penalty for features that do not match** | Chosen. |
+| Also take the spread from other files, and square the penalty for features that do not match | 1 of 447: weak matches in consecutive sections multiplied. |
+| **Also multiply by 10 for each further section** | Chosen: 0 of 502, and no estimate below 1e-6. |
 | A row that equals the row count is evidence | A column of row numbers has that in its last row, so consecutive values are exempt. |
 
 ## Texts
@@ -24,6 +25,22 @@ A field's shape is its set of character classes. A label, a row count, a row of 
 upload has, or with each other, and is judged after the last file. Loose matches are ignored if many files have one, and labels if most of them match nothing.
 
 ## Measurements
+
+Generated nights had 200 parts with 2,268 or 17,544 rows in all, merchants named like totals, ids in half of them and rows of nulls in half. They went through the
+check without parsing. Before the last factor of 10 was added, none of 307 nights was refused for each of eight kinds of features: 32 mixed ones, an amount and a count, three counts, one count,
+one amount, cash withdrawals, and list prices in one and three currencies. That bounds the rate only by 1.2e-3 (95%). The rest is a prediction: the frequency of an estimate fell by a factor of
+about 5 to 10 per decade, about 1% of the nights had one below 1e-5, and their limit is 3.5e-10, which gives 1e-5 or less. That covers values, not the rules for texts.
+
+Refusals among 40 tables without texts, with 5, 60 and 1,000 rows per section:
+
+| Features | No summary | Sum | Mean | Three subtotals | Sum in one of 200 parts |
+|---|---|---|---|---|---|
+| 32 mixed | 0, 0, 0 | 40, 40, 40 | 40, 40, 40 | 40, 40, 40 | 40, 40, 40 |
+| Two amounts | 0, 0, 0 | 40, 40, 40 | 0, 39, 39 | 40, 40, 40 | 35, 40, 40 |
+| Two normal | 0, 0, 0 | 40, 40, 40 | 0, 37, 39 | 40, 40, 40 | 2, 34, 40 |
+| One amount | 0, 0, 0 | 40, 40, 40 | 0, 0, 0 | 39, 40, 40 | 0, 6, 40 |
+| Three counts | 0, 0, 0 | 40, 40, 40 | 0, 30, 34 | 40, 40, 40 | 0, 40, 40 |
+| One price in three currencies | 0, 0, 0 | 40, 40, 40 | 1, 0, 0 | 36, 40, 40 | 0, 0, 40 |
 
 CPU seconds of the first pass, alternating three times at a load average of about 100, with 4 threads. They include the other CSV changes of 0.4.0. Later passes skip the search.
 

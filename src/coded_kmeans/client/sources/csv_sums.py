@@ -19,6 +19,8 @@ SECTION_SEARCH_ROW_COUNT = 2048
 MAXIMUM_SECTION_COUNT = 24
 UNLIMITED_SECTION_COUNT = 5
 """The first sections may have any length."""
+SECTION_TRIAL_COUNT = 10
+"""The factor by which choosing among several ends of a section makes a sequence of chance matches more likely."""
 EVALUATED_CANDIDATE_COUNT = 3
 RELATIVE_TOLERANCE = 1e-4
 MAXIMUM_ROUNDING_FRACTION = 0.02
@@ -243,7 +245,8 @@ class SumSearch:
                     and start < len(rows)
                 ):
                     heading = rows[[index + 1]] if has_heading else None
-                    sections.append(_Section(offset + start, heading, totals[:, [start]], matches[-1].probability))
+                    probability = min(1.0, matches[-1].probability * SECTION_TRIAL_COUNT)
+                    sections.append(_Section(offset + start, heading, totals[:, [start]], probability))
         return matches
 
     def list_edge_candidates(self, edge_row_count: int = EDGE_ROW_COUNT) -> Candidates:
