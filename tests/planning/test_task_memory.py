@@ -34,7 +34,7 @@ def check_task_size(group, task, budget_bytes):
 )
 def test_packing_and_perturbation_of_a_full_sample_with_dropped_bits(group, budget_mib):
     group, parameters = GroupParameters(*group), create_job(64, 64, 16).parameters
-    cluster = SimpleNamespace(group=group, worker_memory_budget_bytes=budget_mib << 20)
+    cluster = SimpleNamespace(group=group, batch_budget_bytes=budget_mib << 20)
     layout, block_limit = ShareLayout(group, parameters), choose_batch_block_limit(cluster, parameters)
     tasks = SampleTasks(layout, [SAMPLE_ROW_COUNT], [[(0, SAMPLE_ROW_COUNT)]], block_limit)
     center_count = choose_perturbed_center_count(layout, tasks.plan, block_limit)
@@ -69,7 +69,7 @@ def test_batches_of_many_holders(holder_count, release_size, is_split):
 def test_trials_of_one_task_fit_512_mib(group):
     group, plan = GroupParameters(*group), SeedingPlan(create_job(64, 32, 16).parameters, SAMPLE_ROW_COUNT)
     cluster, layout = (
-        SimpleNamespace(group=group, worker_memory_budget_bytes=512 << 20),
+        SimpleNamespace(group=group, batch_budget_bytes=512 << 20),
         ShareLayout(group, plan.parameters),
     )
     trial_count = choose_trial_count(layout, plan, choose_batch_block_limit(cluster, plan.parameters))

@@ -33,7 +33,7 @@ class DrivenGroup:
         jobs = {name: create_job(kind, name) for name in ("paused", "healthy")}
         self.context = mock.Mock(stalls={}, **{"view.jobs": jobs, "suspects.excluded_workers": set()})
         self.context.list_usable_workers.return_value = range(GROUP.size)
-        self.context.cluster.worker_memory_budget_bytes = 2**30
+        self.context.cluster.batch_budget_bytes = self.context.cluster.worker_memory_budget_bytes = 2**30
         self.context.describe_suspects.return_value = ""
         self.context.registry.location_masks = dict.fromkeys(jobs, ALL_WORKERS)
         link = mock.Mock(**{"heartbeat.connected_peers": encode_mask(ALL_WORKERS)})

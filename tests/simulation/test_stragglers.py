@@ -209,7 +209,7 @@ def test_tasks_that_wait_for_their_inputs_do_not_delay_the_next_batch(monkeypatc
                 "view.jobs": {"0": mock.Mock(ready_tasks=ready_tasks, early_batches=[], job=mock.Mock(warm_start=None))}
             },
         )
-        context.cluster.worker_memory_budget_bytes = 2**30
+        context.cluster.batch_budget_bytes = context.cluster.worker_memory_budget_bytes = 2**30
         driver = group_driver.GroupDriver(context, 0, {"lease": 1})
         driver._tasks = asyncio.get_running_loop()
         for expected_count in (

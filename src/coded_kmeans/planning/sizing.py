@@ -100,7 +100,7 @@ def _round_block_limit(layout: ShareLayout, block_limit: int) -> int:
 
 def choose_batch_block_limit(cluster: ClusterConfig, parameters: JobParameters) -> int:
     """Return the most blocks in one batch. BATCHES_IN_FLIGHT of them leave the reserve, their extra pads included."""
-    layout, budget_bytes = ShareLayout(cluster.group, parameters), cluster.worker_memory_budget_bytes
+    layout, budget_bytes = ShareLayout(cluster.group, parameters), cluster.batch_budget_bytes
     predict_cost, peak_limit = functools.partial(predict_batch_cost, layout), _compute_peak_memory_limit(budget_bytes)
     block_limit = _round_block_limit(layout, _choose_block_limit(predict_cost, choose_batch_memory_bytes(budget_bytes)))
     while block_limit > 1:

@@ -50,7 +50,7 @@ class GroupDriver:
         self._faults = FaultHandler(context, group_index, fence)
         self._links = BrokenLinks(context.registry)
         self._repairer = GroupRepairer(context, group_index, self._fence_revision, self._faults, self._links)
-        self._memory = GroupMemory(context.cluster.worker_memory_budget_bytes)
+        self._memory = GroupMemory(context.cluster.batch_budget_bytes)
         self._memory_queue: dict[TaskKey, None] = {}
         """The running tasks whose next attempt waits for memory, in the order of their arrival."""
         self._masks = MaskPool(context, group_index, self._fence_revision, self._memory, self._has_advancing_tasks)
