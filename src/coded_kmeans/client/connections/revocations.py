@@ -1,6 +1,8 @@
 """The revocations that a client has learned. They are kept on disk, so a revoked coordinator cannot conceal them."""
 
+import hashlib
 import logging
+import os
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -13,12 +15,34 @@ def get_revocation_path(private_key: Path) -> Path:
     return private_key.with_name(f"{private_key.name}.revocations-v1")
 
 
+def _list_paths(path: Path) -> list[Path]:
+    """Return `path`, and its substitute in the user's state directory: credentials may be read-only."""
+    state_directory = Path(os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state"))
+    name = f"{hashlib.sha256(os.fsencode(os.path.abspath(path))).hexdigest()[:32]}{path.suffix}"
+    return [path, state_directory / "coded-kmeans" / name] if state_directory.is_absolute() else [path]
+
+
+def _append_ids(paths: list[Path], revocation_ids: list[str]) -> None:
+    """Append `revocation_ids` to the first writable one of `paths`."""
+    failures = []
+    for path in paths:
+        try:
+            path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            with path.open("a", encoding="ascii", errors="replace") as file:
+                file.write("".join(f"\n{revocation_id}" for revocation_id in revocation_ids))
+            return
+        except OSError as error:
+            failures.append(f"{path}: {error.strerror}")
+    logger.warning("cannot save revocations to %s", ", nor to ".join(failures))
+
+
 class Revocations:
     """`path` has one revocation id per line, and processes only append to it. None keeps the ids in memory."""
 
     def __init__(self, peer_certificates: PeerCertificates, path: Path | None) -> None:
-        self._peer_certificates, self._path = peer_certificates, path
-        self._ids = set(path.read_text("ascii", "replace").split()) if path and path.exists() else set()
+        self._peer_certificates, self._paths = peer_certificates, _list_paths(path) if path else []
+        texts = [each.read_text("ascii", "replace") for each in self._paths if os.path.exists(each)]
+        self._ids = {revocation_id for text in texts for revocation_id in text.split()}
         peer_certificates.add_revocations(self._ids)
 
     def add_ids(self, revocation_ids: Iterable[str]) -> bool:
@@ -26,10 +50,6 @@ class Revocations:
         new_ids = sorted(set(revocation_ids) - self._ids)
         self._ids.update(new_ids)
         self._peer_certificates.add_revocations(new_ids)
-        if new_ids and self._path:
-            try:
-                with self._path.open("a", encoding="ascii", errors="replace") as file:
-                    file.write("".join(f"\n{revocation_id}" for revocation_id in new_ids))
-            except OSError as error:  # Credentials may be on a read-only file system.
-                logger.warning("cannot save revocations to %s: %s", self._path, error.strerror)
+        if new_ids and self._paths:
+            _append_ids(self._paths, new_ids)
         return bool(new_ids)
