@@ -6,6 +6,7 @@ from pathlib import Path
 
 from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, load_config
 from coded_kmeans.coordinator.service import Coordinator
+from coded_kmeans.coordinator.state.cluster.release_guard import ReleaseGuard
 from coded_kmeans.metadata.factory import open_store
 from coded_kmeans.metadata.interface import MetadataStore
 from coded_kmeans.net.tls import TlsNetwork
@@ -29,7 +30,7 @@ def run_coordinator(config_path: Path) -> None:
 
     async def serve() -> None:
         async with open_configured_store(config) as store:
-            coordinator = Coordinator(cluster, config.index, network, store, config.retention_seconds)
+            coordinator = Coordinator(cluster, config.index, network, ReleaseGuard(store), config.retention_seconds)
             async with start_monitoring(config, network, coordinator):
                 await coordinator.serve(config.listen_address)
 
