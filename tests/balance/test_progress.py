@@ -7,14 +7,20 @@ import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec import structs
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.records import Commit, JobRecord, Manifest
 from coded_kmeans.api.requests import Segment
+from coded_kmeans.api.tasks import TransferPart, TransferTask
 from coded_kmeans.client.job_file import JobSpec
 from coded_kmeans.coordinator.scheduling.mover import list_useful_moves
 from coded_kmeans.coordinator.state.catalog import BatchCopy, TaskKey, TaskResult
 from coded_kmeans.coordinator.state.progress import JobProgress
+from coded_kmeans.net.interface import MAXIMUM_PAYLOAD_BYTES
+from coded_kmeans.planning.programs import build_program
+from coded_kmeans.planning.sizing import choose_batch_block_limit
+from tests.starts.support import create_job
 
 JOB_ID = "0" * 16
 PARAMETERS = JobSpec.create(initial_centers=np.eye(2), lower_bounds=0, upper_bounds=1, iteration_count=1).parameters
@@ -136,3 +142,20 @@ def test_labels_are_in_the_group_that_the_commit_names(label_groups, expected_gr
     assert [each.group_index for each in progress.locate_labels("a", 1)["rows"]] == expected_groups
     assert [progress.live_objects[name].group_index for name in commit.labels] == expected_groups
     assert progress.locate_labels("b", 1) == {}
+
+
+@pytest.mark.parametrize(("cluster_count", "feature_count", "is_copied"), [(2, 128, False), (64, 32, True)])
+def test_copy_fits_the_frame_limit_and_the_memory_of_a_batch(cluster_count, feature_count, is_copied):
+    progress = create_progress([0, 6])
+    cluster, parameters = progress.cluster, create_job(cluster_count, feature_count, 16).parameters
+    block_count = choose_batch_block_limit(cluster, parameters)
+    segments = (Segment("rows", 1, block_count * cluster.group.block_row_count),) * 6
+    progress = replace(
+        progress,
+        job=structs.replace(progress.job, parameters=parameters, batch_block_limit=block_count),
+        manifests=(structs.replace(progress.manifests[0], segments=segments),),
+    )
+    assert bool(list(list_useful_moves(progress, 1))) == is_copied
+    task = TransferTask(parameters, (TransferPart("rows", (), block_count),), 0)
+    cost = build_program(cluster.group, task).predict_cost()
+    assert (cost.largest_message_bytes <= MAXIMUM_PAYLOAD_BYTES) == is_copied

@@ -5,7 +5,7 @@ import pytest
 from coded_kmeans.coordinator.scheduling import mover
 from coded_kmeans.coordinator.state.view import MetadataView
 from coded_kmeans.worker.shares import ShareStore
-from tests.balance.support import run_job
+from tests.balance.support import GROUP_SIZE, run_job
 from tests.simulation.disk import SimulatedDisk
 
 BATCH_COUNT = 6
@@ -105,3 +105,32 @@ def test_fault_during_the_first_copy(kind):
         call_after_write(cluster, "/copy/", start_fault)
 
     assert run_job(7, (1, 4), BATCH_COUNT, iteration_count=1, prepare_cluster=prepare_cluster).copies
+
+
+def test_copies_follow_a_slowdown_that_moves_from_the_home_group_to_the_other():
+    slowdowns = [2, 1]
+
+    def prepare_cluster(cluster, injector, history):
+        call_after_write(cluster, "/update/", slowdowns.reverse)
+
+    history = run_job(0, slowdowns, 10, iteration_count=1, prepare_cluster=prepare_cluster)
+    for pass_index, fast_group_index in enumerate((1, 0)):
+        assert history.count_batches(pass_index)[fast_group_index] >= 12
+
+
+def test_batches_are_copied_while_the_pauses_move_from_the_home_group_to_the_other():
+    def prepare_cluster(cluster, injector, history):
+        def pause_next_worker(count, previous_loops):
+            for loop in previous_loops:
+                loop.resume()
+            if len(history.list_batch_results(1)) < 20:
+                group_index = any(result.key.kind == "update" for result in history.results)
+                (loop := cluster.workers[GROUP_SIZE * group_index + count % GROUP_SIZE].loop).pause()
+                cluster.scheduler.call_later(5.0, pause_next_worker, count + 1, [loop])
+
+        cluster.scheduler.call_at(2.0, pause_next_worker, 0, [])
+
+    history = run_job(0, (1, 1), 10, iteration_count=1, prepare_cluster=prepare_cluster)
+    assert any(copy.group_index == 1 for copy in history.copies)
+    for seconds in map(history.measure_finish_seconds, range(2)):
+        assert max(seconds) < 1.25 * min(seconds)

@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Callable
 
 from coded_kmeans.api.config import ClusterConfig
-from coded_kmeans.api.tasks import AssignTask, SlicedTask, ValidateTask
+from coded_kmeans.api.tasks import AssignTask, SlicedTask, TransferPart, TransferTask, ValidateTask
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.lloyd.assignment import plan_batch
 from coded_kmeans.lloyd.layout import ShareKind, ShareLayout
@@ -118,6 +118,15 @@ def choose_validation_block_limit(layout: ShareLayout, batch_block_limit: int) -
         _choose_block_limit(functools.partial(predict_validation_cost, layout), memory_bytes),
         batch_block_limit,
     )
+
+
+@functools.lru_cache(64)
+def choose_copy_block_limit(layout: ShareLayout, budget_bytes: int) -> int:
+    """Return the most blocks in a batch that is copied to another group. A transfer is not divided into slices."""
+    task = TransferTask(layout.parameters, (TransferPart("rows", (), _PROBE_BLOCK_COUNT),), 0)
+    cost = build_program(layout.group, task).predict_cost()
+    memory_scale = choose_batch_memory_bytes(budget_bytes) / cost.memory_bytes
+    return int(_PROBE_BLOCK_COUNT * min(memory_scale, MAXIMUM_PAYLOAD_BYTES / 2 / cost.largest_message_bytes))
 
 
 def choose_segment_block_count(layout: ShareLayout, batch_block_limit: int) -> int:

@@ -24,7 +24,7 @@ from coded_kmeans.coordinator.state.uploads.storage_checks import check_free_dis
 from coded_kmeans.coordinator.waiting import repeat_forever, retry_until_available
 from coded_kmeans.errors import RefusedError
 from coded_kmeans.mpc.runtime.messages import build_mask
-from coded_kmeans.planning.sizing import BATCHES_IN_FLIGHT
+from coded_kmeans.planning.sizing import BATCHES_IN_FLIGHT, choose_copy_block_limit
 
 PERIOD_SECONDS = 1.0
 RETRY_DELAY_SECONDS = (1.0, 300.0)
@@ -73,13 +73,15 @@ def list_useful_moves(progress: JobProgress, source_index: int) -> Iterator[tupl
         if group_indexes == (source_index,):
             candidates.append(batch)
     source_rows = sum(batch.row_count for batch in candidates) + sum(each.row_count for each in results[source_index])
+    block_limit = choose_copy_block_limit(progress.layout, progress.cluster.worker_memory_budget_bytes)
+    movable = [batch for batch in candidates[BATCHES_IN_FLIGHT:] if batch.block_count <= block_limit]
     # Only the home group is connected to all others.
     receivers = range(progress.cluster.group_count) if source_index == HOME_GROUP_INDEX else [HOME_GROUP_INDEX]
     for index in sorted(set(receivers) - {source_index}, key=remaining_rows.__getitem__):
         finished, remaining = sum(each.row_count for each in results[index]), remaining_rows[index]
         batch_row_count = max((batch.row_count for batch in candidates), default=0)
         slowdown = _estimate_slowdown(results[source_index], results[index], batch_row_count)
-        for batch in reversed(candidates[BATCHES_IN_FLIGHT:]):
+        for batch in reversed(movable):
             is_earlier = finished + remaining + batch.row_count < source_rows * slowdown
             if not remaining or (is_earlier and finished >= remaining):  # Earlier in the pass, the speeds are noise.
                 yield batch, index
