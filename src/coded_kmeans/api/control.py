@@ -41,6 +41,8 @@ class Plan(Message, frozen=True, kw_only=True):
     ignored_senders: tuple[int, ...] = ()
     """Positions that take part in a repair as if they lacked its objects, because their shares may be wrong."""
     generation_number: int = 0
+    is_urgent: bool = False
+    """A task waits for this repair, so its frames precede the backlog of older attempts."""
 
     @property
     def rank(self) -> tuple[int, int]:

@@ -38,7 +38,7 @@ MINIMUM_REPORT_DELAY_SECONDS, MAXIMUM_REPORT_DELAY_SECONDS = 0.01, 0.4
 UPDATE_PRIORITY = 1
 
 _priorities = itertools.count(UPDATE_PRIORITY + 1)
-"""A connection sends pair keys first, then an update's frames, and then those of the oldest attempt."""
+"""A connection sends pair keys first, then the frames of updates and urgent plans, then those of the oldest attempt."""
 logger = logging.getLogger(__name__)
 
 
@@ -69,7 +69,8 @@ class WorkerAttempt:
         self._tasks = asyncio.TaskGroup()
         digest = hashlib.sha256(msgspec.msgpack.encode(plan)).digest()
         self.session = Session(group, position, digest, self, self._tasks, step_order)
-        self._mesh, self._priority = mesh, UPDATE_PRIORITY if _is_part_of_update(plan.task) else next(_priorities)
+        is_urgent = plan.is_urgent or _is_part_of_update(plan.task)
+        self._mesh, self._priority = mesh, UPDATE_PRIORITY if is_urgent else next(_priorities)
         self._progress = self._kernel_count = 0
         self.local_progress = 0
         self._queue_end = self._written_bytes = 0

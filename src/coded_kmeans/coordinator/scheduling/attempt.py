@@ -57,6 +57,7 @@ class Attempt:
         ignored_senders: Collection[int] = (),
         timeout_factor: float = 1.0,
         follows_failure: bool = False,
+        is_urgent: bool = False,
         leaders: LeaderPool | None = None,
         first_leader: int | None = None,
         memory: GroupMemory | None = None,
@@ -87,6 +88,7 @@ class Attempt:
             surplus_count=group.surplus_count,
             late_positions=self._find_late_positions(),
             follows_failure=follows_failure,
+            is_urgent=is_urgent,
             ignored_senders=tuple(iterate_mask(self._get_positions(ignored_senders))),
         )
         self._changed, self._started_at = ChangeSignal(), self._loop.time()
@@ -102,10 +104,12 @@ class Attempt:
             self._memory, self._reservation = GroupMemory(0), Reservation(Cost(0, 0, 0, 0), self._load)
         self._memory.reservations.add(self._reservation)
 
+    def list_progress_counters(self) -> list[int]:
+        return [link.heartbeat.progress.get(self.plan.attempt_id, 0) for link in self._links.values()]
+
     def get_load(self) -> BatchLoad:
         """Follow the median worker. One that catches up advances even while the others wait for it."""
-        attempt_id, now = self.plan.attempt_id, self._loop.time()
-        counters = [link.heartbeat.progress.get(attempt_id, 0) for link in self._links.values()]
+        counters, now = self.list_progress_counters(), self._loop.time()
         is_queued = self._load.is_queued or self.state.awaits_centers
         if (progress := statistics.median_low(counters or [0])) > self._progress or is_queued:
             self._progress, self._advanced_at = progress, now

@@ -30,14 +30,19 @@ from coded_kmeans.coordinator.waiting import (
     wait_until,
 )
 from coded_kmeans.errors import UnavailableError
+from coded_kmeans.mpc.masks.format import MaskFormat
 from coded_kmeans.mpc.runtime.leader_load import LeaderPool
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
 from coded_kmeans.planning.sizing import predict_task_cost
 
 PERIOD_SECONDS = 0.25
 INPUT_STALL_SECONDS = 10.0
+REPAIR_STALL_SECONDS = 3.0
+"""A task that lacks inputs is not stalled while a blocking repair has advanced within this time."""
 RESTORATION_TIMEOUT_SECONDS = 10.0
 """How long a task waits for the repair of a suspect's inputs. Without them the suspect is not tested."""
+MAXIMUM_INLINE_CLUSTER_COUNT = 64
+"""The circuits of more clusters are built in a thread. Those of 1,024 take about as long as a lease lasts."""
 
 logger = logging.getLogger(__name__)
 
@@ -60,7 +65,7 @@ class GroupDriver:
         self._attempts: dict[TaskKey, Attempt] = {}
         self._waiting: set[TaskKey] = set()
         """The running tasks that have released their slots, because they lack a quorum or keep failing."""
-        self._leaders = LeaderPool()
+        self._leaders, self._build_lock = LeaderPool(), asyncio.Lock()
         self._ready: dict[TaskKey, ReadyTask] = {}
         self._ready_changed = ChangeSignal()
         self._early_keys: set[TaskKey] = set()
@@ -174,6 +179,16 @@ class GroupDriver:
         peers = [key for key in peers if ready[candidate].lacks_centers or not ready[key].lacks_centers]
         return kind in ("scatter", "start") or admits_batch([self._get_load(ready[key]) for key in peers])
 
+    async def _build_circuits(self, ready: ReadyTask, task: JobTask, built_formats: set[MaskFormat | None]) -> bool:
+        """Cache the circuits from which the memory of `task` is predicted. Return whether that suspended the caller."""
+        if not isinstance(task, AssignTask) or task.parameters.cluster_count <= MAXIMUM_INLINE_CLUSTER_COUNT:
+            return False
+        if is_new := task.mask_format not in built_formats:
+            built_formats.add(task.mask_format)
+            async with self._build_lock:
+                await asyncio.to_thread(predict_task_cost, ready.group, task)
+        return is_new
+
     def _request_memory(self, ready: ReadyTask, task: JobTask) -> bool:
         """Return whether an attempt of `task` may start now. The queue keeps one kind from starving another."""
         if not isinstance(task, SlicedTask):
@@ -241,7 +256,7 @@ class GroupDriver:
 
     async def _wait_for_quorum(self, ready: ReadyTask) -> None:
         stall_time, stalls = self._loop.time() + INPUT_STALL_SECONDS, self._context.stalls
-        is_stalled = False
+        is_stalled, repair_progress = False, 0
         with self._repairer.prioritize(ready.task.inputs, is_blocking=True):
             while not (has_quorums := self._has_quorums(ready)) or ready.key in self._waiting:
                 if has_quorums:
@@ -250,6 +265,9 @@ class GroupDriver:
                     stall_time, is_stalled = self._loop.time() + INPUT_STALL_SECONDS, False
                 else:
                     self._waiting.add(ready.key)
+                    previous, repair_progress = repair_progress, self._repairer.measure_progress()
+                    if repair_progress not in (0, previous):
+                        stall_time = max(stall_time, self._loop.time() + REPAIR_STALL_SECONDS)
                     if self._loop.time() > stall_time:
                         stalls[ready.key], is_stalled = self._describe_missing_inputs(ready), True
                 await asyncio.sleep(POLL_SECONDS)
@@ -279,6 +297,7 @@ class GroupDriver:
         """Start attempts until one succeeds. The scheduler cancels this once the task has a result."""
         context, key, is_validation = self._context, ready.key, ready.key.kind == "validate"
         policy = self._faults.create_policy(ready.group, is_validation)
+        built_formats: set[MaskFormat | None] = set()
         try:
             while not is_validation or self._has_quorums(ready):
                 ready = await self._wait_for_centers(ready) if policy.failure_count else self._refresh_task(ready)
@@ -289,6 +308,8 @@ class GroupDriver:
                 task = ready.task
                 if isinstance(task, AssignTask) and not policy.failure_count:  # A retry uses no stored masks.
                     task, omitted = self._masks.add_masks(key.job_id, task, slacks[0].workers)
+                if await self._build_circuits(ready, task, built_formats):
+                    continue
                 if not self._request_memory(ready, task):
                     if not policy.failure_count:
                         self._start_times.pop(key, None)

@@ -69,6 +69,8 @@ class GroupRepairer:
         self._links, self._loop = links, asyncio.get_running_loop()
         self._needed: Counter[str] = Counter()
         self._blocking: Counter[str] = Counter()
+        self._first_attempts: set[Attempt] = set()
+        """The running attempts that a task waits for, and that follow no failure."""
         self._target_failures: dict[int, tuple[float, float]] = {}
         """By worker index: the time of the latest failure, and the delay of background repairs."""
         self._failure_times: dict[str, float] = {}
@@ -83,6 +85,10 @@ class GroupRepairer:
             yield
         finally:
             counter -= counts
+
+    def measure_progress(self) -> int:
+        """Return a number that changes while a blocking repair advances, or 0 without one. A retry is no progress."""
+        return sum(1 + sum(attempt.list_progress_counters()) for attempt in self._first_attempts)
 
     def _get_live_object(self, name: str) -> LiveObject | None:
         progress = self._context.view.jobs.get(parse_object_name(name)[0])
@@ -236,10 +242,14 @@ class GroupRepairer:
             ignored_senders=ignored_senders,
             timeout_factor=policy.timeout_factor,
             follows_failure=policy.inconsistent_count > 0,
+            is_urgent=not self._blocking.keys().isdisjoint(task.element_counts),
         )
+        if attempt.plan.is_urgent and not policy.failure_count:
+            self._first_attempts.add(attempt)
         try:
             outcome = await attempt.run()
         finally:
+            self._first_attempts.discard(attempt)
             attempt.end()
             repair.attempt = None
         if isinstance(outcome, Success) or outcome.kind != "inconsistent":
