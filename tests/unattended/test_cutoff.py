@@ -220,3 +220,12 @@ def test_name_is_free_once_its_job_takes_no_uploads(cluster):
     wipe_metadata(cluster)
     with pytest.raises(RefusedError, match=f"job {job_id} is open"):
         cluster.create_job(holders="", name="nightly")
+
+
+def test_cancellation_leaves_a_job_that_failed_at_its_cutoff_as_it_is(cluster):
+    expire_cutoff(cluster, job_id := cluster.create_job(holders="a", required_holders=["b"], cutoff=CUTOFF))
+    cluster.admin.cancel_job(job_id)
+    status = cluster.admin.get_status(job_id)
+    assert status.state == "failed" and "`job seal --without` starts the job" in status.reason
+    cluster.admin.seal_job(job_id, without=["b"])
+    assert cluster.admin.wait_for_job(job_id, timeout_seconds=TIMEOUT_SECONDS).state == "succeeded"

@@ -1,0 +1,120 @@
+"""Work and time that a job loses although at most S workers are paused or cut off."""
+
+import asyncio
+from dataclasses import replace
+
+import pytest
+from msgspec import structs
+
+from coded_kmeans.api.tasks import AssignTask
+from coded_kmeans.coordinator.masks.inventory import CATCH_UP_SECONDS
+from coded_kmeans.coordinator.scheduling.attempt import Attempt
+from coded_kmeans.coordinator.scheduling.attempt_state import Failure
+from coded_kmeans.coordinator.state.cluster.leases import LEASE_SECONDS
+from coded_kmeans.worker.attempt import WorkerAttempt
+from tests.masks.test_simulation import MaskedRun, create_scenario
+from tests.simulation.runner import run_scenario
+from tests.simulation.scenario import draw_scenario
+from tests.simulation.test_disk_faults import run_script
+
+FAULT_SECONDS = 30
+
+
+@pytest.fixture
+def batch_failures(monkeypatch):
+    async def record_failure(attempt, **options):
+        outcome = await run_attempt(attempt, **options)
+        if isinstance(outcome, Failure) and isinstance(attempt.plan.task, AssignTask):
+            failures.append(outcome)
+        return outcome
+
+    failures, run_attempt = [], Attempt.run
+    monkeypatch.setattr(Attempt, "run", record_failure)
+    return failures
+
+
+def bind_rotation(pause_time, stage, create_fault):
+    """Workers 7 and 8 of 9 are paused until the first batch enters `stage`. Then workers 0 and 1 have the fault."""
+
+    def prepare_cluster(cluster, injector):
+        def start_fault():
+            next(pause, None)
+            next(fault := create_fault(cluster, injector, cluster.workers[:2]))
+            cluster.scheduler.call_later(FAULT_SECONDS, next, fault, None)
+
+        def observe_phase(description):
+            if description == f"protocol:assign/{stage}":
+                cluster.on_phase = lambda _: None
+                cluster.scheduler.call_later(0, start_fault)
+
+        pause, cluster.on_phase = injector._pause_machines(cluster.workers[7:]), observe_phase
+        cluster.scheduler.call_at(pause_time, next, pause)
+
+    return prepare_cluster
+
+
+def check_violations(violations):
+    """Raise no AssertionError, which would count as the expected failure."""
+    if violations:
+        pytest.fail(violations[0])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker without masks cannot replace a paused one")
+def test_pause_abandons_no_batch_that_omits_a_worker_without_masks(batch_failures):
+    prepare_cluster = bind_rotation(0.5, "scores", lambda _, injector, workers: injector._pause_machines(workers))
+    scenario = create_scenario(iteration_count=1, seal_seconds=CATCH_UP_SECONDS + 10)
+    check_violations(MaskedRun(scenario, prepare_cluster=prepare_cluster).violations)
+    assert not batch_failures
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the cut-off dealers have a resumed worker's deals")
+def test_workers_without_peers_stall_no_batch(batch_failures):
+    def isolate_workers(cluster, injector, workers):
+        return injector._isolate_machines(workers, [each.host for each in cluster.workers])
+
+    scenario = create_scenario(iteration_count=1, seal_seconds=6.0, batch_block_limit=8, socket_buffer_bytes=128)
+    scenario = replace(scenario, cluster=structs.replace(scenario.cluster, privacy_threshold=1))
+    check_violations(run_scenario(scenario, 0, prepare_cluster=bind_rotation(3, "sums", isolate_workers)).violations)
+    assert not batch_failures
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each validation that omits a worker waits for pauses")
+def test_inconsistent_upload_is_refused_within_30_seconds_under_rotating_pauses():
+    def prepare_cluster(cluster, injector):
+        def record_event(message):
+            if "refused an upload" in str(message):
+                refusal_times.append(cluster.scheduler.now)
+
+        cluster.log_event = record_event
+        cluster.scheduler.call_at(1, injector.start_rotation, 5.0)
+
+    scenario, refusal_times = draw_scenario(50_073), []
+    uploads = replace(scenario.uploads[0], defect=None), replace(scenario.uploads[1], start_seconds=2.0)
+    cluster = structs.replace(scenario.cluster, group_size=6)
+    run_scenario(
+        replace(scenario, cluster=cluster, uploads=uploads, mode="faults", faults=()), 1, False, prepare_cluster
+    )
+    assert refusal_times and refusal_times[0] < 30
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the expiry of a lease cancels the group's attempts")
+def test_batches_finish_while_an_overload_keeps_expiring_the_leases(monkeypatch):
+    async def run_long_program(attempt):
+        for _ in range(4 * LEASE_SECONDS * isinstance(attempt.plan.task, AssignTask)):
+            attempt._record_local_progress()
+            await asyncio.sleep(1)
+        await run_program(attempt)
+
+    async def pause_coordinators(job):
+        await job.upload_rows()
+        await job.admin.seal_job(job.job_id)
+        for action in 4 * ("pause", "resume"):
+            for coordinator in job.cluster.coordinators:
+                job.cluster.scheduler.call_later(0, getattr(coordinator.loop, action))
+            await asyncio.sleep(LEASE_SECONDS + 2)
+        statuses.append(await job.admin.get_status(job.job_id))
+
+    statuses, run_program = [], WorkerAttempt._run_program
+    monkeypatch.setattr(WorkerAttempt, "_run_program", run_long_program)
+    run_script(pause_coordinators)
+    assert statuses[0].completed_row_passes
