@@ -125,7 +125,7 @@ def choose_copy_block_limit(layout: ShareLayout, budget_bytes: int) -> int:
     """Return the most blocks in a batch that is copied to another group. A transfer is not divided into slices."""
     task = TransferTask(layout.parameters, (TransferPart("rows", (), _PROBE_BLOCK_COUNT),), 0)
     cost = build_program(layout.group, task).predict_cost()
-    memory_scale = choose_batch_memory_bytes(budget_bytes) / cost.memory_bytes
+    memory_scale = max(choose_batch_memory_bytes(budget_bytes), MINIMUM_BATCH_MEMORY_BYTES) / cost.memory_bytes
     return int(_PROBE_BLOCK_COUNT * min(memory_scale, MAXIMUM_PAYLOAD_BYTES / 2 / cost.largest_message_bytes))
 
 
