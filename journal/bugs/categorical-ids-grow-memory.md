@@ -10,4 +10,4 @@ State: partly fixed. Harm: false refusal.
   a page.
 - **Cost:** Saved ids have no dictionary type.
 - **Test:** `tests/client/test_exports.py::test_block_of_categorical_ids_does_not_carry_every_category` failed before the fix and passes with it. The
-  reproduction script, whose limit is a factor of 2, passes narrowly.
+  reproduction script, whose limit is a factor of 2, passes narrowly. `tests/known_issues/test_memory.py` shows the remainder.
