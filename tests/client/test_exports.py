@@ -184,3 +184,24 @@ def test_block_of_categorical_ids_does_not_carry_every_category(tmp_path):
     table = pa.table({"id": ids.dictionary_encode(), "x": np.zeros(row_count), "y": np.zeros(row_count)})
     pq.write_table(table, tmp_path / "a.parquet")
     assert max(block.ids.nbytes for block in score_rows(tmp_path / "a.parquet")) < ids.nbytes / 2
+
+
+@pytest.mark.parametrize("id_type", [pa.decimal128(38, 0), pa.float32()])
+def test_ids_are_never_converted_to_another_floating_point_type(tmp_path, id_type):
+    for index, each in enumerate([id_type, pa.float64()]):
+        pq.write_table(pa.table(FEATURES | {"id": pa.array([1, 2], each)}), tmp_path / f"{index}.parquet")
+    with pytest.raises(InvalidInputError, match="type differs"):
+        list(score_rows(tmp_path))
+
+
+def test_hidden_file_with_a_vector_column_is_refused(tmp_path):
+    for name in ("a.parquet", "_NULL_.parquet"):
+        pq.write_table(pa.table({"vector": [[1.0, 2.0]]}), tmp_path / name)
+    with pytest.raises(InvalidInputError, match="hidden name"):
+        read_rows(tmp_path, ())
+
+
+@pytest.mark.parametrize("column_name", ["ID", b"id"])
+def test_index_does_not_replace_a_column(tmp_path, column_name):
+    frame = pd.DataFrame(FEATURES | {column_name: [7, 8]}, pd.RangeIndex(2, name="id"))
+    assert save_ids(frame, tmp_path) == [7, 8]

@@ -71,3 +71,17 @@ def test_inherited_client_names_the_cause_and_both_processes_can_continue(run_sc
 
 def test_child_sends_nothing_under_the_tls_keys_of_its_parent(run_script):
     assert run_script(CONNECTION_SCRIPT).split() == ["first", "parent"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/forked-child-crashes-at-exit.md")
+def test_child_that_ignores_an_inherited_client_exits_normally(run_script):
+    script = """
+import os, sys
+from coded_kmeans import Client
+client = Client(sys.argv[1])
+client.list_jobs()
+if os.fork() == 0:
+    sys.exit(0)
+print(os.wait()[1])
+"""
+    assert run_script(script) == "0\n"

@@ -1,10 +1,12 @@
 """An output directory holds one complete result, whatever happens to its writers."""
 
 import json
+import os
 import resource
 import signal
 import subprocess
 import sys
+import tempfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
@@ -14,6 +16,7 @@ import numpy as np
 import pytest
 
 from coded_kmeans import CodedKMeansError, Result
+from coded_kmeans.client.output_directory import LOCK_FILE_NAME
 from tests.cli.support import CommandRunner, write_inputs
 from tests.client.test_result import create_result
 from tests.support.guides import ROOT
@@ -114,3 +117,20 @@ def test_result_replaces_all_labels_of_an_earlier_one_and_no_other_file(tmp_path
     (directory / "result.json").write_text(json.dumps(summary))
     create_result([]).save(directory)
     assert list_label_files() == ["labels.npy"]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="changing the user needs root")
+def test_lock_file_of_another_user_does_not_fail_a_writer():
+    script = """
+import os, pathlib, sys
+from coded_kmeans.client.output_directory import replace_files
+os.setuid(65534)
+with replace_files(pathlib.Path(sys.argv[1])) as files, files.create_file("scores") as file:
+    file.write(b"1")
+"""
+    with tempfile.TemporaryDirectory(dir="/tmp") as name:
+        (directory := Path(name)).chmod(0o1777)
+        (directory / LOCK_FILE_NAME).touch()
+        (directory / LOCK_FILE_NAME).chmod(0o644)
+        subprocess.run([sys.executable, "-c", script, name], check=True)
+        assert (directory / "scores").read_bytes() == b"1"

@@ -79,3 +79,16 @@ def test_spellings_that_an_earlier_release_stored_are_one_operator():
         assign_spare(Placement.create_initial(config), config, 1, [4])
     with pytest.raises(InvalidInputError, match="'north bank' has 2 workers"):
         config.check_members([0, 4, 2, 3])
+
+
+def test_restarted_coordinator_replaces_2_of_4_workers_and_keeps_the_result():
+    with start_cluster(worker_count=6) as cluster:
+        job_id = cluster.finish_job(cluster.create_job())
+        wait_until(lambda: len({tuple(cluster.list_objects(index, job_id)) for index in range(4)}) == 1)
+        cluster.launcher.stop()
+        cluster.start_processes(except_workers=[0, 1])
+        admin = Client(cluster.directory / "profiles/admin.toml", timeout_seconds=10)
+        with admin, contextlib.suppress(UnavailableError):
+            admin.replace_worker(0)
+        assert cluster.admin.replace_worker(1).groups == ((4, 5, 2, 3),)
+        cluster.assert_result(job_id, 2)

@@ -17,7 +17,7 @@ NOW = 1_800_000_000.0
 def create_clock(local_skew, worker_skews, silent_workers=()):
     """A skew of None belongs to a worker that has never connected."""
     offsets = {index: NOW + skew for index, skew in enumerate(worker_skews) if skew is not None}
-    registry = mock.Mock(clock_offsets=offsets, links=offsets, heartbeat_delays={})
+    registry = mock.Mock(clock_offsets=offsets, links=offsets, heartbeat_delays={}, delay_margins={})
     registry.get_responsive_workers = lambda workers: [each for each in workers if each not in silent_workers]
     with mock.patch.object(asyncio, "get_running_loop", lambda: mock.Mock(time=lambda: 0.0)):
         return ClusterClock(registry, lambda: range(len(worker_skews)), "coordinator 0", lambda: NOW + local_skew)

@@ -292,7 +292,7 @@ def test_repetition_never_undoes_a_withdrawal(cluster):
     for rows in (ROWS["a"], NEW_ROWS):
         with pytest.raises(InterruptedError):
             participate(cluster, job_id, rows, name="rows", on_receipt=withdraw_upload)
-    with pytest.raises(InvalidInputError, match="has withdrawn upload 'rows' with these rows"):
+    with pytest.raises(InvalidInputError, match="has withdrawn these rows"):
         participate_and_seal(cluster, job_id, name="rows")
     assert_result(participate_and_seal(cluster, job_id, name="rows", allow_unchanged=True), job_id, ROWS["a"])
 
@@ -329,3 +329,23 @@ def test_lost_upload_is_stored_again_during_the_wait():
         cluster.admin.seal_job(job_id)
         result = future.result()
     np.testing.assert_array_equal(result.labels_, assign_rows(ROWS["a"], result.quantized_centers))
+
+
+def test_resumed_export_never_counts_beside_its_correction(cluster):
+    job_id = cluster.create_job(holders="b", name="resumed")
+    with pytest.raises(InterruptedError):
+        participate(cluster, job_id, on_progress=interrupt_upload)
+    cluster.clients["a"].upload(job_id, NEW_ROWS)
+    with pytest.raises(InvalidInputError, match="with other rows"):
+        participate_and_seal(cluster, job_id)
+
+
+@pytest.mark.parametrize("replacement_count", [0, 2])
+def test_withdrawn_rows_are_recognized_under_any_name_and_order_and_in_a_later_job(cluster, replacement_count):
+    job_id = cluster.create_job(name=(name := f"replaced-{replacement_count}"))
+    cluster.clients["a"].withdraw_upload(job_id, "rows")
+    for _ in range(replacement_count):
+        cluster.admin.cancel_job(job_id)
+        job_id = cluster.create_job(holders="b", name=name)
+    with pytest.raises(InvalidInputError, match="has withdrawn"):
+        participate_and_seal(cluster, job_id, ROWS["a"][::-1])

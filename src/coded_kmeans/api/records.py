@@ -45,11 +45,18 @@ class Withdrawal(msgspec.Struct, frozen=True, omit_defaults=True):
     """The upload's shares were lost, and its holder has stored the same rows again."""
     is_excluded: bool = False
     """The seal has removed the upload, because the job does not meet its `minimums`."""
+    content_digest: str | None = None
 
     @classmethod
     def create(cls, manifest: "Manifest", is_superseded: bool = False, is_excluded: bool = False) -> "Withdrawal":
         return cls(
-            manifest.upload_id, manifest.holder, manifest.fingerprint, manifest.row_count, is_superseded, is_excluded
+            manifest.upload_id,
+            manifest.holder,
+            manifest.fingerprint,
+            manifest.row_count,
+            is_superseded,
+            is_excluded,
+            manifest.content_digest,
         )
 
 

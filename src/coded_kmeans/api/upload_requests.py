@@ -135,8 +135,8 @@ class UploadList(Message, frozen=True):
     unfinished: tuple[UnfinishedUpload, ...] = ()
     pending: tuple[StoredUpload, ...] = ()
     """Those of `unfinished` that can still be saved, as `uploads` would then list them."""
-    withdrawn_fingerprints: tuple[str, ...] = ()
-    """Of the uploads that the caller has withdrawn."""
+    withdrawn_digests: tuple[str, ...] = ()
+    """The `content_digest` of each upload that the caller has withdrawn."""
 
 
 class WithdrawUpload(Message, frozen=True):

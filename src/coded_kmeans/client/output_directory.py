@@ -130,13 +130,20 @@ def _lock_output_directory(directory: Path, cancellation: threading.Event | None
     while True:
         with ExitStack() as stack:
             is_acquired = False
-            with suppress(BlockingIOError):
-                descriptor = stack.enter_context(_lock_path(path, os.O_RDWR | os.O_CREAT))
-                with suppress(FileNotFoundError):
-                    is_acquired = os.path.samestat(os.fstat(descriptor), path.stat())
+            # Another user's file may be read-only, and not deletable. NFS locks only a file that is open for writing.
+            flags = os.O_RDWR if os.access(path, os.W_OK) else os.O_RDONLY
+            with suppress(FileExistsError):
+                path.touch(exist_ok=False)
+                flags = os.O_RDWR
+            with suppress(BlockingIOError, FileNotFoundError):
+                descriptor = stack.enter_context(_lock_path(path, flags))
+                is_acquired = os.path.samestat(os.fstat(descriptor), path.stat())
             if is_acquired:
-                stack.callback(path.unlink, missing_ok=True)
-                yield
+                try:
+                    yield
+                finally:
+                    with suppress(FileNotFoundError, PermissionError):
+                        path.unlink()
                 return
         check_cancellation(cancellation)
         if time.monotonic() >= deadline:

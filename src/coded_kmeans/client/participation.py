@@ -19,7 +19,7 @@ import msgspec
 
 from coded_kmeans.api.job_references import NIGHT_SECONDS, describe_job, parse_job_reference
 from coded_kmeans.api.requests import JobStatus, JobSummary
-from coded_kmeans.api.upload_requests import BeginUpload, ListUploads, StoredUpload, UploadList, UploadReceipt
+from coded_kmeans.api.upload_requests import ListUploads, StoredUpload, UploadList, UploadReceipt
 from coded_kmeans.client.callbacks import run_callback
 from coded_kmeans.client.connections.peers import generate_backoff_delays
 from coded_kmeans.client.connections.session import ProgressCallback
@@ -189,15 +189,17 @@ class Participation:
     async def _get_upload_list(self, job_id: str) -> UploadList:
         return await self.uploader.session.coordinator_pool.call(ListUploads(job_id), UploadList)
 
-    async def _find_equal_upload(self, job_id: str, uploads: list[StoredUpload]) -> StoredUpload | None:
-        """Compare the rows under the quantization of job `job_id`. Raise InvalidInputError if it would refuse them."""
+    async def _scan_job_rows(self, job_id: str) -> ScannedRows:
+        """Read the rows under the quantization of job `job_id`. Raise InvalidInputError if it would refuse them."""
         parameters = (await self.client.get_status(job_id)).parameters
         if parameters not in self._scans:
             sources = await asyncio.to_thread(open_job_sources, self.data, parameters)
             self._scans[parameters] = await ScannedRows.scan_sources(sources, parameters, allow_duplicate=True)
-        return next(
-            (each for each in uploads if self.uploader.has_same_rows(job_id, each, self._scans[parameters])), None
-        )
+        return self._scans[parameters]
+
+    async def _find_equal_upload(self, job_id: str, uploads: list[StoredUpload]) -> StoredUpload | None:
+        rows = await self._scan_job_rows(job_id)
+        return next((each for each in uploads if self.uploader.has_same_rows(job_id, each, rows)), None)
 
     async def _prepare_upload(self, job_id: str) -> ScannedUpload:
         """Make every check that could otherwise fail only after the job."""
@@ -213,38 +215,44 @@ class Participation:
             upload = await self.uploader.scan_rows(job_id, self.data, equal_upload.name, self.allow_duplicate)
         is_saved = equal_upload and any(each.name == equal_upload.name for each in status.uploads)
         if status.state == "open" and not is_saved and not self.allow_unchanged:
-            if equal_upload is None:
-                await self._check_not_withdrawn(upload.request)
-            await self._check_rows_are_new(status, upload.rows)
+            await self._check_rows_are_new(status, upload.rows, is_resumed=equal_upload is not None)
         if self.output_directory is not None:
             await asyncio.to_thread(check_output_directory, self.output_directory)
         return replace(upload, request=msgspec.structs.replace(upload.request, is_exclusive=self.name is None))
 
-    async def _check_not_withdrawn(self, request: BeginUpload) -> None:
-        """An automatic restart must not undo a withdrawal. The service refuses `request` after a later one."""
-        if request.fingerprint in (await self._get_upload_list(request.job_id)).withdrawn_fingerprints:
-            raise InvalidInputError(
-                f"this holder has withdrawn upload {request.name!r} with these rows from job {request.job_id}; "
-                "export the correct rows, or pass --allow-unchanged (allow_unchanged=True)"
-            )
+    async def _has_withdrawn_rows(self, job_id: str) -> bool:
+        if not (digests := (await self._get_upload_list(job_id)).withdrawn_digests):
+            return False
+        rows = await self._scan_job_rows(job_id)
+        return rows.compute_content_fingerprint(self.uploader.fingerprint_key, job_id) in digests
 
-    async def _check_rows_are_new(self, status: JobStatus, rows: ScannedRows) -> None:
-        previous_job = find_previous_job(await self.client.list_jobs(), status)
-        if previous_job is None:
-            return
-        try:
-            uploads = await self.client.list_uploads(previous_job.job_id)
-            equal_upload = await self._find_equal_upload(previous_job.job_id, uploads)
-        except InvalidInputError as error:
-            if isinstance(error, NotFoundError) or self._is_input_at_fault(error):
-                return  # The previous job has just been deleted, or has other features or bounds.
-            raise
-        if equal_upload:
-            raise InvalidInputError(
-                f"{format_source_names(rows.sources)}: the rows equal those of upload {equal_upload.name!r} to "
-                f"{describe_job(previous_job)}; export the current rows, "
-                "or pass --allow-unchanged (allow_unchanged=True)"
-            )
+    async def _check_rows_are_new(self, status: JobStatus, rows: ScannedRows, is_resumed: bool) -> None:
+        """An automatic restart must neither repeat the previous job's rows nor undo a withdrawal since that job."""
+        jobs = await self.client.list_jobs()
+        previous_job = find_previous_job(jobs, status)
+        for job in jobs[jobs.index(previous_job) if previous_job else 0 :]:
+            cause = None
+            try:
+                if job is previous_job and (
+                    upload := await self._find_equal_upload(job.job_id, await self.client.list_uploads(job.job_id))
+                ):
+                    cause = f"the rows equal those of upload {upload.name!r} to"
+                elif (
+                    job.name == status.name
+                    and job.withdrawal_count
+                    and not is_resumed
+                    and await self._has_withdrawn_rows(job.job_id)
+                ):
+                    cause = "this holder has withdrawn these rows from"
+            except InvalidInputError as error:
+                # Otherwise that job has just been deleted, or has other features or bounds.
+                if not isinstance(error, NotFoundError) and not self._is_input_at_fault(error):
+                    raise
+            if cause:
+                raise InvalidInputError(
+                    f"{format_source_names(rows.sources)}: {cause} {describe_job(job)}; export the current rows, "
+                    "or pass --allow-unchanged (allow_unchanged=True)"
+                )
 
     async def _store_upload(self, upload: ScannedUpload) -> UploadReceipt:
         """A closed job still answers for an upload that it has, or that it is validating."""

@@ -1,5 +1,6 @@
 """Conversion of data frames to Arrow tables. A column without an Arrow type becomes text, which is no feature."""
 
+import os
 from contextlib import suppress
 from typing import Any
 
@@ -27,10 +28,11 @@ def convert_frame(frame: Any) -> pa.Table:
 
 def _convert_pandas_frame(frame: Any) -> pa.Table:
     """Column names may repeat. The levels of the index follow the columns, and the metadata marks them."""
-    names, index_names = list(map(str, frame.columns)), []
+    names, index_names = [os.fsdecode(name) if isinstance(name, bytes) else str(name) for name in frame.columns], []
     columns = [column for _, column in frame.items()]
     for level, name in enumerate(frame.index.names):
-        index_names.append(f"__index_level_{level}__" if name is None or str(name) in names else str(name))
+        is_usable = name is not None and str(name).casefold() not in map(str.casefold, names)
+        index_names.append(str(name) if is_usable else f"__index_level_{level}__")
         columns.append(frame.index.get_level_values(level))
     metadata = {"pandas": msgspec.json.encode({"index_columns": index_names})}
     return pa.table(list(map(_convert_pandas_column, columns)), names + index_names, metadata=metadata)

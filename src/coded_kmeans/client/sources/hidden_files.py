@@ -26,10 +26,10 @@ def _iterate_candidates(path: Path) -> Iterator[Path]:
 
 def _has_rows(path: Path, column_names: Sequence[str]) -> bool:
     try:
-        open_source(path, column_names, frozenset(range(len(column_names))))
+        source = open_source(path, column_names, frozenset(range(len(column_names))))
     except InvalidInputError:
         return False
-    return bool(column_names) or path.suffix.lower() in DATA_SUFFIXES
+    return bool(column_names) or getattr(source, "has_vector_column", False) or path.suffix.lower() in DATA_SUFFIXES
 
 
 def check_hidden_path(path: Path, column_names: Sequence[str], read_paths: Set[str]) -> None:

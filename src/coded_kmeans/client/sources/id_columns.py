@@ -21,14 +21,22 @@ def _get_plain_type(data_type: pa.DataType) -> pa.DataType:
     return {pa.string_view(): pa.string(), pa.binary_view(): pa.binary()}.get(data_type, data_type)
 
 
+def _has_floats(data_type: pa.DataType) -> bool:
+    children = (data_type.field(index).type for index in range(data_type.num_fields))
+    return pa.types.is_floating(data_type) or any(map(_has_floats, children))
+
+
 def find_id_type(sources: Sequence[RowSource], id_column: str) -> pa.DataType:
     schema = pa.schema([])
     for source in sources:
         if not isinstance(source, TableSource):
             raise InvalidInputError(f"{source.name}: an array has no id column {id_column!r}")
         source_schema = pa.schema({"id": _get_plain_type(source.get_id_type(id_column))})
+        has_floats = any(map(_has_floats, schema.types + source_schema.types))  # A conversion could round them.
         try:
-            schema = pa.unify_schemas([schema, source_schema], promote_options="permissive")
+            schema = pa.unify_schemas(
+                [schema, source_schema], promote_options="default" if has_floats else "permissive"
+            )
         except pa.ArrowException:
             raise InvalidInputError(
                 f"{source.name}: the id column's type differs from earlier files': "

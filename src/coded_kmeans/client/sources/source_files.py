@@ -114,7 +114,8 @@ def _open_files(
             if len(sources.files) == 1:
                 raise
             sources.empty_file_sizes[file] = file.stat().st_size
-    column_names = feature_names or next(filter(None, (getattr(each, "column_names", ()) for each in sources)), ())
+    tables = (each for each in sources if not getattr(each, "has_vector_column", True))
+    column_names = feature_names or getattr(next(tables, None), "column_names", ())
     real_paths = set(map(os.path.realpath, sources.files))
     for path in sources.hidden_paths:
         check_hidden_path(path, column_names, real_paths)

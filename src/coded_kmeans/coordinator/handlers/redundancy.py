@@ -14,7 +14,7 @@ LISTED_JOB_COUNT = 20
 
 def _iterate_confirmed_objects(context: Context, group_index: int) -> Iterator[tuple[str, int, int]]:
     """Yield the job id, the location mask and the share count for a repair, of each input and committed result."""
-    for job_id, progress in context.view.jobs.items():
+    for job_id, progress in context.view.stored_jobs.items():
         needed_count = progress.layout.group.minimum_sender_count
         names: set[str | None] = set(progress.list_irreplaceable_inputs())
         for commit in progress.commits:
@@ -24,11 +24,11 @@ def _iterate_confirmed_objects(context: Context, group_index: int) -> Iterator[t
                 yield job_id, context.registry.location_masks.get(name, 0), needed_count
 
 
-def _check_no_jobs(context: Context) -> None:
-    """A store that was not compared with the workers may lack uploads and commits."""
+def _check_jobs_are_known(context: Context) -> None:
+    """A store that was compared with few workers may lack jobs."""
     view = context.view
     record_scopes = {parse_object_name(name)[0] for name in filter(is_record_name, context.registry.location_masks)}
-    job_ids = sorted(record_scopes.union(view.stored_jobs).difference(view.tombstones, [CLUSTER_SCOPE]))
+    job_ids = sorted(record_scopes.difference(view.stored_jobs, view.tombstones, [CLUSTER_SCOPE]))
     if job_ids or view.generation.state != "active":
         remedy = f", or delete jobs {', '.join(job_ids[:LISTED_JOB_COUNT])}" if job_ids else ""
         raise UnavailableError(f"too few workers have reported their records for a replacement; start them{remedy}")
@@ -39,8 +39,8 @@ async def _read_job_conditions(context: Context) -> dict[str, int]:
     _, creation_revision = await context.catalog.read(CREATION_KEY, float)
     await context.view.refresh()
     if not context.view.is_reconciled:
-        _check_no_jobs(context)
-    jobs = context.view.jobs
+        _check_jobs_are_known(context)
+    jobs = context.view.stored_jobs
     conditions = {JOB_PREFIX + job_id: each.revision for job_id, each in jobs.items() if each.job.state != "succeeded"}
     if len(conditions) >= TRANSACTION_SIZE:
         return {VERSION_KEY: context.view.version or 0}

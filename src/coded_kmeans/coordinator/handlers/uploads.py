@@ -59,7 +59,7 @@ class UploadService:
             manifest, staging = _find_upload(progress, holder, upload)
             if progress.job.accepts_uploads:  # A repetition must not appear to apply new minimums.
                 check_minimums(progress, holder, upload)
-                if staging and staging.state == "storing" and not staging.upload.is_exclusive:
+                if staging and staging.state == "storing":
                     check_exclusivity(progress, holder, upload)
             if staging:
                 if not is_resumed or await fence.block_earlier_requests():

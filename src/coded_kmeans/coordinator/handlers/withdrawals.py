@@ -50,7 +50,8 @@ async def withdraw_upload(context: Context, holder: str, request: WithdrawUpload
             records[format_manifest_key(job.job_id, holder, name)] = None
         if staging := progress.find_staging(holder, name):
             upload = staging.upload
-            job = job.add_withdrawal(Withdrawal(staging.upload_id, holder, upload.fingerprint, upload.row_count))
+            withdrawal = Withdrawal(staging.upload_id, holder, upload.fingerprint, upload.row_count)
+            job = job.add_withdrawal(replace(withdrawal, content_digest=upload.content_digest))
             records |= discard_staging(staging)
         if await end_stagings(context, progress, job, [staging] if staging else [], records, fence.conditions):
             return

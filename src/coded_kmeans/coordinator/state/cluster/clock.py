@@ -38,11 +38,18 @@ class ClusterClock:
         offsets, now = self._registry.clock_offsets, self._loop.time()
         return {index: now + offsets[index] for index in workers if index in offsets}
 
+    def _add_delay(self, worker_index: int, time: float, local_time: float) -> float:
+        """Add the measured delay of the worker's heartbeat, and the unmeasured one as far as `local_time` shows it."""
+        time += self._registry.heartbeat_delays.get(worker_index, 0.0)
+        return min(max(time, local_time), time + self._registry.delay_margins.get(worker_index, 0.0))
+
     def _find_bound(self, workers: Sequence[int], is_upper: bool) -> float | None:
         """Return None if the known clocks of `workers` and the local one are not a majority."""
         local_time, majority = self.get_local_time(), (len(self._list_members()) + 1) // 2 + 1
-        delays = self._registry.heartbeat_delays if is_upper else {}
-        worker_times = (time + delays.get(index, 0.0) for index, time in self._read_worker_clocks(workers).items())
+        worker_times = (
+            self._add_delay(index, time, local_time) if is_upper else time
+            for index, time in self._read_worker_clocks(workers).items()
+        )
         times = sorted([local_time, *worker_times], reverse=not is_upper)
         if len(times) < majority:
             return None

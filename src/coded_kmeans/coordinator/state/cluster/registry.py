@@ -44,6 +44,7 @@ class WorkerLink:
     index: int
     connection: Connection
     heartbeat: Heartbeat = field(default_factory=lambda: Heartbeat(b"", 0, b"", {}))
+    accepted_at: float = 0.0
     last_seen: float = 0.0
     minimum_lag: float = math.inf
     """The least difference between the local monotonic clock and that of a heartbeat."""
@@ -110,6 +111,8 @@ class WorkerRegistry:
         """Each worker's wall clock minus the event loop's monotonic clock, as of its last heartbeat."""
         self.heartbeat_delays: dict[int, float] = {}
         """The seconds by which each worker's last heartbeat was slower than the fastest one of its connection."""
+        self.delay_margins: dict[int, float] = {}
+        """The greatest possible delay of that fastest one: the time from the handshake to the first heartbeat."""
         self.generation_number = 0
         """Of the generation that this coordinator's plans belong to."""
         self.attempt_handlers: dict[bytes, Callable[[WorkerLink, Reported | Finished | Failed], None]] = {}
@@ -121,7 +124,7 @@ class WorkerRegistry:
         if not name.isdecimal() or int(name) >= self._worker_count:
             connection.close()
             return
-        link = WorkerLink(int(name), connection)
+        link = WorkerLink(int(name), connection, accepted_at=self._loop.time())
         connection.start(functools.partial(self._handle_message, link), functools.partial(self._remove_link, link))
 
     def get_responsive_workers(self, workers: Sequence[int], timeout_seconds: float = RESPONSIVE_SECONDS) -> list[int]:
@@ -147,6 +150,7 @@ class WorkerRegistry:
                 if message.wall_time is not None and math.isfinite(message.wall_time):
                     self.clock_offsets[link.index] = message.wall_time - link.last_seen
                 if is_first:
+                    self.delay_margins[link.index] = link.last_seen - link.accepted_at
                     self._add_link(link)
             case InventoryChange():
                 added = list(map(sys.intern, message.added))  # All workers of a group report the same names.
