@@ -6,7 +6,7 @@ All other code handles them through their base classes.
 from typing import TYPE_CHECKING, TypeAlias
 
 from coded_kmeans.mpc.conversion.pivot_agreement import PivotAssignment, PivotDecision, PivotReport
-from coded_kmeans.mpc.runtime.messages import DealDecision, DealReport, Decision, InputDecision, Report
+from coded_kmeans.mpc.runtime.messages import BlockedReport, DealDecision, DealReport, Decision, InputDecision, Report
 from coded_kmeans.mpc.slices.agreement import SliceReport
 from coded_kmeans.mpc.slices.messages import RunSchedule, RunSelection
 
@@ -14,5 +14,5 @@ if TYPE_CHECKING:
     AnyReport: TypeAlias = Report
     AnyDecision: TypeAlias = Decision
 else:
-    AnyReport = DealReport | PivotReport | SliceReport
+    AnyReport = BlockedReport | DealReport | PivotReport | SliceReport
     AnyDecision = DealDecision | InputDecision | PivotAssignment | PivotDecision | RunSchedule | RunSelection

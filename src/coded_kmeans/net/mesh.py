@@ -45,6 +45,7 @@ class _Link:
     is_outbound: bool
     frame_bytes: int = 0
     is_draining: bool = False
+    polled_queued_bytes: int = 0
 
     @property
     def needs_replacement(self) -> bool:
@@ -115,6 +116,7 @@ class Mesh:
         self._peers: dict[int, _Peer] = {}
         self._is_closed = False
         self._last_connect_time = float("-inf")
+        self._written_bytes = 0
         self.sent_bytes = 0
         """Bytes of the frames given to connections, including framing. `discard` subtracts the frames it drops."""
 
@@ -176,10 +178,17 @@ class Mesh:
         """Return the sorted indexes of the other workers with an open connection. A paused worker stays connected."""
         return sorted(index for index, peer in self._peers.items() if peer.get_link() is not None)
 
-    def count_written_bytes(self) -> int:
-        """Return the part of `sent_bytes` that has left the connections' queues."""
-        links = (link for peer in self._peers.values() for link in peer.links)
-        return self.sent_bytes - sum(link.connection.queued_bytes for link in links)
+    def poll_written_bytes(self) -> int:
+        """Return the part of `sent_bytes` that had left the queues when a call last found one of them shorter.
+
+        Frames that pass an empty queue thus do not make the backlog of a broken link appear to advance.
+        """
+        queued_bytes = {link: link.connection.queued_bytes for peer in self._peers.values() for link in peer.links}
+        if any(byte_count < link.polled_queued_bytes for link, byte_count in queued_bytes.items()):
+            self._written_bytes = self.sent_bytes - sum(queued_bytes.values())
+        for link, byte_count in queued_bytes.items():
+            link.polled_queued_bytes = byte_count
+        return self._written_bytes
 
     def close(self) -> None:
         self._is_closed = True

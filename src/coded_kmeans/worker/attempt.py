@@ -74,7 +74,7 @@ class WorkerAttempt:
         self._progress = self._kernel_count = 0
         self.local_progress = 0
         self._queue_end = self._written_bytes = 0
-        """`Mesh.sent_bytes` after the latest hop, and `Mesh.count_written_bytes` at the latest heartbeat."""
+        """`Mesh.sent_bytes` after the latest hop, and `Mesh.poll_written_bytes` at the latest heartbeat."""
         self._stage: tuple[str, float] | None = None
         self._first_report_times: dict[int, float] = {}
         self._delayed_reports: dict[int, Report] = {}

@@ -146,7 +146,9 @@ class Worker:
         peers = encode_mask(build_mask(self._mesh.get_connected_peers()))
         attempts = self._get_attempts(link)
         progress = {attempt.plan.attempt_id: attempt.measure_progress() for attempt in attempts}
-        written_bytes = self._mesh.count_written_bytes() if attempts else 0
+        for attempt in attempts:
+            attempt.session.poll_blocked_hops()
+        written_bytes = self._mesh.poll_written_bytes() if attempts else 0
         store, now = self._store, self._get_time()
         link.send(
             Heartbeat(

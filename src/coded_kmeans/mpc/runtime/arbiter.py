@@ -17,10 +17,12 @@ from coded_kmeans.mpc.runtime.leader_load import LeaderLoad
 from coded_kmeans.mpc.runtime.messages import (
     DEAL_STEP,
     Agreement,
+    BlockedReport,
     DealDecision,
     DealReport,
     Decision,
     Report,
+    build_mask,
     decode_mask,
     iterate_mask,
 )
@@ -88,10 +90,14 @@ class Arbiter:
         self._dealers: tuple[int, ...] = ()
         self._fallback_time = math.inf
         self._agreements: dict[int, Agreement] = {}
+        self._blocked_senders: dict[int, int] = {}
         self._decided_steps: set[int] = set()
 
     def record_report(self, position: int, report: Report) -> None:
         """Pass `report` to the agreement of its step, unless that has ended."""
+        if isinstance(report, BlockedReport):
+            self._blocked_senders[position] = decode_mask(report.senders)
+            return
         if report.step in self._decided_steps:
             return
         if isinstance(report, DealReport):
@@ -136,8 +142,11 @@ class Arbiter:
         return decisions
 
     def find_failing_links(self, responsive: int) -> list[tuple[int, int]]:
-        """Return the (sender, receiver) positions whose missing messages block the deal or the slices."""
+        """Return the (sender, receiver) positions whose missing messages block the deal, the slices or a hop."""
         missing = self.load.silent_senders if self._dealers else dict(enumerate(~each for each in self._received_deals))
+        if not any(missing.values()):  # A worker that is not blocked itself may just have nothing to send.
+            blocked = build_mask(position for position, senders in self._blocked_senders.items() if senders)
+            missing = {position: blocked & ~self._blocked_senders[position] for position in iterate_mask(blocked)}
         return [
             (sender, receiver)
             for receiver in iterate_mask(responsive)

@@ -54,6 +54,13 @@ class DealReport(Report, frozen=True):
     """The bitmask of the dealers from whom the worker has received every part."""
 
 
+class BlockedReport(Report, frozen=True):
+    """Decides nothing. It only serves to name the failing links of a stall."""
+
+    senders: bytes
+    """The bitmask of the positions that have answered in a hop that still lacks answers. Empty once it has ended."""
+
+
 class DealDecision(Decision, frozen=True):
     dealers: tuple[int, ...]
     """Q positions, sorted."""

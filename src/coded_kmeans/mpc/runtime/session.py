@@ -17,7 +17,7 @@ from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.random import RandomStream
-from coded_kmeans.mpc.runtime.messages import Decision, Report
+from coded_kmeans.mpc.runtime.messages import INPUT_STEP, BlockedReport, Decision, Report, build_mask, encode_mask
 from coded_kmeans.mpc.runtime.step_order import StepOrder
 
 Payload: TypeAlias = bytes | bytearray | memoryview
@@ -31,6 +31,7 @@ HOP_BYTES = 2
 PREFIX_BYTES = DIGEST_BYTES + STEP_BYTES
 TAG_BYTES = PREFIX_BYTES + HOP_BYTES
 """A longer tag ends with the header of a frame, which goes to its step's `FrameHandler` and to no inbox."""
+BLOCKED_POLL_COUNT = 10
 
 
 class ProtocolError(CodedKMeansError):
@@ -92,6 +93,7 @@ class Inbox:
     def __init__(self) -> None:
         self.messages: dict[int, Payload] = {}
         self.is_open = True
+        self.awaited_count = self.blocked_poll_count = 0
         self._on_message: Callable[[int], None] | None = None
 
     def add(self, sender: int, payload: Payload) -> None:
@@ -109,6 +111,7 @@ class Inbox:
 
     async def wait_for_count(self, count: int) -> None:
         """Return once any `count` senders have a message here."""
+        self.awaited_count = count
         if len(self.messages) < count:
             event = asyncio.Event()
             self._on_message = lambda _: event.set() if len(self.messages) == count else None
@@ -155,6 +158,7 @@ class Session:
         self.group, self.position, self.channel = group, position, channel
         self.step_order = step_order or StepOrder()
         self.inboxes: defaultdict[bytes, Inbox] = defaultdict(Inbox)
+        self._blocked_senders = 0
         self.pending_checks: deque[Callable[[], None]] = deque()
         """Checks of answers that may still arrive, in a group with fewer than two surplus answers."""
         self.output_checks: list[Callable[[], None]] = []
@@ -216,6 +220,18 @@ class Session:
         self._frame_handlers[step.prefix] = handler
         for frame in self._early_frames.pop(step.prefix, ()):
             handler(*frame)
+
+    def poll_blocked_hops(self) -> None:
+        """Report the senders of a hop that this worker has answered, and awaited for BLOCKED_POLL_COUNT calls."""
+        senders = 0
+        for inbox in self.inboxes.values():
+            if self.position in inbox.messages and len(inbox.messages) < inbox.awaited_count:
+                inbox.blocked_poll_count += 1
+                if inbox.blocked_poll_count >= BLOCKED_POLL_COUNT:
+                    senders = senders or build_mask(inbox.messages)
+        if senders != self._blocked_senders:
+            self._blocked_senders = senders
+            self.channel.report(BlockedReport(INPUT_STEP, encode_mask(senders)), is_urgent=True)
 
     def discard_messages(self) -> None:
         """Free all received messages."""
