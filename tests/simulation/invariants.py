@@ -108,16 +108,20 @@ class StorageMonitor:
                 self._check_quorum(key, commit.centers + commit.releases + commit.labels)
 
     def _has_lost_quorum(self, key):
-        """Return whether an output of the result has kept fewer than Q of its original shares, so may be recomputed."""
-        cluster = self._cluster
+        """Return whether an uncommitted output of the result is beyond repair while any S of its holders are silent."""
+        cluster, group = self._cluster, self._cluster.config.group
+        commits = cluster.read_records(format_data_prefix(key.split("/")[1], "commit/"), Commit)
+        committed = {name for each in commits for name in (*each.centers, *each.releases, *each.labels, each.counts)}
         members = set(sum(cluster.read_groups(), ())) - cluster.corrupted_workers
 
         def is_kept(name, index):
             return cluster.disks[index].objects.get(name) is not None and (name, index) not in self._rewritten_shares
 
         return any(
-            sum(is_kept(name, index) for index in writers & members) < cluster.config.group.quorum
+            sum(is_kept(name, index) for index in writers & members) - group.fault_threshold
+            < group.minimum_sender_count
             for name, writers in self._result_writers.get(key, {}).items()
+            if name not in committed
         )
 
     def _is_earlier_result(self, key):
