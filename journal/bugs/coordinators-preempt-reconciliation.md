@@ -8,4 +8,5 @@ State: fixed. Harm: hang or crash.
 - **Fix:** The reconciling coordinator holds a leased key.
 - **Cost:** Another coordinator waits 5 s if that one dies.
 - **Test:** `tests/simulation/test_recovery.py::test_coordinators_do_not_abort_a_slow_reconciliation`. It failed before the fix,
-  and passes. The reproduction script and its control pass.
+  and passes. The reproduction script passes;
+  its control was not run.
