@@ -45,8 +45,8 @@ and after the change. Real processes were not timed, because the machine was ove
 - Each request and each job transaction reads the store once more. The first response about a new state writes once more.
 - A worker reads all its records at its start. That was not timed for a large history.
 - With more than S workers of a group down, no change is confirmed.
-- A coordinator that restarts or loses its store with fewer than 2 S + 1 workers of a group answers nothing about jobs. In a
-  group of 3 S + 1, that is whenever more than S are down.
+- A coordinator that restarts or loses its store with fewer than 2 S + 1 workers of a group answers nothing about jobs,
+  unless another group has Q. In a single group of 3 S + 1, that is whenever more than S are down, even if a result could be decoded.
 
 ## What went wrong
 

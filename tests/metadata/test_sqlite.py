@@ -91,3 +91,25 @@ def test_processes_share_one_store_after_its_files_are_deleted(tmp_path, monkeyp
             await store.close()
 
     asyncio.run(scenario())
+
+
+def test_replaced_file_is_opened_without_the_log_of_its_predecessor(tmp_path, monkeypatch):
+    monkeypatch.setattr("coded_kmeans.metadata.sqlite._RECREATION_DELAY_SECONDS", 0)
+    path, copy_path = tmp_path / "metadata.sqlite", tmp_path / "copy"
+
+    async def scenario():
+        stores = [SqliteStore(path), SqliteStore(path)]
+        await stores[0].transact({}, {"copied": b""})
+        with closing(sqlite3.connect(path)) as source, closing(sqlite3.connect(copy_path)) as target:
+            source.backup(target)
+        await stores[0].transact({}, {"lost": b""})
+        copy_path.replace(path)
+        for index, store in enumerate(stores):
+            with pytest.raises(UnavailableError, match="was deleted or replaced"):
+                await store.get("copied")
+            await store.transact({}, {str(index): b""})
+        for store in stores:
+            assert [entry.key for entry in await store.get_range("")] == ["0", "1", "copied"]
+            await store.close()
+
+    asyncio.run(scenario())

@@ -31,15 +31,15 @@ _DATABASE_FIELDS = ("entries", "_revision", "_leases", "_key_leases")
 class RecoveryCluster(SimulatedCluster):
     """T = S = 1. Its methods run the simulation until they have a result."""
 
-    def __init__(self, seed, group_size, spare_count, coordinator_count):
+    def __init__(self, seed, group_size, spare_count, coordinator_count, group_count):
         scenario = draw_scenario(0)
         config = msgspec.structs.replace(
             scenario.cluster,
             privacy_threshold=1,
             fault_threshold=1,
             group_size=group_size,
-            group_count=1,
-            worker_addresses=tuple(f"worker-{index}:1" for index in range(group_size + spare_count)),
+            group_count=group_count,
+            worker_addresses=tuple(f"worker-{index}:1" for index in range(group_count * group_size + spare_count)),
             coordinator_addresses=tuple(f"coordinator-{index}:1" for index in range(coordinator_count)),
         )
         super().__init__(Scheduler(Random(seed)), replace(scenario, cluster=config, latency_seconds=0.002), False)
@@ -80,7 +80,8 @@ class RecoveryCluster(SimulatedCluster):
 
     def create_job(self, holders="a", iteration_count=1, **options):
         bounds = {"lower_bounds": 0, "upper_bounds": 255, "precision_bits": 8, "minimum_release_size": 1}
-        job = JobSpec.create(initial_centers=INITIAL_CENTERS, iteration_count=iteration_count, **bounds, **options)
+        options.setdefault("initial_centers", INITIAL_CENTERS)
+        job = JobSpec.create(iteration_count=iteration_count, **bounds, **options)
         job_id = self.call("admin", "create_job", job)
         for holder in holders:
             self.upload_rows(job_id, holder)
@@ -146,10 +147,10 @@ class RecoveryCluster(SimulatedCluster):
 
 
 @contextmanager
-def start_recovery_cluster(seed=0, group_size=6, spare_count=0, coordinator_count=1):
+def start_recovery_cluster(seed=0, group_size=6, spare_count=0, coordinator_count=1, group_count=1):
     read_random_bytes = Random(f"bytes {seed}").randbytes
     with mock.patch("os.urandom", read_random_bytes), mock.patch("secrets.token_bytes", read_random_bytes):
-        cluster = RecoveryCluster(seed, group_size, spare_count, coordinator_count)
+        cluster = RecoveryCluster(seed, group_size, spare_count, coordinator_count, group_count)
         try:
             yield cluster
         finally:

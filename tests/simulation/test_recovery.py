@@ -385,3 +385,32 @@ def test_restarted_coordinator_rebuilds_a_group_with_one_surviving_worker():
         assert (status.groups, list(status.revocation_ids)) == (((6, 7, 8, 9, 4, 5),), revocation_ids)
         assert cluster.call("admin", "list_jobs") == []
         cluster.finish_job(cluster.create_job(), "a")
+
+
+def restart_with_flipped_bits(cluster, prefix, marker, offset, mask):
+    """Change the byte at `offset` after `marker` in the first value under `prefix` that has it."""
+    saved = cluster.save_store()
+    entry = next(each for each in cluster.database.get_range(prefix) if marker in each.value)
+    value = bytearray(entry.value)
+    value[value.index(marker) + len(marker) + offset] ^= mask
+    saved["entries"][entry.key] = entry._replace(value=bytes(value))
+    cluster.restart_coordinators(saved)
+    cluster.advance_time(5)
+
+
+def test_damaged_end_time_does_not_end_the_retention_period(cluster):
+    status = cluster.finish_job(job_id := cluster.create_job(), "a")
+    restart_with_flipped_bits(cluster, "job/", b"ended_at", 2, 0x10)
+    assert cluster.assert_result(job_id, "a") == status
+
+
+@pytest.mark.parametrize(
+    "flip", [("data/", b"\xa8sequence", 0, 2), ("job/", b"sealed_at", 0, 0x80), ("reported/", b"job_id", -1, 2)]
+)
+def test_damaged_field_of_an_open_job_keeps_its_uploads_in_order(cluster, flip):
+    job_id = cluster.create_job("")
+    for name, rows in (("first", ROWS["a"][:10]), ("second", ROWS["a"][10:])):
+        cluster.call("a", "upload", job_id, rows, name=name)
+    cluster.upload_rows(job_id, "b")
+    restart_with_flipped_bits(cluster, *flip)
+    cluster.finish_job(job_id, "ab")

@@ -4,6 +4,7 @@ from datetime import UTC, datetime, timedelta
 from msgspec.structs import replace
 
 from coded_kmeans.api.records import encode_record, format_job_name
+from coded_kmeans.coordinator.state.catalog import format_commit_key
 
 CUTOFF = datetime.now(UTC).replace(hour=0, minute=0, second=0, microsecond=0) + timedelta(days=30)
 
@@ -28,9 +29,13 @@ def age_job(cluster, job_id, hours):
     async def write_times(catalog):
         job, revision = await catalog.read_job(job_id)
         keys = [key for key in ("cutoff", "created_at", "sealed_at", "ended_at") if getattr(job, key)]
-        assert await catalog.write_job(
-            replace(job, **{key: getattr(job, key) - 3600 * hours for key in keys}), revision
-        )
+        job = replace(job, **{key: getattr(job, key) - 3600 * hours for key in keys})
+        commits = {
+            format_commit_key(job_id, commit.iteration): replace(commit, ended_at=job.ended_at)
+            for commit in await catalog.read_commits(job)
+            if commit.ended_at
+        }
+        assert await catalog.write_job(job, revision, commits)
 
     cluster.launcher.stop()
     for kind in ("job", "commit"):  # The workers' copies would replace the changed records.

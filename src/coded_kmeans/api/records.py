@@ -164,7 +164,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     minimums: HolderMinimums = NO_MINIMUMS
     has_explicit_name: bool = False
     original_sequence: int | None = None
-    """The `sequence` of the first acknowledgement, if the shares were lost and stored again."""
+    """The `sequence` of the first acknowledgement, if the upload was stored again or renumbered."""
 
     def get_receipt_order(self) -> int:
         """Return the sort key of a holder's uploads and labels."""
@@ -180,8 +180,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, dict=True):
 
     @functools.cached_property
     def digest(self) -> str:
-        """Omits `sequence`, which a reconciliation may increase."""
-        return compute_digest(msgspec.structs.replace(self, sequence=0))
+        """Stays the same when a reconciliation increases `sequence`."""
+        return compute_digest(msgspec.structs.replace(self, sequence=0, original_sequence=self.get_receipt_order()))
 
 
 class Seal(msgspec.Struct, frozen=True):

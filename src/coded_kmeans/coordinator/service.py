@@ -149,7 +149,8 @@ class Coordinator:
         context, clock, retention_seconds = self._context, self._context.clock, self._retention_seconds
         for job_id, progress in list(context.view.jobs.items()):
             with contextlib.suppress(NotFoundError):
-                ended_at = progress.job.ended_at
+                # The workers confirm only the `sealed_at` of a job that an earlier release has finished.
+                ended_at = progress.job.ended_at and max(progress.job.ended_at, progress.job.sealed_at or 0)
                 if lifecycle.is_past_cutoff(context, progress.job):
                     await lifecycle.read_current_job(context, job_id)
                 elif ended_at and retention_seconds is not None and clock.has_time_passed(ended_at + retention_seconds):

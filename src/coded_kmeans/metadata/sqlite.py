@@ -5,8 +5,9 @@ import fcntl
 import secrets
 import sqlite3
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -58,10 +59,18 @@ class SqliteStore:
     def _check_files(self) -> None:
         """Processes that open the path later would share no data with a connection to deleted or replaced files."""
         if self._recreation_time is None and _read_file_ids(self._path) != self._file_ids:
+            self._remove_own_log()
             self._connection.close()
             self._recreation_time = time.monotonic() + _RECREATION_DELAY_SECONDS
         if self._recreation_time is not None:
             raise UnavailableError(f"metadata store {self._path} was deleted or replaced")
+
+    def _remove_own_log(self) -> None:
+        """SQLite would apply the write-ahead log of a replaced database to its successor."""
+        with suppress(OSError), _lock_database(self._path):
+            file_ids, own_ids = _read_file_ids(self._path), self._file_ids
+            if file_ids and own_ids and file_ids[0] != own_ids[0] and file_ids[1] == own_ids[1]:
+                _remove_log(self._path)
 
     async def get(self, key: str) -> Entry | None:
         entries = await self._read_range(key.encode(), key.encode() + b"\0")
@@ -169,13 +178,24 @@ def _read_file_ids(path: Path) -> list[tuple[int, int]] | None:
         return None
 
 
+@contextmanager
+def _lock_database(path: Path) -> Iterator[None]:
+    with path.with_name(path.name + ".lock").open("a") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        yield
+
+
+def _remove_log(path: Path) -> None:
+    for suffix in ("-wal", "-shm"):
+        path.with_name(path.name + suffix).unlink(missing_ok=True)
+
+
 def _open_database(path: Path) -> sqlite3.Connection:
     path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
     # The switch to WAL ignores the busy timeout, so processes take turns to open the file.
-    with path.with_name(path.name + ".lock").open("a") as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
-        for suffix in () if path.exists() else ("-wal", "-shm"):  # A process may still have those of a deleted file.
-            path.with_name(path.name + suffix).unlink(missing_ok=True)
+    with _lock_database(path):
+        if not path.exists():  # A process may still have the log of a deleted file.
+            _remove_log(path)
         connection = sqlite3.connect(path, timeout=_BUSY_TIMEOUT_SECONDS, isolation_level=None, check_same_thread=False)
         try:
             [(version,)] = connection.execute("PRAGMA user_version")

@@ -12,6 +12,7 @@ from coded_kmeans.coordinator.state.audit import create_entry
 from coded_kmeans.coordinator.state.catalog import (
     CREATION_KEY,
     JOB_PREFIX,
+    REPORTED_PREFIX,
     TOMBSTONE_PREFIX,
 )
 from coded_kmeans.coordinator.state.lifecycle import check_new_cutoff, read_current_job
@@ -147,7 +148,9 @@ async def insert_job(
             return
         if job.name:
             conditions, entry = conditions | fence.conditions, entry | fence.create_records()
-        is_written = await catalog.write(conditions, {key: job, CREATION_KEY: job.created_at, **entry})
+        is_written = await catalog.write(
+            conditions, {key: job, CREATION_KEY: job.created_at, REPORTED_PREFIX + job.job_id: False, **entry}
+        )
         if is_written or await catalog.store.get(key):
             return
         if await catalog.store.get(tombstone_key):  # A duplicate of this request may have been refused meanwhile.

@@ -31,7 +31,7 @@ from coded_kmeans.coordinator.state.catalog import TaskResult, format_data_prefi
 from coded_kmeans.coordinator.state.job_names import select_current_job, select_job
 from coded_kmeans.coordinator.state.participants import list_excluded_holders, select_participants
 from coded_kmeans.coordinator.state.progress import JobProgress
-from coded_kmeans.errors import NotFoundError, PermissionDeniedError, RefusedError
+from coded_kmeans.errors import NotFoundError, PermissionDeniedError, RefusedError, UnavailableError
 from coded_kmeans.net.interface import Identity
 
 PAGE_BYTES = 2**20
@@ -64,12 +64,23 @@ class JobQueries:
 
     async def get_progress(self, job_id: str) -> JobProgress:
         """Return the job's latest state that would survive a loss of the metadata."""
-        return await self._confirmation.get_durable_progress(await lifecycle.read_progress(self._context, job_id))
+        context = self._context
+        try:
+            progress = await lifecycle.read_progress(context, job_id)
+        except UnavailableError:  # The seal at the cutoff needs more workers than a read.
+            await context.view.refresh()
+            unsealed = context.view.jobs.get(job_id)
+            if not unsealed or not self._find_pause_reason(unsealed.job):
+                raise
+            progress = unsealed
+        return await self._confirmation.get_durable_progress(progress)
 
     async def _find_job(self, query: FindJob) -> JobSummary:
         job_id = query.reference
         if reference := parse_job_reference(query.reference):
             jobs = [each.job for each in self._context.view.jobs.values()]
+            if query.action is None:  # A download or a change must not go to an earlier job instead.
+                jobs = [job for job in jobs if not await self._confirmation.is_creation_pending(job)]
             if query.action in ("read", "participate"):
                 job_id = select_current_job(jobs, reference, query.action, self._context.get_time).job_id
             else:
@@ -93,17 +104,21 @@ class JobQueries:
         page: list[JobStatus] = []
         byte_count = 0
         for progress in sorted(jobs, key=_get_cursor):
-            page.append(self.describe_job(peer, await self._confirmation.get_durable_progress(progress)))
+            if await self._confirmation.is_creation_pending(progress.job):
+                continue
+            durable = await self._confirmation.get_durable_progress(progress, allows_earlier_uploads=True)
+            page.append(self.describe_job(peer, durable))
             byte_count += len(msgspec.msgpack.encode(page[-1]))
             if byte_count >= PAGE_BYTES:
                 return JobList(tuple(page), _get_cursor(progress))
         return JobList(tuple(page))
 
     def _find_pause_reason(self, job: JobRecord) -> str | None:
-        """An open job is paused too if its seal is in the store, and waits for the workers' copies."""
+        """An open job is paused too if its seal is due or stored, and waits for the workers."""
         context, job_id = self._context, job.job_id
         latest = context.view.jobs.get(job_id) if job.accepts_uploads else None
-        if _get_public_state(latest.job if latest else job) != "running":
+        job = latest.job if latest else job
+        if _get_public_state(job) != "running" and not lifecycle.is_past_cutoff(context, job):
             return None
         others = [record for index, record in context.view.coordinators.items() if index != context.index]
         for group_index in range(context.cluster.group_count):

@@ -8,9 +8,10 @@ import asyncio
 from collections.abc import Callable
 from typing import TypeAlias
 
+import msgspec
 from msgspec.structs import replace
 
-from coded_kmeans.api.records import CLUSTER_SCOPE, JobRecord, encode_record
+from coded_kmeans.api.records import CLUSTER_SCOPE, JobRecord, Manifest, decode_record, encode_record
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
 from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, REPORTED_PREFIX, TOMBSTONE_PREFIX
@@ -34,6 +35,7 @@ class Confirmation:
         self._loop = asyncio.get_running_loop()
         self._reported_positions: dict[str, tuple[object, _Position]] = {}
         """By job id, the view's `epoch` and a lower bound of the position under REPORTED_PREFIX."""
+        self._reported_manifests: dict[str, tuple[_Position, tuple[Manifest, ...]]] = {}
 
     def _get_responsive_workers(self) -> int:
         return self._context.registry.get_responsive_mask(list(self._context.registry.links))
@@ -73,7 +75,7 @@ class Confirmation:
         if count < quorum:
             raise self._create_error(scope, count)
         if progress:
-            await self._record_report(progress.job)
+            await self._record_report(progress)
 
     def _count_attainable_copies(self) -> int:
         context = self._context
@@ -81,7 +83,7 @@ class Confirmation:
         counts = context.cluster.group.quorum, context.read_quorum, 0
         return next(count for count in counts if count <= responsive_count)
 
-    async def get_durable_progress(self, progress: JobProgress) -> JobProgress:
+    async def get_durable_progress(self, progress: JobProgress, allows_earlier_uploads: bool = False) -> JobProgress:
         """Return the latest state of the job that a read may show. `progress` must be from a refreshed view."""
         context, job_id = self._context, progress.job.job_id
         if self._is_reported(progress.job):
@@ -90,17 +92,36 @@ class Confirmation:
         if not latest:
             raise UnavailableError(f"job {job_id} changed while it was being read")
         if count >= context.read_quorum:
-            await self._record_report(latest.job)
+            await self._record_report(latest)
             return latest
-        if job := (await context.catalog.read(REPORTED_PREFIX + job_id, JobRecord))[0]:
+        if isinstance(job := (await self._read_report(job_id))[0], JobRecord):
             if _get_position(job) >= _get_position(latest.job):
                 return latest
-            if (job.upload_count, job.row_count) == (latest.job.upload_count, latest.job.row_count):
+            has_same_uploads = (job.upload_count, job.row_count) == (latest.job.upload_count, latest.job.row_count)
+            position, manifests = self._reported_manifests.get(job_id, (None, ()))
+            if has_same_uploads or (allows_earlier_uploads and position == _get_position(job)):
+                manifests = latest.manifests if has_same_uploads else manifests
                 job = replace(job, reason=job.reason or str(self._create_error(job_id, count)))
                 commits = latest.commits[: job.committed_iteration]
                 results = latest.results if len(commits) == len(latest.commits) and job.sealed_at else {}
-                return JobProgress(context.cluster, job, 0, latest.manifests, commits, results, latest.stagings)
+                return JobProgress(context.cluster, job, 0, manifests, commits, results, latest.stagings)
         raise self._create_error(job_id, count)
+
+    async def _read_report(self, job_id: str) -> tuple[JobRecord | bool | None, int]:
+        """Return the value under REPORTED_PREFIX, or None if it is missing or damaged, and its revision."""
+        if (entry := await self._context.catalog.store.get(REPORTED_PREFIX + job_id)) is None:
+            return None, 0
+        try:
+            return entry.value != encode_record(False) and decode_record(entry.value, JobRecord), entry.revision
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            return None, entry.revision
+
+    async def is_creation_pending(self, job: JobRecord) -> bool:
+        """Return whether no response has shown `job`, and none may show it now."""
+        records = self._publisher.table.get_records(job.job_id)
+        if self._is_reported(job) or self._publisher.count_copies(job.job_id, records) >= self._context.read_quorum:
+            return False
+        return (await self._read_report(job.job_id))[0] is False
 
     async def check_durable(self, job_id: str) -> None:
         """Raise UnavailableError unless a read may show the job's latest state, as a refusal does."""
@@ -119,23 +140,25 @@ class Confirmation:
             for job_id in list(context.view.jobs):
                 progress, records = context.view.jobs.get(job_id), publisher.table.get_records(job_id)
                 if progress and publisher.count_copies(job_id, records) >= context.cluster.group.quorum:
-                    await self._record_report(progress.job)
+                    await self._record_report(progress)
 
     def _is_reported(self, job: JobRecord) -> bool:
         epoch, position = self._reported_positions.get(job.job_id, (None, ()))
         return epoch == self._context.view.epoch and position >= _get_position(job)
 
-    async def _record_report(self, job: JobRecord) -> None:
+    async def _record_report(self, progress: JobProgress) -> None:
         """Store the latest state that a response may have shown, so that no coordinator shows an earlier one."""
-        catalog, view, key = self._context.catalog, self._context.view, REPORTED_PREFIX + job.job_id
-        reset_count = view.reset_count
+        catalog, view, job = self._context.catalog, self._context.view, progress.job
+        key, reset_count = REPORTED_PREFIX + job.job_id, view.reset_count
         while not self._is_reported(job) and job.job_id in view.jobs and view.reset_count == reset_count:
             epoch, conditions = view.epoch, {GENERATION_KEY: view.generation_revision, TOMBSTONE_PREFIX + job.job_id: 0}
-            stored, conditions[key] = await catalog.read(key, JobRecord)
+            stored, conditions[key] = await self._read_report(job.job_id)
+            is_stored = isinstance(stored, JobRecord) and _get_position(stored) >= _get_position(job)
             # No view contains the key, so the transaction omits VERSION_KEY.
-            if (stored and _get_position(stored) >= _get_position(job)) or await catalog.store.transact(
-                conditions, {key: encode_record(job)}
-            ):
+            if is_stored or await catalog.store.transact(conditions, {key: encode_record(job)}):
                 self._reported_positions[job.job_id] = epoch, _get_position(job)
+                self._reported_manifests.pop(job.job_id, None)
+                if job.sealed_at is None:
+                    self._reported_manifests[job.job_id] = _get_position(job), progress.manifests
                 return
             await view.refresh()

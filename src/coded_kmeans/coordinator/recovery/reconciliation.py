@@ -88,7 +88,10 @@ class Recovery:
             await self._end_generation()
             return
         self._compared_workers |= reporting
-        self._compared_count = max(self._compared_count, min(context.count_members(self._compared_workers)))
+        counts = context.count_members(self._compared_workers)
+        # Every group has a copy of whatever a response has shown, so a quorum of one group also reveals it.
+        implied_count = context.read_quorum if max(counts) >= context.cluster.group.quorum else 0
+        self._compared_count = max(self._compared_count, min(counts), implied_count)
         if self._compared_count >= context.read_quorum:
             context.registry.generation_number = generation.number
             view.confirm_generation()

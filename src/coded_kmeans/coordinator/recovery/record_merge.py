@@ -221,7 +221,7 @@ class JobMerge:
         for manifest in sorted(manifests.values(), key=lambda each: each.sequence):
             if manifest.upload_id not in withdrawn_ids:
                 sequence = max(manifest.sequence, merged[-1].sequence + 1 if merged else 0)
-                merged.append(replace(manifest, sequence=sequence))
+                merged.append(replace(manifest, sequence=sequence, original_sequence=manifest.get_receipt_order()))
         job, kept = _remove_superseded(job, merged)
         if job.state in ("running", "succeeded"):
             job = replace(job, state="open", ended_at=None)

@@ -61,6 +61,14 @@ class JobRecords:
         return counts
 
     @property
+    def has_consistent_times(self) -> bool:
+        """Checks the times in the job's record that no digest covers."""
+        job = self.job
+        if job.state == "succeeded":
+            return bool(self.commits) and self.commits[-1].ended_at in (None, job.ended_at)
+        return job.state != "open" or job.sealed_at is None
+
+    @property
     def column_digest(self) -> str | None:
         """That of the uploads or, before the first table, of the job that the centers come from."""
         return self.index.column_digest or (self.job.warm_start or self.job).column_digest

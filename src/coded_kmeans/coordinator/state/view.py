@@ -172,7 +172,8 @@ class MetadataView:
         try:
             job = decode_record(entry.value, JobRecord)
             if entry.key == JOB_PREFIX + job.job_id:
-                return await self._load_job(job, entry.revision, cached.get(job.job_id))
+                progress = await self._load_job(job, entry.revision, cached.get(job.job_id))
+                return progress if progress and progress.has_consistent_times else None
         except (msgspec.DecodeError, UnicodeDecodeError):
             logger.warning("a record of %s is damaged", entry.key)
         return None

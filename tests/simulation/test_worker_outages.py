@@ -1,0 +1,59 @@
+"""What a coordinator answers while more than S workers of a group are down."""
+
+import pytest
+
+from coded_kmeans.errors import UnavailableError
+from tests.simulation.recovery import ROWS, start_recovery_cluster
+
+
+def test_job_past_its_cutoff_is_paused_after_a_restart():
+    with start_recovery_cluster() as cluster:
+        job_id = cluster.create_job(cutoff=cluster.get_datetime(5))
+        with cluster.stop_machines(cluster.workers[:2]):
+            cluster.restart_coordinators(cluster.save_store())
+            status = cluster.get_status(job_id)
+            assert (status.state, status.sealed_at) == ("paused", None)
+            assert cluster.call("admin", "list_jobs") == [status]
+        cluster.assert_result(job_id, "a")
+
+
+def test_result_in_a_healthy_group_downloads_after_a_restart():
+    with start_recovery_cluster(group_size=4, group_count=2) as cluster:
+        cluster.finish_job(job_id := cluster.create_job(), "a")
+        with cluster.stop_machines(cluster.workers[6:]):
+            cluster.restart_coordinators(cluster.save_store())
+            cluster.assert_result(job_id, "a")
+
+
+def test_list_and_names_omit_an_unconfirmed_creation_and_withdrawal():
+    with start_recovery_cluster() as cluster:
+        cluster.finish_job(job_id := cluster.create_job(name="nightly"), "a")
+        open_job_id = cluster.create_job("ab")
+        expected = [(each.job_id, each.uploads) for each in cluster.call("admin", "list_jobs")]
+        with cluster.stop_machines(cluster.workers[:4]):
+            with pytest.raises(UnavailableError, match="too few workers have stored"):
+                cluster.create_job("", name="nightly", initial_centers="k-means++", cluster_count=2, feature_count=2)
+            with pytest.raises(UnavailableError, match="too few workers have stored"):
+                cluster.call("b", "withdraw_upload", open_job_id, "rows")
+            assert [(each.job_id, each.uploads) for each in cluster.call("admin", "list_jobs")] == expected
+            assert cluster.get_status("nightly").job_id == job_id
+
+
+@pytest.mark.parametrize("has_cutoff", [False, True])
+def test_complete_upload_outlasts_a_closing_and_a_restart_without_a_quorum(has_cutoff):
+    with start_recovery_cluster(group_size=4) as cluster:
+        job_id = cluster.create_job(required_holders=["c"], cutoff=cluster.get_datetime(5) if has_cutoff else None)
+        upload = cluster.start_call("b", "upload", job_id, ROWS["b"])
+        cluster.run_until(lambda: any(b"validating" in entry.value for entry in cluster.database.get_range("data/")))
+        upload.cancel()
+        for machine in cluster.workers[2:]:
+            machine.loop.pause()
+        cluster.advance_time(6)
+        with pytest.raises(UnavailableError, match="too few workers have stored"):
+            cluster.call("admin", "seal_job", job_id, without=["c"])
+        cluster.restart_coordinators(cluster.save_store())
+        cluster.advance_time(5)
+        assert (cluster.read_job(job_id).is_closed, cluster.read_job(job_id).sealed_at) == (True, None)
+        for machine in cluster.workers[2:]:
+            machine.loop.resume()
+        cluster.assert_result(job_id, "ab")
