@@ -33,6 +33,7 @@ from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.mpc.conversion import coordinates
 from coded_kmeans.mpc.masks import slicing
 from coded_kmeans.mpc.runtime.codeword import Codeword
+from coded_kmeans.mpc.runtime.program import Program
 from coded_kmeans.mpc.runtime.session import DIGEST_BYTES, PREFIX_BYTES, TAG_BYTES
 from coded_kmeans.mpc.slices import leader
 from coded_kmeans.mpc.slices.agreement import SliceAgreement, count_epoch_slices
@@ -249,6 +250,7 @@ def ignore_tags(set_attribute):
 
     Validations keep their digests. They would otherwise refuse every upload, and no job would have a result.
     Dealings keep their attempt id, because the digests of their shares would otherwise fail every attempt.
+    There is no second computation, which would detect the wrong results.
     """
 
     @wrap_attribute(set_attribute, FrameRouter, "route_frame")
@@ -277,6 +279,7 @@ def ignore_tags(set_attribute):
         return original(state, sender, step, payload) if has_expected_size else None
 
     skip_checks(set_attribute)
+    wrap_attribute(set_attribute, programs, "_create_program")(lambda _, group, _task: Program(group))
     wrap_attribute(set_attribute, Codeword, "verify_own_share")(lambda *_: None)
     wrap_attribute(set_attribute, leader, "verify_polynomials")(lambda *_: None)
 
