@@ -42,8 +42,9 @@ No check can help there. In a group of 4, let workers 1 and 2 hold the only rema
 or it is `3 z + 1`, with the secret 13, and worker 1's share of 4 has one flipped bit. The bytes are the same.
 
 A repair therefore uses D + 2 shares whenever that many workers that hold them are timely, and otherwise D + 1. Its exchange is then checked by the combinations. The stored
-shares are checked only by their files' checksums, which were compared with the checked result when it was written. An object whose repair a coordinator has given up is not
-repaired from D + 1 by that coordinator. A wrong share that such a repair spreads fails the input check of a later task if an absent worker returns and answers in time.
+shares are checked only by their files' checksums, which were compared with the checked result when it was written. An object whose D + 2 shares have failed one repair is not
+repaired from D + 1 by that coordinator. At first that took ten failures, which an independent review found. A wrong share that such a repair spreads is not found later: the right share
+of a returning worker then looks like the wrong one.
 
 A second checksum in each file was rejected: it has the same author and the same memory as the first. A salted digest of every share in the metadata would
 close the gap for new objects. It changes every result's format, and was not built. Downloads always need D + 2 shares.
@@ -61,6 +62,8 @@ Predicted by `predict_cost`, for 100,000 rows, 16 clusters, 8 features and 16 bi
 The fault scenarios have a budget of 768 KiB. Their batches shrank from 165 to 75 blocks, so a pass had four times the messages. Budgets of at most 8 MiB now size the batches as before.
 
 A pass needs twice the stored masks, and each takes twice the work to prepare. A stored job keeps its batch size, so its batches need twice the memory.
+The same review predicted frames of up to 665 MiB for the copy of such a batch. Cutting the reshare into chunks left a deal of 448 MiB.
+An input whose messages would exceed 64 MiB is therefore not reshared: both computations read the same checked shares of it.
 
 Measured once each on an overloaded machine, with the sequential version: four simulated schedules took 1.6 to 1.9 times the CPU time, and three small runs of
 k-means++ 2.3 to 3.3 times. Real processes were not timed.

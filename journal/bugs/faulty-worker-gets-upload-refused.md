@@ -3,7 +3,7 @@
 State: partly fixed. Harm: lost data.
 
 - **Found by:** a model-run review of the journal; reproduced in the simulation.
-- **Symptom:** with S workers down, a valid upload was refused if one worker sent wrong messages for ten attempts, or held a wrong staged share. With E = 0, one wrong share of a coordinate
+- **Symptom:** with S workers down, a valid upload was refused if one worker sent wrong messages for ten attempts, or held a wrong staged share. So was one with a missing and a wrong staged share. With E = 0, one wrong share of a coordinate
   gave the verdict that a value was out of range.
 - **Cause:** every failed check counted against the upload, a staged share was never restored, and one attempt's verdict was final.
 - **Fix:** a validation first checks a random mask, in every group. A holder's shares can fail only the commitment and the degree check, so failures in other stages count only after each worker

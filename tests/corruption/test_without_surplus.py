@@ -213,3 +213,11 @@ def test_download_refuses_shares_that_cannot_check_each_other(group):
     outputs = itertools.islice(scenario.reference.outputs.items(), group.degree + 1)
     with pytest.raises(UnavailableError):
         scenario.layout.decode_centers({position: each["centers"] for position, each in outputs})
+
+
+def test_pass_is_exact_if_its_rows_are_too_large_for_a_reshare(monkeypatch):
+    scenario = get_scenario(GROUP, "assign", 1)
+    monkeypatch.setattr("coded_kmeans.mpc.primitives.recomputation.MAXIMUM_COPY_MESSAGE_BYTES", 128)
+    attempt = scenario.run_attempt()
+    assert scenario.is_exact(attempt) and scenario.is_complete(attempt)
+    assert len(attempt.messages) < len(scenario.reference.messages)

@@ -4,7 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from coded_kmeans.api.config import DEFAULT_MEMORY_BUDGET_BYTES, ClusterConfig
-from coded_kmeans.api.tasks import AssignTask, PrepareTask, ValidateTask
+from coded_kmeans.api.tasks import AssignTask, PrepareTask, SampleTask, ValidateTask
+from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.limits import MAX_CENTER_VALUE_COUNT, MAX_CLUSTER_COUNT, MAX_FEATURE_COUNT
 from coded_kmeans.net.interface import MAXIMUM_PAYLOAD_BYTES
@@ -57,3 +58,15 @@ def test_operation_count_and_message_size_are_bounded(cluster_count, feature_cou
                 program = build_program(cluster.group, task)
                 assert len(program.operations) < 1000
                 assert program.predict_cost().largest_message_bytes <= MAXIMUM_PAYLOAD_BYTES
+
+
+@pytest.mark.parametrize(("feature_count", "block_count", "holder_count"), [(2, 450_000, 40), (32, 1_300_000, 0)])
+def test_copy_of_a_batch_without_surplus_fits_a_frame(feature_count, block_count, holder_count):
+    """A batch limit ignores the holders' weights, and that of a stored job also ignores the copy."""
+    parameters, ranges = create_parameters(1, feature_count, 8), (((0, 1),),) * holder_count
+    for task in (
+        AssignTask(parameters, (), block_count, "", True, True, count_ranges=ranges),
+        SampleTask(parameters, (), block_count, (0,), None),
+    ):
+        cost = build_program(GroupParameters(4, 1, 1), task).predict_cost()
+        assert cost.largest_message_bytes <= MAXIMUM_PAYLOAD_BYTES / 2

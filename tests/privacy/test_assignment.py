@@ -100,7 +100,7 @@ def measure_pass_leak(monkeypatch, has_masks=True, is_early=False):
     """The colluder leads both slices, of which the second is padded. The first also has a run under another leader."""
     group, coalition, block_count = GroupParameters(3, 1, 0), (1,), 3
     mask_format = MaskFormat(scenarios.PARAMETERS.score_bits, 4, label_unit_count=2, masks_per_object=2)
-    monkeypatch.setattr(assignment, "plan_batch", lambda *_: Slicing(mask_format, 2, 2, 1))
+    monkeypatch.setattr(assignment, "_plan_copy", lambda *_: Slicing(mask_format, 2, 2, 1))
 
     def run_scenario(recorder, variant):
         runner = scenarios.create_task_runner(recorder, group)

@@ -108,3 +108,28 @@ def test_job_finishes_if_a_conversion_runs_out_of_pivot_owners(monkeypatch, is_p
         monkeypatch.setattr(PivotAgreement, "decide", stop_first_owner)
         cluster.finish_job(job_id, "a")
     assert stopped_owners
+
+
+def test_shares_that_failed_one_repair_are_not_repaired_from_too_few_to_check_them():
+    with start_recovery_cluster(group_size=4) as cluster:
+        with cluster.stop_machines([cluster.workers[3]]):
+            cluster.create_job()
+            flip_stored_bit(cluster, 1, "/rows-")
+        counts = cluster.coordinators[0].service._context.suspects.inconsistency_counts
+        cluster.run_until(lambda: counts[0])
+        cluster.workers[0].kill()
+        cluster.advance_time(20)
+        assert cluster.count_copies("/rows-") == 3
+
+
+@pytest.mark.parametrize("group_size", [4, 6])
+def test_valid_upload_is_acknowledged_with_one_staged_share_missing_and_one_wrong(group_size):
+    with start_recovery_cluster(group_size=group_size) as cluster:
+        job_id = cluster.create_job(holders="")
+        with cluster.block_links([cluster.client_machines["a"]], [cluster.workers[0]]):
+            upload = cluster.start_call("a", "upload", job_id, ROWS["a"], name="rows")
+            cluster.run_until(lambda: any("/upload-" in name for name in cluster.disks[1].objects))
+            flip_stored_bit(cluster, 1, "/upload-")
+            cluster.run_until(upload.done)
+        upload.result()
+        cluster.finish_job(job_id, "a")

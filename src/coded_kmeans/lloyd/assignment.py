@@ -1,14 +1,16 @@
 """The labels and the totals of one batch of rows, in slices. lloyd/layout.py defines the shapes of stored objects."""
 
+import functools
 from collections.abc import Sequence
 from typing import NamedTuple
 
 from coded_kmeans.circuits.tournament import build_argmin_circuit, build_masked_argmin_circuit, plan_tournament
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.fields.binary import BINARY_FIELD
+from coded_kmeans.lloyd.layout import CountRanges
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.products import multiply_matrices
-from coded_kmeans.lloyd.sums import sum_clusters
+from coded_kmeans.lloyd.sums import append_holder_weights, sum_clusters
 from coded_kmeans.mpc.masks.direct import convert_in_slices
 from coded_kmeans.mpc.masks.format import STORED_GUARD_BITS, MaskFormat
 from coded_kmeans.mpc.masks.labels import compute_label_masks, convert_with_label_masks
@@ -19,7 +21,7 @@ from coded_kmeans.mpc.primitives.opening import verify_shares
 from coded_kmeans.mpc.primitives.recomputation import create_copies, join_copies, merge_copies, merge_stacked_copies
 from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum
 from coded_kmeans.mpc.primitives.sources import encode_constant
-from coded_kmeans.mpc.runtime.program import Sharing, concatenate
+from coded_kmeans.mpc.runtime.program import Sharing, concatenate, rearrange
 from coded_kmeans.mpc.slices.primitives import evaluate_circuit, get_depth_price, reshare_bits
 from coded_kmeans.mpc.slices.program import SliceProgram
 from coded_kmeans.mpc.slices.runner import run_slices
@@ -87,14 +89,17 @@ def assign_rows(
     needs_totals: bool = True,
     mask_format: MaskFormat | None = None,
     mask_names: Sequence[str] = (),
+    count_ranges: CountRanges = (),
 ) -> Assignment:
-    """Label rows[feature + weight, block * lane] by their nearest centers. Further rows of `rows` are only summed.
+    """Label rows[feature + weight, block * lane] by their nearest centers. `count_ranges` adds counts to the totals.
 
     An early batch waits at the first use of `centers`, so that is as late as possible.
     """
     batch, block_count = rows.program, rows.shape[1] // LANE_COUNT
     bit_count, column_count = parameters.score_bits, parameters.feature_count + 1
     row_copies = create_copies(rows)
+    if count_ranges:
+        row_copies = [rearrange(functools.partial(append_holder_weights, count_ranges), each) for each in row_copies]
     if not parameters.label_bits:
         batch.stage = "sums"
         return Assignment(

@@ -45,7 +45,7 @@ from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.assignment import assign_rows
 from coded_kmeans.lloyd.layout import ShareKind, ShareLayout
 from coded_kmeans.lloyd.release import build_release
-from coded_kmeans.lloyd.sums import append_holder_weights, insert_absent_holders
+from coded_kmeans.lloyd.sums import insert_absent_holders
 from coded_kmeans.lloyd.update import update_centers
 from coded_kmeans.lloyd.validation import validate_rows
 from coded_kmeans.mpc.masks.storage import prepare_masks
@@ -84,7 +84,6 @@ def _add_assignment(program: Program, task: AssignTask) -> Outputs:
     center_names = [] if task.centers is None else [task.centers]
     centers = program.read_unchecked(center_names, *layout.get_format("centers"))
     rows, ranges = program.read_objects(task.segments, *layout.get_format("rows", task.block_count)), task.count_ranges
-    rows = rearrange(functools.partial(append_holder_weights, ranges), rows) if ranges else rows
     labels, totals = assign_rows(
         rows,
         program.prepare_input(centers),
@@ -93,6 +92,7 @@ def _add_assignment(program: Program, task: AssignTask) -> Outputs:
         task.needs_totals,
         task.mask_format,
         task.masks,
+        ranges,
     )
     outputs: Outputs = {} if labels is None else {"labels": labels}
     if totals is not None:

@@ -97,8 +97,11 @@ class FaultHandler:
             others = build_mask(context.list_usable_workers(self._group_index)) & ~(1 << worker_index)
             other_suspects = others & build_mask(context.suspects.suspect_workers)
             names = sorted(link.objects.intersection(inputs))
-            # A quorum of copies remains, or one less with S workers down. Repair makes missing ones first.
-            needed_count = max(group.quorum - (others.bit_count() < group.quorum), group.minimum_sender_count)
+            # A quorum of copies remains, or one less with S workers down. Repair makes missing ones first, but
+            # staged ones only once fewer than a quorum remain.
+            needed_count = max(
+                group.quorum - (is_staged or others.bit_count() < group.quorum), group.minimum_sender_count
+            )
             for name in names:
                 copies = registry.location_masks[name] & others
                 if other_suspects & ~copies or copies.bit_count() < needed_count:

@@ -73,6 +73,8 @@ class GroupRepairer:
         """The running attempts that a task waits for, and that follow no failure."""
         self._target_failures: dict[int, tuple[float, float]] = {}
         """By worker index: the time of the latest failure, and the delay of background repairs."""
+        self._inconsistent_names: set[str] = set()
+        """The objects of a repair that had enough senders to detect a wrong share, and failed a check."""
         self._failure_times: dict[str, float] = {}
         """When each object's repair last failed its checks with no remedy left, for example on a faulty target."""
 
@@ -96,7 +98,7 @@ class GroupRepairer:
 
     def _count_needed_senders(self, name: str, group: GroupParameters) -> int:
         """Shares that have been inconsistent are never repaired from too few to detect it."""
-        return group.checked_sender_count if name in self._failure_times else group.minimum_sender_count
+        return group.checked_sender_count if name in self._inconsistent_names else group.minimum_sender_count
 
     def _get_eligible_targets(self, is_background: bool) -> int:
         """Return the mask of the usable workers that can store shares, and have not failed recently."""
@@ -257,9 +259,14 @@ class GroupRepairer:
         if isinstance(outcome, Success):
             for name in task.element_counts:
                 self._failure_times.pop(name, None)
+                self._inconsistent_names.discard(name)
             self._faults.record_success(policy, omitted - disconnected)
             await self._faults.clear_suspects(policy.restored_workers.keys() - omitted)
             return None
+        if outcome.kind == "inconsistent" and len(task.senders) >= group.checked_sender_count:
+            self._inconsistent_names = set(
+                filter(self._get_live_object, {*self._inconsistent_names, *task.element_counts})
+            )
         logger.warning("repair abandoned: %s", outcome.reason)
         if outcome.kind == "stalled":
             self._links.start_avoidance()

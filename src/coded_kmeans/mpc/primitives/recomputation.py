@@ -24,6 +24,17 @@ from coded_kmeans.mpc.runtime.program import Program, Sharing, concatenate, rear
 Key = TypeVar("Key")
 
 INPUT_CHECK_STAGE, PRODUCT_CHECK_STAGE = "input check", "product check"
+MAXIMUM_COPY_MESSAGE_BYTES = 2**26
+"""A stored job's batches were sized without their copy, whose messages could therefore exceed a frame."""
+
+
+def _copy_sharing(values: Sharing) -> Sharing:
+    """Return a fresh sharing of `values`, or `values` if they are too large for a reshare.
+
+    The second computation then still has its own pads and coordinates, and its products have their scaled check.
+    """
+    message_bytes = values.size * values.field.dtype.itemsize // values.program.group.stripe_count
+    return reshare(values) if message_bytes <= MAXIMUM_COPY_MESSAGE_BYTES else values
 
 
 class RecomputingProgram(Program):
@@ -37,7 +48,7 @@ class RecomputingProgram(Program):
     def prepare_input(self, values: Sharing) -> Sharing:
         stage, self.stage = self.stage, INPUT_CHECK_STAGE
         if self.is_recomputing:
-            values = reshare(values)
+            values = _copy_sharing(values)
         else:
             verify_shares([values], answer_count=self.group.quorum)
         self.stage = stage
@@ -46,7 +57,7 @@ class RecomputingProgram(Program):
 
 def create_copies(values: Sharing) -> list[Sharing]:
     """Return `values` and, if their program verifies its products, a fresh sharing of them."""
-    return [values, reshare(values)] if values.program.verifies_products else [values]
+    return [values, _copy_sharing(values)] if values.program.verifies_products else [values]
 
 
 def join_copies(copies: Sequence[Sharing], width: int) -> Sharing:
