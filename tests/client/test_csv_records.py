@@ -80,6 +80,12 @@ def test_last_record_of_empty_fields_is_refused_if_it_may_be_a_row(read_records)
         read_records("id,x,y\na,1,2\n,,\n", nullable_indexes={0, 1})
 
 
+def test_record_of_empty_fields_is_refused_before_a_parquet_file(tmp_path, read_records):
+    pq.write_table(pa.table({"id": ["b"], "x": [3], "y": [5]}), tmp_path / "part-1.parquet")
+    with pytest.raises(InvalidInputError, match=r"row 1 .* only empty fields"):
+        read_records("id,x,y\na,1,2\n,,\n")
+
+
 @pytest.mark.parametrize("dialect", ["spark", "minimal", "quoted"])
 def test_generated_quoting_is_read_exactly(read_records, dialect):
     generator, tokens = random.Random(0), ["a", ",", '"', "\\", '\\"', " ", "7"]
@@ -92,9 +98,9 @@ def test_generated_quoting_is_read_exactly(read_records, dialect):
         assert read_records("\n".join(lines)) == expected
 
 
-def load_centers(directory, name):
+def load_centers(directory, name, extra_keys=""):
     keys = f"initial_centers = '{name}'\niteration_count = 1\nlower_bounds = 0\nupper_bounds = 8\n"
-    (directory / "job.toml").write_text(keys)
+    (directory / "job.toml").write_text(keys + extra_keys)
     return load_job(directory / "job.toml")
 
 
@@ -121,3 +127,32 @@ def test_tables_need_the_columns_of_a_table_of_centers(tmp_path):
         with pytest.raises(InvalidInputError, match="initial_centers"):
             open_job_sources(rows, job.parameters, job.column_digest)
     assert load_centers(tmp_path, "unnamed.parquet").column_digest is None
+
+
+@pytest.mark.parametrize("lines", ['1\t2\t"a ""b', '1\t2\t"a \\"b', '1\t2\t"a ""b"""\n3\t5\t"first line\n'])
+def test_tsv_that_is_truncated_inside_quotes_is_refused(read_records, lines):
+    with pytest.raises(InvalidInputError, match="malformed quoting"):
+        read_records("x\ty\tid\n" + lines)
+
+
+@pytest.mark.parametrize("field", ['"Best" Pizza', '"Best Pizza\n', '"Best Pizza\r'])
+def test_unquoted_tsv_with_a_quote_in_its_last_line_is_read(read_records, field):
+    assert read_records(f"x\ty\tid\n1\t2\t{field}") == [(field.strip(), 1, 2)]
+
+
+@pytest.mark.parametrize("footer", [",,\n", ",,\n" * 20, "Exported 2027-01-01,,\n"])
+def test_footer_of_indexed_centers_is_no_withheld_center(tmp_path, footer):
+    (tmp_path / "a.csv").write_text(content := ",x,y\n0,1.5,2\n1,7,6.5\n2,,\n")
+    assert len(load_centers(tmp_path, "a.csv").initial_centers) == 3
+    (tmp_path / "a.csv").write_text(content + footer)
+    if footer.startswith(","):
+        assert len(load_centers(tmp_path, "a.csv").initial_centers) == 3
+    else:
+        with pytest.raises(InvalidInputError, match=r"row 3 .* footer"):
+            load_centers(tmp_path, "a.csv")
+
+
+def test_empty_record_that_ends_centers_without_an_index_is_refused(tmp_path):
+    (tmp_path / "a.csv").write_text("x,y,size\n1.5,2,40\n7,6.5,90\n,,\n")
+    with pytest.raises(InvalidInputError, match=r"row 2 .* only empty fields"):
+        load_centers(tmp_path, "a.csv", "feature_names = ['x', 'y']")

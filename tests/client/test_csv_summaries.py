@@ -86,3 +86,46 @@ def test_small_parts_with_chance_sums_are_read(tmp_path, kind):
             rows = generator.integers(1, 5, (row_count, 1)) * 9.99 * np.array([1, 1.0837, 161.23])
         contents.append(format_rows(rows, "T{}"))
     assert count_rows(tmp_path, contents, "id,x,y,z") == 750
+
+
+NAMED_ROWS = "".join(
+    format_rows(row, f"Shop {chr(97 + index // 8)}{chr(97 + index % 8)}") for index, row in enumerate(ROWS)
+)
+
+
+@pytest.mark.parametrize(
+    ("id_format", "label"),
+    [(None, "Total"), (None, "SUMME"), ("{}", "Total 2026"), ("{}", "Итог 2026"), ("1-{}", "総計"), ("T{}", "Mediana")],
+)
+def test_margin_of_weighted_means_is_refused(tmp_path, id_format, label):
+    records = format_rows(ROWS, id_format) if id_format else NAMED_ROWS
+    with pytest.raises(InvalidInputError, match=r"row 60 .*--allow-totals"):
+        count_rows(tmp_path, [records + format_rows(ROWS.mean(axis=0) * 1.05, label)])
+
+
+@pytest.mark.parametrize(("id_format", "line"), [("{}", "guest,900,2"), ("{}", "NULL,30,31"), ("a{}", "beef,30,31")])
+def test_last_record_without_a_digit_in_its_id_is_read(tmp_path, id_format, line):
+    assert count_rows(tmp_path, [format_rows(ROWS, id_format) + line]) == 61
+
+
+@pytest.mark.parametrize("marker", ["NA", "NULL", "\\N"])
+def test_last_record_of_null_markers_is_read(tmp_path, marker):
+    content = format_rows(ROWS, "T{},2027-01-07") + f"T60,{marker},{marker},{marker}\n"
+    assert count_rows(tmp_path, [content], "id,date,x,y") == 61
+
+
+@pytest.mark.parametrize("file_count", [1, 3])
+@pytest.mark.parametrize("null_indexes", [np.s_[0, 0], np.s_[-1, 1], np.s_[::100], np.s_[99::100]])
+def test_imputed_means_are_read(tmp_path, null_indexes, file_count):
+    rows = LONG_ROWS.copy()
+    rows[null_indexes] = np.nan
+    parts = np.split(np.where(np.isnan(rows), np.nanmean(rows, axis=0), rows), file_count)
+    assert count_rows(tmp_path, ["".join(f"card,{x},{y}\n" for x, y in part) for part in parts]) == len(rows)
+
+
+def test_sums_in_one_feature_are_subtotals_only_without_ids(tmp_path):
+    sections = LONG_ROWS[:200].reshape(20, 10, 2).copy()
+    sections[:, -1, 0] = sections[:, :-1, 0].sum(axis=1)
+    assert count_rows(tmp_path, [format_rows(np.concatenate(sections), "T{}")]) == 200
+    with pytest.raises(InvalidInputError, match="sum of other rows"):
+        count_rows(tmp_path, ["".join(format_rows(rows[:-1], "T{}") + format_rows(rows[-1], "") for rows in sections)])

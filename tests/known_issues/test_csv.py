@@ -1,8 +1,12 @@
 """CSV files whose bytes have two meanings."""
 
+import pyarrow as pa
+import pyarrow.csv
 import pytest
 
 from coded_kmeans import InvalidInputError
+from coded_kmeans.client.sources.source_files import open_sources
+from tests.client.test_csv_records import load_centers
 from tests.client.test_csv_summaries import ROWS, count_rows, format_rows
 
 
@@ -16,3 +20,22 @@ def test_unlabelled_mean_of_a_single_feature_is_refused(tmp_path):
 @pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="two stray quotes give the same bytes")
 def test_address_whose_lines_are_valid_records_is_read(tmp_path):
     assert count_rows(tmp_path, ['T1,"Via Roma, 12\nMilano, IT",5\n'], "id,address,x") == 1
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a spreadsheet's empty row has the same bytes")
+def test_last_row_of_nulls_without_a_null_value_is_refused(tmp_path):
+    pa.csv.write_csv(pa.table({"x": [1, None], "y": [2, None]}), path := tmp_path / "a.csv")
+    assert path.read_bytes().endswith(b"\n1,2\n,\n")
+    with pytest.raises(InvalidInputError):
+        list(open_sources(path, ["x", "y"])[0].read_chunks(10))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a withheld center has the same bytes")
+def test_empty_row_after_centers_without_an_index_is_skipped(tmp_path):
+    (tmp_path / "a.csv").write_text("x,y\n1.5,2\n7,6.5\n,\n")
+    assert len(load_centers(tmp_path, "a.csv").initial_centers) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the quantities 1 and 1085 can have the same bytes")
+def test_rate_with_three_decimals_beside_an_integer_is_read(tmp_path):
+    assert count_rows(tmp_path, ["a,12.5,1\nb,230.75,1.085\n"]) == 2

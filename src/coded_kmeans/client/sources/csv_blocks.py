@@ -12,7 +12,7 @@ import pyarrow.csv
 
 from coded_kmeans.client.sources.csv_header import NUMBER_PATTERN, Header
 from coded_kmeans.client.sources.csv_records import Block, RecordError, RecordSplitter
-from coded_kmeans.client.sources.csv_texts import Texts, describe_texts
+from coded_kmeans.client.sources.csv_texts import Texts, describe_texts, has_key_column
 from coded_kmeans.client.sources.csv_values import (
     FALSE_VALUES,
     NULL_MARKERS,
@@ -131,14 +131,19 @@ class BlockParser:
     def _remove_empty_records(self, table: pa.Table) -> pa.Table:
         """Remove the records of only empty fields that a spreadsheet appends, and refuse those that may be rows.
 
-        In a file of centers, such a record is a withheld center.
+        In a file of centers, such a record is a withheld center, unless it ends a file that has text columns.
         """
-        if table.num_columns == 1 or not self._context.has_options:
+        if table.num_columns == 1 or not (is_empty := self._find_blank_records(table)).any():
             return table
-        if not (is_empty := self._find_blank_records(table)).any():
+        if self._context.has_options:
+            may_be_row = len(self._nullable_indexes) == len(self.feature_indexes)
+        elif self._text_indexes and is_empty[-1]:  # A withheld center would have its index.
+            may_be_row = not has_key_column(describe_texts(table, self._text_indexes[:1]).shapes[~is_empty])
+            may_be_row |= self._text_indexes[0] > 0
+        else:
             return table
         row_count = int(is_empty.argmax())
-        if not is_empty[row_count:].all() or len(self._nullable_indexes) == len(self.feature_indexes):
+        if not is_empty[row_count:].all() or may_be_row:
             raise RecordError(EMPTY_RECORD_CAUSE, row_count)
         return table.slice(0, row_count)
 

@@ -20,6 +20,7 @@ ZERO_RANGE_CAUSE = "has a range of NUL bytes, so the file is damaged or incomple
 # Repeated groups are atomic, not possessive: Python 3.11.2 keeps the text of a failed last repetition of the latter.
 _DOUBLED_CONTENT = rb'[^"]*+(?>(?:""[^"]*+)*)'
 _BACKSLASH_CONTENT = rb'[^"\\]*+(?>(?:\\[\s\S][^"\\]*+)*)'
+_ESCAPED_TSV_FIELD = re.compile(rb'"(?<![^\t\r\n]")[^"\t\r\n]*+(?>(?:""[^"\t\r\n]*+)+)"[\t\r\n]')
 
 BitMask = NDArray[np.uint64]
 """Bit i % 64 of word i // 64 describes byte i."""
@@ -34,6 +35,10 @@ class RecordError(Exception):
     def format_message(self, source_name: str, first_row_index: int) -> str:
         column = "" if self.column_name is None else f", column {self.column_name!r}"
         return f"{source_name}: row {first_row_index + self.row_index} (0-based index){column} {self.description}"
+
+
+class TruncatedRecordError(RecordError):
+    """The last line has no line end, and ends inside a quoted field."""
 
 
 class Block(NamedTuple):
@@ -70,7 +75,7 @@ class RecordSplitter:
 
     def read_blocks(self, file: BinaryIO) -> Iterator[Block | RecordError]:
         """End with a RecordError if the record after the last yielded block is malformed."""
-        pending = b""
+        pending, has_final_line_end = b"", True
         while True:
             # If `data` ends with a line, the slices below copy nothing.
             if not (data := b"".join([pending, file.read(BLOCK_BYTES), file.readline(BLOCK_BYTES // 16)])):
@@ -81,6 +86,7 @@ class RecordSplitter:
                 return
             if is_at_end and not data.endswith(b"\n"):
                 data = data.removesuffix(b"\x1a") + b"\n"  # Ctrl-Z is the end-of-file marker of DOS.
+                has_final_line_end = data.endswith((b"\r\n", b"\n\n"))
             line_end = data.rfind(b"\n") + 1
             line_end = data.rfind(b"\r", line_end, -1) + 1 or line_end  # The last byte may be half of a CRLF.
             final_offset = len(data) if is_at_end else len(data) - MAXIMUM_RECORD_BYTES
@@ -91,7 +97,10 @@ class RecordSplitter:
             elif final_offset > 0:
                 break
         if pending:
-            yield RecordError(
+            is_last_line = not has_final_line_end and len(pending.splitlines()) == 1
+            patterns = self._doubled_record, self._backslash_records
+            is_truncated = is_last_line and any(pattern.fullmatch(pending + b'"\n') for pattern in patterns)
+            yield (TruncatedRecordError if is_truncated else RecordError)(
                 "has malformed quoting: an unclosed quote, text after a closing quote, or a mix of doubled and "
                 'backslash-escaped quotes; write a quote inside a quoted field as ""'
                 if b'"' in pending
@@ -163,6 +172,16 @@ class RecordSplitter:
         word_index = int(np.flatnonzero(record_ends)[-1])
         byte_count = 64 * word_index + int(record_ends[word_index]).bit_length()
         return Block(lines[:byte_count], bool((line_ends & is_quoted).any()))
+
+
+def is_unquoted_tsv(file: BinaryIO) -> bool:
+    """Return whether a malformed quote, which truncation does not explain, precedes every field with escaped quotes."""
+    for block in RecordSplitter("\t").read_blocks(file):
+        if isinstance(block, RecordError):
+            return not isinstance(block, TruncatedRecordError)
+        if _ESCAPED_TSV_FIELD.search(block.data):
+            break
+    return False
 
 
 def _find_bytes(values: NDArray[np.uint8], targets: bytes) -> BitMask:

@@ -16,7 +16,7 @@ import pyarrow as pa
 from coded_kmeans.client.sources.bzip2 import Bzip2Reader
 from coded_kmeans.client.sources.csv_blocks import EMPTY_RECORD_CAUSE, BlockParser, ParsedBlock
 from coded_kmeans.client.sources.csv_header import HEAD_BYTES, check_header_levels, check_title_lines, parse_header
-from coded_kmeans.client.sources.csv_records import RecordError, RecordSplitter
+from coded_kmeans.client.sources.csv_records import RecordError, RecordSplitter, is_unquoted_tsv
 from coded_kmeans.client.sources.csv_totals import TotalsCheck
 from coded_kmeans.client.sources.row_source import CsvContext
 from coded_kmeans.client.sources.tables import RowBlock, TableSource
@@ -56,11 +56,11 @@ class CsvSource(TableSource):
 
     @cached_property
     def _is_unquoted(self) -> bool:
-        """Databases write tab-separated text without quoting. One malformed quote shows that for the whole file."""
+        """Databases write tab-separated text without quoting. That is decided for the whole file."""
         if self._header.delimiter != "\t" or b'"' in self._header_bytes:
             return False
         with self._open_file() as file:
-            return any(isinstance(block, RecordError) for block in RecordSplitter("\t").read_blocks(file))
+            return is_unquoted_tsv(file)
 
     @contextmanager
     def _open_file(self) -> Iterator[BinaryIO]:
@@ -101,7 +101,7 @@ class CsvSource(TableSource):
                 context.upload_format.add_block(self.name, row_count, rows, fields, self.column_names, header.delimiter)
                 yield rows, batch.columns[-1] if id_names else None
                 row_count += len(rows)
-            if has_empty_records and self.name != context.source_names[-1]:
+            if has_empty_records and (self.name != context.source_names[-1] or context.has_later_source):
                 raise RecordError(EMPTY_RECORD_CAUSE)
             if has_empty_records and not row_count and len(context.source_names) == 1:
                 raise EmptySourceError(f"{self.name}: {EMPTY_TABLE_CAUSE}")

@@ -16,6 +16,8 @@ SAMPLE_ROW_COUNT = 32
 KEPT_ROW_COUNT = SAMPLE_ROW_COUNT + EDGE_ROW_COUNT
 SECTION_SEARCH_ROW_COUNT = 2048
 """Sections are followed from one subtotal to the next within this many rows from the start of a file."""
+REFERENCE_ROW_COUNT = 2048
+"""A mean that repeats within this many first rows is an imputed value."""
 MAXIMUM_SECTION_COUNT = 24
 UNLIMITED_SECTION_COUNT = 5
 """The first sections may have any length."""
@@ -23,6 +25,8 @@ SECTION_TRIAL_COUNT = 10
 """The factor by which choosing among several ends of a section makes a sequence of chance matches more likely."""
 EVALUATED_CANDIDATE_COUNT = 3
 RELATIVE_TOLERANCE = 1e-4
+AVERAGE_TOLERANCE = 0.25
+"""The deviation of a weighted mean from the mean, as a fraction of the feature's mean absolute deviation."""
 MAXIMUM_ROUNDING_FRACTION = 0.02
 SIGNIFICANT_DIGIT_COUNT = 12
 MINIMUM_INDEPENDENT_FRACTION = 0.05
@@ -54,6 +58,8 @@ class Match(NamedTuple):
     """Whether every feature is null, a sum or a mean."""
     has_sum: bool
     """Whether a feature is a nonzero sum."""
+    is_majority: bool
+    """Whether more features are evidence of a summary than of a record."""
 
 
 def _find_resolutions(rows: Values) -> tuple[Values, Values]:
@@ -104,8 +110,11 @@ def _combine_probabilities(probabilities: Values, sample: Values, mismatch_count
     return float(np.cumprod(factors * (1 + mismatch_count / np.arange(1, len(indexes) + 1)) ** 2).min())
 
 
-def _evaluate_candidate(candidate: Candidates, sample: Values, other_rows: Values) -> Match:
-    """`sample` has some of the summarized rows, and `other_rows` has further rows of the upload."""
+def _evaluate_candidate(candidate: Candidates, sample: Values, other_rows: Values, reference_rows: Values) -> Match:
+    """`sample` has some of the summarized rows, and `other_rows` has further rows of the upload.
+
+    `reference_rows` may include the candidate.
+    """
     row_index, row, sums, counts, trial_count = candidate
     divisors, units = _find_resolutions(np.vstack([sample, row]))
     row_units = np.maximum(units, _find_resolutions(row[np.newaxis])[1])
@@ -117,6 +126,8 @@ def _evaluate_candidate(candidate: Candidates, sample: Values, other_rows: Value
     densities = (1 + ((row - means) / spreads) ** 2) ** -1.5 / (2 * spreads)  # Student's t, 2 degrees of freedom.
     widths = np.maximum(2 * abs(row - sums / denominators), divisors)
     grid_widths = np.maximum(widths, _estimate_grid_steps(all_rows) / denominators)
+    repetition_counts = np.count_nonzero(reference_rows == row, axis=0)
+    is_evidence &= is_sum | (repetition_counts <= 2 + 10 * len(reference_rows) * divisors * densities)
     by_digits, on_grid = np.where(is_evidence, np.fmin(np.array([widths, grid_widths]) * densities, 1), 1)
     mismatch_count = int(np.count_nonzero(~(is_sum | is_mean | np.isnan(row))))
     terms = np.where(np.isfinite(sample), sample, means) - np.where(is_sum, 0, means)
@@ -126,6 +137,7 @@ def _evaluate_candidate(candidate: Candidates, sample: Values, other_rows: Value
         digit_probability=_combine_probabilities(by_digits, terms, mismatch_count) * int(trial_count) ** 2,
         is_complete=not mismatch_count,
         has_sum=bool((is_sum & (row != 0)).any()),
+        is_majority=bool(is_evidence.sum() > mismatch_count),
     )
 
 
@@ -147,12 +159,13 @@ def _rank_candidates(candidates: Candidates, sample: Values, units: Values | Non
 
 
 @np.errstate(all="ignore")
-def find_matches(candidates: Candidates, sample: Values) -> list[Match]:
-    """`sample` has rows like the summarized ones, and may include the candidates."""
-    return [
-        _evaluate_candidate(each, sample[((sample != each.rows) & ~np.isnan(each.rows)).any(axis=1)], sample[:0])
-        for each in map(candidates.select_rows, _rank_candidates(candidates, sample, np.ones(1)))
-    ]
+def find_matches(candidates: Candidates, reference_rows: Values) -> list[Match]:
+    """`reference_rows` are like the summarized ones, and may include the candidates."""
+    sample, matches = reference_rows[:KEPT_ROW_COUNT], []
+    for each in map(candidates.select_rows, _rank_candidates(candidates, sample, np.ones(1))):
+        terms = sample[((sample != each.rows) & ~np.isnan(each.rows)).any(axis=1)]
+        matches.append(_evaluate_candidate(each, terms, sample[:0], reference_rows))
+    return matches
 
 
 def _accumulate_rows(rows: Values) -> Values:
@@ -196,18 +209,22 @@ class SumSearch:
     """The search in one file. Its memory does not depend on the row count."""
 
     def __init__(self, feature_count: int, other_rows: Values) -> None:
-        self._other_rows = other_rows.reshape(-1, feature_count)
+        self._other_rows = other_rows.reshape(-1, feature_count)[:KEPT_ROW_COUNT]
         self.row_count, self.totals = 0, np.zeros((2, 1, feature_count))
-        self.head = self._tail = np.empty((0, feature_count))
+        self.reference_rows = self.head = self._tail = np.empty((0, feature_count))
         self._sections = [_Section(0, None, self.totals, 1.0)]
         self._totals_at_label = self.totals
 
     @np.errstate(all="ignore")
-    def add_rows(self, rows: Values, label_indexes: NDArray[np.intp]) -> tuple[list[Match], NDArray[np.bool_]]:
+    def add_rows(
+        self, rows: Values, label_indexes: NDArray[np.intp], sums_need_majority: bool
+    ) -> tuple[list[Match], NDArray[np.bool_]]:
         """Return the matches of sections, and which rows `label_indexes` sum the rows since the preceding such row."""
+        if self.row_count < REFERENCE_ROW_COUNT:
+            self.reference_rows = np.concatenate([self.reference_rows, rows[: REFERENCE_ROW_COUNT - self.row_count]])
         totals, sample = _accumulate_rows(rows), np.concatenate([self._tail, rows[:SAMPLE_ROW_COUNT]])
         totals += self.totals
-        matches = self._search_sections(rows, totals, sample)
+        matches = self._search_sections(rows, totals, sample, sums_need_majority)
         starts = np.concatenate([self._totals_at_label, totals[:, label_indexes + 1]], axis=1)
         sums, counts = totals[:, label_indexes] - starts[:, :-1]
         labelled = Candidates(label_indexes, rows[label_indexes], sums, counts, np.ones_like(label_indexes))
@@ -219,7 +236,7 @@ class SumSearch:
         self._totals_at_label = starts[:, [-1]]
         return matches, is_labelled_sum
 
-    def _search_sections(self, rows: Values, totals: Values, sample: Values) -> list[Match]:
+    def _search_sections(self, rows: Values, totals: Values, sample: Values, sums_need_majority: bool) -> list[Match]:
         """A match starts another section, so many small sections are as much evidence as a large one."""
         sections, offset, matches = self._sections, self.row_count, []
         for index in range(min(2 - offset, len(rows))):  # A total may precede the first heading.
@@ -235,8 +252,10 @@ class SumSearch:
             for index in map(indexes.__getitem__, _rank_candidates(candidates, sample[:, probes])):
                 candidate = section.list_candidates(rows, totals, offset, range(index, index + 1), slice(None))
                 terms = np.concatenate([self._tail, rows[: index + has_heading][-SAMPLE_ROW_COUNT:]])
-                term_count = min(candidate.trial_counts[0], SAMPLE_ROW_COUNT)
-                match = _evaluate_candidate(candidate.select_rows(0), terms[-term_count:], self._other_rows)
+                terms = terms[-min(candidate.trial_counts[0], SAMPLE_ROW_COUNT) :]
+                match = _evaluate_candidate(candidate.select_rows(0), terms, self._other_rows, self.reference_rows)
+                if not (match.is_complete or match.is_majority or (match.has_sum and not sums_need_majority)):
+                    continue
                 matches.append(match._replace(probability=match.probability * section.probability))
                 start = index + 1 + has_heading
                 if (
@@ -265,8 +284,16 @@ class SumSearch:
         for index in _rank_candidates(candidates, self.head, np.ones(1)):
             candidate, depth = candidates.select_rows(index), candidates.trial_counts[index]
             terms = self.head[depth:] if 2 * index < len(candidates.rows) else self._tail[:-depth]
-            matches.append(_evaluate_candidate(candidate, terms, self._other_rows))
+            matches.append(_evaluate_candidate(candidate, terms, self._other_rows, self.reference_rows))
         return matches
+
+    @np.errstate(all="ignore")
+    def ends_near_averages(self) -> bool:
+        """Return whether the last row may have weighted means or medians, which cannot be recomputed."""
+        (sums, counts), row = self.totals, self._tail[-1]
+        medians = np.ma.median(np.ma.masked_invalid(self.reference_rows), axis=0).filled(np.nan)
+        tolerances = AVERAGE_TOLERANCE * _compute_spreads(self.reference_rows) + RELATIVE_TOLERANCE * abs(row)
+        return any(not (abs(row - averages) > tolerances).any() for averages in (sums / counts, medians))
 
     @np.errstate(all="ignore")
     def find_control_records(self) -> list[int]:

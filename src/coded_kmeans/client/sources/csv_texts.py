@@ -6,9 +6,10 @@ from typing import NamedTuple, TypeAlias
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from coded_kmeans.client.sources.csv_values import Mask, match_fields
+from coded_kmeans.client.sources.csv_values import NULL_MARKERS, Mask, match_fields
 
 _TOTAL_LABELS = (
     "(sub-?)?(totals?|totale|totaal|sum|suma|summe|somme)|(gesamt|zwischen|end)?(summe|ergebnis)|(ins)?gesamt"
@@ -18,18 +19,22 @@ _STATISTIC_LABELS = "trailer|footer|all|average|avg|mean|median|mittelwert|count
 _LABEL_PATTERN = rf"(?i)^[\s*]*((.* )?({_TOTAL_LABELS})([ :(].*)?|{_STATISTIC_LABELS})[\s*:.]*$"
 _MARGIN_PATTERN = "^(All|(?i:grand total|gesamtergebnis|eindtotaal|totale? (g..?n..?rale?|geral|complessivo)))$"
 """What pandas and spreadsheets call a pivot table's last row. Matched on bytes, so an accented letter has up to two."""
-_DIGIT, _UPPER, _LOWER, _SPACE, _OTHER = 1, 2, 4, 8, 16
+_INDEX_LABEL_PATTERN = rf"(?i)^\W*({_TOTAL_LABELS}|{_STATISTIC_LABELS})[\W\d]*$"
+MINIMUM_INDEX_ROW_COUNT = 10
+"""A column with this many values, all distinct, is an index, like that of a pivot table."""
+_DIGIT, _UPPER, _LOWER, _SPACE, _OTHER, _NON_ASCII = 1, 2, 4, 8, 16, 32
+_LETTER = _UPPER | _LOWER | _NON_ASCII
 _CLASS_MASK = 255
 _CHARACTERS = [bytes([code]) for code in range(256)]
 _CLASSES = bytes(
     _DIGIT * each.isdigit() | _UPPER * each.isupper() | _LOWER * each.islower() | _SPACE * each.isspace() or _OTHER
-    for each in _CHARACTERS
-)
+    for each in _CHARACTERS[:128]
+).ljust(256, bytes([_NON_ASCII]))
 _INITIALS = np.array([each[0] << 8 if each.isalpha() else 0 for each in _CHARACTERS], np.uint16)
 
 RowShape: TypeAlias = tuple[tuple[str, int], ...]
 """The column name and the shape of each text field. A shape's low byte has the field's character classes, and its high
-byte has the first character, if that is a letter."""
+byte has the first character, if that is a letter. An empty field and a null marker have the shape 0."""
 
 
 class Texts(NamedTuple):
@@ -37,6 +42,7 @@ class Texts(NamedTuple):
     """By row and text column."""
     has_label: Mask
     ends_in_margin: bool = False
+    ends_in_index_label: bool = False
 
 
 def describe_texts(table: pa.Table, text_indexes: list[int]) -> Texts:
@@ -48,15 +54,35 @@ def describe_texts(table: pa.Table, text_indexes: list[int]) -> Texts:
             data = bytes(column.buffers()[2][: offsets[-1]])
             classes = np.bitwise_or.reduceat(np.frombuffer(data.translate(_CLASSES), np.uint8), starts)
             shapes[is_filled] = classes | _INITIALS[np.frombuffer(data, np.uint8)[starts]]
+            shapes[np.asarray(pc.is_in(column, pa.array(NULL_MARKERS, column.type)))] = 0
             if (classes & (_UPPER | _LOWER)).any():
                 texts.has_label[match_fields(column, _LABEL_PATTERN)] = True
-    last_fields = (table[index][-1:].cast(pa.binary()) for index in text_indexes if texts.has_label[-1])
-    return texts._replace(ends_in_margin=any(match_fields(each, _MARGIN_PATTERN)[0] for each in last_fields))
+    columns = [table[index].cast(pa.binary()) for index in text_indexes if texts.has_label[-1]]
+    return texts._replace(
+        ends_in_margin=any(match_fields(column[-1:], _MARGIN_PATTERN)[0] for column in columns),
+        ends_in_index_label=any(
+            match_fields(column[-1:], _INDEX_LABEL_PATTERN)[0]
+            and len(column.unique()) == len(column) >= MINIMUM_INDEX_ROW_COUNT
+            for column in columns
+        ),
+    )
+
+
+def _is_key(shape: int) -> bool:
+    """Return whether a field may be an id or a date: it has a digit, and is not several words."""
+    return bool(shape & _DIGIT) and not (shape & _SPACE and shape & _LETTER)
+
+
+_IS_KEY_BY_CLASSES = np.array([_is_key(classes) for classes in range(_CLASS_MASK + 1)])
+
+
+def has_key_column(shapes: NDArray[np.uint16]) -> bool:
+    return bool(_IS_KEY_BY_CLASSES[remove_initials(shapes)].all(axis=0).any())
 
 
 def is_caption(row: RowShape) -> bool:
-    """Return whether one of several text fields is filled, and has no digit."""
-    return len(row) > 1 and [shape & _DIGIT for _, shape in row if shape] == [0]
+    """Return whether exactly one text field is filled, and is no id or date."""
+    return [_is_key(shape) for _, shape in row if shape] == [False]
 
 
 def remove_initials(shapes: NDArray[np.uint16]) -> NDArray[np.uint16]:
@@ -88,15 +114,20 @@ class RecordShapes:
     def select_keys(self, row: RowShape) -> RowShape:
         """Return the fields in columns of ids or dates, whose values all have digits and are not several words."""
         return tuple(
-            (name, shape)
-            for name, shape in row
-            if (classes := self._list_classes(name))
-            and all(each & _DIGIT and not (each & _SPACE and each & (_UPPER | _LOWER)) for each in classes)
+            (name, shape) for name, shape in row if (classes := self._list_classes(name)) and all(map(_is_key, classes))
         )
 
     def has_new_classes(self, row: RowShape) -> bool:
         """Return whether a field has a set of character classes that no record has in its column."""
         return any(self._counts[name] and shape & _CLASS_MASK not in self._list_classes(name) for name, shape in row)
+
+    def has_new_letters(self, row: RowShape) -> bool:
+        """Return whether a field has a class of letters that occurs in no record in its column."""
+        return any(
+            shape & letter_class and not any(each & letter_class for each in self._counts[name])
+            for name, shape in row
+            for letter_class in (_UPPER, _LOWER, _NON_ASCII)
+        )
 
     def has_other_record_type(self, row: RowShape) -> bool:
         """Return whether a field differs from the only shape of its column, as `T` differs from `D`."""
@@ -104,7 +135,7 @@ class RecordShapes:
         return any(len(counts) == 1 and counts.total() > 1 and shape not in counts for counts, shape in columns)
 
     def lacks_keys(self, row: RowShape) -> bool:
-        return bool(keys := self.select_keys(row)) and not any(shape & _DIGIT for _, shape in keys)
+        return bool(keys := self.select_keys(row)) and not any(_is_key(shape) for _, shape in keys)
 
     def has_only_one_text(self, row: RowShape) -> bool:
         """Return whether all other fields are empty, including one that no record leaves empty."""

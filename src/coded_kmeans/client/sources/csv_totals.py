@@ -15,7 +15,7 @@ import numpy as np
 from coded_kmeans.client.sources.csv_records import RecordError
 from coded_kmeans.client.sources.csv_sums import (
     EDGE_ROW_COUNT,
-    KEPT_ROW_COUNT,
+    REFERENCE_ROW_COUNT,
     SECTION_SEARCH_ROW_COUNT,
     Candidates,
     Match,
@@ -23,7 +23,14 @@ from coded_kmeans.client.sources.csv_sums import (
     Values,
     find_matches,
 )
-from coded_kmeans.client.sources.csv_texts import RecordShapes, RowShape, Texts, is_caption, remove_initials
+from coded_kmeans.client.sources.csv_texts import (
+    RecordShapes,
+    RowShape,
+    Texts,
+    has_key_column,
+    is_caption,
+    remove_initials,
+)
 from coded_kmeans.client.sources.row_source import CsvContext
 from coded_kmeans.errors import InvalidInputError
 
@@ -40,10 +47,11 @@ _LABEL_CAUSE = "has the label of a line of totals and also its values or its mis
 _SHAPE_CAUSE = "has a count, a sum or a mean of other rows and a text unlike theirs, like a trailer or a line of totals"
 _CAPTION_CAUSE = "has a word in place of an id or a date and no other text, like a line of totals"
 _NULL_CAUSE = "has no feature values and a text unlike that of the records, like a footer or a line of a header"
+_ADVICE = "delete such lines, or pass --allow-totals (allow_totals of CsvFiles) if they are records"
+_CENTERS_ADVICE = "delete such lines, or use a .npy or .parquet file if they are withheld centers"
 
 
-def _format_message(source_name: str, row_index: int, cause: str) -> str:
-    advice = "delete such lines, or pass --allow-totals (allow_totals of CsvFiles) if they are records"
+def _format_message(source_name: str, row_index: int, cause: str, advice: str = _ADVICE) -> str:
     return RecordError(f"{cause}; {advice}", row_index).format_message(source_name, 0)
 
 
@@ -60,6 +68,7 @@ class _Suspect:
     is_null: bool = False
     is_caption: bool = False
     is_margin: bool = False
+    has_index_label: bool = False
     has_match: bool = False
     has_close_match: bool = False
     row_count: int = 1
@@ -92,12 +101,14 @@ class UploadTotals:
 
     def add_file(self, source_name: str, evidence: FileEvidence, shapes: RecordShapes, sample: Values) -> None:
         self.files[source_name] = evidence
-        self.sample = np.concatenate([self.sample.reshape(-1, sample.shape[1]), sample])[:KEPT_ROW_COUNT]
+        self.sample = np.concatenate([self.sample.reshape(-1, sample.shape[1]), sample])[:REFERENCE_ROW_COUNT]
         self._shapes.add_counts(shapes)
 
     def check_matches(self, source_name: str, matches: list[Match]) -> None:
         limit = DECISIVE_PROBABILITY / len(self._context.source_names) ** 1.5
-        row_indexes = [match.row_index for match in matches if match.probability <= limit]
+        row_indexes = [
+            each.row_index for each in matches if each.probability <= limit and (each.has_sum or each.is_majority)
+        ]
         if row_indexes and self._context.has_options:
             raise InvalidInputError(_format_message(source_name, min(row_indexes), _SUM_CAUSE))
 
@@ -109,9 +120,12 @@ class UploadTotals:
     @cached_property
     def _refusal_message(self) -> str | None:
         if not self._context.has_options:
-            return next(self._find_labelled_lines(), None)
+            return next(chain(self._find_labelled_lines(), self._find_null_lines()), None)
         self._check_upload_sums()
-        return next(chain(self._find_common_sums(), self._find_labelled_lines(), self._find_unusual_lines()), None)
+        messages = chain(
+            self._find_common_sums(), self._find_labelled_lines(), self._find_null_lines(), self._find_unusual_lines()
+        )
+        return next(messages, None)
 
     def _check_upload_sums(self) -> None:
         if len(self.files) > 1:
@@ -143,10 +157,15 @@ class UploadTotals:
         labelled = [each for each in self._list_suspects() if each.has_label]
         label_count = sum(file.label_count for file in self.files.values())
         has_only_margins = label_count == sum(each.is_margin for each in labelled)
+        has_only_index_labels = label_count == sum(each.has_index_label for each in labelled) > len(self.files) / 2
         for each in labelled:
             has_missing_texts = each.is_at_edge and self._shapes.has_only_one_text(each.shape)
-            is_margin = each.is_margin and has_only_margins and not self._has_usual_keys(each)
-            if has_missing_texts or is_margin or self._shapes.lacks_keys(each.shape):
+            is_margin = (each.is_margin and has_only_margins) or (each.has_index_label and has_only_index_labels)
+            if (
+                has_missing_texts
+                or (is_margin and not self._has_usual_keys(each))
+                or self._shapes.lacks_keys(each.shape)
+            ):
                 yield each.format_message(_LABEL_CAUSE)
         matching_by_position = {
             (each.source_name, each.row_index): each
@@ -157,15 +176,23 @@ class UploadTotals:
         if matching and 2 * sum(each.row_count for each in matching) >= label_count and self._exceed_chance(matching):
             yield matching[0].format_message(_LABEL_CAUSE)
 
+    def _select_filled_keys(self, suspect: _Suspect) -> RowShape:
+        return tuple(field for field in self._shapes.select_keys(suspect.shape) if field[1])
+
+    def _find_null_lines(self) -> Iterator[str]:
+        shapes, advice = self._shapes, _ADVICE if self._context.has_options else _CENTERS_ADVICE
+        for each in (each for each in self._list_suspects() if each.is_at_edge and each.is_null):
+            is_unusual = shapes.has_other_record_type(each.shape) or shapes.has_new_classes(each.shape)
+            if shapes.has_new_classes(keys) if (keys := self._select_filled_keys(each)) else is_unusual:
+                yield _format_message(each.source_name, each.row_index, _NULL_CAUSE, advice)
+
     def _find_unusual_lines(self) -> Iterator[str]:
         shapes, matching = self._shapes, []
         for each in (each for each in self._list_suspects() if each.is_at_edge):
             has_other_type = shapes.has_other_record_type(each.shape)
             is_unusual = has_other_type or shapes.has_new_classes(each.shape)
-            keys = tuple(field for field in shapes.select_keys(each.shape) if field[1])
-            if each.is_null and (shapes.has_new_classes(keys) if keys else is_unusual):
-                yield each.format_message(_NULL_CAUSE)
-            if each.is_caption and shapes.lacks_keys(keys) and shapes.has_only_one_text(each.shape):
+            has_caption_shape = shapes.has_only_one_text if len(each.shape) > 1 else shapes.has_new_letters
+            if each.is_caption and shapes.lacks_keys(self._select_filled_keys(each)) and has_caption_shape(each.shape):
                 yield each.format_message(_CAPTION_CAUSE)
             if each.has_match and is_unusual and (has_other_type or not self._has_usual_keys(each)):
                 matching.append(each)
@@ -179,7 +206,8 @@ class TotalsCheck:
     def __init__(self, source_name: str, text_names: list[str], feature_count: int, upload: UploadTotals) -> None:
         self._source_name, self._text_names, self._upload = source_name, text_names, upload
         self._search, self._shapes = SumSearch(feature_count, upload.sample), RecordShapes()
-        self._label_count, self._has_match, self._ends_in_margin = 0, False, False
+        self._label_count, self._has_match = 0, False
+        self._ends_in_margin = self._ends_in_index_label = False
         self._pending_blocks: list[tuple[Values, Texts]] = []
         self._pending_row_count = 0
         self._edge_rows: dict[int, _Suspect] = {}
@@ -195,14 +223,17 @@ class TotalsCheck:
     def _search_pending_blocks(self) -> None:
         columns = zip(*((rows, texts.shapes, texts.has_label) for rows, texts in self._pending_blocks), strict=True)
         rows, shapes, has_label = (np.concatenate(each) if len(each) > 1 else each[0] for each in columns)
-        self._ends_in_margin = self._pending_blocks[-1][1].ends_in_margin
+        _, last_texts = self._pending_blocks[-1]
+        self._ends_in_margin, self._ends_in_index_label = last_texts.ends_in_margin, last_texts.ends_in_index_label
         self._pending_blocks, self._pending_row_count, offset = [], 0, self._search.row_count
 
         def describe_row(index: int) -> _Suspect:
             shape = tuple(zip(self._text_names, shapes[index].tolist(), strict=True))
             return _Suspect(self._source_name, offset + index, shape, bool(has_label[index]))
 
-        matches, is_sum = self._search.add_rows(rows, label_indexes := np.flatnonzero(has_label))
+        # One feature of a record may be a sum, as in a repayment. Only a text can show that the row is a subtotal.
+        sums_need_majority = not self._text_names or has_key_column(shapes)
+        matches, is_sum = self._search.add_rows(rows, label_indexes := np.flatnonzero(has_label), sums_need_majority)
         self._upload.check_matches(self._source_name, matches)
         self._has_match |= any(match.is_complete for match in matches)
         self._shapes.add_rows(self._text_names, shapes[~has_label])
@@ -242,7 +273,10 @@ class TotalsCheck:
         for row_index in edges.row_indexes[np.isnan(edges.rows).all(axis=1)]:
             rows[row_index].is_null = True
         if last_row := rows.get(search.row_count - 1):
-            last_row.is_caption, last_row.is_margin = is_caption(last_row.shape), self._ends_in_margin
+            last_row.is_caption = is_caption(last_row.shape) and (
+                len(last_row.shape) > 1 or search.ends_near_averages()
+            )
+            last_row.is_margin, last_row.has_index_label = self._ends_in_margin, self._ends_in_index_label
         suspects = list(filter(_Suspect.has_evidence, rows.values()))
         for edge in (rows.values(), reversed(rows.values())):
             for row in takewhile(_Suspect.has_evidence, edge):
@@ -256,4 +290,4 @@ class TotalsCheck:
         evidence = FileEvidence(
             search.row_count, search.totals, edges, suspects, self._label_count, has_match, sum_row_index
         )
-        self._upload.add_file(self._source_name, evidence, self._shapes, search.head)
+        self._upload.add_file(self._source_name, evidence, self._shapes, search.reference_rows)

@@ -55,6 +55,8 @@ class CsvContext:
     """False for a file of centers, which takes no options. A center may equal the sum of others."""
     source_names: list[str] = field(default_factory=list)
     """The files that have been opened, in row order."""
+    has_later_source: bool = False
+    """Whether a file of another format follows all of `source_names`."""
 
     @property
     def format_advice(self) -> str:

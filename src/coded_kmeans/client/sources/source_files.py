@@ -121,6 +121,7 @@ def _open_files(
         check_hidden_path(path, column_names, real_paths)
     if not sources:
         raise EmptySourceError(f"{', '.join(map(str, paths))}: there are no rows")
+    csv_context.has_later_source = sources[-1].name not in csv_context.source_names
     return sources
 
 
