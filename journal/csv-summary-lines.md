@@ -17,6 +17,7 @@ starts another section, and the probabilities of consecutive sections multiply. 
 | Estimate the grid from repeated values, and ignore dependent features | 0 of 8, but estimates fell to 8e-8, because a chance sum selects terms with a small spread. |
 | Also take the spread from other files, and square the penalty for features that do not match | 1 of 447: weak matches in consecutive sections multiplied. |
 | **Also multiply by 10 for each further section** | Chosen: 0 of 502, and no estimate below 1e-6. |
+| One matching feature is decisive | Imputed means and repayments are no chance matches. A mean now needs most features, and so does a subtotal with an id. A mean that repeats is no evidence. |
 | A row that equals the row count is evidence | A column of row numbers has that in its last row, so consecutive values are exempt. |
 
 ## Texts
@@ -58,3 +59,7 @@ CPU seconds of the first pass, alternating three times at a load average of abou
 | `id,x\n1,5\n2,7\n3,\n`, with a `null_value` | A record of nulls; a footer with the line count | Read |
 | `shop,x\nA,5\nB,9\nTotal,6\n` | A fuel station; a weighted mean | Read |
 | `id,a,x\nT1,"Via Roma, 12\nMilano, IT",5\n` | One address; two records with a stray quote each | Refused |
+| `x,y\n1,2\n,\n`, without a `null_value` | A spreadsheet's empty row; an invalid row of nulls | Skipped: no label shifts |
+| `x,y\n1.5,2\n7,6.5\n,\n`, as centers | A withheld center; a spreadsheet's empty row | Three centers, with a warning |
+| `x,y\n12.5,1\n230.75,1.085\n` | The rates 1 and 1.085; the quantities 1 and 1085 | Refused |
+| `id,x\n0,10.25\n...\n60,2043.17\n`, whose last value is the sum | A repayment; a total with a row number | Refused |

@@ -7,4 +7,4 @@ State: open. Harm: wrong answer.
 - **Cause:** The same bytes are also an ordinary export, or a file with two stray quotes: see [csv-summary-lines.md](../csv-summary-lines.md#same-bytes-two-meanings).
 - **Fix:** None is possible from the bytes. A looser limit would refuse more than 1 ordinary night in 10,000.
 - **Cost:** None.
-- **Test:** both tests in `tests/known_issues/test_csv.py` are expected to fail.
+- **Test:** the first two tests in `tests/known_issues/test_csv.py` are expected to fail.

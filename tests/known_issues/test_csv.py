@@ -39,3 +39,9 @@ def test_empty_row_after_centers_without_an_index_is_skipped(tmp_path):
 @pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the quantities 1 and 1085 can have the same bytes")
 def test_rate_with_three_decimals_beside_an_integer_is_read(tmp_path):
     assert count_rows(tmp_path, ["a,12.5,1\nb,230.75,1.085\n"]) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="a total with a row number has the same bytes")
+def test_repayment_with_a_single_feature_is_read(tmp_path):
+    rows = ROWS[:, :1]
+    assert count_rows(tmp_path, [format_rows([*rows, rows.sum(axis=0)], "{}")], "id,x") == 61
