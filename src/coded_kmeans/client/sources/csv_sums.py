@@ -291,7 +291,7 @@ class SumSearch:
     def ends_near_averages(self) -> bool:
         """Return whether the last row may have weighted means or medians, which cannot be recomputed."""
         (sums, counts), row = self.totals, self._tail[-1]
-        medians = np.ma.median(np.ma.masked_invalid(self.reference_rows), axis=0).filled(np.nan)
+        medians = np.nanmedian(np.where(np.isnan(self.reference_rows).all(axis=0), 0, self.reference_rows), axis=0)
         tolerances = AVERAGE_TOLERANCE * _compute_spreads(self.reference_rows) + RELATIVE_TOLERANCE * abs(row)
         return any(not (abs(row - averages) > tolerances).any() for averages in (sums / counts, medians))
 
