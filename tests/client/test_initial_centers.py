@@ -86,6 +86,22 @@ def test_fitted_centers_omit_groups_of_fewer_than_the_minimum_of_similar_outlier
     assert np.abs(fit_initial_centers(rows, cluster_count=6)).max() < 3
 
 
+@pytest.mark.parametrize(
+    ("row_count", "cluster_count", "density"), [(5000, 64, 0.02), (1000, 16, 0.02), (5000, 32, 0.01)]
+)
+def test_fitted_centers_of_sparse_flags(row_count, cluster_count, density):
+    rows = (np.random.default_rng(0).random((row_count, 32)) < density).astype(float)
+    assert len(np.unique(fit_initial_centers(rows, cluster_count=cluster_count), axis=0)) == cluster_count
+
+
+@pytest.mark.parametrize("group_size", [5, 19])
+@pytest.mark.parametrize("flag_count", [10, 200])
+def test_fitted_centers_omit_a_remote_group_beside_equal_rows(group_size, flag_count):
+    flags = np.repeat(np.eye(4), flag_count, axis=0)
+    rows = np.concatenate([np.zeros((2000, 4)), flags, np.full((group_size, 4), -30.0)])
+    assert fit_initial_centers(rows, cluster_count=1 + flag_count // 200).min() >= 0
+
+
 def write_job_files(directory, first_keys="", next_keys=""):
     """Write a job, one that starts from its result in `result`, and the same rows in two column orders."""
     keys = "cluster_count = 2\nfeature_count = 2\niteration_count = 1\nlower_bounds = 0\nupper_bounds = 10\n"

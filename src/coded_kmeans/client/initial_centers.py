@@ -67,13 +67,14 @@ def fit_initial_centers(
         raise InvalidInputError(f"each bound must be a number or {sample.shape[1]} numbers, one per column of the rows")
     bounds = np.asarray(lower_bounds, np.float64), np.asarray(upper_bounds, np.float64)
     sample = np.clip(sample, *bounds)
-    rows = _drop_dominant_rows(sample, minimum_row_count)
+    default_spread = _compute_default_spread(sample, minimum_row_count)
+    rows = _drop_dominant_rows(sample, minimum_row_count, default_spread)
     candidates = [(0.0, rows)] if len(rows) >= minimum_row_count and np.ptp(rows, axis=0).any() else []
     indivisible: list[Rows] = []
     while candidates and len(candidates) + len(indivisible) < cluster_count:
         candidates.sort(key=lambda candidate: candidate[0])
         _, rows = candidates.pop()
-        if parts := _split_rows(rows, minimum_row_count):
+        if parts := _split_rows(rows, minimum_row_count, default_spread):
             candidates += [(len(part) * float(part.var(axis=0).sum()), part) for part in parts]
         else:
             indivisible.append(rows)
@@ -117,35 +118,57 @@ def _compute_errors(rows: Rows, center: Rows) -> Rows:
     return np.asarray(np.square(rows - center).sum(axis=1))
 
 
-def _find_dominant_rows(rows: Rows, minimum_row_count: int) -> NDArray[np.intp]:
-    """Return the indexes of a few rows, or of fewer than `minimum_row_count` remote ones, above MAXIMUM_ERROR_SHARE."""
+def _compute_typical_distances(rows: Rows) -> Rows:
+    """Remote rows attract the mean, and half of the rows also the median. The row nearest to that is a typical one."""
+    return _compute_errors(rows, rows[_compute_errors(rows, np.median(rows, axis=0)).argmin()])
+
+
+def _compute_default_spread(rows: Rows, minimum_row_count: int) -> float:
+    """Return the median nonzero squared distance to a typical row, lowered until `minimum_row_count` rows reach it."""
+    distances = _compute_typical_distances(rows)
+    distances = np.sort(distances[distances > 0])
+    index = min(len(distances) // 2, len(distances) - minimum_row_count)
+    return float(distances[index]) if index >= 0 else 0.0
+
+
+def _find_dominant_rows(rows: Rows, minimum_row_count: int, default_spread: float) -> NDArray[np.intp]:
+    """Return the indexes of a few rows, or of fewer than `minimum_row_count` remote ones, above MAXIMUM_ERROR_SHARE.
+
+    A spread ignores copies of the typical row, and is `default_spread` if no other rows remain.
+    """
     errors = _compute_errors(rows, rows.mean(axis=0))
     order = np.argsort(-errors)[: np.clip(len(rows) // 6, 1, DOMINANT_ROW_COUNT)]
     if (is_dominant := errors[order].cumsum() > MAXIMUM_ERROR_SHARE * errors.sum()).any():
         return order[: is_dominant.argmax() + 1]
-    # Remote rows attract the mean, and half of the rows also the median. The row nearest to that is a typical one.
-    distances = _compute_errors(rows, rows[_compute_errors(rows, np.median(rows, axis=0)).argmin()])
+    distances = _compute_typical_distances(rows)
     order = np.argsort(distances)
     sizes = np.arange(max(len(rows) - minimum_row_count + 1, (len(rows) + 1) // 2, 2), len(rows))
-    spreads = distances[order].cumsum()[sizes - 1] / sizes
+    sums, nonzero_counts = distances[order].cumsum()[sizes - 1], sizes - np.count_nonzero(distances == 0)
+    spreads = np.where(nonzero_counts > 0, sums / np.maximum(nonzero_counts, 1), default_spread)
     is_separated = np.searchsorted(distances[order], REMOTE_DISTANCE_RATIO**2 * spreads, side="right") == sizes
-    is_dominant = is_separated & (spreads < (1 - MAXIMUM_ERROR_SHARE) * distances.mean())
+    is_dominant = is_separated & (sums / sizes < (1 - MAXIMUM_ERROR_SHARE) * distances.mean())
     return order[sizes[is_dominant].max(initial=0) or len(rows) :]
 
 
-def _drop_dominant_rows(rows: Rows, minimum_row_count: int, typical_row: Rows | None = None) -> Rows:
+def _drop_dominant_rows(
+    rows: Rows, minimum_row_count: int, default_spread: float, typical_row: Rows | None = None
+) -> Rows:
     """If too few rows remain, and they are the ones far from the enclosing set's `typical_row`, drop those instead."""
-    while len(rows) >= minimum_row_count and len(indexes := _find_dominant_rows(rows, minimum_row_count)):
+    while len(rows) >= minimum_row_count and len(
+        indexes := _find_dominant_rows(rows, minimum_row_count, default_spread)
+    ):
         dropped, rows = rows[indexes], np.delete(rows, indexes, axis=0)
         if typical_row is not None and len(rows) < minimum_row_count:
             return min(rows, dropped, key=lambda part: float(_compute_errors(part, typical_row).mean()))
     return rows
 
 
-def _split_rows(rows: Rows, minimum_row_count: int) -> list[Rows]:
+def _split_rows(rows: Rows, minimum_row_count: int, default_spread: float) -> list[Rows]:
     """Return two parts without dominant rows, or no parts. Dominant rows are omitted, and the split is repeated."""
     while parts := _bisect_rows(rows, minimum_row_count):
-        remaining_parts = [_drop_dominant_rows(part, minimum_row_count, rows.mean(axis=0)) for part in parts]
+        remaining_parts = [
+            _drop_dominant_rows(part, minimum_row_count, default_spread, rows.mean(axis=0)) for part in parts
+        ]
         if sum(map(len, remaining_parts)) == len(rows):
             return parts
         rows = np.concatenate(remaining_parts)
