@@ -1,4 +1,4 @@
-"""What a coordinator answers while more than S workers of a group are down."""
+"""Requests and repairs while workers of a group are down."""
 
 import pytest
 
@@ -57,3 +57,18 @@ def test_complete_upload_outlasts_a_closing_and_a_restart_without_a_quorum(has_c
         for machine in cluster.workers[2:]:
             machine.loop.resume()
         cluster.assert_result(job_id, "ab")
+
+
+def test_suspect_discards_its_wrong_share_of_a_committed_object_with_s_workers_down():
+    with start_recovery_cluster(group_size=7) as cluster:
+        cluster.finish_job(source_id := cluster.create_job(), "a")
+        cluster.advance_time(5)
+        [name] = [name for name in cluster.disks[0].objects if "/centers-" in name]
+        share = cluster.disks[0].objects[name]
+        cluster.disks[0].objects[name] = bytes([share[0] ^ 1]) + share[1:]
+        cluster.workers[5].kill()
+        options = {"initial_centers": None, "cluster_count": 3, "feature_count": 2}
+        job_id = cluster.create_job(initial_centers_from_job=source_id, **options)
+        cluster.call("admin", "seal_job", job_id)
+        assert cluster.call("admin", "wait_for_job", job_id).state == "succeeded"
+        assert cluster.disks[0].objects[name] == share

@@ -81,6 +81,8 @@ class DeleteObjects(Message, frozen=True):
     names: list[str]
     deleted_job_ids: tuple[str, ...] = ()
     """The jobs that have a tombstone. A worker keeps the committed results of any other."""
+    is_for_repair: bool = False
+    """The shares may be wrong, and enough other workers hold theirs. Committed results are then deleted too."""
 
 
 class DeleteRecords(Message, frozen=True):

@@ -134,10 +134,10 @@ class RecordStore:
         await self._store.delete([name for name, digest in message.digests.items() if digest == self._get_digest(name)])
 
     async def delete_objects(self, message: DeleteObjects) -> None:
-        """Keep the results that the worker's own commit records name, unless their job has a tombstone."""
+        """Keep the results that the worker's own commit records name, except for a tombstone or a repair."""
         job_ids = {job_id for job_id, kind, _ in map(parse_object_name, message.names) if kind in RESULT_KINDS}
         kept_names: set[str | None] = set()
-        for job_id in sorted(job_ids.difference(message.deleted_job_ids)):
+        for job_id in () if message.is_for_repair else sorted(job_ids.difference(message.deleted_job_ids)):
             for iteration in map(int, list_suffixes(self.digests.get(job_id, ()), job_id, "commit")):
                 if iteration and (data := await self._store.read(format_commit_name(job_id, iteration))):
                     commit = decode_commit(data, None)

@@ -112,7 +112,7 @@ class FaultHandler:
             for name in () if is_staged else critical_names:
                 if not await self._check_other_copies(worker_index, group, name):
                     return False
-            link.send(DeleteObjects(names))
+            link.send(DeleteObjects(names, is_for_repair=True))
             return not names or await wait_until(lambda: not link.objects.issuperset(names), DISCARD_TIMEOUT_SECONDS)
 
     async def _check_other_copies(self, worker_index: int, group: GroupParameters, name: str) -> bool:
