@@ -44,6 +44,9 @@ def test_dealing_leaks_only_if_one_of_its_free_shares_is_known(monkeypatch, fiel
 
     deal_answers = runner.deal_answers
     assert measure_dealing_leak(field, absent_positions=absent_positions) == 0
+    # The leader may have given both seeds to the coalition, so repeat the audit with an honest seeded worker.
+    monkeypatch.setattr(Leader, "choose_seeded_positions", lambda _: tuple(sorted([4, *(absent_positions or (5,))])))
+    assert measure_dealing_leak(field, absent_positions=absent_positions) == 0
     monkeypatch.setattr(runner, "deal_answers", deal_with_a_known_seed)
     assert measure_dealing_leak(field, absent_positions=absent_positions) > 0
 
