@@ -57,6 +57,7 @@ def verify_holder(job_id: str, job: JobSpec, data: SyntheticData, holder: Holder
             reference, centers = references[iteration], result.quantized_centers
             reference.quantized_centers = centers
             label_files[iteration - 1].write(result.labels_.astype(LABEL_DTYPE, copy=False).data)
+            label_files[iteration - 1].flush()  # The scan reads the descriptor.
             return centers.tolist(), count_center_mismatches(reference, result), len(result.labels_)
 
         results = holder.download_iterations(job_id, range(1, len(references)))
