@@ -13,9 +13,10 @@ from msgspec.structs import replace
 from coded_kmeans.api.records import Manifest
 from coded_kmeans.api.requests import Segment
 from coded_kmeans.api.upload_requests import CommitUpload, UploadReceipt
+from coded_kmeans.client.sync_client import Client
 from coded_kmeans.cluster.directory import get_client_identity
 from coded_kmeans.coordinator.state.catalog import format_manifest_key
-from coded_kmeans.errors import CodedKMeansError, InvalidInputError, NotFoundError, RefusedError
+from coded_kmeans.errors import CodedKMeansError, InvalidInputError, NotFoundError, RefusedError, UnavailableError
 from coded_kmeans.fields.prime import PRIME
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
@@ -226,8 +227,11 @@ def test_repair_fills_a_spare_and_an_empty_machine():
 
         cluster.kill_processes("workers", 0)
         cluster.finish_job(open_job)
-        cluster.kill_processes("workers", 3)  # Only the two repaired workers remain.
         cluster.assert_result(finished_job, 2)
+        cluster.kill_processes("workers", 3)  # That download needed both repaired shares, and a third to check them.
+        holder = Client(cluster.directory / "profiles/a.toml", timeout_seconds=10)
+        with holder, pytest.raises(UnavailableError, match="2 of 4 workers succeeded and 3 are required"):
+            holder.download(finished_job)
 
 
 def test_retention_deletes_only_ended_jobs():
