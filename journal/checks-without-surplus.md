@@ -46,6 +46,9 @@ shares are checked only by their files' checksums, which were compared with the 
 repaired from D + 1 by that coordinator. At first that took ten failures, which an independent review found. A wrong share that such a repair spreads is not found later: the right share
 of a returning worker then looks like the wrong one.
 
+The same holds in a group of 3 with S = 0. It first needed all three shares, and an independent test lost an upload to one damaged file.
+Other groups without surplus answers need D + 2, so beyond their promise they survive one loss fewer than before.
+
 A second checksum in each file was rejected: it has the same author and the same memory as the first. A salted digest of every share in the metadata would
 close the gap for new objects. It changes every result's format, and was not built. Downloads always need D + 2 shares.
 

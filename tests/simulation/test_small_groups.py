@@ -6,6 +6,7 @@ from unittest import mock
 import pytest
 
 from coded_kmeans.coding.conversion_code import ConversionCode
+from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.mpc.conversion.coordinates import _CoordinateExchange
 from coded_kmeans.mpc.conversion.pivot_agreement import PivotAgreement, PivotAssignment
@@ -133,3 +134,7 @@ def test_valid_upload_is_acknowledged_with_one_staged_share_missing_and_one_wron
             cluster.run_until(upload.done)
         upload.result()
         cluster.finish_job(job_id, "a")
+
+
+def test_smallest_group_can_repair_one_lost_share():
+    assert GroupParameters(3, 1, 0).minimum_sender_count == 2

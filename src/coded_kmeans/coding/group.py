@@ -51,9 +51,9 @@ class GroupParameters:
     def minimum_sender_count(self) -> int:
         """The fewest shares from which an object is repaired.
 
-        One that a quorum stored must survive S losses, and also one wrong share if D + 2 right ones then remain.
+        One that a quorum stored must survive max(S, 1) losses, and a wrong share if D + 2 right ones then remain.
         """
-        remaining_count = self.quorum - self.fault_threshold
+        remaining_count = self.quorum - max(self.fault_threshold, 1)
         return min(self.decoding_count, remaining_count, max(remaining_count - 1, self.degree + 2))
 
     @property
