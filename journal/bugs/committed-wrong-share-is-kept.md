@@ -9,4 +9,4 @@ State: fixed. Harm: hang or crash.
 - **Fix:** That deletion says that it is for a repair. The fault handler has first checked the other copies.
 - **Cost:** A field in the protocol.
 - **Test:** `tests/simulation/test_worker_outages.py::test_suspect_discards_its_wrong_share_of_a_committed_object_with_s_workers_down`.
-  It failed before the fix, and passes. The reproduction script was not rerun.
+  It failed before the fix, and passes. The reproduction script passes; its control was not run.

@@ -8,4 +8,4 @@ State: fixed. Harm: false refusal.
 - **Fix:** The read then shows the unsealed job as `paused`.
 - **Cost:** None.
 - **Test:** `tests/simulation/test_worker_outages.py::test_job_past_its_cutoff_is_paused_after_a_restart`. It failed before the
-  fix, and passes. The reproduction script was not rerun.
+  fix, and passes. The reproduction script passes; its control was not run.

@@ -10,4 +10,4 @@ State: fixed. Harm: lost data.
   flips, as in a tombstone's time, into failures.
 - **Cost:** None.
 - **Test:** `tests/simulation/test_recovery.py::test_damaged_end_time_does_not_end_the_retention_period`. It failed before the
-  fix, and passes. The reproduction script was not rerun.
+  fix, and passes. The reproduction script passes; its control was not run.

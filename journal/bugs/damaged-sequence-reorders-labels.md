@@ -8,4 +8,4 @@ State: fixed. Harm: wrong answer.
 - **Fix:** The digest covers the original sequence. A damaged `reported/<job>` counts as absent.
 - **Cost:** None.
 - **Test:** `tests/simulation/test_recovery.py::test_damaged_field_of_an_open_job_keeps_its_uploads_in_order`. It failed before
-  the fix, and passes. The reproduction script was not rerun.
+  the fix, and passes. The reproduction script passes; its control was not run.

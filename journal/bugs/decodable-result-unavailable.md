@@ -9,4 +9,4 @@ State: fixed. Harm: false refusal.
 - **Cost:** With fewer than 2 S + 1 workers in the only group, a restarted coordinator stays unavailable: it cannot tell its store
   from a rolled-back one.
 - **Test:** `tests/simulation/test_worker_outages.py::test_result_in_a_healthy_group_downloads_after_a_restart`. It failed before
-  the fix, and passes. The reproduction script was not rerun.
+  the fix, and passes. The reproduction script passes; its control was not run.

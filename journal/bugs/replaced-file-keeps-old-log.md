@@ -8,4 +8,4 @@ State: fixed. Harm: hang or crash.
 - **Fix:** A process that finds its database replaced removes the log if that is still its own. Only a running process can tell.
 - **Cost:** None.
 - **Test:** `tests/metadata/test_sqlite.py::test_replaced_file_is_opened_without_the_log_of_its_predecessor`. It failed before the
-  fix, and passes. The reproduction script was not rerun.
+  fix, and passes. The reproduction script passes; its control was not run.

@@ -10,4 +10,4 @@ State: fixed. Harm: false refusal.
   still wait, so that they reach no earlier job. The list shows the uploads from before an unconfirmed withdrawal.
 - **Cost:** A coordinator that has not shown those uploads itself still cannot list the jobs.
 - **Test:** `tests/simulation/test_worker_outages.py::test_list_and_names_omit_an_unconfirmed_creation_and_withdrawal`. It failed
-  before the fix, and passes. The reproduction script was not rerun.
+  before the fix, and passes. The reproduction script passes; its control was not run.
