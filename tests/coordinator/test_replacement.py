@@ -42,11 +42,23 @@ def test_successive_replacements_of_healthy_workers_wait_for_each_repair(cluster
 
 def test_stopped_worker_is_not_replaced_while_its_shares_are_needed(cluster):
     job_id = cluster.finish_job(cluster.create_job())
-    stop_workers(cluster, 0, 1, 2)
-    for index in range(4):
-        with pytest.raises(RefusedError, match=rf"\({job_id}\);.* start or readmit workers \[0, 1, 2\]"):
+    stop_workers(cluster, 0, 1, 2, 3)
+    for index in range(5):
+        with pytest.raises(RefusedError, match=rf"\({job_id}\);.* start or readmit workers \[0, 1, 2, 3\]"):
             cluster.admin.replace_worker(index)
     cluster.start_processes()
+    cluster.assert_result(job_id, 2)
+
+
+def test_3_of_6_stopped_workers_are_replaced_without_a_loss(cluster):
+    job_id = cluster.finish_job(cluster.create_job())
+    wait_until(lambda: len({tuple(cluster.list_objects(index, job_id)) for index in range(6)}) == 1)
+    stop_workers(cluster, 0, 1, 2)
+    admin = Client(cluster.directory / "profiles/admin.toml", timeout_seconds=10)
+    with admin, contextlib.suppress(UnavailableError):
+        admin.replace_worker(0)
+    cluster.admin.replace_worker(1)
+    assert cluster.admin.replace_worker(2).groups == ((6, 7, 8, 3, 4, 5),)
     cluster.assert_result(job_id, 2)
 
 
@@ -55,7 +67,7 @@ def test_group_that_lost_4_of_6_hosts_is_rebuilt_after_its_jobs_are_deleted(clus
     stop_workers(cluster, 0, 1, 2, 3)
     with pytest.raises(RefusedError, match="delete those jobs"):
         cluster.admin.replace_worker(0)
-    with Client(cluster.directory / "profiles/admin.toml", timeout_seconds=3) as admin:
+    with Client(cluster.directory / "profiles/admin.toml", timeout_seconds=6) as admin:
         for operation, argument in [(admin.delete_job, job_id), (admin.replace_worker, 0), (admin.replace_worker, 1)]:
             with contextlib.suppress(UnavailableError):  # No quorum can confirm them yet.
                 operation(argument)
