@@ -8,6 +8,7 @@ from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.update import update_centers
 from coded_kmeans.mpc.conversion.owners import CoordinateDealer
+from coded_kmeans.mpc.conversion.pivot_agreement import PivotAgreement
 from tests.corruption.planted_bugs import plant_bug
 from tests.privacy.slice_support import Script, list_runs, patch_agreement
 from tests.support import scenarios
@@ -55,6 +56,11 @@ def test_packed_operands_leak_only_if_the_free_coordinates_have_the_stored_degre
     def get_lower_part(dealer, coordinate_count):
         return get_source_part(dealer, coordinate_count)._replace(degree=group.degree)
 
+    def prefer_colluder(*arguments):
+        return sorted(list_eligible_workers(*arguments), key=lambda worker: worker != workers[0])
+
+    list_eligible_workers = PivotAgreement.list_eligible_workers
+    monkeypatch.setattr(PivotAgreement, "list_eligible_workers", prefer_colluder)
     assert measure_update_leak(group, workers, stops_after_opening=True) == 0
     get_source_part = CoordinateDealer._get_source_part
     monkeypatch.setattr(CoordinateDealer, "_get_source_part", get_lower_part)
