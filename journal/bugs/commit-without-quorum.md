@@ -9,6 +9,9 @@ State: fixed. Harm: lost data.
   commit waits for like the inputs of a waiting task. A result that a responsive quorum cannot repair is recomputed. Waiting for the absent
   worker instead would stop a job with only S workers down. The simulation forbade every deletion of a result; it now allows one whose
   output has kept fewer than Q of its original shares.
+  The first version used only the committing coordinator's inventories. A tester cut one different worker off from each of two coordinators, and
+  no iteration was committed. A coordinator now publishes the groups in which it sees the quorum, whenever another lacks a worker's connection.
+  `test_job_commits_if_each_coordinator_lacks_another_worker` failed before that, and passes.
 - **Cost:** Predicted: one lookup per object and commit, and a wait for a repair if a worker disconnects just before the commit.
 - **Test:** `tests/simulation/test_disk_faults.py::test_labels_that_are_lost_before_their_commit_return_to_a_quorum_first`. Seen to fail
   without the fix, and to pass with it. The reproduction script passes.

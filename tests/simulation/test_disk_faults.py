@@ -18,6 +18,7 @@ from coded_kmeans.coordinator.scheduling.attempt_state import STALL_SECONDS, Fai
 from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
 from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.catalog import JOB_PREFIX
+from coded_kmeans.coordinator.state.cluster.leases import LeaseKeeper
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.planning import masks as mask_planning
 from coded_kmeans.worker.attempt import WorkerAttempt
@@ -324,3 +325,25 @@ def test_worker_that_cannot_connect_to_the_lease_owner_is_repaired():
         assert sorted(job.list_names(3, "rows")) == sorted(job.list_names(0, "rows"))
 
     run_script(wipe_worker)
+
+
+def test_job_commits_if_each_coordinator_lacks_another_worker(monkeypatch):
+    def choose_different_owners(keeper):
+        owners = choose_owners(keeper)
+        return {name: int(name.startswith("job/")) for name in owners}
+
+    async def break_links(job):
+        cluster = job.cluster
+        await job.upload_rows()
+        for worker in cluster.workers[:3]:
+            worker.kill()
+        await asyncio.sleep(1)
+        cluster.fabric.block_links([(f"worker-{index}", f"coordinator-{index}") for index in range(2)])
+        for worker in cluster.workers[:2]:
+            worker.start()
+        await asyncio.sleep(5)
+        await job.finish_job()
+
+    choose_owners = LeaseKeeper._choose_owners
+    monkeypatch.setattr(LeaseKeeper, "_choose_owners", choose_different_owners)
+    run_script(break_links)

@@ -177,3 +177,16 @@ def test_write_error_ends_without_a_further_write(tmp_path, monkeypatch):
     monkeypatch.setattr(shares, "SCAN_SECONDS", 0.01)
     with mount_tmpfs(tmp_path), closing(ObjectStore(tmp_path, "worker-0")) as disk:
         asyncio.run(fail_and_recover(disk))
+
+
+def test_volume_that_is_mounted_under_a_running_worker_is_required_at_its_next_start(tmp_path):
+    def check_volume():
+        check_mount_point(tmp_path / "data", tmp_path / "mount-point")
+
+    with (
+        closing(ObjectStore(tmp_path / "data", "worker-0", None, check_volume)) as disk,
+        mount_tmpfs(tmp_path / "data"),
+    ):
+        disk.write(NAMES[0], b"data")
+    with pytest.raises(CodedKMeansError, match="not mounted"):
+        ObjectStore(tmp_path / "data", "worker-0", None, check_volume)

@@ -42,8 +42,18 @@ _RESOURCE_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 class ObjectStore:
     """Objects named `<job>/<name>`. Methods block and are thread-safe. One store at a time may open a directory."""
 
-    def __init__(self, directory: Path, owner: str, get_reserve_fraction: Callable[[str], float] | None = None) -> None:
-        """`get_reserve_fraction` returns the part of the disk reserve that an object may use. None keeps no reserve."""
+    def __init__(
+        self,
+        directory: Path,
+        owner: str,
+        get_reserve_fraction: Callable[[str], float] | None = None,
+        check_volume: Callable[[], None] = lambda: None,
+    ) -> None:
+        """`get_reserve_fraction` returns the part of the disk reserve that an object may use. None keeps no reserve.
+
+        `check_volume` is called before the directory is opened, and again whenever it has been replaced.
+        """
+        self._check_volume = check_volume
         self._directory = directory.absolute()
         self._reserve, self._get_reserve_fraction = DiskReserve(self._directory), get_reserve_fraction
         self._owner = owner
@@ -256,6 +266,7 @@ class ObjectStore:
         return status is not None and self._directory.exists() and os.path.samestat(status, self._directory.stat())
 
     def _open_directory(self) -> None:
+        self._check_volume()
         status = self._lock_directory()
         for path in self._directory.glob(f"*{_TEMPORARY_SUFFIX}"):
             path.unlink(missing_ok=True)

@@ -16,9 +16,14 @@ from coded_kmeans.worker.shares import get_reserve_fraction
 def run_worker(config_path: Path) -> None:
     config = load_config(config_path, WorkerConfig)
     cluster = load_config(config.cluster, ClusterConfig)
-    check_mount_point(config.data_directory, config_path.with_name(f"worker-{config.index}.mount-point"))
+    mount_state_path = config_path.with_name(f"worker-{config.index}.mount-point")
     owner = f"worker {config.index} of cluster {cluster.cluster_id}"
-    objects = ObjectStore(config.data_directory, owner, get_reserve_fraction)
+    objects = ObjectStore(
+        config.data_directory,
+        owner,
+        get_reserve_fraction,
+        lambda: check_mount_point(config.data_directory, mount_state_path),
+    )
     network = TlsNetwork(config.ca_certificate, config.certificate, config.private_key)
 
     async def serve() -> None:

@@ -146,6 +146,8 @@ class CoordinatorRecord(msgspec.Struct, frozen=True):
     disconnected_workers: tuple[int, ...] = ()
     unresponsive_workers: tuple[int, ...] = ()
     """The members that are disconnected or silent."""
+    quorum_tokens: tuple[str, ...] = ()
+    """One for each pending commit and each group in which this coordinator sees the commit's objects on a quorum."""
 
 
 def encode_records(records: Mapping[str, object | None]) -> dict[str, bytes | None]:

@@ -29,7 +29,7 @@ from coded_kmeans.coordinator.state.catalog import (
 from coded_kmeans.coordinator.state.participants import Participants, list_excluded_holders, select_participants
 from coded_kmeans.coordinator.state.progress import JobProgress, ReadyTask
 from coded_kmeans.coordinator.state.request_fences import format_fence_prefix, read_job_fence
-from coded_kmeans.coordinator.state.results import list_objects_without_quorum
+from coded_kmeans.coordinator.state.results import can_commit
 from coded_kmeans.coordinator.state.uploads.missing_shares import list_unrepairable_objects
 from coded_kmeans.coordinator.state.uploads.staging import Staging, discard_staging
 from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError, UnavailableError
@@ -375,7 +375,7 @@ async def fail_job_for_loss(
 
 async def commit_iteration(context: Context, progress: JobProgress, fence: Mapping[str, int]) -> None:
     """Publish the next iteration if the current inventories show each of its objects on a quorum."""
-    if not (commit := progress.next_commit) or list_objects_without_quorum(context, commit):
+    if not (commit := progress.next_commit) or not can_commit(context, progress, commit):
         return
     job = replace(progress.job, committed_iteration=commit.iteration)
     records: Records = {format_commit_key(job.job_id, commit.iteration): commit}

@@ -2,9 +2,11 @@
 
 from collections.abc import Mapping
 
+from coded_kmeans.api.objects import compute_token
 from coded_kmeans.api.records import Commit
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.catalog import JOB_PREFIX
+from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.mpc.runtime.messages import build_mask
 
 
@@ -30,6 +32,40 @@ def list_objects_without_quorum(context: Context, commit: Commit) -> list[str]:
         for name in filter(None, (*commit.centers, *commit.releases, commit.counts, *commit.labels))
         if all((locations.get(name, 0) & mask).bit_count() < quorum for mask in members)
     ]
+
+
+def _find_groups_without_quorum(context: Context, progress: JobProgress, commit: Commit) -> set[int]:
+    return {progress.live_objects[name].group_index for name in list_objects_without_quorum(context, commit)}
+
+
+def _compute_quorum_token(commit: Commit, group_index: int) -> str:
+    return compute_token(group_index, *commit.centers, *commit.labels)
+
+
+def list_quorum_tokens(context: Context) -> tuple[str, ...]:
+    """Return `CoordinatorRecord.quorum_tokens`. They are needed only if another coordinator lacks an inventory."""
+    records = context.view.coordinators.values()
+    if not any(context.registry.get_responsive_workers(record.disconnected_workers) for record in records):
+        return ()
+    group_indexes = set(range(context.cluster.group_count))
+    return tuple(
+        _compute_quorum_token(commit, index)
+        for progress in context.view.jobs.values()
+        if (commit := progress.next_commit)
+        for index in sorted(group_indexes - _find_groups_without_quorum(context, progress, commit))
+    )
+
+
+def can_commit(context: Context, progress: JobProgress, commit: Commit) -> bool:
+    """Return whether, for each group, some coordinator's inventories show the objects of `commit` on a quorum."""
+    tokens = {
+        token
+        for index, record in context.view.coordinators.items()
+        if index != context.index
+        for token in record.quorum_tokens
+    }
+    group_indexes = _find_groups_without_quorum(context, progress, commit)
+    return all(_compute_quorum_token(commit, index) in tokens for index in group_indexes)
 
 
 async def write_while_running(

@@ -11,6 +11,7 @@ from typing import Any, TypeAlias
 
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.catalog import COORDINATOR_PREFIX, LEASE_PREFIX, CoordinatorRecord
+from coded_kmeans.coordinator.state.results import list_quorum_tokens
 from coded_kmeans.coordinator.state.view import Lease
 
 LEASE_SECONDS = 5
@@ -81,6 +82,7 @@ class LeaseKeeper:
                 context.view.list_shared_claims(),
                 tuple(index for index in members if index not in context.registry.links),
                 tuple(sorted(set(members).difference(context.registry.get_responsive_workers(members)))),
+                list_quorum_tokens(context),
             ),
             SKEW_PREFIX + context.clock.name: context.clock.measure_skews().get(context.clock.name),
         }
