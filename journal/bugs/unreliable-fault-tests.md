@@ -1,6 +1,6 @@
 # Three unreliable fault tests might show bugs of the system
 
-State: refuted. Harm: hang or crash.
+State: partly fixed. Harm: hang or crash.
 
 - **Found by:** an independent, model-run fault test.
 - **Symptom:** The test of a healthy suspect passed 19 of 40 seeds, that of masks under rotating pauses failed with seed 13, and that of a trusted

@@ -45,3 +45,16 @@ def test_rate_with_three_decimals_beside_an_integer_is_read(tmp_path):
 def test_repayment_with_a_single_feature_is_read(tmp_path):
     rows = ROWS[:, :1]
     assert count_rows(tmp_path, [format_rows([*rows, rows.sum(axis=0)], "{}")], "id,x") == 61
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/partial-summaries-are-read.md")
+def test_subtotals_that_sum_half_of_the_features_are_refused(tmp_path):
+    sections = [[*rows, [rows[:, 0].sum(), rows[:, 1].max()]] for rows in (ROWS[:20], ROWS[20:40])]
+    with pytest.raises(InvalidInputError):
+        count_rows(tmp_path, ["".join(format_rows(rows, "2027-01-08") for rows in [*sections, ROWS[40:]])], "date,x,y")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/partial-summaries-are-read.md")
+def test_last_row_of_standard_deviations_is_refused(tmp_path):
+    with pytest.raises(InvalidInputError):
+        count_rows(tmp_path, [format_rows(ROWS) + format_rows(ROWS.std(axis=0), "StdDev")])
