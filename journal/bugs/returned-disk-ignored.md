@@ -12,3 +12,5 @@ State: fixed. Harm: lost data.
 - **Test:** `tests/storage/test_disk_faults.py::test_objects_of_a_returned_volume_are_reported_but_not_its_masks`,
   `tests/storage/test_disk_faults.py::test_volume_of_another_worker_is_neither_reported_nor_changed`. Seen to fail without the fix, and to
   pass with it. Both reproduction scripts pass.
+  Since a group of 6 repairs from 3 shares, the set-up of one script no longer fails its job. A copy that removes 4 volumes instead of 3, and is
+  otherwise unchanged, fails without the fix and passes with it.
