@@ -21,7 +21,7 @@ BOUND, RECOVERY_RATIO = 16.0, 0.1
 
 def create_parameters(seeding_version, feature_count, cluster_count, **options):
     shape = {"feature_count": feature_count, "cluster_count": cluster_count, "iteration_count": 1}
-    job = JobSpec.create(lower_bounds=-BOUND, upper_bounds=BOUND, **shape, **options)
+    job = JobSpec.create(**{"lower_bounds": -BOUND, "upper_bounds": BOUND} | shape | options)
     return msgspec.structs.replace(job.parameters, seeding_version=seeding_version)
 
 

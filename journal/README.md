@@ -33,6 +33,7 @@ Each file records one design decision: the problem, the options with their figur
 - [warm-start.md](warm-start.md): Starting from another job's centers
 - [reseeding.md](reseeding.md): Replacing a warm start's empty centers on shares
 - [perturbed-start.md](perturbed-start.md): Initial centers that determine no row
+- [widened-cells.md](widened-cells.md): Cells that hide discrete features
 - [release-rule.md](release-rule.md): Which centers holders may download
 - [withheld-centers-in-clients.md](withheld-centers-in-clients.md): Verifying a result whose centers are partly withheld
 - [withheld-initial-centers.md](withheld-initial-centers.md): Initial centers that must not be a record

@@ -4,6 +4,7 @@
 
 k-means++ and reseeding started from rows, and only withheld them. A holder solves for an initial center from the centers of iteration 1, or from its own labels.
 So the design assumes that holders learn `C_0` exactly. [Protocol](../docs/protocol.md#perturbation) defines the result.
+The measurements below precede the [widened cells](widened-cells.md).
 
 ## Options
 

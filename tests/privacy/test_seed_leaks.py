@@ -1,4 +1,6 @@
-"""No initial center determines a row. Each negative control is the same job in seeding version 1."""
+"""No initial center determines a row. Most negative controls are the same job in seeding version 1."""
+
+import functools
 
 import numpy as np
 import pytest
@@ -7,6 +9,7 @@ from scipy.stats import chisquare
 from coded_kmeans.lloyd.reference import Reference
 from coded_kmeans.lloyd.seeding.plan import SeedingPlan
 from coded_kmeans.lloyd.seeding.reference import derive_factors
+from experiments.discrete_seed_leaks import measure_recovery
 from experiments.seed_leaks import (
     RECOVERY_RATIO,
     create_parameters,
@@ -95,3 +98,12 @@ def test_offsets_are_uniform_among_samples_with_one_seed_and_one_sum():
     factors = np.array([derive_factors(plan, sample)[0, 0] for sample in samples])
     counts = np.unique(np.sign(factors) * (abs(factors) >> 9), return_counts=True)[1]
     assert len(counts) == 16 and chisquare(counts).pvalue > 1e-3
+
+
+@pytest.mark.parametrize("data_set", ["64_flags", "128_flags", "unequal_features", "mostly_zero_rows"])
+def test_thresholds_recover_seed_rows_of_flags_only_without_widened_cells(monkeypatch, data_set):
+    measure = functools.partial(measure_recovery, data_set, seed=0, row_count=6000, iterations=(0, 1, 10))
+    old, new = measure(1), measure(2)
+    assert not new[:, 0].any() and new[-1, -1] < 1.03 * old[-1, -1]
+    monkeypatch.setattr(SeedingPlan, "minimum_neighbor_count", 0)
+    assert measure(2)[0, 0] >= 4

@@ -14,6 +14,7 @@ from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import RandomStream
 from coded_kmeans.lloyd.seeding import plan
 from coded_kmeans.lloyd.seeding.comparison import decompose_values
+from coded_kmeans.lloyd.seeding.reference import perturb_points
 from coded_kmeans.planning import seeding
 from coded_kmeans.planning.programs import build_program
 from tests.circuits.test_circuits import evaluate_circuit
@@ -21,6 +22,7 @@ from tests.starts.support import (
     create_job,
     create_reference,
     create_uploads,
+    run_reseeding,
     run_sampling,
     run_seeding,
     set_seeding_version,
@@ -43,7 +45,7 @@ def check_seeding(group, parameters, uploads, faults=NO_FAULTS, configure_networ
 
 
 @pytest.mark.parametrize("seeding_version", [1, 2])
-@settings(max_examples=10, deadline=None, derandomize=True)
+@settings(max_examples=20, deadline=None, derandomize=True)
 @given(
     cluster_count=st.integers(1, 5),
     feature_count=st.integers(1, 3),
@@ -65,6 +67,30 @@ def test_corners_at_the_widest_distances(feature_count, precision_bits):
     rows = np.repeat([[0], [2**precision_bits - 1]], [1, 30], axis=0).repeat(feature_count, axis=1)
     assert plan.SeedingPlan(parameters, len(rows)).potential_bits in (52, 53)
     check_seeding(PACKED_GROUP, parameters, [rows])
+
+
+@pytest.mark.parametrize(("neighbor_count", "cell_size", "is_widened"), [(3, 32, True), (4, 32, False), (3, 31, False)])
+def test_cell_is_widened_only_with_few_neighbors_and_enough_rows(monkeypatch, neighbor_count, cell_size, is_widened):
+    """The first two distinct rows are the seed points. The third is slightly nearer to the first."""
+    parameters, counts = create_job(2).parameters, [200, neighbor_count, cell_size - neighbor_count]
+    rows = np.repeat(points := np.array([[0, 0], [100, 0], [45, 70]]), counts, axis=0)
+    runner = TaskRunner(PACKED_GROUP, parameters)
+    _, outputs = run_reseeding(runner, [rows], points[:2], np.ones(2, int), np.ones(2, int))[-1]
+    centers = runner.layout.decode_centers(runner.objects[outputs["centers"]])
+    np.testing.assert_array_equal(centers, perturb_points(parameters, rows, points[:2]))
+    monkeypatch.setattr(plan.SeedingPlan, "minimum_neighbor_count", 0)
+    assert (centers != perturb_points(parameters, rows, points[:2])).any(axis=1).tolist() == [False, is_widened]
+
+
+def test_flags_with_widened_cells():
+    rows = (np.random.default_rng(0).random((81, 24)) < 0.3) * 255
+    check_seeding(PACKED_GROUP, create_job(4, 24).parameters, [rows])
+
+
+def test_single_row_leaves_room_for_a_multiple_of_its_distance():
+    parameters = create_job(2, 1, 26).parameters
+    assert plan.SeedingPlan(parameters, 1).distance_bits + 2 <= plan.COMPARABLE_BITS
+    check_seeding(PACKED_GROUP, parameters, [np.array([[2**26 - 1]])])
 
 
 def test_centers_beyond_the_distinct_rows_are_zero():

@@ -10,9 +10,10 @@ import pyarrow as pa
 import pytest
 
 from coded_kmeans import Client, JobSpec
-from coded_kmeans.errors import CodedKMeansError, InvalidInputError, NotFoundError, RefusedError
+from coded_kmeans.errors import CodedKMeansError, InvalidInputError, NotFoundError, RefusedError, UnavailableError
 from coded_kmeans.lloyd.reference import Reference
 from tests.cli.support import CommandRunner, wait_until
+from tests.cluster.test_exactness import pause_workers
 from tests.coordinator.support import start_cluster
 from tests.starts.support import JOB_TIMEOUT_SECONDS, create_job, create_reference, finish_job, list_chunked_uploads
 from tests.upgrade.test_upgrade import ARCHIVES, ITERATION_COUNT, UpgradedCluster
@@ -190,6 +191,18 @@ def test_job_without_a_quorum_copies_later_or_fails_if_its_source_is_deleted_fir
         with pytest.raises(CodedKMeansError, match=f"job {deleted_id} was deleted before its centers were copied"):
             cluster.admin.wait_for_job(job_ids[1], timeout_seconds=JOB_TIMEOUT_SECONDS)
     finish_job(cluster, job_ids[0], NEXT_ROWS, continue_reference(jobs[0], kept, NEXT_ROWS))
+
+
+def test_creation_with_too_many_paused_workers_reports_an_unknown_outcome_and_takes_effect(cluster, source):
+    job = create_job(3, initial_centers_from_job=source[0], name="paused")
+    with (
+        Client(cluster.directory / "profiles/admin.toml", 8) as admin,
+        pause_workers(cluster.launcher, [0, 1]),
+        pytest.raises(UnavailableError, match="outcome is unknown"),
+    ):
+        admin.create_job(job)
+    (job_id,) = (status.job_id for status in cluster.admin.list_jobs() if status.name == "paused")
+    finish_job(cluster, job_id, NEXT_ROWS, continue_reference(job, source[1], NEXT_ROWS))
 
 
 @pytest.mark.parametrize("release", ARCHIVES)

@@ -8,6 +8,9 @@ its seed point's cell in the sample, plus a secret offset whose amplitude has th
 | `3 sqrt(squared error)` | The effect of the cell's most remote rows on the mean |
 | `sqrt(count * squared error)` | The cell's boundaries, from which the seed points would follow |
 | `sqrt(count * gap)` | A cell of few rows, or of equal ones |
+
+The mean of the nearest rows is shifted towards the seed point in every feature, and the signs of that shift determine
+discrete features (leak). A seed point without enough similar rows therefore gets a wider, overlapping cell.
 """
 
 import functools
@@ -15,14 +18,21 @@ import functools
 import numpy as np
 
 from coded_kmeans.circuits.library import build_division_circuit
-from coded_kmeans.circuits.simon import KEY_WORD_COUNT, WORD_BITS, build_simon_circuit
+from coded_kmeans.circuits.simon import WORD_BITS, build_simon_circuit
 from coded_kmeans.coding.group import LANE_COUNT
 from coded_kmeans.coding.rmfe import EMBED
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.seeding.comparison import decompose_words, find_positive
-from coded_kmeans.lloyd.seeding.plan import COMPARABLE_BITS, OFFSET_BITS, SeedingPlan
+from coded_kmeans.lloyd.seeding.plan import (
+    COMPARABLE_BITS,
+    DISTANCE_RATIO,
+    KEY_WORD_COUNT,
+    MINIMUM_WIDENED_ROW_COUNT,
+    OFFSET_BITS,
+    SeedingPlan,
+)
 from coded_kmeans.lloyd.seeding.rounds import SeedingState, encode_row_values, encode_row_weights
 from coded_kmeans.lloyd.update import recompose_bits
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
@@ -36,11 +46,31 @@ def _broadcast_values(values: Sharing, *shape: int) -> Sharing:
     return rearrange(lambda shares: np.broadcast_to(shares, shape), values)
 
 
-def _sum_cells(sample: Sharing, distances: Sharing, points: Sharing, plan: SeedingPlan) -> Sharing:
-    """Return totals[point, feature + count + squared error] of the rows to which no seed point is nearer."""
+def _compare_margins(margins: Sharing, plan: SeedingPlan) -> Sharing:
+    """Return where the products `margins`, of up to DISTANCE_RATIO times a distance, are positive."""
+    is_positive = find_positive(reshare(margins), plan.distance_bits + DISTANCE_RATIO.bit_length())
+    margins.program.stage = "cells"
+    return is_positive
+
+
+def _choose_ratios(own_distances: Sharing, distances: Sharing, gaps: Sharing, plan: SeedingPlan) -> Sharing:
+    """Return DISTANCE_RATIO for each point of own_distances[point, column] whose cell is widened, and otherwise 1."""
+    program, weights = gaps.program, encode_row_weights(gaps.program, plan)
+    neighbor_margins = gaps[:, None] * weights[None] - own_distances * DISTANCE_RATIO
+    margins = concatenate([neighbor_margins, distances * DISTANCE_RATIO + weights - own_distances])
+    counts = reshare_slot_sum(_compare_margins(margins, plan).sum(axis=1)).reshape(2, -1)
+    differences = concatenate([plan.minimum_neighbor_count - counts[0], MINIMUM_WIDENED_ROW_COUNT - counts[1]])
+    bit_count = max(MINIMUM_WIDENED_ROW_COUNT, plan.row_count).bit_length()
+    is_below_minimum, program.stage = find_positive(differences, bit_count).reshape(2, -1), "cells"
+    return reshare(is_below_minimum[0] * (1 - is_below_minimum[1])) * (DISTANCE_RATIO - 1) + 1
+
+
+def _sum_cells(sample: Sharing, distances: Sharing, points: Sharing, gaps: Sharing, plan: SeedingPlan) -> Sharing:
+    """Return totals[point, feature + count + squared error] of the rows in the cells of `points`."""
     weights, norms = encode_row_weights(sample.program, plan), (points * points).sum(axis=1)[:, None]
-    margins = reshare(points @ sample[:-1] * 2 + (distances + weights - sample[-1]) - norms)
-    is_member, sample.program.stage = find_positive(margins, plan.distance_bits), "cells"
+    own_distances = norms + sample[-1] - points @ sample[:-1] * 2
+    ratios = _choose_ratios(own_distances, distances, gaps, plan)
+    is_member = _compare_margins(ratios[:, None] * distances[None] + weights - own_distances, plan)
     return reshare_slot_sum(is_member @ concatenate([sample[:-1], weights[None], distances[None]]).swap_axes(0, 1))
 
 
@@ -126,12 +156,13 @@ def perturb_points(
     program, feature_count = sample.program, plan.parameters.feature_count
     points = state.centers.reshape(-1, feature_count)[: plan.parameters.cluster_count]
     own_points, program.stage = points[indexes.start : indexes.stop], "cells"
-    totals = _sum_cells(sample, state.distances, own_points, plan)
+    gaps = _compute_gaps(points, indexes, plan)
+    totals = _sum_cells(sample, state.distances, own_points, gaps, plan)
     sums, counts, errors = totals[:, :-2], totals[:, -2], totals[:, -1]
     if is_reseeding:
         is_empty, program.stage = 1 - find_positive(counts, plan.row_count.bit_length()), "cells"
         sums, counts = sums + reshare(own_points * is_empty[:, None]), counts + is_empty
-    squares = concatenate([errors, counts, reshare(counts * _compute_gaps(points, indexes, plan))])
+    squares = concatenate([errors, counts, reshare(counts * gaps)])
     roots, program.stage = _compute_roots(squares, plan).reshape(3, -1), "offsets"
     amplitudes = reshare(roots[0] * (roots[1] + 3) + roots[2])
     offsets = reshare(amplitudes[:, None] * _derive_factors(sample, indexes, plan))

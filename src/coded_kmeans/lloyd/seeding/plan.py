@@ -9,7 +9,6 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from coded_kmeans.circuits.simon import KEY_WORD_COUNT
 from coded_kmeans.lloyd.parameters import JobParameters
 
 SAMPLE_ROW_COUNT = 2**15
@@ -23,10 +22,15 @@ RESEEDING_ROUND_COUNT = 4
 COMPARABLE_BITS = 53
 """A difference takes one more bit, and the highest privacy threshold 7 guard bits of the field's 61."""
 DRAW_BITS = 20
+KEY_WORD_COUNT = 4
 OFFSET_BITS = 12
 """The random bits in the magnitude of each coordinate of an offset."""
 ROOT_BITS = 3
 """The leading bits of a square root that an offset's amplitude depends on."""
+DISTANCE_RATIO = 3
+"""Of a seed point's gap to its neighbors' squared distances, and of the squared distances in a widened cell."""
+MINIMUM_WIDENED_ROW_COUNT = 32
+"""A smaller widened cell would merge rare, remote clusters, and its center would attract none of them."""
 MAXIMUM_SORTED_UPLOAD_COUNT = 128
 """Of uploads with one row count. Sorting compares all pairs, so more of them keep the order of their names."""
 
@@ -90,7 +94,8 @@ class SeedingPlan:
     @property
     def dropped_bits(self) -> int:
         """The low bits of each sampled value that are dropped, so that a sum of distances stays comparable."""
-        return max(-((COMPARABLE_BITS - self.parameters.score_bits - self.row_count.bit_length()) // 2), 0)
+        term_count = max(self.row_count, DISTANCE_RATIO) if self.parameters.seeding_version > 1 else self.row_count
+        return max(-((COMPARABLE_BITS - self.parameters.score_bits - term_count.bit_length()) // 2), 0)
 
     @property
     def coordinate_bits(self) -> int:
@@ -109,6 +114,11 @@ class SeedingPlan:
     def potential_bits(self) -> int:
         """A potential is the sum of the rows' squared distances to their nearest centers."""
         return self.distance_bits + self.row_count.bit_length()
+
+    @property
+    def minimum_neighbor_count(self) -> int:
+        """A seed point with fewer neighbors gets a widened cell. Chance alone gives it more in a larger sample."""
+        return 4 + self.row_count // 1024
 
     @property
     def offset_divisor(self) -> int:

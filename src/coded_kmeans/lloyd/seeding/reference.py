@@ -8,10 +8,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from coded_kmeans.circuits.simon import KEY_SCHEDULE_CONSTANTS
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.seeding.plan import (
+    DISTANCE_RATIO,
     DRAW_BITS,
+    MINIMUM_WIDENED_ROW_COUNT,
     OFFSET_BITS,
     ROOT_BITS,
     SeedingPlan,
@@ -96,6 +97,8 @@ def choose_replacements(
 
 
 Words = NDArray[np.uint32]
+KEY_SCHEDULE_CONSTANTS = tuple(0xFFFFFFFC | int(bit) for bit in "1101101110101100011001011110000001001000")
+"""The circuit has its own, because the reference imports nothing from the coded path."""
 
 
 def _rotate_left(words: Words, count: int) -> Words:
@@ -142,12 +145,16 @@ def perturb_points(
 
     distances = functools.reduce(np.minimum, map(compute_distances, points))
     for index, point in enumerate(points):
-        cell = rows[compute_distances(point) == distances]
+        gap = np.delete(((points - point) ** 2).sum(axis=1), index).min(initial=plan.initial_distance)
+        own_distances = compute_distances(point)
+        is_isolated = (DISTANCE_RATIO * own_distances < gap).sum() < plan.minimum_neighbor_count
+        is_member = own_distances <= DISTANCE_RATIO * distances
+        if not is_isolated or is_member.sum() < MINIMUM_WIDENED_ROW_COUNT:
+            is_member = own_distances == distances
+        cell, error = rows[is_member], int(distances[is_member].sum())
         if is_reseeding and not len(cell):
             cell = point[None]
         if len(cell):
-            gap = np.delete(((points - point) ** 2).sum(axis=1), index).min(initial=plan.initial_distance)
-            error = int(((cell - point) ** 2).sum())
             amplitude = _compute_root(error) * (_compute_root(len(cell)) + 3) + _compute_root(len(cell) * int(gap))
             divisor = len(cell) * plan.offset_divisor
             numerators = cell.sum(axis=0) * plan.offset_divisor + amplitude * factors[index]
