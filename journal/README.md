@@ -48,6 +48,7 @@ Each file records one design decision: the problem, the options with their figur
 - [range-check.md](range-check.md): Checking on shares that uploaded values are in range
 - [upload-commitment.md](upload-commitment.md): Preventing a change of rows after the cutoff
 - [checks-cost.md](checks-cost.md): What the checks and the validation cost
+- [cost-of-fixes.md](cost-of-fixes.md): What the fixes in 0.4.0 cost, with and without surplus answers
 - [client-trust.md](client-trust.md): What a client accepts from the network
 
 ## Speed

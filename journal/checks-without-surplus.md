@@ -69,4 +69,4 @@ The same review predicted frames of up to 665 MiB for the copy of such a batch. 
 An input whose messages would exceed 64 MiB is therefore not reshared: both computations read the same checked shares of it.
 
 Measured once each on an overloaded machine, with the sequential version: four simulated schedules took 1.6 to 1.9 times the CPU time, and three small runs of
-k-means++ 2.3 to 3.3 times. Real processes were not timed.
+k-means++ 2.3 to 3.3 times. [cost-of-fixes.md](cost-of-fixes.md) has the times of real processes.

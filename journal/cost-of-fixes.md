@@ -1,0 +1,71 @@
+# The cost of the fixes in 0.4.0
+
+## Method
+
+The comparison is of 94723cb (0.3.0) and ad4fb49, which has most of the fixes in 0.4.0. Later commits were not measured, and nothing was tuned.
+
+Both were built with `make install`. They alternated three times, 94723cb first, without a warm-up. The virtual machine had 32 AMD EPYC cores with AVX2,
+without GFNI or IFMA, 126 GiB and Python 3.11.7. It ran nothing else, but its host had other tenants. Each run executed these commands in order,
+with the seeds 84101, 84102 and 84103 in the three rounds:
+
+```sh
+.venv/bin/coded-kmeans benchmark --workers 48 --privacy-threshold 7 --fault-threshold 4 --paused-workers 2 --rows 1500000 --json --seed "$seed"
+.venv/bin/coded-kmeans benchmark --workers 7 --privacy-threshold 2 --fault-threshold 2 --paused-workers 2 --rows 20000 --json --seed "$seed"
+```
+
+Each job had one group, 40 holders, 32 features, 64 clusters, one iteration and no stored masks. Cells list all runs in order.
+**All 12 jobs matched centralized Lloyd**, and no worker restarted. A job's rate, traffic and CPU times cover the seal to the last download.
+
+| Both commands together | 94723cb | ad4fb49 | Ratio of medians |
+|---|---|---|--:|
+| Wall time, s | 87.8; 82.0; 84.9 | 91.5; 95.9; 89.6 | 1.08 |
+| Core-seconds | 1,969; 1,824; 1,891 | 1,943; 2,045; 1,900 | 1.03 |
+| Core-seconds of waiting for the host | 2.2; 1.4; 1.5 | 6.3; 16.0; 1.9 | |
+
+## 48 workers, with surplus answers
+
+| | 94723cb | ad4fb49 | Ratio of medians |
+|---|---|---|--:|
+| Row-passes/s | 60,628; 65,223; 62,412 | 61,587; 57,877; 63,707 | 0.99 |
+| kB per row-pass | 34.9; 34.9; 34.9 | 34.9; 34.9; 34.9 | 1.00 |
+| Core-µs per row-pass | 453; 418; 435 | 438; 468; 427 | 1.01 |
+| Coordinators' core-seconds | 6.98; 6.71; 7.21 | 8.35; 8.97; 7.89 | 1.20 |
+| Peak MiB per worker | 696; 681; 681 | 682; 674; 670 | 0.99 |
+| Start-up, s | 2.32; 1.88; 1.74 | 2.25; 1.81; 2.25 | 1.20 |
+| Upload and validation, s | 21.76; 20.86; 21.26 | 22.51; 22.60; 21.99 | 1.06 |
+| First pass, s | 26.28; 24.14; 25.27 | 25.00; 27.25; 24.46 | 0.99 |
+| Update, s | 0.91; 0.90; 0.88 | 0.94; 1.00; 0.99 | 1.10 |
+| Last pass, s | 16.19; 15.07; 15.56 | 16.41; 17.17; 15.45 | 1.05 |
+| Download, s | 6.07; 5.76; 6.21 | 6.20; 6.34; 6.01 | 1.02 |
+| From the seal to the last download, s | 49.48; 46.00; 48.07 | 48.71; 51.83; 47.09 | 1.01 |
+| Verification, s | 0.92; 0.89; 0.91 | 0.92; 1.04; 0.93 | 1.02 |
+
+The traffic is unchanged, and the medians of the rate and of the total CPU time lie within the old ranges. Three costs rose with ranges that do not overlap:
+the coordinators' CPU time by 20%, the update by 10% and the upload by 6%. They were not attributed to individual fixes.
+The slowest run also waited longest for the host.
+
+## 7 workers, without surplus answers
+
+| | 94723cb | ad4fb49 | Ratio of medians |
+|---|---|---|--:|
+| Row-passes/s | 8,187; 8,749; 8,112 | 5,064; 4,504; 4,719 | 0.58 |
+| kB per row-pass | 69.5; 69.0; 69.3 | 147.5; 147.3; 146.6 | 2.12 |
+| Core-µs per row-pass | 490; 468; 494 | 1,005; 1,109; 1,029 | 2.10 |
+| Coordinators' core-seconds | 0.78; 0.71; 0.79 | 1.00; 1.15; 1.04 | 1.33 |
+| Peak MiB per worker | 657; 632; 693 | 789; 897; 846 | 1.29 |
+| Start-up, s | 0.82; 0.78; 0.73 | 0.92; 0.89; 0.85 | 1.13 |
+| Upload and validation, s | 3.81; 3.54; 3.64 | 4.42; 4.79; 4.19 | 1.21 |
+| First pass, s | 2.12; 1.99; 2.24 | 3.13; 3.73; 3.34 | 1.58 |
+| Update, s | 0.30; 0.32; 0.30 | 1.13; 1.07; 1.29 | 3.72 |
+| Last pass, s | 0.74; 0.70; 0.75 | 1.93; 2.20; 1.88 | 2.61 |
+| Download, s | 1.65; 1.49; 1.60 | 1.64; 1.73; 1.81 | 1.09 |
+| From the seal to the last download, s | 4.89; 4.57; 4.93 | 7.90; 8.88; 8.48 | 1.73 |
+| Verification, s | 0.43; 0.39; 0.41 | 0.42; 0.42; 0.42 | 1.04 |
+
+Such a group now [computes everything twice](checks-without-surplus.md). **Its rate fell by 42%**, with 2.1 times the traffic and the CPU time.
+The update and the last pass took more than twice as long, which was not investigated.
+The first two runs of 94723cb each sent 292 kB for repairs after the seal. No other job sent any.
+
+## Not measured
+
+Separate machines, several groups, stored masks, k-means++, rotating pauses, and the traffic of uploads.
