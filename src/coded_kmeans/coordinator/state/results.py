@@ -45,7 +45,7 @@ def _compute_quorum_token(commit: Commit, group_index: int) -> str:
 def list_quorum_tokens(context: Context) -> tuple[str, ...]:
     """Return `CoordinatorRecord.quorum_tokens`. They are needed only if another coordinator lacks an inventory."""
     records = context.view.coordinators.values()
-    if not any(context.registry.get_responsive_workers(record.disconnected_workers) for record in records):
+    if not any(context.registry.get_responsive_workers(record.unresponsive_workers) for record in records):
         return ()
     group_indexes = set(range(context.cluster.group_count))
     return tuple(
