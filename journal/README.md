@@ -110,6 +110,7 @@ Each file records one design decision: the problem, the options with their figur
 
 ## Testing
 
+- [open-leads.md](open-leads.md): Suspected bugs that are neither reproduced nor refuted
 - [bugs.md](bugs.md): Every bug that release 0.4.0 addressed, with its state
 - [reference.md](reference.md): The centralized Lloyd that every result must equal
 - [privacy-audit.md](privacy-audit.md): Testing for leaks that change no result

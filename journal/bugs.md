@@ -187,6 +187,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 |---|---|
 | open | [A feature with only values such as `1` and `1.085` is refused](bugs/exchange-rate-is-refused.md) |
 | open | [A child that is forked after a `Client` has connected crashes at exit](bugs/forked-child-crashes-at-exit.md) |
+| open | [A last CSV record with a word below numeric ids can be refused](bugs/last-word-id-is-refused.md) |
 | partly fixed | [Repayments that equal the preceding purchases were refused as subtotals](bugs/card-repayment-is-refused.md) |
 | partly fixed | [Memory grows with categorical ids](bugs/categorical-ids-grow-memory.md) |
 | fixed | [A quoted field that ended in a backslash turned permitted nulls into errors](bugs/backslash-and-null-are-refused.md) |

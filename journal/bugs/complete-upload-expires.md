@@ -11,3 +11,5 @@ State: fixed. Harm: lost data.
 - **Test:** `tests/coordinator/test_complete_uploads.py::test_silent_workers_do_not_make_an_upload_expire` and
   `test_status_names_a_blocked_upload_and_the_operator_ends_the_wait` each failed before the fix and passes with it. The reproduction script and its
   control pass.
+  That was before changes needed copies on a quorum. The script seals while three workers are down, which now reports an unknown outcome,
+  so it needs a copy that accepts this outcome and then requires the job to be closed.

@@ -11,3 +11,5 @@ State: fixed. Harm: lost data.
 - **Cost:** A rolling replacement waits for each repair. A group that has lost too many hosts needs its jobs deleted first.
 - **Test:** `tests/coordinator/test_replacement.py` (rolling, outage, and 4 of 6 hosts lost) failed before the fix and passes with it. The
   reproduction script and its control pass.
+  A group of 6 now repairs from 3 shares, so the outage test stops 4 workers, and another test replaces 3. Calls that cannot be confirmed get 6 s
+  instead of 3, so that they take effect on a loaded machine.

@@ -54,6 +54,8 @@ def test_3_of_6_stopped_workers_are_replaced_without_a_loss(cluster):
     job_id = cluster.finish_job(cluster.create_job())
     wait_until(lambda: len({tuple(cluster.list_objects(index, job_id)) for index in range(6)}) == 1)
     stop_workers(cluster, 0, 1, 2)
+    with pytest.raises(RefusedError, match=r"start or readmit workers \[0, 1, 2\]"):
+        cluster.admin.replace_worker(3)
     admin = Client(cluster.directory / "profiles/admin.toml", timeout_seconds=10)
     with admin, contextlib.suppress(UnavailableError):
         admin.replace_worker(0)

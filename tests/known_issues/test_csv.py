@@ -58,3 +58,9 @@ def test_subtotals_that_sum_half_of_the_features_are_refused(tmp_path):
 def test_last_row_of_standard_deviations_is_refused(tmp_path):
     with pytest.raises(InvalidInputError):
         count_rows(tmp_path, [format_rows(ROWS) + format_rows(ROWS.std(axis=0), "StdDev")])
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="journal/bugs/last-word-id-is-refused.md")
+def test_last_record_with_a_word_as_its_id_is_read(tmp_path):
+    rows = ROWS[:, :1]
+    assert count_rows(tmp_path, [format_rows(rows, "{}") + format_rows(rows.mean() + 0.05, "guest")], "id,x") == 61
