@@ -1,10 +1,11 @@
 # Every target creates .venv on first use. It needs Python 3.11 or later, a C compiler and the OpenSSL 3 headers.
 PYTHON ?= python3
-# One pytest worker per 2 cores, because the cluster tests start many processes each.
+# One pytest worker per 2 cores, because the cluster tests start many processes each. A fault scenario needs 4 cores.
 TEST_WORKER_COUNT ?= $(shell cores=$$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN); echo $$((cores < 2 ? 1 : cores / 2)))
 PYTEST_ARGUMENTS ?=
 
 BIN := .venv/bin
+PYTEST := $(BIN)/python -m pytest --dist worksteal $(PYTEST_ARGUMENTS)
 PIP_INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check
 DEPENDENCIES_STAMP := .venv/dependencies.stamp
 # Outside .venv, because the native modules are built in the source tree.
@@ -22,7 +23,8 @@ test: install
 	$(BIN)/python -m compileall -q src
 	scripts/install-etcd
 	scripts/install-promtool
-	$(BIN)/python -m pytest --numprocesses $(TEST_WORKER_COUNT) --dist worksteal $(PYTEST_ARGUMENTS)
+	$(PYTEST) --numprocesses $(TEST_WORKER_COUNT) --ignore tests/faults; first_status=$$?; \
+	$(PYTEST) --numprocesses $$((($(TEST_WORKER_COUNT) + 1) / 2)) tests/faults && exit $$first_status
 
 lint: install
 	$(BIN)/ruff check .
