@@ -108,6 +108,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [One memory error in a lockstep decoding could give T colluders a further share](bugs/decoded-share-becomes-wrong-factor.md) |
 | fixed | [The administrator's first key cannot be revoked after its replacement](bugs/first-admin-key-not-revocable.md) |
 | fixed | [`fit-centers` reveals outliers that come in pairs or small groups](bugs/fit-centers-reveals-outlier-pair.md) |
+| fixed | [`fit-centers` writes a multiple of a record that occurs 4 times](bugs/fit-centers-reveals-repeated-row.md) |
 | fixed | [A killed download left a hidden file with ids](bugs/killed-download-leaves-ids.md) |
 | fixed | [A holder's labels determine rows that `minimum_cluster_size` keeps as centers](bugs/minimum-cluster-size-reveals-seed-rows.md) |
 | fixed | [A repeated `certificate request --new-key` reuses the pending key](bugs/new-key-reuses-pending-key.md) |
@@ -194,6 +195,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [After a restart, a job past its cutoff had no status while S + 1 workers were down](bugs/cutoff-hides-paused-status.md) |
 | fixed | [After a restart, one group's outage blocked downloads from the other](bugs/decodable-result-unavailable.md) |
 | fixed | [The default name of four Spark parts was too long](bugs/default-name-is-too-long.md) |
+| fixed | [`fit-centers` refuses zero rows with a few rows near them](bugs/fit-centers-refuses-dormant-accounts.md) |
 | fixed | [`fit-centers` refuses sparse 0/1 features](bugs/fit-centers-refuses-sparse-flags.md) |
 | fixed | [Ids are checked only at the start of the first file](bugs/id-column-fails-after-the-job.md) |
 | fixed | [Later requests of a command failed after 3 s](bugs/later-request-fails-after-3-seconds.md) |

@@ -12,4 +12,4 @@ State: fixed. Harm: lost data.
   `test_status_names_a_blocked_upload_and_the_operator_ends_the_wait` each failed before the fix and passes with it. The reproduction script and its
   control pass.
   That was before changes needed copies on a quorum. The script seals while three workers are down, which now reports an unknown outcome,
-  so it needs a copy that accepts this outcome and then requires the job to be closed.
+  so it needs a copy that accepts this outcome and then requires the job to be closed. That copy passes, and a model that had not written it found it as strict.

@@ -8,3 +8,5 @@ State: open. Harm: wrong answer.
 - **Fix:** None. Halving all offsets and widening all cells gave +2.1%, but revealed seed points on other data. Halving only the offsets of widened cells gained one percentage point.
 - **Cost:** None.
 - **Test:** `tests/known_issues/test_seeding.py::test_inertia_with_a_few_dense_rows_is_within_three_percent_of_seeding_version_1` is an expected failure.
+  A further model-run test found that widened cells also merge continuous clusters of about 1 in 1,000 rows: +1.7% over 20 seeds and +27% at worst,
+  and +7.6% on average for another shape, against -0.7% without widening.

@@ -137,3 +137,21 @@ def test_reference_compares_columns_with_the_result_that_it_starts_from(tmp_path
         load_job(tmp_path / "next.toml")
     write_job_files(tmp_path, next_keys="feature_names = ['Income', 'debt']")
     assert load_job(tmp_path / "next.toml").column_digest is None
+
+
+def create_mostly_zero_rows():
+    generator = np.random.default_rng(0)
+    return (generator.random((5000, 1)) > 0.7) * generator.poisson(50, (5000, 12)), generator
+
+
+def test_few_small_rows_beside_zero_rows_do_not_prevent_a_split():
+    rows, generator = create_mostly_zero_rows()
+    assert len(fit_initial_centers(np.concatenate([rows, generator.poisson(1, (8, 12))]), cluster_count=4)) == 4
+
+
+def test_copies_of_one_record_beside_zero_rows_are_left_out():
+    rows, _ = create_mostly_zero_rows()
+    rows[:, 6:] = 0
+    copies = np.tile([0, 0, 0, 0, 0, 0, 19, 44, 3, 31, 11, 5], (4, 1))
+    centers = fit_initial_centers(np.concatenate([rows, copies]), cluster_count=8)
+    assert not centers[centers.sum(axis=1).argmin(), 6:].any()

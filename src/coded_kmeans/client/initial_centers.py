@@ -140,6 +140,9 @@ def _find_dominant_rows(rows: Rows, minimum_row_count: int, default_spread: floa
     order = np.argsort(-errors)[: np.clip(len(rows) // 6, 1, DOMINANT_ROW_COUNT)]
     if (is_dominant := errors[order].cumsum() > MAXIMUM_ERROR_SHARE * errors.sum()).any():
         return order[: is_dominant.argmax() + 1]
+    copies = np.flatnonzero((rows == rows[order[0]]).all(axis=1))  # Equal rows count as one.
+    if len(copies) < minimum_row_count and errors[copies].sum() > MAXIMUM_ERROR_SHARE * errors.sum():
+        return copies
     distances = _compute_typical_distances(rows)
     order = np.argsort(distances)
     sizes = np.arange(max(len(rows) - minimum_row_count + 1, (len(rows) + 1) // 2, 2), len(rows))
@@ -160,6 +163,9 @@ def _drop_dominant_rows(
         dropped, rows = rows[indexes], np.delete(rows, indexes, axis=0)
         if typical_row is not None and len(rows) < minimum_row_count:
             return min(rows, dropped, key=lambda part: float(_compute_errors(part, typical_row).mean()))
+        is_typical = _compute_typical_distances(rows) == 0
+        if typical_row is not None and np.count_nonzero(~is_typical) < minimum_row_count <= is_typical.sum():
+            return np.asarray(rows[is_typical])  # Beside the few others, each further split would drop more rows.
     return rows
 
 
