@@ -103,12 +103,12 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | open | [A record that occurs 10 times is released as a center](bugs/repeated-row-released-as-center.md) |
 | open | [Two jobs over nearly the same rows reveal the rows in which they differ](bugs/two-jobs-reveal-differing-rows.md) |
 | partly fixed | [The centers of iteration 1 determine the rows that k-means++ chose](bugs/first-iteration-reveals-seed-rows.md) |
+| partly fixed | [`fit-centers` writes a multiple of a record that occurs 4 times](bugs/fit-centers-reveals-repeated-row.md) |
 | partly fixed | [With 0/1 features, thresholds on the centers yield the rows that k-means++ chose](bugs/rounded-centers-reveal-seed-rows.md) |
 | fixed | [The administrator's client keeps using a coordinator that it has revoked](bugs/administrator-uses-revoked-coordinator.md) |
 | fixed | [One memory error in a lockstep decoding could give T colluders a further share](bugs/decoded-share-becomes-wrong-factor.md) |
 | fixed | [The administrator's first key cannot be revoked after its replacement](bugs/first-admin-key-not-revocable.md) |
 | fixed | [`fit-centers` reveals outliers that come in pairs or small groups](bugs/fit-centers-reveals-outlier-pair.md) |
-| fixed | [`fit-centers` writes a multiple of a record that occurs 4 times](bugs/fit-centers-reveals-repeated-row.md) |
 | fixed | [A killed download left a hidden file with ids](bugs/killed-download-leaves-ids.md) |
 | fixed | [A holder's labels determine rows that `minimum_cluster_size` keeps as centers](bugs/minimum-cluster-size-reveals-seed-rows.md) |
 | fixed | [A repeated `certificate request --new-key` reuses the pending key](bugs/new-key-reuses-pending-key.md) |

@@ -40,7 +40,9 @@ Rejected:
 
 Most scenarios use groups without surplus answers, which since 0.4.0 compute everything twice, for [2.1 times the CPU time](cost-of-fixes.md). With 16 at a
 time on 32 cores, the longest took 619 s of its 900. In a run in which the host withheld 36 to 39% of the CPU time, leases expired at a load average of 260, and
-`test_checker_detects_planted_leaks` and `test_checker_detects_a_trusted_clock` failed. Their logs show jobs that needed about the 300 s for which those tests wait.
+`test_checker_detects_planted_leaks` and `test_checker_detects_a_trusted_clock` failed. That run was stopped before it printed their tracebacks. Their clusters' logs show
+jobs that needed about the 300 s for which those tests wait, and they had taken 300 s and 265 s in the run before.
 
 `make test` now runs `tests/faults` after the other tests, with half as many pytest workers. That restores each scenario's share of the CPU relative to its
-work. No limit, timing, workload or seed of a test has changed. That [an overload stops jobs](bugs/overload-expires-leases.md) remains a known issue.
+work. No limit, workload or seed of a test has changed, but more CPU makes the time limits easier to meet. A model that had not written the change
+reviewed it, and accepted it as a mitigation. That [an overload stops jobs](bugs/overload-expires-leases.md) remains a known issue.
