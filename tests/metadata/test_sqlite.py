@@ -1,8 +1,12 @@
 import asyncio
+import itertools
+import os
+import signal
 import sqlite3
 import subprocess
 import sys
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
@@ -113,3 +117,71 @@ def test_replaced_file_is_opened_without_the_log_of_its_predecessor(tmp_path, mo
             await store.close()
 
     asyncio.run(scenario())
+
+
+PAUSED_WRITER_SCRIPT = """
+import asyncio, os, pathlib, signal, sys
+from coded_kmeans.errors import UnavailableError
+from coded_kmeans.metadata import sqlite
+
+async def write_with_pause():
+    sqlite._RECREATION_DELAY_SECONDS = 0
+    store = sqlite.SqliteStore(pathlib.Path(sys.argv[1]))
+    await store.transact({}, {"confirmed": b""})
+    await store.transact({}, {"leased": b""}, await store.grant_lease(1))
+    store._connection.set_trace_callback(lambda sql: sql == "COMMIT" and signal.raise_signal(signal.SIGSTOP))
+    try:
+        await store.transact({}, {"interrupted": b""})
+    except UnavailableError:
+        await store.transact({}, {"resumed": b""})
+    await store.close()
+
+asyncio.run(write_with_pause())
+"""
+
+
+@pytest.fixture
+def paused_writer(tmp_path, monkeypatch):
+    monkeypatch.setattr("coded_kmeans.metadata.sqlite._RECREATION_DELAY_SECONDS", 0)
+    monkeypatch.setattr("coded_kmeans.metadata.sqlite._BUSY_TIMEOUT_SECONDS", 1.1)
+    with subprocess.Popen([sys.executable, "-c", PAUSED_WRITER_SCRIPT, tmp_path / "metadata.sqlite"]) as process:
+        assert os.WIFSTOPPED(os.waitpid(process.pid, os.WUNTRACED)[1])
+        yield process
+        process.kill()
+
+
+async def list_keys(store):
+    return [entry.key for entry in await store.get_range("")]
+
+
+def test_process_that_is_paused_inside_a_write_blocks_no_other(tmp_path, paused_writer):
+    async def check_store(store):
+        with pytest.raises(UnavailableError):
+            await store.transact({}, {"blocked": b""})
+        assert await store.transact({}, {"other": b""})
+        assert await list_keys(store) == ["confirmed", "other"]
+        paused_writer.send_signal(signal.SIGCONT)
+        assert paused_writer.wait() == 0
+
+    run_with_store(SqliteStore(tmp_path / "metadata.sqlite"), check_store)
+    assert run_with_store(SqliteStore(tmp_path / "metadata.sqlite"), list_keys) == ["confirmed", "other", "resumed"]
+
+
+@pytest.mark.parametrize("step_index", range(4))
+def test_interrupted_replacement_of_a_locked_file_loses_nothing(tmp_path, paused_writer, step_index):
+    path, step_indices = tmp_path / "metadata.sqlite", itertools.count()
+
+    def interrupt_call(function):
+        return lambda *args, **kwargs: sys.exit() if next(step_indices) == step_index else function(*args, **kwargs)
+
+    with pytest.raises(UnavailableError):
+        run_with_store(SqliteStore(path), lambda store: store.transact({}, {"blocked": b""}))
+    with pytest.MonkeyPatch.context() as patch:
+        for name in ("replace", "unlink"):
+            patch.setattr(Path, name, interrupt_call(getattr(Path, name)))
+        with pytest.raises(SystemExit):
+            SqliteStore(path)
+    paused_writer.send_signal(signal.SIGCONT)
+    assert paused_writer.wait() == 0
+    keys = set(run_with_store(SqliteStore(path), list_keys))
+    assert keys - {"interrupted"} == {"confirmed", "resumed"}  # The paused write had an unknown outcome.

@@ -1,19 +1,26 @@
 """The metadata store for one machine: a SQLite file that several processes may share."""
 
 import asyncio
-import fcntl
 import secrets
 import sqlite3
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
 from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.metadata.interface import Entry
 from coded_kmeans.metadata.keys import check_transaction, get_key_range
+from coded_kmeans.metadata.sqlite_files import (
+    fence_database,
+    is_fenced,
+    lock_database,
+    read_file_ids,
+    remove_log,
+    replace_fenced_database,
+)
 
 SCHEMA_VERSION = 1
 
@@ -50,27 +57,35 @@ class SqliteStore:
 
     def _open_connection(self) -> None:
         try:
-            self._connection = _open_database(self._path)
+            self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            # The switch to WAL ignores the busy timeout, so processes take turns to open the file.
+            with lock_database(self._path):
+                self._connection = _open_database(self._path)
+                self._file_ids = read_file_ids(self._path)
         except (OSError, sqlite3.Error) as error:
             raise UnavailableError(f"metadata store {self._path}: {error}") from error
-        self._file_ids = _read_file_ids(self._path)
         self._recreation_time: float | None = None
 
     def _check_files(self) -> None:
         """Processes that open the path later would share no data with a connection to deleted or replaced files."""
-        if self._recreation_time is None and _read_file_ids(self._path) != self._file_ids:
-            self._remove_own_log()
-            self._connection.close()
-            self._recreation_time = time.monotonic() + _RECREATION_DELAY_SECONDS
+        if self._recreation_time is None and (is_fenced(self._path) or read_file_ids(self._path) != self._file_ids):
+            self._schedule_recreation()
         if self._recreation_time is not None:
             raise UnavailableError(f"metadata store {self._path} was deleted or replaced")
 
-    def _remove_own_log(self) -> None:
+    def _schedule_recreation(self) -> None:
+        self._close_connection()
+        self._recreation_time = time.monotonic() + _RECREATION_DELAY_SECONDS
+
+    def _close_connection(self) -> None:
         """SQLite would apply the write-ahead log of a replaced database to its successor."""
-        with suppress(OSError), _lock_database(self._path):
-            file_ids, own_ids = _read_file_ids(self._path), self._file_ids
+        with suppress(OSError), lock_database(self._path):
+            file_ids, own_ids = read_file_ids(self._path), self._file_ids
             if file_ids and own_ids and file_ids[0] != own_ids[0] and file_ids[1] == own_ids[1]:
-                _remove_log(self._path)
+                remove_log(self._path)
+            self._connection.close()  # It can delete the log by name, so no replacement may run meanwhile.
+        self._connection.close()
+        self._file_ids = None  # Other files can now get these inode numbers.
 
     async def get(self, key: str) -> Entry | None:
         entries = await self._read_range(key.encode(), key.encode() + b"\0")
@@ -126,7 +141,7 @@ class SqliteStore:
     async def close(self) -> None:
         if not self._is_closed:
             self._is_closed = True
-            closed = self._executor.submit(self._connection.close)
+            closed = self._executor.submit(self._close_connection)
             self._executor.shutdown(wait=False)
             await asyncio.wrap_future(closed)
 
@@ -158,7 +173,14 @@ class SqliteStore:
             if self._recreation_time is not None and time.monotonic() >= self._recreation_time:
                 self._open_connection()
             self._check_files()
-            result = operation()
+            try:
+                result = operation()
+            except sqlite3.OperationalError as error:
+                if error.sqlite_errorcode == sqlite3.SQLITE_BUSY:
+                    self._check_files()
+                    fence_database(self._path)
+                    self._schedule_recreation()
+                raise
             self._check_files()
             return result
 
@@ -166,46 +188,24 @@ class SqliteStore:
             raise UnavailableError(f"metadata store {self._path} is closed")
         try:
             return await asyncio.get_running_loop().run_in_executor(self._executor, run_on_current_files)
-        except sqlite3.DatabaseError as error:
+        except (OSError, sqlite3.DatabaseError) as error:
             raise UnavailableError(f"metadata store {self._path}: {error}") from error
 
 
-def _read_file_ids(path: Path) -> list[tuple[int, int]] | None:
-    """Return the device and inode numbers of the database and of its write-ahead log, or None if one is missing."""
-    try:
-        return [(each.st_dev, each.st_ino) for each in (path.stat(), path.with_name(path.name + "-wal").stat())]
-    except OSError:
-        return None
-
-
-@contextmanager
-def _lock_database(path: Path) -> Iterator[None]:
-    with path.with_name(path.name + ".lock").open("a") as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
-        yield
-
-
-def _remove_log(path: Path) -> None:
-    for suffix in ("-wal", "-shm"):
-        path.with_name(path.name + suffix).unlink(missing_ok=True)
-
-
 def _open_database(path: Path) -> sqlite3.Connection:
-    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    # The switch to WAL ignores the busy timeout, so processes take turns to open the file.
-    with _lock_database(path):
-        if not path.exists():  # A process may still have the log of a deleted file.
-            _remove_log(path)
-        connection = sqlite3.connect(path, timeout=_BUSY_TIMEOUT_SECONDS, isolation_level=None, check_same_thread=False)
-        try:
-            [(version,)] = connection.execute("PRAGMA user_version")
-            if version > SCHEMA_VERSION:
-                raise CodedKMeansError(f"{path} has schema version {version}; this release reads {SCHEMA_VERSION}")
-            connection.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON;")
-            if version == 0:
-                connection.executescript(_SCHEMA)
-            connection.execute("SELECT revision FROM store").fetchall()  # The first read creates the write-ahead log.
-        except BaseException:
-            connection.close()
-            raise
+    if not path.exists():  # A process may still have the log of a deleted file.
+        remove_log(path)
+    replace_fenced_database(path)
+    connection = sqlite3.connect(path, timeout=_BUSY_TIMEOUT_SECONDS, isolation_level=None, check_same_thread=False)
+    try:
+        [(version,)] = connection.execute("PRAGMA user_version")
+        if version > SCHEMA_VERSION:
+            raise CodedKMeansError(f"{path} has schema version {version}; this release reads {SCHEMA_VERSION}")
+        connection.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON;")
+        if version == 0:
+            connection.executescript(_SCHEMA)
+        connection.execute("SELECT revision FROM store").fetchall()  # The first read creates the write-ahead log.
+    except BaseException:
+        connection.close()
+        raise
     return connection
