@@ -36,6 +36,8 @@ class Context:
     """The stalled tasks of this coordinator."""
     lost_objects: set[str] = field(default_factory=set)
     """The live objects of which too few shares remain for a repair."""
+    loss_reporters: dict[str, int] = field(default_factory=dict)
+    """For each lost object, the mask of the workers whose latest inventory lacked it, even if they are down now."""
 
     def get_time(self) -> float:
         """Return seconds since the Unix epoch, for a stamp or a refusal. Decisions need `clock.has_time_passed`."""

@@ -79,13 +79,28 @@ class UploadService:
         """Return whether the upload must be stored again. Raise CodedKMeansError if it is too late for that."""
         objects = {each.object_name: progress.describe_segment(each) for each in manifest.segments}
         if (job := progress.job).accepts_uploads:
-            return bool(await find_lost_objects(self._context, objects))
+            if await find_lost_objects(self._context, objects):
+                return True
+            self._check_known_copies(progress, manifest)
+            return False
         if any(name in self._context.lost_objects and name in progress.live_objects for name in objects):
             raise CodedKMeansError(
                 f"the shares of upload {manifest.name!r} are lost, and job {job.job_id} is {job.describe_closure()}, "
                 "so they cannot be stored again"
             )
         return False
+
+    def _check_known_copies(self, progress: JobProgress, manifest: Manifest) -> None:
+        """A receipt needs inventories with enough shares for a repair. With at most S down, a saved upload has them."""
+        context, required_count = self._context, progress.layout.group.minimum_sender_count
+        members = list(map(build_mask, context.view.placement.groups))
+        for segment in manifest.segments:
+            holders = context.registry.location_masks.get(segment.object_name, 0) & members[segment.group_index]
+            if holders.bit_count() < required_count:
+                raise UnavailableError(
+                    f"upload {manifest.name!r} may be lost: {holders.bit_count()} connected workers of group "
+                    f"{segment.group_index} hold one of its segments, and {required_count} are needed"
+                )
 
     async def _create_staging(
         self, progress: JobProgress, holder: str, upload: BeginUpload, fence: RequestFence

@@ -11,7 +11,7 @@ from coded_kmeans.api.control import DeleteObjects
 from coded_kmeans.api.messages import Groups
 from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.coordinator.maintenance.losses import find_lost_objects, find_unreachable_results
+from coded_kmeans.coordinator.maintenance.losses import find_lost_objects, find_unreachable_results, record_lost_objects
 from coded_kmeans.coordinator.maintenance.totals import ObsoleteTotals
 from coded_kmeans.coordinator.maintenance.validation import acknowledge_upload
 from coded_kmeans.coordinator.state import lifecycle
@@ -122,8 +122,7 @@ class JobMaintenance:
         jobs = list(context.view.jobs.values())
         objects = dict(each for job_objects in self._incomplete.scan_jobs().values() for each in job_objects.items())
         lost_names = await find_lost_objects(context, objects)
-        context.lost_objects.intersection_update(lost_names)
-        context.lost_objects.update(lost_names)
+        record_lost_objects(context, lost_names)
         for progress in filter(lambda progress: progress.job.state == "running", jobs):
             if lost_names and not lost_names.isdisjoint(progress.list_irreplaceable_inputs()):
                 await lifecycle.fail_job_for_loss(context, progress)

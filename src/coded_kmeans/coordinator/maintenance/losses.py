@@ -1,4 +1,7 @@
-"""Finds the objects that no repair can restore. A worker that does not answer counts as holding its share."""
+"""Finds the objects that no repair can restore.
+
+A worker that does not answer counts as holding its share, unless it has reported the absence of a lost object.
+"""
 
 import asyncio
 import secrets
@@ -13,14 +16,21 @@ from coded_kmeans.mpc.runtime.messages import build_mask
 CONFIRMATION_TIMEOUT_SECONDS = 2.0
 
 
+def _get_lacking_workers(context: Context, name: str, reporting_workers: int) -> int:
+    return (reporting_workers | context.loss_reporters.get(name, 0)) & ~context.registry.location_masks.get(name, 0)
+
+
 def _list_lost_names(context: Context, objects: Mapping[str, LiveObject], reporting_workers: int) -> set[str]:
     """Return the `objects` that are lost according to the inventories of the workers in the mask."""
-    cluster, locations = context.cluster, context.registry.location_masks
-    masks = [build_mask(members) & reporting_workers for members in context.view.placement.groups]
+    cluster, masks = context.cluster, list(map(build_mask, context.view.placement.groups))
     return {
         name
         for name, each in objects.items()
-        if (missing_count := (masks[each.group_index] & ~locations.get(name, 0)).bit_count())
+        if (
+            missing_count := (
+                masks[each.group_index] & _get_lacking_workers(context, name, reporting_workers)
+            ).bit_count()
+        )
         and cluster.group_size - missing_count < cluster.get_group(each.surplus_count).minimum_sender_count
     }
 
@@ -68,3 +78,11 @@ async def find_lost_objects(context: Context, objects: Mapping[str, LiveObject])
     if names <= context.lost_objects:
         return names
     return _list_lost_names(context, {name: objects[name] for name in names}, await _synchronize_inventories(context))
+
+
+def record_lost_objects(context: Context, names: set[str]) -> None:
+    responsive = context.registry.get_responsive_mask(list(context.registry.links))
+    reporters = {name: _get_lacking_workers(context, name, responsive) for name in names}
+    for collection in (context.lost_objects, context.loss_reporters):
+        collection.clear()
+        collection.update(reporters)
