@@ -5,19 +5,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from coded_kmeans.api.tasks import UpdateTask
-from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.lloyd.release import choose_release_rule
 from tests.client.test_exports import score_rows
-from tests.planning.test_task_memory import check_task_size
-from tests.starts.support import create_job
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="admission counts only batches, validations and masks")
-def test_update_of_many_center_values_fits_512_mib():
-    parameters = create_job(256, 128, 16).parameters
-    task = UpdateTask(parameters, 10**6, ("totals",), "centers", None, choose_release_rule(parameters, 4, 1))
-    check_task_size(GroupParameters(15, 4, 4, 2), task, 512 << 20)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="pyarrow holds a row group's page of all categories")

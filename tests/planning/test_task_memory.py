@@ -9,16 +9,23 @@ from msgspec.structs import replace
 
 from coded_kmeans.api.records import JobRecord, Manifest
 from coded_kmeans.api.requests import Segment
-from coded_kmeans.api.tasks import AssignTask, PerturbTask, SeedTask
+from coded_kmeans.api.tasks import AssignTask, PerturbTask, SeedTask, UpdateTask
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.lloyd.layout import ShareLayout
+from coded_kmeans.lloyd.release import choose_release_rule
 from coded_kmeans.lloyd.seeding.plan import SAMPLE_ROW_COUNT, SeedingPlan
 from coded_kmeans.net.interface import MAXIMUM_PAYLOAD_BYTES
 from coded_kmeans.planning.batches import plan_batches
 from coded_kmeans.planning.programs import build_program
 from coded_kmeans.planning.sample_tasks import SampleTasks
 from coded_kmeans.planning.seeding import choose_perturbed_center_count, choose_trial_count
-from coded_kmeans.planning.sizing import RESERVED_MEMORY_BYTES, choose_batch_block_limit, compute_attempt_memory_limit
+from coded_kmeans.planning.sizing import (
+    RESERVED_MEMORY_BYTES,
+    choose_batch_block_limit,
+    choose_updated_cluster_count,
+    compute_attempt_memory_limit,
+    reserves_memory,
+)
 from tests.simulation.scenario import draw_scenario
 from tests.starts.support import create_job
 
@@ -83,3 +90,14 @@ build_masked_argmin_circuit(1000, 59, 2, plan_tournament(1000, 59, 1024.0))
 print(open("/proc/self/status").read().split("VmHWM:")[1].split()[0])
 """
     assert int(subprocess.check_output([sys.executable, "-c", script])) * 1024 < RESERVED_MEMORY_BYTES / 2
+
+
+@pytest.mark.parametrize("group", [(7, 2, 2), (15, 4, 4, 2)])
+@pytest.mark.parametrize(("cluster_count", "feature_count", "holder_count"), [(256, 128, 4), (1024, 2, 200)])
+def test_part_of_a_large_update_fits_512_mib_and_reserves_its_memory(group, cluster_count, feature_count, holder_count):
+    group, parameters = GroupParameters(*group), create_job(cluster_count, feature_count, 16).parameters
+    rule = choose_release_rule(parameters, holder_count, parameters.iteration_count)
+    count = choose_updated_cluster_count(ShareLayout(group, parameters), 10**6, rule, 512 << 20)
+    task = UpdateTask(parameters, 10**6, ("totals",), "centers", None, rule, cluster_range=(0, count))
+    check_task_size(group, task, 512 << 20)
+    assert reserves_memory(task, group)

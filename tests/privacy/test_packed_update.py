@@ -9,6 +9,7 @@ from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.update import update_centers
 from coded_kmeans.mpc.conversion.owners import CoordinateDealer
 from coded_kmeans.mpc.conversion.pivot_agreement import PivotAgreement
+from coded_kmeans.planning import programs
 from tests.corruption.planted_bugs import plant_bug
 from tests.privacy.slice_support import Script, list_runs, patch_agreement
 from tests.support import scenarios
@@ -18,7 +19,7 @@ GROUP = GroupParameters(5, 1, 0)
 PARAMETERS = replace(scenarios.PARAMETERS, precision_bits=1, minimum_cluster_size=1)
 
 
-def measure_update_leak(group, workers, stops_after_opening=False):
+def measure_update_leak(group, workers, stops_after_opening=False, cluster_range=None):
     """The variants differ in the only row of cluster 0. The first of `workers` leads, and the holder has position n."""
 
     def suspend_after_opening(network):
@@ -31,7 +32,7 @@ def measure_update_leak(group, workers, stops_after_opening=False):
             secrets = np.tile(values, group.slot_count)
             shares = scenarios.create_inputs(PRIME_FIELD, group, workers, group.degree, len(values), variant, secrets)
             names.append(runner.store_shares(shares))
-        outputs = runner.run_update(*names, None, row_count=3)
+        outputs = runner.run_update(*names, None, row_count=3, cluster_range=cluster_range)
         if not stops_after_opening:
             release = runner.objects[outputs["release"]]
             recorder.record_download([release[position] for position in range(group.size)], group.size)
@@ -39,6 +40,12 @@ def measure_update_leak(group, workers, stops_after_opening=False):
     assert group.slot_count == 2
     with patch_agreement(Script(list_runs(workers[0]), workers)):
         return RankTest(run_scenario, (*workers, group.size)).measure_field_leak(PRIME_FIELD)
+
+
+def test_part_of_an_update_leaks_a_withheld_center_only_with_its_previous_flag():
+    assert measure_update_leak(GROUP, (3,), cluster_range=(0, 1)) == 0
+    with plant_bug(programs._add_update, {"replace_clusters(flags, new_flags, *task.cluster_range)": "flags"}):
+        assert measure_update_leak(GROUP, (3,), cluster_range=(0, 1)) > 0
 
 
 def test_neighboring_slot_leaks_a_withheld_center_unless_it_is_multiplied_by_zero():

@@ -64,8 +64,8 @@ class TaskRunner:
             AssignTask(self.parameters, segments, block_count, centers, True, needs_totals, count_ranges=count_ranges)
         )
 
-    def run_update(self, totals, centers, release, row_count, rule=TWO_ROW_RULE):
-        return self.run_task(UpdateTask(self.parameters, row_count, (totals,), centers, release, rule))
+    def run_update(self, totals, centers, release, row_count, rule=TWO_ROW_RULE, **options):
+        return self.run_task(UpdateTask(self.parameters, row_count, (totals,), centers, release, rule, **options))
 
     def run_validation(self, segments, row_counts):
         outputs = tuple(f"validated-{index}" for index in range(len(segments)))

@@ -42,6 +42,8 @@ class UpdateTask(Message, frozen=True, tag="update"):
     """Whether all `centers` are flagged, whatever `release` says."""
     stores_counts: bool = False
     """Whether the cluster counts are an output too."""
+    cluster_range: tuple[int, int] | None = None
+    """The start and end of the clusters that a part of the update recomputes. The others keep their center and flag."""
 
     @property
     def inputs(self) -> tuple[str, ...]:

@@ -58,10 +58,26 @@ def _evaluate_in_slices(circuit: Circuit, copies: Sequence[Sharing]) -> Sharing:
     return convert_to_prime(outputs.reshape(len(outputs), -1))
 
 
+def _select_clusters(values: Sharing, start: int, end: int) -> Sharing:
+    return concatenate([copy[start:end] for copy in unstack_copies(values)])
+
+
+def replace_clusters(values: Sharing, updated: Sharing, start: int, end: int) -> Sharing:
+    """Return values[center, :] with `updated` in place of the range. Both are as from `stack_copies`."""
+    pairs = zip(unstack_copies(values), unstack_copies(updated), strict=True)
+    return concatenate([part for copy, new in pairs for part in (copy[:start], new, copy[end:]) if len(part)])
+
+
 def update_centers(
-    totals: Sharing, centers: Sharing, flags: Sharing, parameters: JobParameters, row_count: int, rule: ReleaseRule
+    totals: Sharing,
+    centers: Sharing,
+    flags: Sharing,
+    parameters: JobParameters,
+    row_count: int,
+    rule: ReleaseRule,
+    cluster_range: tuple[int, int] | None = None,
 ) -> tuple[Sharing, Sharing]:
-    """Return the next degree-D centers[center, feature] and flags[center, 1].
+    """Return the next degree-D centers[center, feature] and flags[center, 1], of `cluster_range` or of all.
 
     totals[center, feature + count + holder] must have the cluster counts of `rule.holder_count` holders. All arguments
     and results are as from `stack_copies`.
@@ -69,6 +85,10 @@ def update_centers(
     program, precision_bits, feature_count = totals.program, parameters.precision_bits, parameters.feature_count
     bit_count, counts = parameters.get_division_bits(row_count), totals[:, feature_count, None]
     check_row_count(counts[: parameters.cluster_count, 0], row_count)
+    if cluster_range:
+        totals, counts, centers, flags = (
+            _select_clusters(each, *cluster_range) for each in (totals, counts, centers, flags)
+        )
     fallback = centers + flags * (1 << precision_bits)
     if rule.holder_count:
         dominant_counts = [

@@ -7,7 +7,7 @@ from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.records import JobRecord, Manifest, list_group_segments
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.release import choose_release_rule
-from coded_kmeans.planning.sizing import MINIMUM_BATCH_MEMORY_BYTES, choose_batch_memory_bytes, choose_batch_sizes
+from coded_kmeans.planning.sizing import choose_batch_sizes, choose_task_memory_bytes
 
 HOLDER_BYTES_PER_BLOCK = 96
 """In the pass before the final update, each holder of a batch adds a weight row that is as wide as the batch."""
@@ -28,7 +28,7 @@ def plan_batches(cluster: ClusterConfig, job: JobRecord, manifests: Sequence[Man
     """Return `JobRecord.batch_sizes`. The counts by holder at most double the memory of a full batch."""
     layout, holder_count = job.get_layout(cluster), len({manifest.holder for manifest in manifests})
     rule = choose_release_rule(job.parameters, holder_count, job.parameters.iteration_count)
-    memory_bytes = max(choose_batch_memory_bytes(cluster.worker_memory_budget_bytes), MINIMUM_BATCH_MEMORY_BYTES)
+    memory_bytes = choose_task_memory_bytes(cluster.worker_memory_budget_bytes)
 
     def plan_group(group_index: int) -> tuple[int, ...]:
         segments = [

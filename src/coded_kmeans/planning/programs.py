@@ -46,7 +46,7 @@ from coded_kmeans.lloyd.assignment import assign_rows
 from coded_kmeans.lloyd.layout import ShareKind, ShareLayout
 from coded_kmeans.lloyd.release import build_release
 from coded_kmeans.lloyd.sums import insert_absent_holders
-from coded_kmeans.lloyd.update import update_centers
+from coded_kmeans.lloyd.update import replace_clusters, update_centers
 from coded_kmeans.lloyd.validation import validate_rows
 from coded_kmeans.mpc.masks.storage import prepare_masks
 from coded_kmeans.mpc.primitives.combinations import exchange_with_combinations
@@ -112,8 +112,13 @@ def _add_update(program: Program, task: UpdateTask) -> Outputs:
     totals = _read_sum(program, layout, "totals", task.totals, task.release_rule.holder_count)
     centers = _read_sum(program, layout, "centers", [task.centers])
     totals, centers, flags = map(stack_copies, (totals, centers, read_flags(program, task)))
-    centers, flags = update_centers(totals, centers, flags, task.parameters, task.row_count, task.release_rule)
-    outputs: Outputs = {"centers": centers, "release": build_release(centers, flags)}
+    new_centers, new_flags = update_centers(
+        totals, centers, flags, task.parameters, task.row_count, task.release_rule, task.cluster_range
+    )
+    if task.cluster_range:
+        new_centers = replace_clusters(centers, new_centers, *task.cluster_range)
+        new_flags = replace_clusters(flags, new_flags, *task.cluster_range)
+    outputs: Outputs = {"centers": new_centers, "release": build_release(new_centers, new_flags)}
     if task.stores_counts:
         outputs["counts"] = totals[:, task.parameters.feature_count, None]
     outputs = {kind: merge_stacked_copies(values) for kind, values in outputs.items()}

@@ -4,13 +4,15 @@ import functools
 import itertools
 from collections import Counter
 from collections.abc import Callable
+from typing import TypeGuard
 
 from coded_kmeans.api.config import ClusterConfig
-from coded_kmeans.api.tasks import AssignTask, SlicedTask, TransferPart, TransferTask, ValidateTask
+from coded_kmeans.api.tasks import AssignTask, SlicedTask, Task, TransferPart, TransferTask, UpdateTask, ValidateTask
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.lloyd.assignment import plan_batch
 from coded_kmeans.lloyd.layout import ShareKind, ShareLayout
 from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.lloyd.release import ReleaseRule
 from coded_kmeans.mpc.runtime.cost import Cost
 from coded_kmeans.mpc.slices.agreement import count_epoch_slices
 from coded_kmeans.net.interface import MAXIMUM_PAYLOAD_BYTES
@@ -26,6 +28,8 @@ MINIMUM_ATTEMPT_MEMORY_BYTES = 128 * 2**20
 """The reserve takes nothing from this part of a budget, so a worker may exceed a budget below their sum."""
 MINIMUM_BATCH_MEMORY_BYTES = 24 * 2**20
 """The reserve and the extra pads shrink no batch below this size."""
+MINIMUM_UPDATE_VALUE_COUNT = 2048
+"""An update of this many coordinates and counts by holder is not divided: most of its memory is a fixed cost."""
 MAXIMUM_SEGMENT_BLOCKS = 1024
 MAXIMUM_SEGMENT_BYTES = 2**20
 """Of one worker's share."""
@@ -46,8 +50,15 @@ def count_disk_bytes(layout: ShareLayout, block_count: int, batch_count: int) ->
 
 
 @functools.lru_cache(64)
-def predict_task_cost(group: GroupParameters, task: SlicedTask) -> Cost:
+def predict_task_cost(group: GroupParameters, task: SlicedTask | UpdateTask) -> Cost:
     return build_program(group, task).predict_cost()
+
+
+def reserves_memory(task: Task, group: GroupParameters) -> TypeGuard[SlicedTask | UpdateTask]:
+    """Return whether the attempts of `task` count in the admission. RESERVED_MEMORY_BYTES covers a small update."""
+    if isinstance(task, UpdateTask):
+        return predict_task_cost(group, task).memory_bytes > MINIMUM_BATCH_MEMORY_BYTES
+    return isinstance(task, SlicedTask)
 
 
 @functools.lru_cache(64)
@@ -89,6 +100,11 @@ def choose_batch_memory_bytes(budget_bytes: int) -> float:
     return min(budget_bytes * BATCH_BUDGET_FRACTION, max(unreserved_bytes, MINIMUM_BATCH_MEMORY_BYTES))
 
 
+def choose_task_memory_bytes(budget_bytes: int) -> float:
+    """Return the memory of one batch, as a limit for other work. A tiny budget does not lower it further."""
+    return max(choose_batch_memory_bytes(budget_bytes), MINIMUM_BATCH_MEMORY_BYTES)
+
+
 def _round_block_limit(layout: ShareLayout, block_limit: int) -> int:
     """Round `block_limit` down to a count that fills the masks of the slices of whole epochs, if there is one."""
     parameters = layout.parameters
@@ -125,8 +141,21 @@ def choose_copy_block_limit(layout: ShareLayout, budget_bytes: int) -> int:
     """Return the most blocks in a batch that is copied to another group. A transfer is not divided into slices."""
     task = TransferTask(layout.parameters, (TransferPart("rows", (), _PROBE_BLOCK_COUNT),), 0)
     cost = build_program(layout.group, task).predict_cost()
-    memory_scale = max(choose_batch_memory_bytes(budget_bytes), MINIMUM_BATCH_MEMORY_BYTES) / cost.memory_bytes
+    memory_scale = choose_task_memory_bytes(budget_bytes) / cost.memory_bytes
     return int(_PROBE_BLOCK_COUNT * min(memory_scale, MAXIMUM_PAYLOAD_BYTES / 2 / cost.largest_message_bytes))
+
+
+@functools.lru_cache(64)
+def choose_updated_cluster_count(layout: ShareLayout, row_count: int, rule: ReleaseRule, budget_bytes: int) -> int:
+    """Return how many centers one task of an update recomputes, within the memory of one batch."""
+    parameters, memory_bytes = layout.parameters, choose_task_memory_bytes(budget_bytes)
+    count = parameters.cluster_count
+    while count > 1 and count * (parameters.feature_count + rule.holder_count) > MINIMUM_UPDATE_VALUE_COUNT:
+        task = UpdateTask(parameters, row_count, ("",), "", None, rule, cluster_range=(0, count))
+        if predict_task_cost(layout.group, task).memory_bytes <= memory_bytes:
+            break
+        count = -(-count // 2)
+    return count
 
 
 def choose_segment_block_count(layout: ShareLayout, batch_block_limit: int) -> int:

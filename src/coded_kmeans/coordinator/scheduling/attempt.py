@@ -18,7 +18,7 @@ from coded_kmeans.api.control import (
     Reported,
 )
 from coded_kmeans.api.frames import ATTEMPT_ID_BYTES
-from coded_kmeans.api.tasks import SlicedTask, Task
+from coded_kmeans.api.tasks import Task
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.scheduling.admission import BatchLoad
 from coded_kmeans.coordinator.scheduling.attempt_state import AttemptState, Disconnect, Failure, Received, Success, Tick
@@ -28,7 +28,7 @@ from coded_kmeans.coordinator.waiting import ChangeSignal
 from coded_kmeans.mpc.runtime.cost import Cost
 from coded_kmeans.mpc.runtime.leader_load import LeaderLoad, LeaderPool
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
-from coded_kmeans.planning.sizing import predict_task_cost
+from coded_kmeans.planning.sizing import predict_task_cost, reserves_memory
 
 TICK_SECONDS = 0.05
 MAXIMUM_EAGER_LEADER_COUNT = 16
@@ -98,7 +98,7 @@ class Attempt:
         offset = workers.index(first_leader) if first_leader in workers else int.from_bytes(self.plan.attempt_id)
         self._load = LeaderLoad(leaders, offset % group.size)
         self.state = AttemptState(self.plan, group, timeout_factor, self._started_at, self._load)
-        if memory and isinstance(task, SlicedTask):
+        if memory and reserves_memory(task, group):
             self._memory, self._reservation = memory, Reservation(predict_task_cost(group, task), self._load)
         else:
             self._memory, self._reservation = GroupMemory(0), Reservation(Cost(0, 0, 0, 0), self._load)

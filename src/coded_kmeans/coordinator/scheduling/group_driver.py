@@ -6,7 +6,7 @@ from typing import cast
 
 from msgspec.structs import replace
 
-from coded_kmeans.api.tasks import AssignTask, JobTask, SampleTask, SlicedTask, TransferTask
+from coded_kmeans.api.tasks import AssignTask, JobTask, SampleTask, TransferTask
 from coded_kmeans.coordinator.context import Context, Stall
 from coded_kmeans.coordinator.masks.pool import MaskPool
 from coded_kmeans.coordinator.scheduling.admission import BatchLoad, admits_batch
@@ -33,7 +33,7 @@ from coded_kmeans.errors import UnavailableError
 from coded_kmeans.mpc.masks.format import MaskFormat
 from coded_kmeans.mpc.runtime.leader_load import LeaderPool
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
-from coded_kmeans.planning.sizing import predict_task_cost
+from coded_kmeans.planning.sizing import predict_task_cost, reserves_memory
 
 PERIOD_SECONDS = 0.25
 INPUT_STALL_SECONDS = 10.0
@@ -191,7 +191,7 @@ class GroupDriver:
 
     def _request_memory(self, ready: ReadyTask, task: JobTask) -> bool:
         """Return whether an attempt of `task` may start now. The queue keeps one kind from starving another."""
-        if not isinstance(task, SlicedTask):
+        if not reserves_memory(task, ready.group):
             return True
         if not ready.lacks_centers:
             self._memory_queue.setdefault(ready.key)

@@ -71,10 +71,15 @@ class TaskKey(NamedTuple):
     pass_index: int
     kind: TaskKind
     number: int
-    """The batch index of an assignment, the receiving group's index of a scatter, and 0 for the update.
+    """The batch index of an assignment, and the receiving group's index of a scatter.
 
-    That of a gather identifies the batches whose totals it adds.
+    That of a gather identifies the batches whose totals it adds. That of an update counts the clusters that remain for
+    later parts.
     """
+
+    @property
+    def is_partial_update(self) -> bool:
+        return self.kind == "update" and self.number > 0
 
     def format_key(self) -> str:
         if self.kind == "validate":

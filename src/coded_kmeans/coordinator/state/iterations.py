@@ -18,9 +18,11 @@ from coded_kmeans.api.requests import TaskKind
 from coded_kmeans.api.tasks import AssignTask, JobTask, TransferPart, TransferTask, UpdateTask
 from coded_kmeans.coordinator.state.catalog import BatchCopy, TaskKey
 from coded_kmeans.coordinator.state.job_records import JobRecords
+from coded_kmeans.coordinator.state.live_objects import list_update_outputs
 from coded_kmeans.coordinator.state.ready_task import ReadyTask
 from coded_kmeans.coordinator.state.start import HOME_GROUP_INDEX, JobStart
 from coded_kmeans.lloyd.layout import CountRanges
+from coded_kmeans.planning.sizing import choose_updated_cluster_count
 
 
 class JobIterations:
@@ -128,7 +130,7 @@ class JobIterations:
 
     def _iterate_update_tasks(self) -> Iterator[ReadyTask]:
         job, pass_index = self._job, self._job.committed_iteration
-        rule, commits = self._records.get_release_rule(pass_index), self._records.commits
+        rule = self._records.get_release_rule(pass_index)
 
         def create_task(kind: TaskKind, number: int, group_index: int, task: JobTask) -> ReadyTask:
             key = TaskKey(job.job_id, pass_index, kind, number)
@@ -148,12 +150,31 @@ class JobIterations:
                 scatter = TransferTask(job.parameters, parts, group_index)
                 yield create_task("scatter", group_index, HOME_GROUP_INDEX, scatter)
         if (inputs := _require_all(home_totals)) and (centers := self._get_centers(pass_index, HOME_GROUP_INDEX)):
-            release, flags_all = (
-                (commits[-1].find_flags(HOME_GROUP_INDEX), False) if commits else self._start.get_flags()
-            )
-            stores_counts = self._records.stores_counts(pass_index)
-            update = UpdateTask(job.parameters, job.row_count, inputs, centers, release, rule, flags_all, stores_counts)
-            yield create_task("update", HOME_GROUP_INDEX, HOME_GROUP_INDEX, update)
+            update = self._plan_update(inputs, centers)
+            remaining_count = job.parameters.cluster_count - update.cluster_range[1] if update.cluster_range else 0
+            if not self._list_update_parts():
+                yield create_task("update", remaining_count, HOME_GROUP_INDEX, update)
+
+    def _plan_update(self, totals: tuple[str, ...], centers: str) -> UpdateTask:
+        """Return the whole update, or its next part. That reads the centers and flags of the previous part."""
+        records, job, pass_index = self._records, self._job, self._job.committed_iteration
+        rule, commits, cluster_count = (
+            records.get_release_rule(pass_index),
+            records.commits,
+            job.parameters.cluster_count,
+        )
+        release, flags_all = (commits[-1].find_flags(HOME_GROUP_INDEX), False) if commits else self._start.get_flags()
+        start = 0
+        if keys := [key for key in records.results if key.pass_index == pass_index and key.is_partial_update]:
+            start, flags_all = cluster_count - min(keys).number, False
+            centers, release = list_update_outputs(records.results[min(keys)])
+        count = choose_updated_cluster_count(records.layout, job.row_count, rule, records.cluster.batch_budget_bytes)
+        end = min(start + count, cluster_count)
+        stores_counts = records.stores_counts(pass_index) and end == cluster_count
+        cluster_range = (start, end) if end - start < cluster_count else None
+        return UpdateTask(
+            job.parameters, job.row_count, totals, centers, release, rule, flags_all, stores_counts, cluster_range
+        )
 
 
 def _require_all(names: list[str | None]) -> tuple[str, ...]:

@@ -8,7 +8,7 @@ from typing import TypeAlias
 
 from coded_kmeans.api.objects import format_object_name
 from coded_kmeans.api.requests import Segment
-from coded_kmeans.coordinator.state.catalog import TaskKey
+from coded_kmeans.coordinator.state.catalog import TaskKey, TaskResult
 from coded_kmeans.coordinator.state.job_records import JobRecords
 from coded_kmeans.coordinator.state.start import HOME_GROUP_INDEX, JobStart
 from coded_kmeans.coordinator.state.uploads.validation_tasks import (
@@ -64,18 +64,26 @@ def _iterate_rows(records: JobRecords, validation_tasks: ValidationTasks) -> _Ob
 
 def has_update(records: JobRecords, pass_index: int) -> bool:
     """Return whether the totals of the pass have been consumed. If the update's result is lost, the pass runs again."""
-    key = TaskKey(records.job.job_id, pass_index, "update", HOME_GROUP_INDEX)
+    key = TaskKey(records.job.job_id, pass_index, "update", 0)
     return pass_index < records.job.committed_iteration or key in records.results
+
+
+def list_update_outputs(result: TaskResult) -> tuple[str, str]:
+    """Return the names of the centers and the release of an update or a scatter."""
+    format_name = functools.partial(format_object_name, result.key.job_id, suffix=result.attempt_id)
+    return format_name("centers"), format_name("release")
 
 
 def _iterate_task_outputs(records: JobRecords) -> _Objects:
     job, get_format = records.job, records.layout.get_format
     for (_, pass_index, kind, number), result in records.results.items():
         format_name = functools.partial(format_object_name, job.job_id, suffix=result.attempt_id)
-        if kind in ("update", "scatter"):
-            yield format_name("centers"), number, get_format("centers")
-            yield format_name("release"), number, get_format("release")
-        if kind == "update" and records.stores_counts(pass_index):
+        if kind in ("update", "scatter") and not (result.key.is_partial_update and has_update(records, pass_index)):
+            centers, release = list_update_outputs(result)
+            group_index = number if kind == "scatter" else HOME_GROUP_INDEX
+            yield centers, group_index, get_format("centers")
+            yield release, group_index, get_format("release")
+        if kind == "update" and not number and records.stores_counts(pass_index):
             yield format_name("counts"), number, get_format("counts")
         if (
             kind in ("assign", "gather")
