@@ -12,14 +12,15 @@ from msgspec import structs
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.records import Commit, JobRecord, Manifest
 from coded_kmeans.api.requests import Segment
-from coded_kmeans.api.tasks import TransferPart, TransferTask
+from coded_kmeans.api.tasks import TransferTask
 from coded_kmeans.client.job_file import JobSpec
-from coded_kmeans.coordinator.scheduling.mover import list_useful_moves
+from coded_kmeans.coordinator.scheduling.mover import list_transfer_parts, list_useful_moves
 from coded_kmeans.coordinator.state.catalog import BatchCopy, TaskKey, TaskResult
 from coded_kmeans.coordinator.state.progress import JobProgress
+from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.net.interface import MAXIMUM_PAYLOAD_BYTES
 from coded_kmeans.planning.programs import build_program
-from coded_kmeans.planning.sizing import choose_batch_block_limit
+from coded_kmeans.planning.sizing import RESERVED_MEMORY_BYTES, choose_batch_block_limit, choose_segment_block_count
 from tests.starts.support import create_job
 
 JOB_ID = "0" * 16
@@ -144,18 +145,23 @@ def test_labels_are_in_the_group_that_the_commit_names(label_groups, expected_gr
     assert progress.locate_labels("b", 1) == {}
 
 
-@pytest.mark.parametrize(("cluster_count", "feature_count", "is_copied"), [(2, 128, False), (64, 32, True)])
-def test_copy_fits_the_frame_limit_and_the_memory_of_a_batch(cluster_count, feature_count, is_copied):
-    progress = create_progress([0, 6])
+@pytest.mark.parametrize(("cluster_count", "feature_count"), [(2, 128), (64, 32)])
+def test_transfers_of_a_copy_fit_the_frame_limit_and_the_reserved_memory(cluster_count, feature_count):
+    progress = create_progress([0, 1])
     cluster, parameters = progress.cluster, create_job(cluster_count, feature_count, 16).parameters
-    block_count = choose_batch_block_limit(cluster, parameters)
-    segments = (Segment("rows", 1, block_count * cluster.group.block_row_count),) * 6
+    block_limit = choose_batch_block_limit(cluster, parameters)
+    block_count = choose_segment_block_count(ShareLayout(cluster.group, parameters), block_limit)
+    names = tuple(map(str, range(block_limit // block_count)))
+    segments = tuple(Segment(name, 1, block_count * cluster.group.block_row_count) for name in names)
     progress = replace(
         progress,
-        job=structs.replace(progress.job, parameters=parameters, batch_block_limit=block_count),
+        job=structs.replace(progress.job, parameters=parameters, batch_sizes=((), (len(names),))),
         manifests=(structs.replace(progress.manifests[0], segments=segments),),
     )
-    assert bool(list(list_useful_moves(progress, 1))) == is_copied
-    task = TransferTask(parameters, (TransferPart("rows", (), block_count),), 0)
-    cost = build_program(cluster.group, task).predict_cost()
-    assert (cost.largest_message_bytes <= MAXIMUM_PAYLOAD_BYTES) == is_copied
+    parts = list_transfer_parts(progress, progress.batches[0])
+    assert sum((part.inputs for part in parts), ()) == names
+    for part in parts:
+        cost = build_program(cluster.group, TransferTask(parameters, (part,), 0)).predict_cost()
+        assert part.block_count == block_count * len(part.inputs)
+        assert cost.largest_message_bytes <= MAXIMUM_PAYLOAD_BYTES
+        assert 2 * cost.memory_bytes <= RESERVED_MEMORY_BYTES / 3

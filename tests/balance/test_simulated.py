@@ -56,6 +56,16 @@ def test_lost_copy_is_forgotten():
     assert any("/copy/" in key for key in history.deleted_keys)
 
 
+def test_copy_in_several_parts_is_used_and_is_forgotten_after_the_loss_of_one(monkeypatch):
+    def prepare_cluster(cluster, injector, history):
+        call_after_write(cluster, "/update/", lambda: delete_objects(cluster, history.copies[0].object_names[1]))
+
+    monkeypatch.setattr(mover, "choose_copy_block_limit", lambda *_: 1)
+    history = run_job(3, (1, 4), BATCH_COUNT, iteration_count=1, prepare_cluster=prepare_cluster, block_count=3)
+    assert history.count_batches(0)[0] > BATCH_COUNT
+    assert any("/copy/" in key for key in history.deleted_keys)
+
+
 def test_repair_restores_a_copy_and_its_labels():
     """The workload ends by requiring each committed object on every worker of the group that computed it."""
     repaired_copies = []

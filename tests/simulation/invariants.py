@@ -101,7 +101,7 @@ class StorageMonitor:
                 self._result_writers[key] = {name: self.list_writers(name) for name in names}
                 self._check_quorum(key, names)
             elif "/copy/" in key:
-                self._check_quorum(key, [decode_record(value, BatchCopy).object_name])
+                self._check_quorum(key, decode_record(value, BatchCopy).object_names)
             elif "/commit/" in key:
                 commit = decode_record(value, Commit)
                 self._check(len(commit.releases) == len(commit.centers), f"{key} lacks releases")

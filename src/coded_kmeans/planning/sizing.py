@@ -28,6 +28,8 @@ MINIMUM_ATTEMPT_MEMORY_BYTES = 128 * 2**20
 """The reserve takes nothing from this part of a budget, so a worker may exceed a budget below their sum."""
 MINIMUM_BATCH_MEMORY_BYTES = 24 * 2**20
 """The reserve and the extra pads shrink no batch below this size."""
+COPY_MEMORY_BYTES = 128 * 2**20
+"""The part of RESERVED_MEMORY_BYTES for the transfers of batches."""
 MINIMUM_UPDATE_VALUE_COUNT = 2048
 """An update of this many coordinates and counts by holder is not divided: most of its memory is a fixed cost."""
 MAXIMUM_SEGMENT_BLOCKS = 1024
@@ -137,12 +139,11 @@ def choose_validation_block_limit(layout: ShareLayout, batch_block_limit: int) -
 
 
 @functools.lru_cache(64)
-def choose_copy_block_limit(layout: ShareLayout, budget_bytes: int) -> int:
-    """Return the most blocks in a batch that is copied to another group. A transfer is not divided into slices."""
+def choose_copy_block_limit(layout: ShareLayout, group_count: int) -> int:
+    """Return the most blocks in one transfer of a batch's rows. The home group can be part of one for each group."""
     task = TransferTask(layout.parameters, (TransferPart("rows", (), _PROBE_BLOCK_COUNT),), 0)
     cost = build_program(layout.group, task).predict_cost()
-    memory_scale = choose_task_memory_bytes(budget_bytes) / cost.memory_bytes
-    return int(_PROBE_BLOCK_COUNT * min(memory_scale, MAXIMUM_PAYLOAD_BYTES / 2 / cost.largest_message_bytes))
+    return _PROBE_BLOCK_COUNT * COPY_MEMORY_BYTES // (group_count * cost.memory_bytes)
 
 
 @functools.lru_cache(64)

@@ -129,7 +129,7 @@ class JobMaintenance:
                 continue
             await self._delete_unusable_results(progress, lost_names)
             for copy in progress.copies.values():
-                if copy.object_name in lost_names:
+                if not lost_names.isdisjoint(copy.object_names):
                     await self._delete_record(progress, format_copy_key(progress.job.job_id, copy.batch_index), copy)
 
     async def _delete_unusable_results(self, progress: JobProgress, lost_names: set[str]) -> None:

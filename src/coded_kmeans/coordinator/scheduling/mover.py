@@ -24,7 +24,7 @@ from coded_kmeans.coordinator.state.uploads.storage_checks import check_free_dis
 from coded_kmeans.coordinator.waiting import repeat_forever, retry_until_available
 from coded_kmeans.errors import RefusedError
 from coded_kmeans.mpc.runtime.messages import build_mask
-from coded_kmeans.planning.sizing import BATCHES_IN_FLIGHT, choose_copy_block_limit
+from coded_kmeans.planning.sizing import BATCHES_IN_FLIGHT, choose_batch_sizes, choose_copy_block_limit
 
 PERIOD_SECONDS = 1.0
 RETRY_DELAY_SECONDS = (1.0, 300.0)
@@ -73,18 +73,29 @@ def list_useful_moves(progress: JobProgress, source_index: int) -> Iterator[tupl
         if group_indexes == (source_index,):
             candidates.append(batch)
     source_rows = sum(batch.row_count for batch in candidates) + sum(each.row_count for each in results[source_index])
-    block_limit = choose_copy_block_limit(progress.layout, progress.cluster.worker_memory_budget_bytes)
-    movable = [batch for batch in candidates[BATCHES_IN_FLIGHT:] if batch.block_count <= block_limit]
     # Only the home group is connected to all others.
     receivers = range(progress.cluster.group_count) if source_index == HOME_GROUP_INDEX else [HOME_GROUP_INDEX]
     for index in sorted(set(receivers) - {source_index}, key=remaining_rows.__getitem__):
         finished, remaining = sum(each.row_count for each in results[index]), remaining_rows[index]
         batch_row_count = max((batch.row_count for batch in candidates), default=0)
         slowdown = _estimate_slowdown(results[source_index], results[index], batch_row_count)
-        for batch in reversed(movable):
+        for batch in reversed(candidates[BATCHES_IN_FLIGHT:]):
             is_earlier = finished + remaining + batch.row_count < source_rows * slowdown
             if not remaining or (is_earlier and finished >= remaining):  # Earlier in the pass, the speeds are noise.
                 yield batch, index
+
+
+def list_transfer_parts(progress: JobProgress, batch: Batch) -> list[TransferPart]:
+    """Divide the segments of `batch` into consecutive transfers, which are not sliced and reserve no memory."""
+    # With twice the largest segment, every part is at least half full.
+    block_limit = max(
+        choose_copy_block_limit(progress.layout, progress.cluster.group_count), 2 * max(batch.block_counts)
+    )
+    ends = itertools.accumulate(choose_batch_sizes(list(batch.block_counts), block_limit), initial=0)
+    return [
+        TransferPart("rows", batch.object_names[start:end], sum(batch.block_counts[start:end]))
+        for start, end in itertools.pairwise(ends)
+    ]
 
 
 class BatchMover:
@@ -120,31 +131,42 @@ class BatchMover:
                     return
 
     async def _move_batch(self, progress: JobProgress, batch: Batch, receiver_index: int) -> None:
-        context, job_id = self._context, progress.job.job_id
+        job_id, parts, objects = progress.job.job_id, list_transfer_parts(progress, batch), []
+        for part in parts:
+            attempt = self._create_attempt(progress, part, receiver_index)
+            try:
+                if not isinstance(outcome := await attempt.run(), Success):
+                    logger.warning(
+                        "job %s: the transfer of batch %d was abandoned: %s", job_id, batch.index, outcome.reason
+                    )
+                    break
+                objects.append((format_object_name(job_id, "rows", attempt.plan.attempt_id.hex()), part.block_count))
+                if len(objects) == len(parts):
+                    await self._record_copy(
+                        job_id, BatchCopy(batch.index, receiver_index, objects[0][0], (*objects[1:],))
+                    )
+                await attempt.wait_for_stragglers()
+            finally:
+                attempt.end()
+        else:
+            self._delay_seconds = RETRY_DELAY_SECONDS[0]
+            return
+        await asyncio.sleep(self._delay_seconds)
+        self._delay_seconds = min(2 * self._delay_seconds, RETRY_DELAY_SECONDS[1])
+
+    def _create_attempt(self, progress: JobProgress, part: TransferPart, receiver_index: int) -> Attempt:
+        context = self._context
         (fence_revision,) = self._fence.values()
-        part = TransferPart("rows", batch.object_names, batch.block_count)
-        attempt = Attempt(
+        return Attempt(
             context.registry,
             progress.layout.group,
             task=TransferTask(progress.job.parameters, (part,), receiver_index),
             group_index=self._group_index,
             fence=fence_revision,
             workers=context.get_members(self._group_index) + context.get_members(receiver_index),
-            job_id=job_id,
+            job_id=progress.job.job_id,
             omitted_workers=context.suspects.excluded_workers,
         )
-        try:
-            if isinstance(outcome := await attempt.run(), Success):
-                object_name = format_object_name(job_id, "rows", attempt.plan.attempt_id.hex())
-                await self._record_copy(job_id, BatchCopy(batch.index, receiver_index, object_name))
-                await attempt.wait_for_stragglers()
-                self._delay_seconds = RETRY_DELAY_SECONDS[0]
-                return
-        finally:
-            attempt.end()
-        logger.warning("job %s: the transfer of batch %d was abandoned: %s", job_id, batch.index, outcome.reason)
-        await asyncio.sleep(self._delay_seconds)
-        self._delay_seconds = min(2 * self._delay_seconds, RETRY_DELAY_SECONDS[1])
 
     async def _record_copy(self, job_id: str, copy: BatchCopy) -> None:
         context, key = self._context, format_copy_key(job_id, copy.batch_index)

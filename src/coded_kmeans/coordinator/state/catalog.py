@@ -106,6 +106,12 @@ class BatchCopy(msgspec.Struct, frozen=True):
     batch_index: int
     group_index: int
     object_name: str
+    further_parts: tuple[tuple[str, int], ...] = ()
+    """The name and the block count of each object that follows `object_name`."""
+
+    @property
+    def object_names(self) -> tuple[str, ...]:
+        return (self.object_name, *dict(self.further_parts))
 
 
 class Placement(msgspec.Struct, frozen=True):

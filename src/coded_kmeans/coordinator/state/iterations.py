@@ -117,7 +117,7 @@ class JobIterations:
         needs_holder_counts = self._records.get_release_rule(pass_index).holder_count > 0
         for batch, copy in self._order_batches():
             group_index, segments = (
-                (copy.group_index, (copy.object_name,)) if copy else (batch.group_index, batch.object_names)
+                (copy.group_index, copy.object_names) if copy else (batch.group_index, batch.object_names)
             )
             if ((centers := self._get_centers(pass_index, group_index)) is None) == is_early:
                 ranges = self._list_count_ranges(batch) if needs_holder_counts else ()

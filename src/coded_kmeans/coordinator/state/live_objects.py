@@ -59,7 +59,9 @@ def _iterate_rows(records: JobRecords, validation_tasks: ValidationTasks) -> _Ob
         for name, row_count in zip(task.outputs, task.row_counts, strict=True):
             yield name, group_index, _get_segment_format(layout, row_count)
     for index, copy in records.copies.items():
-        yield copy.object_name, copy.group_index, layout.get_format("rows", records.batches[index].block_count)
+        first_count = records.batches[index].block_count - sum(count for _, count in copy.further_parts)
+        for name, block_count in ((copy.object_name, first_count), *copy.further_parts):
+            yield name, copy.group_index, layout.get_format("rows", block_count)
 
 
 def has_update(records: JobRecords, pass_index: int) -> bool:
