@@ -40,6 +40,6 @@ Each kind had one slot whatever the others held, so that none starved. A first-c
 
 ## Not counted
 
-Updates, transfers, repairs and k-means++ must fit the reserve. A takeover's run counts once it has started, but does not wait for memory.
+Small updates, [transfers](bugs/admission-omits-memory.md), repairs and k-means++ must fit the reserve. A takeover's run counts once it has started, but does not wait for memory.
 While an epoch's tables are built, its messages exist too. In the other direction, a batch's rows are counted twice.
 With S > T, a resumed worker may receive dealings faster than it applies them.
