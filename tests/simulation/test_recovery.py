@@ -304,6 +304,21 @@ def test_upload_that_was_complete_in_time_survives_the_loss_of_its_staging(clust
     cluster.assert_result(job_id, "ab")
 
 
+def test_restore_keeps_an_upload_discarded_that_was_withdrawn_in_validation(cluster):
+    job_id = cluster.create_job("")
+    exclude_workers(cluster, [0, 1])  # No validation can run.
+    upload = cluster.start_call("b", "upload", job_id, ROWS["b"], name="rows")
+    cluster.advance_time(2)
+    upload.cancel()
+    cluster.call("b", "withdraw_upload", job_id, "rows")
+    for index in (0, 1):
+        cluster.call("admin", "readmit_worker", index)
+    saved = cluster.save_store()
+    cluster.upload_rows(job_id, "a")
+    cluster.restart_coordinators(saved)
+    cluster.finish_job(job_id, "a")
+
+
 def test_revocation_on_the_workers_applies_before_the_reconciliation(cluster):
     cluster.call("admin", "add_revocations", [compute_identity_revocation_id(Identity("holder", "a"))])
     with cluster.stop_machines(cluster.workers[:3]):

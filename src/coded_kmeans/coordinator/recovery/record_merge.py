@@ -132,6 +132,7 @@ class JobMerge:
             return min((self._context.registry.location_masks.get(name, 0).bit_count() for name in names), default=0)
 
         copied_ids, selected_ids = {each.staging_id for each in copies}, set()
+        stored = [each for each in stored if each.state != "discarded"]
         stored = [each for each in stored if each.state != "storing" or each.staging_id not in copied_ids]
         for staging in sorted(stored + copies, key=lambda each: -count_shares(each)):
             if writes.get(staging.format_key()) or staging.upload_id in ended_ids:
