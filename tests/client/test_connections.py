@@ -109,6 +109,21 @@ def test_stalled_connections_are_replaced_after_a_timeout(service, arguments):
     assert len(proxy.writers) > len(proxy.stalled_writers)
 
 
+def test_later_requests_on_a_stalled_connection_are_no_progress_of_an_earlier_one(service):
+    async def repeat_downloads(client):
+        await client.upload(JOB_ID, create_rows(5))
+        proxy.stalled_writers, downloads = list(proxy.writers), []
+        while not (downloads and downloads[0].done()):
+            assert len(downloads) < 20 * TIMEOUT_SECONDS / (2 * DELAY_SECONDS)
+            downloads.append(asyncio.create_task(client.download(JOB_ID)))
+            await asyncio.sleep(2 * DELAY_SECONDS)
+        await asyncio.gather(*downloads, return_exceptions=True)
+        await client.download(JOB_ID)
+
+    proxy = WorkerProxy()
+    proxy.run_client(service, repeat_downloads)
+
+
 def test_upload_follows_a_replacement_of_workers(service):
     async def replace_worker(role, index, request):
         if isinstance(request, BeginUpload):

@@ -9,7 +9,7 @@ from coded_kmeans.client.sync_client import Client
 from coded_kmeans.coordinator.handlers.replacement import assign_spare
 from coded_kmeans.coordinator.state.catalog import Placement
 from coded_kmeans.errors import InvalidInputError, RefusedError, UnavailableError
-from tests.cli.support import wait_until
+from tests.cli.support import CommandRunner, wait_until
 from tests.coordinator.support import start_cluster
 
 
@@ -76,6 +76,26 @@ def test_group_that_lost_4_of_6_hosts_is_rebuilt_after_its_jobs_are_deleted(clus
     cluster.admin.replace_worker(2)
     assert cluster.admin.replace_worker(3).groups == ((6, 7, 8, 9, 4, 5),)
     cluster.finish_job(cluster.create_job())
+
+
+def test_commands_name_and_delete_the_jobs_of_a_lost_group_after_a_restart(cluster, tmp_path):
+    job_id, profile = cluster.create_job(), cluster.directory / "profiles/admin.toml"
+    stop_workers(cluster, *range(5))
+    cluster.kill_processes("coordinators")
+    for index in range(5):
+        (cluster.directory / f"workers/{index}/config.toml").unlink()
+    cluster.launcher.start(detach=False)
+    with Client(profile, timeout_seconds=6) as admin:
+
+        def names_job():
+            with pytest.raises(UnavailableError) as raised:
+                admin.replace_worker(0)
+            return job_id in str(raised.value)
+
+        wait_until(names_job)
+    with CommandRunner(tmp_path).start_command("job", "delete", job_id, "--profile", profile) as process:
+        wait_until(lambda: cluster.run_with_catalog(lambda catalog: catalog.store.get(f"tombstone/{job_id}")))
+        process.terminate()  # No quorum can confirm the deletion yet.
 
 
 def test_spellings_that_an_earlier_release_stored_are_one_operator():

@@ -5,6 +5,7 @@ import bisect
 from collections import Counter, deque
 
 from coded_kmeans.errors import PermissionDeniedError, UnavailableError
+from coded_kmeans.net.interface import TransferCounts
 from coded_kmeans.net.peer_certificates import PeerCertificate, PeerCertificates, compute_identity_revocation_id
 from tests.simulation.scheduler import complete_future
 
@@ -96,7 +97,7 @@ class SimulatedConnection:
         self.remote = None
         self.is_closed = False
         self.queued_bytes = 0
-        self.transferred_bytes = 0
+        self.transfer_counts = TransferCounts()
         """Constant, because a simulated frame arrives at once."""
         self._fabric = network.fabric
         self._link = format_host(self.identity), format_host(peer)

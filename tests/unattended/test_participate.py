@@ -147,6 +147,15 @@ def test_rows_of_the_previous_night_are_refused(cluster, precision_bits):
     assert_result(participate(cluster, name), job_id, ROWS["a"])
 
 
+def test_stale_rows_of_one_upload_name_stay_refused_after_a_night_without_it(cluster):
+    for name, rows in (("business", ROWS["a"]), ("retail", NEW_ROWS)):
+        cluster.clients["a"].upload(job_id := cluster.create_job(holders="b", name="two-exports"), rows, name=name)
+        cluster.admin.seal_job(job_id)
+    cluster.create_job(holders="b", name="two-exports")
+    with pytest.raises(InvalidInputError, match="the rows equal those of upload 'business'"):
+        participate(cluster, "two-exports", name="business", on_receipt=lambda _: pytest.fail("the rows were saved"))
+
+
 def test_missed_cutoff_has_its_own_exit_status(cluster, tmp_path):
     runner, profile = CommandRunner(tmp_path), cluster.directory / "profiles/a.toml"
     np.save(tmp_path / "a.npy", ROWS["a"])

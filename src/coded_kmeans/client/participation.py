@@ -229,11 +229,11 @@ class Participation:
     async def _check_rows_are_new(self, status: JobStatus, rows: ScannedRows, is_resumed: bool) -> None:
         """An automatic restart must neither repeat the previous job's rows nor undo a withdrawal since that job."""
         jobs = await self.client.list_jobs()
-        previous_job = find_previous_job(jobs, status)
+        latest_job, previous_job = find_previous_job(jobs, status), find_previous_job(jobs, status, self.name)
         for job in jobs[jobs.index(previous_job) if previous_job else 0 :]:
             cause = None
             try:
-                if job is previous_job and (
+                if (job is previous_job or job is latest_job) and (
                     upload := await self._find_equal_upload(job.job_id, await self.client.list_uploads(job.job_id))
                 ):
                     cause = f"the rows equal those of upload {upload.name!r} to"
@@ -309,14 +309,15 @@ def _check_not_excluded(status: JobStatus) -> None:
         )
 
 
-def find_previous_job(jobs: list[JobStatus], current: JobStatus) -> JobStatus | None:
+def find_previous_job(jobs: list[JobStatus], current: JobStatus, upload_name: str | None = None) -> JobStatus | None:
     """Return the newest earlier job of the same name with an upload of the caller. `jobs` is ordered oldest first.
 
     A job that failed or was cancelled less than NIGHT_SECONDS before `current` was created is replaced by it.
+    With `upload_name`, no other upload counts.
     """
     for job in reversed(jobs):
         is_replaced = job.state in ("failed", "cancelled") and current.created_at < (job.ended_at or 0) + NIGHT_SECONDS
-        has_own_upload = any(upload.name for upload in job.uploads)
+        has_own_upload = any(each.name and upload_name in (None, each.name) for each in job.uploads)
         if job.name == current.name and job.created_at < current.created_at and has_own_upload and not is_replaced:
             return job
     return None

@@ -23,6 +23,7 @@ from coded_kmeans.net.interface import (
     MAXIMUM_PAYLOAD_BYTES,
     Buffer,
     Identity,
+    TransferCounts,
 )
 
 MAXIMUM_CLIENT_PAYLOAD_BYTES = 32 * 2**20
@@ -31,8 +32,8 @@ IO_THREAD_COUNT = 2
 """On loopback, 1, 2 and 3 threads move 430, 680 and 780 MB/s each way. The third costs 8% more CPU per byte."""
 MAXIMUM_UNDELIVERED_BYTES = 16 * 2**20
 """The I/O threads pause while more than this waits for the event loop."""
-TCP_BYTE_COUNTERS = struct.Struct("120xQQ")
-"""`tcpi_bytes_acked` and `tcpi_bytes_received` of `struct tcp_info` in <linux/tcp.h>."""
+TCP_BYTE_COUNTERS = struct.Struct("24xI92xQQ8xI")
+"""`tcpi_unacked`, `tcpi_bytes_acked`, `tcpi_bytes_received` and `tcpi_notsent_bytes` of `tcp_info` in <linux/tcp.h>."""
 
 logger = logging.getLogger(__name__)
 
@@ -59,11 +60,13 @@ class TlsConnection:
         return self._stream.get_queued_bytes()
 
     @property
-    def transferred_bytes(self) -> int:
+    def transfer_counts(self) -> TransferCounts:
         if self.is_closed:
-            return 0
+            return TransferCounts()
+        queued_bytes = self.queued_bytes  # An I/O thread may move them to the kernel meanwhile.
         tcp_info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_BYTE_COUNTERS.size)
-        return sum(TCP_BYTE_COUNTERS.unpack(tcp_info))
+        pending_segment_count, sent_bytes, received_bytes, unsent_bytes = TCP_BYTE_COUNTERS.unpack(tcp_info)
+        return TransferCounts(received_bytes, sent_bytes, any((queued_bytes, pending_segment_count, unsent_bytes)))
 
     def start(self, on_frame: Callable[[bytes, Buffer], None], on_close: Callable[[], None]) -> None:
         self._attach_stream()

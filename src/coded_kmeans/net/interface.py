@@ -1,7 +1,7 @@
 """The network interface that the roles use. `tls.py` implements it on sockets."""
 
 from collections.abc import Callable, Sequence
-from typing import Protocol, TypeAlias
+from typing import NamedTuple, Protocol, TypeAlias
 
 from coded_kmeans.net.identity import Identity as Identity
 from coded_kmeans.net.identity import Role as Role
@@ -14,6 +14,14 @@ MAXIMUM_HEADER_BYTES = 16 * 2**20
 MAXIMUM_PAYLOAD_BYTES = 256 * 2**20
 MAXIMUM_CONNECTION_BYTES = 2**38
 """A connection closes before it sends more than this under one key: RFC 8446 (5.5) allows 2**38.5 for AES-GCM."""
+
+
+class TransferCounts(NamedTuple):
+    received_bytes: int = 0
+    sent_bytes: int = 0
+    """Those that the peer's host has acknowledged."""
+    is_sending: bool = False
+    """Whether further bytes are queued or unacknowledged."""
 
 
 class Connection(Protocol):
@@ -30,8 +38,8 @@ class Connection(Protocol):
         """Bytes accepted by `send` that the operating system has not taken yet."""
 
     @property
-    def transferred_bytes(self) -> int:
-        """Bytes received, and sent bytes that the peer's host has acknowledged. Partial frames count. 0 once closed."""
+    def transfer_counts(self) -> TransferCounts:
+        """Partial frames count. All are 0 once the connection is closed."""
 
     def start(self, on_frame: Callable[[bytes, Buffer], None], on_close: Callable[[], None]) -> None:
         """Begin delivery. `on_frame` owns its payload; an exception from it closes the connection.

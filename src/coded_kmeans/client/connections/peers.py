@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator, Sequence
 from coded_kmeans.api.messages import Done
 from coded_kmeans.api.worker_requests import WorkerRequest
 from coded_kmeans.errors import CodedKMeansError, UnavailableError
-from coded_kmeans.net.interface import Buffer, Connection, Identity, Network
+from coded_kmeans.net.interface import Buffer, Connection, Identity, Network, TransferCounts
 from coded_kmeans.net.rpc import RpcClient
 
 INITIAL_BACKOFF_SECONDS = 0.02
@@ -31,9 +31,10 @@ class Peer:
         self._connect_lock = asyncio.Lock()
         self._loop: asyncio.AbstractEventLoop | None = None
 
-    def get_byte_counts(self) -> tuple[int, int]:
-        """Return a value that changes while the connection moves bytes."""
-        return (self._connection.transferred_bytes, self._connection.queued_bytes) if self._connection else (0, 0)
+    def get_byte_counts(self) -> tuple[TransferCounts, int]:
+        """Return the transfer counts and the queued bytes of the latest connection."""
+        assert self._connection is not None
+        return self._connection.transfer_counts, self._connection.queued_bytes
 
     async def connect(self) -> RpcClient:
         """Return the open connection, or a new one."""
@@ -70,6 +71,7 @@ class WorkerCall:
         self._rpc_client: RpcClient | None = None
         """The connection on which an attempt awaits its response."""
         self._transmission_count = 0
+        self._sent_counts, self._is_sending = (0, 0), False
 
     @property
     def has_succeeded(self) -> bool:
@@ -83,11 +85,17 @@ class WorkerCall:
     def is_first_attempt_pending(self) -> bool:
         return not self.has_succeeded and self.error is None
 
-    def get_progress(self) -> tuple[int, int] | None:
-        """Return a value that changes while the request or its response moves."""
+    def get_progress(self) -> tuple[int, int, int] | None:
+        """Return a value that changes while the request or a response moves. Later requests are no progress."""
         if self._rpc_client is None or self._transmission_count > MAXIMUM_TRANSMISSION_COUNT:
             return None
-        return self.worker.get_byte_counts()
+        counts, queued_bytes = self.worker.get_byte_counts()
+        if self._is_sending:
+            self._sent_counts, self._is_sending = (
+                (counts.sent_bytes, queued_bytes),
+                counts.is_sending or queued_bytes > 0,
+            )
+        return counts.received_bytes, *self._sent_counts
 
     def copy_payload(self) -> None:
         """Stop referencing the buffer that the payload is part of, even from an attempt that awaits its response."""
@@ -106,6 +114,7 @@ class WorkerCall:
             try:
                 rpc_client = self._rpc_client = await self.worker.connect()
                 self._transmission_count += 1
+                self._is_sending = True
                 _, self.response_payload = await rpc_client.call(request, Done, self._payload)
                 return
             except CodedKMeansError as error:

@@ -64,7 +64,7 @@ class RequestHandler:
         view = self._context.view
         needs_records = peer.role in ("holder", "admin") and not isinstance(request, GetClusterStatus)
         if needs_records:
-            await self._recovery.check_reports(_count_required_reports(self._context, request))
+            await self._check_reports(request)
         # The connection may have been accepted before this coordinator had read or recovered the revocations.
         view.peer_certificates.check_connection(connection)
         if not needs_records:
@@ -82,9 +82,17 @@ class RequestHandler:
         await self._check_same_store(request, reset_count)
         return response, b""
 
+    async def _check_reports(self, request: CoordinatorRequest) -> None:
+        try:
+            await self._recovery.check_reports(_count_required_reports(self._context, request))
+        except UnavailableError as error:
+            if isinstance(request, ReplaceWorker) and (job_ids := ", ".join(self._context.view.stored_jobs)):
+                raise UnavailableError(f"{error}; if the others are lost for good, delete jobs {job_ids}") from None
+            raise
+
     async def _check_same_store(self, request: CoordinatorRequest, reset_count: int) -> None:
         """A reconciliation that begins after this check finds the copies that preceded it."""
-        await self._recovery.check_reports(_count_required_reports(self._context, request))
+        await self._check_reports(request)
         if self._context.view.reset_count != reset_count:
             raise UnavailableError("the metadata store lost writes during the request")
 
