@@ -13,10 +13,10 @@ import pytest
 from coded_kmeans.api.config import CoordinatorConfig, load_config
 from coded_kmeans.cluster import etcd
 from coded_kmeans.cluster.directory import initialize_bundles, initialize_cluster
+from coded_kmeans.cluster.etcd_bootstrap import PROPOSER_TIMEOUT_SECONDS, TokenElection
 from coded_kmeans.cluster.inventory import Host, Inventory
 from coded_kmeans.cluster.launcher import LocalCluster, MemberStartError
 from coded_kmeans.errors import CodedKMeansError
-from coded_kmeans.metadata.identity import create_store_id
 from tests.support.etcd import EtcdCluster
 
 SUPPORTED_RELEASES = [("3.4.16", "1.13.15"), ("3.5.8", "1.19.8"), ("3.5.16", "1.24.0"), ("3.6.0", "1.23.9")]
@@ -102,7 +102,6 @@ class FiveHosts:
 
     def replace_store(self):
         """Hosts 0, 3 and 4 start an empty store, while hosts 1 and 2 are down with the earlier one."""
-        self.etcd.run_with_store(create_store_id)
         for launcher in self.launchers:
             launcher.stop()
         shutil.rmtree(self.launchers[0].directory / "metadata/0/data")
@@ -110,6 +109,15 @@ class FiveHosts:
             (self.launchers[index].directory / "metadata/bootstrapped").unlink()
         self.start_hosts(0, 3, 4)
         self.etcd.run_with_store(lambda store: store.transact({}, {"later": b""}), [0, 3, 4])
+
+    def read_keys(self, index):
+        entries = self.etcd.run_with_store(lambda store: store.get_range(""), [index])
+        return {entry.key for entry in entries} & {"key", "later"}
+
+    def assert_old_data_is_gone(self):
+        for index in (1, 2):
+            assert self.etcd.get_member_id(index) not in self.old_ids
+            assert self.read_keys(index) == {"later"}
 
     def assert_recovered(self):
         for index in (3, 4):
@@ -122,14 +130,19 @@ class FiveHosts:
 
 
 @pytest.fixture
-def hosts(tmp_path):
+def new_hosts(tmp_path):
     hosts = FiveHosts(tmp_path / "cluster")
     try:
-        hosts.save_value_and_wipe_members()
         yield hosts
     finally:
         for launcher in hosts.launchers:
             launcher.stop()
+
+
+@pytest.fixture
+def hosts(new_hosts):
+    new_hosts.save_value_and_wipe_members()
+    return new_hosts
 
 
 def test_two_of_five_members_rejoin_concurrently(hosts):
@@ -160,7 +173,48 @@ def test_two_of_five_members_rejoin_in_turn_and_the_workers_run_meanwhile(hosts,
 def test_members_of_a_replaced_store_rejoin_without_its_data(hosts):
     hosts.replace_store()
     hosts.start_hosts(1, 2)
-    for index in (1, 2):
-        assert hosts.etcd.get_member_id(index) not in hosts.old_ids
-        keys = {entry.key for entry in hosts.etcd.run_with_store(lambda store: store.get_range(""), [index])}
-        assert keys & {"key", "later"} == {"later"}
+    hosts.assert_old_data_is_gone()
+
+
+def test_members_of_a_replaced_store_that_start_first_do_not_disturb_the_new_one(hosts):
+    for _ in range(2):  # Each election gives the earlier store a higher term, with which its members would win.
+        for index in (0, 1, 2):
+            hosts.launchers[index].stop()
+        hosts.start_hosts(0, 1, 2)
+        hosts.etcd.run_with_store(lambda store: store.transact({}, {"key": b"saved"}))
+    hosts.replace_store()
+    for index in (0, 3, 4):
+        hosts.launchers[index].stop()
+    hosts.start_hosts(1, 2)
+    hosts.start_hosts(0, 3, 4)
+    for index in (0, 3, 4):
+        assert hosts.read_keys(index) == {"later"}
+    hosts.start_hosts(1, 2)
+    hosts.assert_old_data_is_gone()
+
+
+def test_bootstrap_resumes_after_a_stop_and_admits_late_members_and_a_lost_bundle(new_hosts):
+    hosts = new_hosts
+    hosts.start_hosts(4)
+    hosts.launchers[4].stop()
+    for index in (4, 3, 2):
+        hosts.start_hosts(index)
+    hosts.etcd.run_with_store(lambda store: store.transact({}, {"key": b""}), [2, 3, 4])
+    hosts.start_hosts(0, 1)
+    assert hosts.read_keys(0) == hosts.read_keys(1) == {"key"}
+    old_id = hosts.etcd.get_member_id(1)
+    hosts.launchers[1].stop()
+    shutil.rmtree(hosts.launchers[1].directory / "metadata/1/data")
+    (hosts.launchers[1].directory / "metadata/bootstrapped").unlink()
+    hosts.start_hosts(1)
+    assert hosts.read_keys(1) == {"key"} and hosts.etcd.get_member_id(1) != old_id
+
+
+def test_follower_keeps_its_vote_while_the_proposer_may_be_starting():
+    late, proposer, follower = (TokenElection(index, quorum=2) for index in range(3))
+    assert proposer.update_vote({2: follower.vote}, 0) is None
+    assert follower.update_vote({1: proposer.vote}, 0) is None
+    assert proposer.update_vote({2: follower.vote}, 0) == proposer.vote
+    for now, expected_token in ((PROPOSER_TIMEOUT_SECONDS, None), (PROPOSER_TIMEOUT_SECONDS + 1, late.vote)):
+        assert follower.update_vote({0: late.vote}, now) is None
+        assert late.update_vote({2: follower.vote}, now) == expected_token

@@ -46,7 +46,7 @@ def test_bundles_and_profiles_are_self_contained(tmp_path):
         "--listen-peer-urls=https://0.0.0.0:7401",
         "--initial-advertise-peer-urls=https://127.0.0.2:7401",
         "--advertise-client-urls=https://127.0.0.2:7400",
-    } <= set(build_member_command(member, "new"))
+    } <= set(build_member_command(member, cluster_token="token"))
 
 
 def test_host_without_workers_needs_no_operator(tmp_path):

@@ -2,16 +2,14 @@
 
 import http.client
 import json
-import mmap
 import os
 import re
 import shutil
 import subprocess
 import sys
 import time
-from base64 import b64decode, b64encode
 from collections.abc import Collection
-from contextlib import closing, suppress
+from contextlib import closing
 from pathlib import Path
 from typing import Any
 
@@ -19,13 +17,12 @@ from coded_kmeans.api.config import Credentials
 from coded_kmeans.cluster.addresses import get_host, get_port
 from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.metadata.factory import create_etcd_ssl_context
-from coded_kmeans.metadata.identity import STORE_ID_KEY, STORE_ID_PATTERN
 from coded_kmeans.metadata.interface import MAXIMUM_VALUE_BYTES, SUPPORTED_ETCD_RELEASES
 from coded_kmeans.metadata.keys import MAXIMUM_OPERATION_COUNT
 
 REQUEST_TIMEOUT_SECONDS = 10.0
-STORE_ID_TIMEOUT_SECONDS = 3.0
-"""A member that has had no quorum since its start accepts connections, and does not answer."""
+_DEFAULT_CLUSTER_TOKEN = "etcd-cluster"
+"""etcd's default, with which releases before 0.4.0 bootstrapped."""
 
 
 class MemberConfig(Credentials, frozen=True, kw_only=True):
@@ -40,17 +37,20 @@ class MemberConfig(Credentials, frozen=True, kw_only=True):
     def peer_url(self) -> str:
         return f"https://{self.peer_addresses[self.index]}"
 
+    @property
+    def quorum(self) -> int:
+        return len(self.endpoints) // 2 + 1
+
+    @property
+    def pending_marker_path(self) -> Path:
+        """Tells a member that has yet to create its write-ahead log from one that has lost it."""
+        return self.data_directory / "member" / "bootstrap-pending"
+
     def has_write_ahead_log(self) -> bool:
         return any(self.data_directory.glob("member/wal/*.wal"))
 
-    def read_store_ids(self) -> set[bytes]:
-        """Return the ids in the member's files. Its log may also have those of failed transactions."""
-        store_ids: set[bytes] = set()
-        for path in (self.data_directory / "member/snap/db", *self.data_directory.glob("member/wal/*.wal")):
-            if path.exists() and path.stat().st_size:
-                with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content:
-                    store_ids.update(STORE_ID_PATTERN.findall(content))
-        return store_ids
+    def archive_data(self) -> None:
+        (self.data_directory / "member").rename(self.data_directory / f"replaced-{time.time_ns()}")
 
 
 def find_etcd() -> str:
@@ -73,21 +73,30 @@ def find_etcd() -> str:
     return executable
 
 
-def build_member_command(member: MemberConfig, joined_peer_urls: Collection[str] | None = None) -> list[str]:
-    """Bootstrap a cluster of all members, or join the one that has exactly the members `joined_peer_urls`.
+def parse_cluster_token(member_name: str) -> str:
+    return member_name.partition("-")[2] or _DEFAULT_CLUSTER_TOKEN
 
-    etcd ignores the `initial-*` options once the member has a write-ahead log.
+
+def build_member_command(
+    member: MemberConfig, joined_peer_urls: Collection[str] = (), cluster_token: str | None = None
+) -> list[str]:
+    """Bootstrap a cluster of all members with `cluster_token`, or join the one that has exactly `joined_peer_urls`.
+
+    etcd ignores the `initial-*` options once the member has a write-ahead log. It does not store the token, so the
+    initial names contain it for the members that start later.
     """
-    names = {f"https://{address}": index for index, address in enumerate(member.peer_addresses)}
+    suffix = f"-{cluster_token}" if cluster_token else ""
+    names = {f"https://{address}": f"{index}{suffix}" for index, address in enumerate(member.peer_addresses)}
     options = {
-        "name": member.index,
+        "name": names[member.peer_url],
         "data-dir": member.data_directory,
         "listen-client-urls": f"https://{member.listen_address}",
         "advertise-client-urls": f"https://{member.endpoints[member.index]}",
         "listen-peer-urls": f"https://{get_host(member.listen_address)}:{get_port(member.peer_url)}",
         "initial-advertise-peer-urls": member.peer_url,
         "initial-cluster": ",".join(f"{names.get(url, url)}={url}" for url in joined_peer_urls or names),
-        "initial-cluster-state": "new" if joined_peer_urls is None else "existing",
+        "initial-cluster-state": "new" if cluster_token else "existing",
+        "initial-cluster-token": cluster_token or _DEFAULT_CLUSTER_TOKEN,
         "pre-vote": "true",
         "auto-compaction-mode": "periodic",
         "auto-compaction-retention": "5m",
@@ -124,32 +133,22 @@ def replace_member(member: MemberConfig, endpoint: str) -> list[str]:
     return [url for entry in members for url in entry["peerURLs"]]
 
 
-def archive_foreign_data(member: MemberConfig) -> None:
-    """Rename the files of the stopped `member` if a quorum of the other members has started another store."""
-    if not (own_ids := member.read_store_ids()):
-        return
-    request = {"key": b64encode(STORE_ID_KEY.encode()).decode()}
-    for endpoint in member.endpoints[: member.index] + member.endpoints[member.index + 1 :]:
-        with suppress(UnavailableError):
-            entries = _post_request(member, endpoint, "kv/range", request, STORE_ID_TIMEOUT_SECONDS).get("kvs", ())
-            if own_ids.isdisjoint(b64decode(entry["value"]) for entry in entries):
-                (member.data_directory / "member").rename(member.data_directory / f"replaced-{time.time_ns()}")
-            return
-
-
-def _post_request(
-    member: MemberConfig, endpoint: str, path: str, request: dict[str, Any], timeout_seconds: float | None = None
-) -> Any:
+def send_request(
+    member: MemberConfig, address: str, path: str, body: str | None, timeout_seconds: float
+) -> tuple[http.client.HTTPResponse, str]:
+    """POST `body`, or GET if it is None, with the credentials of `member`. Return the response and its body."""
     context = create_etcd_ssl_context(member.ca_certificate, member.certificate, member.private_key)
     try:
-        with closing(
-            http.client.HTTPSConnection(endpoint, timeout=timeout_seconds or REQUEST_TIMEOUT_SECONDS, context=context)
-        ) as connection:
-            connection.request("POST", f"/v3/{path}", json.dumps(request))
+        with closing(http.client.HTTPSConnection(address, timeout=timeout_seconds, context=context)) as connection:
+            connection.request("GET" if body is None else "POST", path, body)
             response = connection.getresponse()
-            body = response.read().decode()
+            return response, response.read().decode()
     except (OSError, http.client.HTTPException) as error:
-        raise UnavailableError(f"etcd {endpoint}: {error}") from error
+        raise UnavailableError(f"etcd {address}: {error}") from error
+
+
+def _post_request(member: MemberConfig, endpoint: str, path: str, request: dict[str, Any]) -> Any:
+    response, body = send_request(member, endpoint, f"/v3/{path}", json.dumps(request), REQUEST_TIMEOUT_SECONDS)
     if response.status != http.HTTPStatus.OK:
         raise UnavailableError(f"etcd {endpoint}: {body.strip()}")
     return json.loads(body)

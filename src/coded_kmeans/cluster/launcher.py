@@ -3,6 +3,7 @@
 import fcntl
 import itertools
 import resource
+import secrets
 import signal
 import subprocess
 import sys
@@ -16,7 +17,19 @@ import psutil
 
 from coded_kmeans.api.config import CoordinatorConfig, WorkerConfig, load_config
 from coded_kmeans.cluster.addresses import is_listening
-from coded_kmeans.cluster.etcd import MemberConfig, archive_foreign_data, build_member_command, replace_member
+from coded_kmeans.cluster.etcd import (
+    REQUEST_TIMEOUT_SECONDS,
+    MemberConfig,
+    build_member_command,
+    find_etcd,
+    replace_member,
+)
+from coded_kmeans.cluster.etcd_peers import (
+    fetch_peer_state,
+    fetch_peer_states,
+    find_bootstrap_token,
+    find_majority_cluster_id,
+)
 from coded_kmeans.cluster.process import LocalProcess, ProcessStatus
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 
@@ -77,7 +90,7 @@ class LocalCluster:
             }
             self._bootstrap_members(members, process_group)
             commands = {
-                process: [sys.executable, "-P", "-m", module, str(process.directory / "config.toml")]
+                process: _build_module_command(module, process)
                 for kind, module in (("workers", "coded_kmeans.worker"), ("coordinators", "coded_kmeans.coordinator"))
                 for process in self._load_processes(kind)
             }
@@ -150,25 +163,45 @@ class LocalCluster:
         """Start etcd as a new cluster, unless that has been done before."""
         marker_path = self.directory / "metadata" / "bootstrapped"
         if members and not marker_path.exists():
-            for process, member in members.items():
-                self._start_member(process, member, build_member_command(member), process_group)
+            for member in members.values():
+                for directory in (member.data_directory, member.pending_marker_path.parent):
+                    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+                member.pending_marker_path.touch()
             marker_path.touch()
+        for member in members.values():
+            if member.has_write_ahead_log():
+                member.pending_marker_path.unlink(missing_ok=True)
+        pending = {process: member for process, member in members.items() if member.pending_marker_path.exists()}
+        local_token = secrets.token_hex(16)
+        for process, member in pending.items():
+            find_etcd()  # An unsupported release must be refused here, and not only after the election.
+            states = fetch_peer_states(member, [member.index])
+            token = find_bootstrap_token(member, states) or (local_token if len(pending) >= member.quorum else None)
+            if token:
+                self._start_member(process, member, build_member_command(member, cluster_token=token), process_group)
+            elif not find_majority_cluster_id(member, states):
+                command = _build_module_command("coded_kmeans.cluster.etcd_bootstrap", process)
+                self._start_processes({process: command}, process_group)
+                continue
+            member.pending_marker_path.unlink()
 
     def _restart_members(self, members: Mapping[LocalProcess, MemberConfig], process_group: int | None) -> None:
-        """A member without a write-ahead log, or with that of a replaced store, joins under a new member id."""
-        for process, member in members.items():
-            if not process.is_alive():
-                archive_foreign_data(member)
+        """A member that has lost its write-ahead log, or has that of a replaced store, joins under a new member id."""
+        members = {process: member for process, member in members.items() if not member.pending_marker_path.exists()}
         wiped = {process: member for process, member in members.items() if not member.has_write_ahead_log()}
         if any(2 * len(wiped) >= len(member.endpoints) for member in wiped.values()):
             raise CodedKMeansError(
                 f"etcd members {[process.index for process in wiped]} have no data, so no quorum can form; "
                 f"restore their data directories from an etcd snapshot"
             )
-        commands = {process: build_member_command(member, ()) for process, member in members.items()}
+        commands = {process: build_member_command(member) for process, member in members.items()}
         self._start_processes(
             {process: commands[process] for process in members if process not in wiped}, process_group
         )
+        for process in _find_foreign_members({each: members[each] for each in members if each not in wiped}):
+            _stop_processes([process], signal.SIGKILL)
+            members[process].archive_data()
+            wiped[process] = members[process]
         for process, member in wiped.items():
             self._rejoin_member(process, member, process_group)
 
@@ -241,6 +274,22 @@ class LocalCluster:
         self._reap_children()
         if errors:
             raise errors[0]
+
+
+def _build_module_command(module: str, process: LocalProcess) -> list[str]:
+    return [sys.executable, "-P", "-m", module, str(process.directory / "config.toml")]
+
+
+def _find_foreign_members(members: Mapping[LocalProcess, MemberConfig]) -> list[LocalProcess]:
+    """Return the running ones of `members` whose cluster id differs from that of a majority."""
+    running = [process for process in members if process.get_status().state == "running"]
+    if not running:
+        return []
+    member = members[running[0]]
+    states = fetch_peer_states(member, [process.index for process in members])
+    states |= {process.index: fetch_peer_state(member, process.index, REQUEST_TIMEOUT_SECONDS) for process in running}
+    cluster_id = find_majority_cluster_id(member, states)
+    return [process for process in running if cluster_id and states[process.index].cluster_id not in (None, cluster_id)]
 
 
 def _create_start_error(process: LocalProcess, problem: str) -> CodedKMeansError:

@@ -22,7 +22,6 @@ from coded_kmeans.coordinator.recovery.record_table import RecordTable
 from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, JOB_PREFIX, TOMBSTONE_PREFIX
 from coded_kmeans.coordinator.state.cluster.registry import WorkerLink
 from coded_kmeans.errors import UnavailableError
-from coded_kmeans.metadata.identity import create_store_id
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
 
 SCAN_SECONDS = 1.0
@@ -38,7 +37,6 @@ class Recovery:
         self._context, self._table, self._reconciler = context, table, Reconciler(context, table)
         self._loop = asyncio.get_running_loop()
         self._next_scan_time = self._next_deletion_time = 0.0
-        self._identified_reset_count = -1
         self._epoch: object = None
         self._reports: weakref.WeakKeyDictionary[WorkerLink, asyncio.Future[bytes]] = weakref.WeakKeyDictionary()
         self._compared_workers = self._compared_count = 0
@@ -173,9 +171,6 @@ class Recovery:
         await self._compare_records()
         if view.is_reconciled:
             await self._verify_workers()
-            if self._identified_reset_count != (reset_count := view.reset_count):
-                await create_store_id(context.catalog.store)
-                self._identified_reset_count = reset_count
             await self._compare_plans()
         elif view.generation.state == "reconciling":
             if self._describe_missing_reports(self._collect_reports(), quorum):

@@ -27,7 +27,6 @@ from coded_kmeans.coordinator.state.catalog import (
 )
 from coded_kmeans.coordinator.state.cluster.leases import LEASE_SECONDS, SKEW_PREFIX
 from coded_kmeans.errors import InvalidInputError, RefusedError, UnavailableError
-from coded_kmeans.metadata.identity import STORE_ID_KEY
 from coded_kmeans.metadata.interface import MetadataStore
 from coded_kmeans.storage.files import write_private_file
 
@@ -49,7 +48,7 @@ class Snapshot(msgspec.Struct, frozen=True):
 
 def _is_snapshot_key(key: str) -> bool:
     is_leased = key.startswith((LEASE_PREFIX, COORDINATOR_PREFIX, SKEW_PREFIX, RECONCILER_KEY))
-    return key not in (VERSION_KEY, GENERATION_KEY, STORE_ID_KEY) and not is_leased
+    return key not in (VERSION_KEY, GENERATION_KEY) and not is_leased
 
 
 async def create_snapshot(store: MetadataStore, cluster_id: str) -> Snapshot:

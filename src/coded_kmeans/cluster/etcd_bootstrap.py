@@ -1,0 +1,111 @@
+"""Runs in place of a new etcd member until a majority has agreed on a random cluster token, and then executes etcd.
+
+etcd derives its cluster id from the token, and refuses every peer with another id. So a member of an earlier store
+cannot disturb a new one. Raft's safety does not depend on the agreement, because a member starts with only one token.
+"""
+
+import json
+import os
+import secrets
+import socket
+import socketserver
+import ssl
+import sys
+import threading
+import time
+from collections.abc import Mapping
+from contextlib import suppress
+from http import HTTPStatus
+from http.server import BaseHTTPRequestHandler
+from pathlib import Path
+from typing import Any
+
+from coded_kmeans.api.config import load_config
+from coded_kmeans.cluster.addresses import get_host, get_port
+from coded_kmeans.cluster.etcd import REQUEST_TIMEOUT_SECONDS, MemberConfig, build_member_command
+from coded_kmeans.cluster.etcd_peers import (
+    VOTE_HEADER,
+    fetch_peer_states,
+    find_bootstrap_token,
+    find_majority_cluster_id,
+)
+
+POLL_SECONDS = 0.2
+PROPOSER_TIMEOUT_SECONDS = 15.0
+"""A proposer that has won is unreachable until its etcd has started, so its followers keep their votes this long."""
+
+
+class TokenElection:
+    """A member proposes its own token until it reaches one with a lower index, whose vote it then repeats."""
+
+    def __init__(self, index: int, quorum: int) -> None:
+        self._index, self._quorum = index, quorum
+        self._followed_index, self._answered_at = index, 0.0
+        self.vote = secrets.token_hex(16)
+
+    def update_vote(self, votes: Mapping[int, str], now: float) -> str | None:
+        """`votes` has those of the reachable peers. Return this member's own proposal if a quorum supports it."""
+        is_following = self._followed_index != self._index
+        if is_following and self._followed_index not in votes and now > self._answered_at + PROPOSER_TIMEOUT_SECONDS:
+            is_following, self.vote = False, secrets.token_hex(16)
+        if not is_following:
+            self._followed_index = min([self._index, *votes])
+        if self._followed_index in votes:
+            self.vote, self._answered_at = votes[self._followed_index], now
+        has_quorum = 1 + list(votes.values()).count(self.vote) >= self._quorum
+        return self.vote if has_quorum and self._followed_index == self._index else None
+
+
+def _serve_votes(member: MemberConfig, election: TokenElection) -> None:
+    """Answer every request on the member's two ports with an error and the vote. The sockets close on `exec`."""
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=member.ca_certificate)
+    context.load_cert_chain(member.certificate, member.private_key)
+    context.minimum_version, context.verify_mode = ssl.TLSVersion.TLSv1_3, ssl.CERT_REQUIRED
+    body = json.dumps({"message": f"a new store starts once {member.quorum} members reach each other"}).encode()
+    host = get_host(member.listen_address)
+
+    class VoteHandler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            self.send_response_only(HTTPStatus.SERVICE_UNAVAILABLE)
+            self.send_header(VOTE_HEADER, election.vote)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+        def do_POST(self) -> None:
+            self.do_GET()
+
+    class VoteServer(socketserver.ThreadingTCPServer):
+        address_family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        allow_reuse_address = daemon_threads = True
+        request_queue_size = socket.SOMAXCONN
+
+        def finish_request(self, request: Any, client_address: Any) -> None:
+            request.settimeout(REQUEST_TIMEOUT_SECONDS)
+            with suppress(OSError), context.wrap_socket(request, server_side=True) as connection:
+                super().finish_request(connection, client_address)
+
+    for address in (member.peer_url, member.listen_address):
+        threading.Thread(target=VoteServer((host, get_port(address)), VoteHandler).serve_forever, daemon=True).start()
+
+
+def _wait_for_token(member: MemberConfig) -> str:
+    election = TokenElection(member.index, member.quorum)
+    _serve_votes(member, election)
+    while True:
+        states = fetch_peer_states(member, [member.index])
+        if token := find_bootstrap_token(member, states):
+            return token
+        if find_majority_cluster_id(member, states):
+            sys.exit(f"etcd member {member.index} has run in the other members' store; run `cluster up` to rejoin it")
+        votes = {index: state.vote for index, state in states.items() if state.vote}
+        if token := election.update_vote(votes, time.monotonic()):
+            return token
+        time.sleep(POLL_SECONDS)
+
+
+if __name__ == "__main__":
+    config = load_config(Path(sys.argv[1]), MemberConfig)
+    command = build_member_command(config, cluster_token=_wait_for_token(config))
+    os.execv(command[0], command)
