@@ -1,6 +1,5 @@
 """Work and time that a job loses although at most S workers are paused or cut off."""
 
-import asyncio
 from dataclasses import replace
 
 import pytest
@@ -10,12 +9,9 @@ from coded_kmeans.api.tasks import AssignTask
 from coded_kmeans.coordinator.masks.inventory import CATCH_UP_SECONDS
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure
-from coded_kmeans.coordinator.state.cluster.leases import LEASE_SECONDS
-from coded_kmeans.worker.attempt import WorkerAttempt
 from tests.masks.test_simulation import MaskedRun, create_scenario
 from tests.simulation.runner import run_scenario
 from tests.simulation.scenario import draw_scenario
-from tests.simulation.test_disk_faults import run_script
 
 FAULT_SECONDS = 30
 
@@ -95,26 +91,3 @@ def test_inconsistent_upload_is_refused_within_30_seconds_under_rotating_pauses(
         replace(scenario, cluster=cluster, uploads=uploads, mode="faults", faults=()), 1, False, prepare_cluster
     )
     assert refusal_times and refusal_times[0] < 30
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the expiry of a lease cancels the group's attempts")
-def test_batches_finish_while_an_overload_keeps_expiring_the_leases(monkeypatch):
-    async def run_long_program(attempt):
-        for _ in range(4 * LEASE_SECONDS * isinstance(attempt.plan.task, AssignTask)):
-            attempt._record_local_progress()
-            await asyncio.sleep(1)
-        await run_program(attempt)
-
-    async def pause_coordinators(job):
-        await job.upload_rows()
-        await job.admin.seal_job(job.job_id)
-        for action in 4 * ("pause", "resume"):
-            for coordinator in job.cluster.coordinators:
-                job.cluster.scheduler.call_later(0, getattr(coordinator.loop, action))
-            await asyncio.sleep(LEASE_SECONDS + 2)
-        statuses.append(await job.admin.get_status(job.job_id))
-
-    statuses, run_program = [], WorkerAttempt._run_program
-    monkeypatch.setattr(WorkerAttempt, "_run_program", run_long_program)
-    run_script(pause_coordinators)
-    assert statuses[0].completed_row_passes

@@ -1,6 +1,8 @@
 """Shares the groups and the unfinished jobs among the live coordinators.
 
 A lease only avoids duplicate work. Safety comes from the fence: each write is conditional on the lease's revision.
+Only a coordinator's record expires in the store. Another coordinator then deletes its leases, so a stall of all
+coordinators ends no attempt.
 """
 
 import asyncio
@@ -16,6 +18,8 @@ from coded_kmeans.coordinator.state.view import Lease
 
 LEASE_SECONDS = 5
 RENEWAL_SECONDS = 1.0
+GRACE_SECONDS = 3 * RENEWAL_SECONDS
+"""After its own record has expired, a coordinator takes no lease for this long: the owner may have stalled too."""
 SKEW_PREFIX = "skew/"
 """A coordinator whose own clock is wrong publishes its lead there. The key expires with the coordinator's lease."""
 PARTITION_SECONDS = 5.0
@@ -52,14 +56,14 @@ class LeaseKeeper:
         self._published: tuple[dict[str, object | None], int] | None = None
         self._held: dict[str, _HeldLease] = {}
         self._partition_times: dict[int, float] = {}
+        self._loop, self._grace_deadline = asyncio.get_running_loop(), 0.0
 
     async def renew_lease(self) -> None:
         store = self._context.catalog.store
         if self._lease is not None and not await store.renew_lease(self._lease):
             logger.warning("the coordinator's lease has expired")
-            self._lease = None
-            for resource in list(self._held):
-                self._held.pop(resource).task.cancel()
+            self._lease, self._published = await store.grant_lease(LEASE_SECONDS), None
+            self._grace_deadline = self._loop.time() + GRACE_SECONDS
         if self._lease is None:
             self._lease, self._published = await store.grant_lease(LEASE_SECONDS), None
         self._context.view.invalidate()
@@ -93,7 +97,7 @@ class LeaseKeeper:
 
     def _exclude_partitioned(self, live: list[int]) -> list[int]:
         """Drop the coordinators that have reached less than another one for PARTITION_SECONDS."""
-        now, records = asyncio.get_running_loop().time(), self._context.view.coordinators
+        now, records = self._loop.time(), self._context.view.coordinators
         partitioned = [index for index in live if any(_reaches_less(records[index], records[each]) for each in live)]
         self._partition_times = {index: self._partition_times.get(index, now) for index in partitioned}
         return [index for index in live if now - self._partition_times.get(index, now) < PARTITION_SECONDS]
@@ -128,13 +132,20 @@ class LeaseKeeper:
         for resource, held in list(self._held.items()):
             if view.leases.get(resource) != Lease(context.index, held.revision):
                 self._held.pop(resource).task.cancel()
+        if context.index not in view.coordinators:
+            return
+        skipped_resources = set(self._held)
         for resource, lease in view.leases.items():
-            if resource not in owners and lease.coordinator_index == context.index:
+            is_own = lease.coordinator_index == context.index
+            if not is_own and self._loop.time() < self._grace_deadline:
+                skipped_resources.add(resource)
+            elif resource not in owners if is_own else lease.coordinator_index not in view.coordinators:
+                skipped_resources.add(resource)
                 await context.catalog.write({LEASE_PREFIX + resource: lease.revision}, {LEASE_PREFIX + resource: None})
-        for resource in [each for each, owner in owners.items() if owner == context.index and each not in self._held]:
+        for resource in [each for each in owners if owners[each] == context.index and each not in skipped_resources]:
             key, previous = LEASE_PREFIX + resource, view.leases.get(resource)
             conditions = {key: previous.revision if previous else 0}
-            if self._lease and (revision := await context.catalog.write(conditions, {key: context.index}, self._lease)):
+            if revision := await context.catalog.write(conditions, {key: context.index}):
                 logger.info("acquired the lease on %s", resource)
                 task = self._tasks.create_task(self._drive(resource, {key: revision}))
                 self._held[resource] = _HeldLease(revision, task)

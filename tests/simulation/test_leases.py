@@ -1,0 +1,73 @@
+"""Groups and jobs while coordinators stall for longer than their leases."""
+
+import asyncio
+
+import pytest
+
+from coded_kmeans.api.tasks import AssignTask
+from coded_kmeans.coordinator.state.catalog import LEASE_PREFIX
+from coded_kmeans.coordinator.state.cluster.leases import LEASE_SECONDS
+from coded_kmeans.worker.attempt import WorkerAttempt
+from tests.simulation.recovery import start_recovery_cluster
+
+STALL_SECONDS = LEASE_SECONDS + 2
+
+
+@pytest.fixture
+def batch_attempt_ids(monkeypatch):
+    """Each batch takes four times as long as a lease."""
+
+    async def run_long_program(attempt):
+        for _ in range(4 * LEASE_SECONDS * isinstance(attempt.plan.task, AssignTask)):
+            attempt_ids.add(attempt.plan.attempt_id.hex().encode())
+            attempt._record_local_progress()
+            await asyncio.sleep(1)
+        await run_program(attempt)
+
+    attempt_ids, run_program = set(), WorkerAttempt._run_program
+    monkeypatch.setattr(WorkerAttempt, "_run_program", run_long_program)
+    return attempt_ids
+
+
+def start_batch(cluster, batch_attempt_ids):
+    cluster.call("admin", "seal_job", job_id := cluster.create_job())
+    cluster.run_until(lambda: batch_attempt_ids)
+    return job_id, *batch_attempt_ids
+
+
+def has_result(cluster, attempt_id):
+    return any(attempt_id in entry.value for entry in cluster.database.get_range("data/"))
+
+
+@pytest.mark.parametrize("coordinator_count", [1, 2])
+def test_batch_finishes_while_all_coordinators_keep_stalling(batch_attempt_ids, coordinator_count):
+    with start_recovery_cluster(coordinator_count=coordinator_count) as cluster:
+        job_id, attempt_id = start_batch(cluster, batch_attempt_ids)
+        for _ in range(2):
+            lease_ids = set(cluster.database._leases)
+            for machine in cluster.coordinators:
+                machine.loop.pause()
+            cluster.advance_time(STALL_SECONDS)
+            for machine in reversed(cluster.coordinators):  # The standby resumes first.
+                machine.loop.resume()
+                cluster.advance_time(1)
+            cluster.advance_time(LEASE_SECONDS)
+            assert lease_ids.isdisjoint(cluster.database._leases)
+        assert has_result(cluster, attempt_id)
+        cluster.assert_result(job_id, "a")
+
+
+def test_coordinator_records_no_result_after_a_takeover_whose_successor_has_stopped(batch_attempt_ids):
+    with start_recovery_cluster(coordinator_count=2) as cluster:
+        job_id, attempt_id = start_batch(cluster, batch_attempt_ids)
+        owner, standby = cluster.coordinators
+        cluster.advance_time(4 * LEASE_SECONDS - 2)  # The workers finish before the takeover.
+        owner.loop.pause()
+        cluster.advance_time(STALL_SECONDS)
+        assert cluster.read_records(LEASE_PREFIX, int) == [1, 1]
+        standby.kill()
+        cluster.advance_time(STALL_SECONDS)
+        owner.loop.resume()
+        cluster.assert_result(job_id, "a")
+        assert not has_result(cluster, attempt_id)
+        assert cluster.read_records(LEASE_PREFIX, int) == [0]
