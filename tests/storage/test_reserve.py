@@ -48,3 +48,18 @@ def test_freed_space_refills_the_reserve_before_it_takes_shares(store, tmp_path)
     store.delete([f"{JOB_ID}/rows-0"])
     store.write(f"{JOB_ID}/rows-1", b"share")
     assert (tmp_path / RESERVE_FILE_NAME).stat().st_size == RESERVE_BYTES
+
+
+def test_disk_without_free_inodes_stores_records_and_keeps_some_for_a_tombstone(tmp_path):
+    with (
+        mount_tmpfs(tmp_path, inode_count=200),
+        closing(ObjectStore(tmp_path, "worker-0", get_reserve_fraction)) as store,
+    ):
+        for _ in range(2):
+            for kind in ("rows", "commit"):
+                with pytest.raises(OSError, match="No space"):
+                    for index in range(200):
+                        store.write(f"{JOB_ID}/{kind}-{index}", b"data")
+            store.write(format_tombstone_name(JOB_ID), b"data")
+            assert store.read(format_commit_name(JOB_ID, 0)) == b"data"
+            store.delete(store.list_names())

@@ -1,4 +1,4 @@
-"""A preallocated file whose space is given to chosen writes when the disk is full."""
+"""Preallocated space and inodes, which are given to chosen writes when the disk is full."""
 
 import errno
 import os
@@ -10,6 +10,8 @@ RESERVE_BYTES = 8 * 2**20
 RESERVE_FILE_NAME = "records.reserve"
 _OVERHEAD_BYTES = 2**13
 """For a file's last block and a new directory."""
+_BYTES_PER_INODE = 2**17
+"""An empty file reserves one inode for each such part of the reserved space."""
 
 
 def is_disk_full(error: OSError) -> bool:
@@ -23,11 +25,16 @@ class DiskReserve:
     def _get_size(self) -> int:
         return self._path.stat().st_size if self._path.exists() else 0
 
+    def _get_inode_path(self, offset: int) -> Path:
+        return self._path.with_name(f"{RESERVE_FILE_NAME}.{offset // _BYTES_PER_INODE}")
+
     def allocate_space(self) -> None:
         """Extend the file to RESERVE_BYTES, or raise OSError."""
         if self._get_size() < RESERVE_BYTES:
             with self._lock, open(os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600), "r+b") as file:
-                os.posix_fallocate(file.fileno(), 0, RESERVE_BYTES)
+                for offset in range(0, RESERVE_BYTES, _BYTES_PER_INODE)[self._get_size() // _BYTES_PER_INODE :]:
+                    self._get_inode_path(offset).touch(0o600)
+                    os.posix_fallocate(file.fileno(), offset, _BYTES_PER_INODE)
 
     def run_write(self, write: Callable[[], None], byte_count: int, usable_fraction: float) -> None:
         """Call `write`, which needs `byte_count` bytes. At least 1 - `usable_fraction` of the reserve remains."""
@@ -47,3 +54,5 @@ class DiskReserve:
                     if not is_disk_full(error) or size < (1 - usable_fraction) * RESERVE_BYTES:
                         raise
                 os.truncate(self._path, size)
+                for offset in range(size, RESERVE_BYTES, _BYTES_PER_INODE):
+                    self._get_inode_path(offset).unlink(missing_ok=True)

@@ -7,7 +7,6 @@ import asyncio
 import logging
 from collections import Counter
 
-from coded_kmeans.api.control import DeleteObjects
 from coded_kmeans.api.messages import Groups
 from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.coordinator.context import Context
@@ -23,7 +22,6 @@ from coded_kmeans.coordinator.state.uploads.missing_shares import list_unrepaira
 from coded_kmeans.coordinator.state.uploads.staging import Staging, discard_staging, parse_staging_id
 
 SCAN_SECONDS = 1.0
-MAXIMUM_DELETIONS = 10_000
 IDLE_TIMEOUT_SECONDS = 3600.0
 """An upload expires after this time without a new share, unless it is complete and enough of its shares may exist."""
 BLOCKED_TIMEOUT_SECONDS = 600.0
@@ -54,7 +52,7 @@ class JobMaintenance:
             # A long gap means that this process was paused, or that no request could succeed.
             await self._expire_stagings(staged_names, min(elapsed_seconds, 2 * SCAN_SECONDS))
             await self._handle_losses()
-            self._delete_objects(await self._totals.find_names())
+            self._delete_objects("totals", await self._totals.find_names())
 
     async def _advance_open_job(self, progress: JobProgress) -> None:
         for staging in progress.validating_stagings:
@@ -74,13 +72,12 @@ class JobMaintenance:
         if not self._list_unused_names(staged_names):
             return
         await context.view.refresh()  # After the inventories: a staging precedes its objects.
-        self._delete_objects(self._list_unused_names(staged_names) if context.view.is_reconciled else set())
+        self._delete_objects("staged", self._list_unused_names(staged_names) if context.view.is_reconciled else set())
 
-    def _delete_objects(self, names: set[str]) -> None:
+    def _delete_objects(self, category: str, names: set[str]) -> None:
         registry = self._context.registry
         for index in registry.get_responsive_workers(list(registry.links)):
-            if held_names := sorted(names & registry.links[index].objects):
-                registry.links[index].send(DeleteObjects(held_names[:MAXIMUM_DELETIONS]))
+            registry.links[index].delete_objects(category, names)
 
     async def _expire_stagings(self, staged_names: list[str], elapsed_seconds: float) -> None:
         """Only the owner of the lease on the group of an upload's first segment discards it."""

@@ -9,12 +9,10 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from coded_kmeans.api.control import DeleteObjects
 from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.records import JobRecord
 from coded_kmeans.api.tasks import AssignTask, PrepareTask
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.coordinator.maintenance.jobs import MAXIMUM_DELETIONS
 from coded_kmeans.coordinator.masks.inventory import (
     CATCH_UP_SECONDS,
     find_usable_objects,
@@ -236,8 +234,7 @@ class MaskPool:
             return
         names &= self._find_useless_objects()  # The view now has the job of each of `names`.
         for index in self._context.list_usable_workers(self._group_index):
-            if held_names := sorted(names & (link := self._context.registry.links[index]).objects):
-                link.send(DeleteObjects(held_names[:MAXIMUM_DELETIONS]))
+            self._context.registry.links[index].delete_objects("masks", names)
 
     def _find_useless_objects(self) -> set[str]:
         """A running job keeps its masks until it ends: a worker that was paused may still need one for an attempt."""

@@ -3,11 +3,10 @@
 import asyncio
 import weakref
 
-from coded_kmeans.api.control import ConnectPeers, DeleteObjects
+from coded_kmeans.api.control import ConnectPeers
 from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.records import CLUSTER_SCOPE
 from coded_kmeans.coordinator.context import Context
-from coded_kmeans.coordinator.maintenance.jobs import MAXIMUM_DELETIONS
 from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
 from coded_kmeans.coordinator.state.cluster.leases import format_group_resource
 from coded_kmeans.coordinator.state.cluster.registry import WorkerLink
@@ -102,5 +101,4 @@ class WorkerSynchronizer:
             if superseded_names and self._is_durable(view.jobs[job_id]):
                 released.update(superseded_names)
         for index in iterate_mask(workers if released else 0):
-            if names := sorted(released & registry.links[index].objects):
-                registry.links[index].send(DeleteObjects(names[:MAXIMUM_DELETIONS], deleted_job_ids))
+            registry.links[index].delete_objects("released", released, deleted_job_ids)

@@ -1,6 +1,7 @@
 """The workers connected to this coordinator: their liveness and their inventories. Heartbeats bypass the metadata."""
 
 import asyncio
+import bisect
 import functools
 import math
 import secrets
@@ -13,6 +14,7 @@ import msgspec
 
 from coded_kmeans.api.control import (
     CoordinatorMessage,
+    DeleteObjects,
     Failed,
     Finished,
     Heartbeat,
@@ -35,6 +37,7 @@ MAXIMUM_CLOCK_DRIFT = 0.001
 """The relative difference of the rates of two monotonic clocks."""
 MAXIMUM_BACKLOG_BYTES = 8 * 2**20
 """A connection to a worker that has stopped reading is closed at this backlog."""
+MAXIMUM_DELETIONS = 10_000
 
 _decoder: msgspec.msgpack.Decoder[WorkerMessage] = msgspec.msgpack.Decoder(WorkerMessage)
 
@@ -52,6 +55,8 @@ class WorkerLink:
     record_digests: dict[str, str] = field(default_factory=dict)
     record_reads: dict[str, asyncio.Future[bytes]] = field(default_factory=dict)
     largest_record_bytes: int = 0
+    deletion_cursors: dict[str, str] = field(default_factory=dict)
+    """By category, the last name of the latest request of `delete_objects`."""
 
     def measure_delay(self, heartbeat: Heartbeat) -> float:
         """Call this before `heartbeat` replaces the previous one."""
@@ -70,6 +75,14 @@ class WorkerLink:
         """A seal may exceed MAXIMUM_BACKLOG_BYTES by itself."""
         self.largest_record_bytes = max(self.largest_record_bytes, len(payload))
         self.send(message, payload)
+
+    def delete_objects(self, category: str, names: set[str], deleted_job_ids: tuple[str, ...] = ()) -> None:
+        """Each request continues after the previous one of `category`, so undeletable files block no others."""
+        if held_names := sorted(names & self.objects):
+            start = bisect.bisect(held_names, self.deletion_cursors.get(category, ""))
+            selected = (held_names[start:] + held_names[:start])[:MAXIMUM_DELETIONS]
+            self.deletion_cursors[category] = selected[-1]
+            self.send(DeleteObjects(sorted(selected), deleted_job_ids))
 
     def _request_record(self, name: str) -> asyncio.Future[bytes]:
         future = self.record_reads[name] = asyncio.get_running_loop().create_future()
