@@ -96,7 +96,12 @@ def run_script(script, iteration_count=1, **changes):
 
 
 @pytest.mark.parametrize(("lost_count", "stopped_count"), [(3, 0), (4, 2)], ids=["repaired", "recomputed"])
-def test_labels_that_are_lost_before_their_commit_return_to_a_quorum_first(lost_count, stopped_count):
+def test_labels_that_are_lost_before_their_commit_return_to_a_quorum_first(monkeypatch, lost_count, stopped_count):
+    async def record_repair(attempt, **options):
+        if isinstance(attempt.plan.task, RepairTask):
+            repair_plans.append(attempt.plan)
+        return await run_attempt(attempt, **options)
+
     async def lose_labels(job):
         def record_copies(writes):
             for value in (value for key, value in writes.items() if "/commit/" in key):
@@ -115,7 +120,10 @@ def test_labels_that_are_lost_before_their_commit_return_to_a_quorum_first(lost_
         await wait_until(lambda: job.read_job().state == "succeeded")
         assert len(copy_counts) == BATCH_COUNT and min(copy_counts) >= 7
 
+    repair_plans, run_attempt = [], Attempt.run
+    monkeypatch.setattr(Attempt, "run", record_repair)
     run_script(lose_labels)
+    assert stopped_count or repair_plans[0].is_urgent
 
 
 def test_no_result_is_recorded_after_a_cancellation(monkeypatch):

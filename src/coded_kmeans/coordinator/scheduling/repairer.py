@@ -244,7 +244,7 @@ class GroupRepairer:
             ignored_senders=ignored_senders,
             timeout_factor=policy.timeout_factor,
             follows_failure=policy.inconsistent_count > 0,
-            is_urgent=not self._blocking.keys().isdisjoint(task.element_counts),
+            is_urgent=not {*self._blocking, *self._iterate_uncommittable_objects()}.isdisjoint(task.element_counts),
         )
         if attempt.plan.is_urgent and not policy.failure_count:
             self._first_attempts.add(attempt)
