@@ -358,3 +358,17 @@ def test_withdrawn_rows_are_recognized_under_any_name_and_order_and_in_a_later_j
         job_id = cluster.create_job(holders="b", name=name)
     with pytest.raises(InvalidInputError, match="has withdrawn"):
         participate_and_seal(cluster, job_id, ROWS["a"][::-1])
+
+
+@pytest.mark.parametrize("replacement_count", [0, 1])
+def test_rows_that_were_uploaded_again_after_their_withdrawal_enter_a_replacement_job(cluster, replacement_count):
+    job_id = cluster.create_job(name=(name := f"repeated-{replacement_count}"))
+    cluster.clients["a"].withdraw_upload(job_id, "rows")
+    for _ in range(replacement_count):
+        cluster.admin.cancel_job(job_id)
+        job_id = cluster.create_job(holders="b", name=name)
+    cluster.clients["a"].upload(job_id, ROWS["a"], name="rows")
+    cluster.admin.cancel_job(job_id)
+    job_id = cluster.create_job(holders="b", name=name)
+    participate_and_seal(cluster, job_id, ROWS["a"])
+    assert {each.holder for each in cluster.admin.get_status(job_id).uploads} == {"a", "b"}

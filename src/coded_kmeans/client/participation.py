@@ -226,6 +226,15 @@ class Participation:
         rows = await self._scan_job_rows(job_id)
         return rows.compute_content_fingerprint(self.uploader.fingerprint_key, job_id) in digests
 
+    async def _has_saved_rows(self, jobs: list[JobStatus], job_name: str | None) -> bool:
+        """Return whether one of `jobs` has the name `job_name` and a saved upload of these rows."""
+        for job in jobs:
+            with contextlib.suppress(InvalidInputError):  # The job was deleted, or has other features or bounds.
+                uploads = await self.client.list_uploads(job.job_id) if job.name == job_name else []
+                if uploads and await self._find_equal_upload(job.job_id, uploads):
+                    return True
+        return False
+
     async def _check_rows_are_new(self, status: JobStatus, rows: ScannedRows, is_resumed: bool) -> None:
         """An automatic restart must neither repeat the previous job's rows nor undo a withdrawal since that job."""
         jobs = await self.client.list_jobs()
@@ -242,6 +251,7 @@ class Participation:
                     and job.withdrawal_count
                     and not is_resumed
                     and await self._has_withdrawn_rows(job.job_id)
+                    and not await self._has_saved_rows(jobs[jobs.index(job) :], status.name)
                 ):
                     cause = "this holder has withdrawn these rows from"
             except InvalidInputError as error:
