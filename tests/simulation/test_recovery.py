@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from coded_kmeans.api.control import DeleteObjects
-from coded_kmeans.api.records import Commit, encode_record
+from coded_kmeans.api.records import Commit, Manifest, encode_record
 from coded_kmeans.coordinator.state.catalog import LEASE_PREFIX, VERSION_KEY, Generation, format_commit_key
 from coded_kmeans.coordinator.state.cluster.suspects import SuspectRecord, format_suspect_key
 from coded_kmeans.errors import CodedKMeansError, NotFoundError, UnavailableError
@@ -428,4 +428,53 @@ def test_damaged_field_of_an_open_job_keeps_its_uploads_in_order(cluster, flip):
         cluster.call("a", "upload", job_id, rows, name=name)
     cluster.upload_rows(job_id, "b")
     restart_with_flipped_bits(cluster, *flip)
+    cluster.finish_job(job_id, "ab")
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_damaged_sequence_of_a_recovered_manifest_is_restored(cluster, is_sealed):
+    job_id = cluster.create_job("ab")
+    cluster.restart_coordinators(cluster.empty_store)
+    expected = cluster.finish_job(job_id, "ab") if is_sealed else cluster.get_status(job_id)
+    restart_with_flipped_bits(cluster, "data/", b"\xa8sequence", 0, 1)
+    assert cluster.get_status(job_id).uploads == expected.uploads
+    assert [each.sequence for each in cluster.read_records(f"data/{job_id}/manifest/", Manifest)] == [0, 1]
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_damaged_sequence_of_an_upload_that_was_stored_again_hides_no_upload(cluster, is_sealed):
+    job_id = cluster.create_job()
+    with cluster.stop_machines(cluster.workers[:5]):
+        for disk in cluster.disks[:5]:
+            disk.delete_durably([name for name in disk.objects if "/rows-" in name])
+    cluster.advance_time(10)
+    for holder in "ab":
+        cluster.upload_rows(job_id, holder)
+    expected = cluster.finish_job(job_id, "ab") if is_sealed else cluster.get_status(job_id)
+    restart_with_flipped_bits(cluster, "data/", b"\xa8sequence\x01", -1, 3)
+    assert cluster.get_status(job_id).uploads == expected.uploads
+
+
+@pytest.mark.parametrize("flip", [(b"", 0, 1), (b"\xa4name\xa7n", -1, 1)], ids=["version", "name"])
+def test_damaged_report_is_neither_shown_nor_blocks_the_seal(cluster, flip):
+    job_id = cluster.create_job(name="nightly")
+    restart_with_flipped_bits(cluster, "reported/", *flip)
+    with cluster.stop_machines(cluster.workers[:4]):
+        for method in ("seal_job", "get_status"):
+            with pytest.raises(UnavailableError, match="too few workers have stored"):
+                cluster.call("admin", method, job_id)
+    cluster.finish_job(job_id, "a")
+
+
+def test_complete_upload_survives_a_restore_during_an_unconfirmed_seal(cluster):
+    job_id, saved = cluster.create_job(), cluster.save_store()
+    exclude_workers(cluster, [0, 1])  # No validation can run.
+    upload = cluster.start_call("b", "upload", job_id, ROWS["b"], name="rows")
+    cluster.advance_time(2)
+    upload.cancel()
+    with cluster.stop_machines(cluster.workers):
+        with pytest.raises(UnavailableError):
+            cluster.call("admin", "seal_job", job_id)
+        assert cluster.read_job(job_id).is_closed
+        cluster.restart_coordinators(saved)
     cluster.finish_job(job_id, "ab")

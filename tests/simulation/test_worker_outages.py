@@ -39,6 +39,30 @@ def test_list_and_names_omit_an_unconfirmed_creation_and_withdrawal():
             assert cluster.get_status("nightly").job_id == job_id
 
 
+@pytest.mark.parametrize("has_predecessor", [False, True])
+def test_upload_by_name_waits_for_an_unconfirmed_creation(has_predecessor):
+    with start_recovery_cluster() as cluster:
+        if has_predecessor:
+            cluster.call("admin", "cancel_job", cluster.create_job("", name="nightly"))
+        with cluster.stop_machines(cluster.workers[:4]):
+            with pytest.raises(UnavailableError, match="too few workers have stored"):
+                cluster.create_job("", name="nightly", initial_centers="k-means++", cluster_count=2, feature_count=2)
+            upload = cluster.start_call("a", "upload", "nightly", ROWS["a"])
+            cluster.advance_time(3)
+        cluster.run_until(upload.done)
+        assert upload.result().row_count == cluster.get_status("nightly").row_count == len(ROWS["a"])
+
+
+def test_reports_of_one_group_permit_no_change_of_a_job():
+    with start_recovery_cluster(group_size=4, group_count=2) as cluster:
+        job_id = cluster.create_job()
+        with cluster.stop_machines(cluster.workers[6:]):
+            cluster.restart_coordinators(cluster.save_store())
+            with pytest.raises(UnavailableError):
+                cluster.call("admin", "cancel_job", job_id)
+            assert cluster.read_job(job_id).state == cluster.get_status(job_id).state == "open"
+
+
 @pytest.mark.parametrize("has_cutoff", [False, True])
 def test_complete_upload_outlasts_a_closing_and_a_restart_without_a_quorum(has_cutoff):
     with start_recovery_cluster(group_size=4) as cluster:

@@ -14,7 +14,9 @@ IDENTIFIER_RULE = "1 to 64 ASCII letters, digits, '_', '.' or '-', starting with
 JobName: TypeAlias = Annotated[str, msgspec.Meta(pattern=rf"\A(?![0-9A-Fa-f]{{16}}\Z){IDENTIFIER_PATTERN}\Z")]
 """Never a job id, so one argument can be either."""
 LATEST_JOB_NAME = "latest"
-JobAction: TypeAlias = Literal["extend", "seal", "cancel", "retry", "delete", "withdraw", "read", "participate"]
+JobAction: TypeAlias = Literal[
+    "extend", "seal", "cancel", "retry", "delete", "upload", "withdraw", "read", "participate"
+]
 """`read` is a wait for the result, or its download."""
 NIGHT_SECONDS = 12 * 3600.0
 """Half the period of a nightly job. This long after one has closed, the next one is nearer."""

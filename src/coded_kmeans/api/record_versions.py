@@ -64,7 +64,7 @@ def compute_record_digest(record: JobRecord | Seal | Commit) -> str:
             return compute_digest(replace(job, state="open") if job.state == "running" else job)
         case Seal(job, manifests):
             job = replace(job, warm_start=job.warm_start and replace(job.warm_start, copy_id=None))
-            return compute_digest((create_seal(job, ()).job, [manifest.digest for manifest in manifests]))
+            return compute_digest((create_seal(job, ()).job, [(each.sequence, each.digest) for each in manifests]))
         case Commit():  # The `label_groups` of release 0.1.0 follow from the seal.
             return compute_digest(replace(record, label_groups=()) if record.release_kind == "centers" else record)
 

@@ -522,7 +522,7 @@ class AsyncClient:
         name_reference = parse_job_reference(reference)
         if name_reference is None and on_job is None:
             return reference, None
-        job = await self.find_job(reference)
+        job = await self.find_job(reference, action="upload")
         if on_job is not None:
             await run_callback(on_job, job)
         if name_reference is None or name_reference.job_date or job.state == "open":

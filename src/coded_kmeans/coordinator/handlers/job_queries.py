@@ -133,14 +133,14 @@ class JobQueries:
         job = progress.job
         state = _get_public_state(job)
         pause_reason = self._find_pause_reason(job)
-        receipts = {
-            each.sequence: UploadReceipt(
+        receipts = tuple(
+            UploadReceipt(
                 each.holder, each.name if peer.role == "admin" or each.holder == peer.name else "", each.row_count
             )
             for each in progress.manifests
-        }
+        )
         reasons = (
-            pause_reason or _describe_failure(job, receipts),
+            pause_reason or _describe_failure(progress, receipts),
             describe_job_condition(self._context, progress, peer),
         )
         excluded_holders = list_excluded_holders(job, progress.manifests)
@@ -151,7 +151,7 @@ class JobQueries:
             reason="; ".join(filter(None, reasons)) or None,
             parameters=job.parameters,
             row_count=job.row_count,
-            uploads=tuple(receipts.values()),
+            uploads=receipts,
             completed_row_passes=progress.completed_row_passes,
             cutoff=job.cutoff,
             original_cutoff=job.original_cutoff,
@@ -231,11 +231,12 @@ def _get_cursor(progress: JobProgress) -> JobCursor:
     return progress.job.created_at, progress.job.job_id
 
 
-def _describe_failure(job: JobRecord, receipts: dict[int, UploadReceipt]) -> str | None:
-    """`receipts` has the uploads by `sequence`, with only the names that the caller may see."""
+def _describe_failure(progress: JobProgress, receipts: tuple[UploadReceipt, ...]) -> str | None:
+    """`receipts` has one for each manifest, with only the names that the caller may see."""
+    job, sequences = progress.job, (each.sequence for each in progress.manifests)
     if not (suspect_sequences := set(job.suspect_sequences)):
         return job.reason
-    suspects = [receipt for sequence, receipt in receipts.items() if sequence in suspect_sequences]
+    suspects = [receipt for sequence, receipt in zip(sequences, receipts, strict=True) if sequence in suspect_sequences]
     uploads = ", ".join(
         f"{receipt.name!r} of holder {receipt.holder}" if receipt.name else f"an upload of holder {receipt.holder}"
         for receipt in suspects[:MAXIMUM_NAMED_UPLOAD_COUNT]

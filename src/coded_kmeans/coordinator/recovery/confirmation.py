@@ -8,10 +8,9 @@ import asyncio
 from collections.abc import Callable
 from typing import TypeAlias
 
-import msgspec
 from msgspec.structs import replace
 
-from coded_kmeans.api.records import CLUSTER_SCOPE, JobRecord, Manifest, decode_record, encode_record
+from coded_kmeans.api.records import CLUSTER_SCOPE, JobRecord, Manifest, compute_digest, decode_record, encode_record
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
 from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, REPORTED_PREFIX, TOMBSTONE_PREFIX
@@ -27,6 +26,11 @@ _Position: TypeAlias = tuple[int, int, bool, int]
 def _get_position(job: JobRecord) -> _Position:
     """Within a generation, it increases with every change that has a record on the workers."""
     return job.state_version, job.upload_count, job.sealed_at is not None, job.committed_iteration
+
+
+def _append_checksum(data: bytes) -> bytes:
+    """The workers have no copy of a value under REPORTED_PREFIX that would reveal its damage."""
+    return data + b":" + compute_digest(data).encode()
 
 
 class Confirmation:
@@ -111,10 +115,10 @@ class Confirmation:
         """Return the value under REPORTED_PREFIX, or None if it is missing or damaged, and its revision."""
         if (entry := await self._context.catalog.store.get(REPORTED_PREFIX + job_id)) is None:
             return None, 0
-        try:
-            return entry.value != encode_record(False) and decode_record(entry.value, JobRecord), entry.revision
-        except (msgspec.DecodeError, UnicodeDecodeError):
-            return None, entry.revision
+        if entry.value == encode_record(False):
+            return False, entry.revision
+        data = entry.value.rpartition(b":")[0]
+        return decode_record(data, JobRecord) if entry.value == _append_checksum(data) else None, entry.revision
 
     async def is_creation_pending(self, job: JobRecord) -> bool:
         """Return whether no response has shown `job`, and none may show it now."""
@@ -155,7 +159,7 @@ class Confirmation:
             stored, conditions[key] = await self._read_report(job.job_id)
             is_stored = isinstance(stored, JobRecord) and _get_position(stored) >= _get_position(job)
             # No view contains the key, so the transaction omits VERSION_KEY.
-            if is_stored or await catalog.store.transact(conditions, {key: encode_record(job)}):
+            if is_stored or await catalog.store.transact(conditions, {key: _append_checksum(encode_record(job))}):
                 self._reported_positions[job.job_id] = epoch, _get_position(job)
                 self._reported_manifests.pop(job.job_id, None)
                 if job.sealed_at is None:

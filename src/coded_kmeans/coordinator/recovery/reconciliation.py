@@ -41,11 +41,13 @@ class Recovery:
         self._reports: weakref.WeakKeyDictionary[WorkerLink, asyncio.Future[bytes]] = weakref.WeakKeyDictionary()
         self._compared_workers = self._compared_count = 0
         """The mask of the workers whose reports in this epoch agree with the store, and their number per group."""
+        self._implied_count = 0
+        """2 S + 1 once any group has Q such reports: every group has a copy of whatever a response has shown."""
 
     def _collect_reports(self) -> int:
         """Return the mask of the workers that have answered a request which was sent in the view's current epoch."""
         if self._epoch != (epoch := self._context.view.epoch):
-            self._epoch, self._compared_workers, self._compared_count = epoch, 0, 0
+            self._epoch, self._compared_workers, self._compared_count, self._implied_count = epoch, 0, 0, 0
             self._reports.clear()
         links = self._context.registry.links.values()
         for link in links:
@@ -87,10 +89,10 @@ class Recovery:
             return
         self._compared_workers |= reporting
         counts = context.count_members(self._compared_workers)
-        # Every group has a copy of whatever a response has shown, so a quorum of one group also reveals it.
-        implied_count = context.read_quorum if max(counts) >= context.cluster.group.quorum else 0
-        self._compared_count = max(self._compared_count, min(counts), implied_count)
-        if self._compared_count >= context.read_quorum:
+        self._compared_count = max(self._compared_count, min(counts))
+        if max(counts) >= context.cluster.group.quorum:
+            self._implied_count = context.read_quorum
+        if max(self._compared_count, self._implied_count) >= context.read_quorum:
             context.registry.generation_number = generation.number
             view.confirm_generation()
 
@@ -111,20 +113,21 @@ class Recovery:
             logger.warning("workers run attempts under lease revision %d, which the metadata lacks", revision)
             await self._end_generation()
 
-    def _is_compared(self, report_count: int) -> bool:
-        view, has_reports = self._context.view, bool(self._compared_workers) and self._compared_count >= report_count
+    def _is_compared(self, report_count: int, needs_every_group: bool = True) -> bool:
+        count = max(self._compared_count, 0 if needs_every_group else self._implied_count)
+        view, has_reports = self._context.view, bool(self._compared_workers) and count >= report_count
         return view.generation.state == "active" and self._epoch == view.epoch and has_reports
 
     async def check_available(self) -> None:
         """Raise UnavailableError unless requests about jobs can be answered."""
         await self.check_reports(self._context.read_quorum)
 
-    async def check_reports(self, report_count: int) -> None:
+    async def check_reports(self, report_count: int, needs_every_group: bool = False) -> None:
         """Raise UnavailableError unless the store agrees with `report_count` workers per group, and at least one."""
         context, deadline = self._context, self._loop.time() + REPORT_WAIT_SECONDS
         while True:
             await self._compare_records()
-            if self._is_compared(report_count):
+            if self._is_compared(report_count, needs_every_group):
                 return
             if (state := context.view.generation.state) == "restoring":
                 raise UnavailableError("a metadata restore has not finished; if it was interrupted, run it again")
@@ -142,7 +145,7 @@ class Recovery:
         if not any(key.startswith((JOB_PREFIX, TOMBSTONE_PREFIX)) for key in values):
             return {}
         is_deletion = any(key.startswith(TOMBSTONE_PREFIX) for key in values)
-        await self.check_reports(0 if is_deletion else self._context.cluster.group.quorum)
+        await self.check_reports(0 if is_deletion else self._context.cluster.group.quorum, needs_every_group=True)
         return {GENERATION_KEY: self._context.view.generation_revision}
 
     @property

@@ -221,8 +221,9 @@ class JobMerge:
         merged: list[Manifest] = []
         for manifest in sorted(manifests.values(), key=lambda each: each.sequence):
             if manifest.upload_id not in withdrawn_ids:
-                sequence = max(manifest.sequence, merged[-1].sequence + 1 if merged else 0)
-                merged.append(replace(manifest, sequence=sequence, original_sequence=manifest.get_receipt_order()))
+                if merged and manifest.sequence < (sequence := merged[-1].sequence + 1):
+                    manifest = replace(manifest, sequence=sequence, original_sequence=manifest.get_receipt_order())
+                merged.append(manifest)
         job, kept = _remove_superseded(job, merged)
         if job.state in ("running", "succeeded"):
             job = replace(job, state="open", ended_at=None)

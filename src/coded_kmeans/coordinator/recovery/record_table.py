@@ -49,10 +49,8 @@ def _create_version(name: str, record: object) -> RecordVersion:
 
 
 def _list_copied_stagings(progress: JobProgress) -> list[Staging]:
-    """Return the complete uploads that their holders may be unable to repeat after a recovery."""
-    job = progress.job
-    stagings = progress.retained_stagings if job.is_closed or job.cutoff is not None else []
-    return [staging for staging in stagings if staging.state == "validating"]
+    """Return the complete uploads. A seal may prevent their holders from repeating them after a recovery."""
+    return [staging for staging in progress.retained_stagings if staging.state == "validating"]
 
 
 def _list_job_records(progress: JobProgress) -> ExpectedRecords:

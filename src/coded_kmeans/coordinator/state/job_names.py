@@ -68,6 +68,8 @@ def _list_other_targets(earlier_jobs: list[JobRecord], action: JobAction) -> lis
     """Return those of `earlier_jobs`, which are ordered newest first, that `action` could be meant for."""
     if action == "delete":
         return earlier_jobs
+    if action == "upload":
+        return []
     if action == "withdraw":
         return [job for job in earlier_jobs if job.accepts_uploads]
     targets, is_superseded = [], False
