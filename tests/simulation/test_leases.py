@@ -71,3 +71,16 @@ def test_coordinator_records_no_result_after_a_takeover_whose_successor_has_stop
         cluster.assert_result(job_id, "a")
         assert not has_result(cluster, attempt_id)
         assert cluster.read_records(LEASE_PREFIX, int) == [0]
+
+
+def test_batch_outlasts_a_change_that_follows_a_stall_with_an_absent_worker(batch_attempt_ids):
+    with start_recovery_cluster() as cluster:
+        job_id, attempt_id = start_batch(cluster, batch_attempt_ids)
+        cluster.workers[5].kill()
+        cluster.coordinators[0].loop.pause()
+        cluster.advance_time(STALL_SECONDS)
+        cluster.coordinators[0].loop.resume()
+        cluster.create_job()
+        assert cluster.count_copies("generation-2") == 5
+        cluster.assert_result(job_id, "a")
+        assert has_result(cluster, attempt_id)

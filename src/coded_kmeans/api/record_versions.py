@@ -21,7 +21,7 @@ _RUN_STATE_DEFAULTS: dict[str, object] = {
     "committed_iteration": 0,
 }
 """The fields of a JobRecord that can change after the seal, apart from `warm_start.copy_id`."""
-_IDENTIFYING_FIELDS = {"placement": "groups", "generation": "generation_id"}
+_IDENTIFYING_FIELDS = {"placement": ("groups",), "generation": ("generation_id", "fence_id")}
 
 
 class RecordVersion(NamedTuple):
@@ -78,6 +78,6 @@ def compute_copy_digest(name: str, data: bytes | memoryview) -> str:
         return compute_record_digest(decode_record(data, JobRecord))
     if kind == "commit":
         return compute_record_digest(decode_record(data, Seal) if suffix == "0" else decode_commit(data, None))
-    if field := _IDENTIFYING_FIELDS.get(kind):
-        return compute_digest(decode_record(data, dict[str, object]).get(field))
+    if fields := _IDENTIFYING_FIELDS.get(kind):
+        return compute_digest(list(map(decode_record(data, dict[str, object]).get, fields)))
     return ""

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from coded_kmeans.api.config import ClusterConfig
-from coded_kmeans.coordinator.state.catalog import Catalog, TaskKey
+from coded_kmeans.coordinator.state.catalog import Catalog, Placement, TaskKey
 from coded_kmeans.coordinator.state.cluster.clock import ClusterClock
 from coded_kmeans.coordinator.state.cluster.registry import WorkerRegistry
 from coded_kmeans.coordinator.state.cluster.suspects import SuspectTable
@@ -46,9 +46,10 @@ class Context:
     def get_members(self, group_index: int) -> tuple[int, ...]:
         return self.view.placement.groups[group_index]
 
-    def count_members(self, workers: int) -> list[int]:
-        """Return for each group the number of its members in the mask `workers`."""
-        return [(workers & _build_cached_mask(members)).bit_count() for members in self.view.placement.groups]
+    def count_members(self, workers: int, placement: Placement | None = None) -> list[int]:
+        """Return for each group the number of its members in the mask `workers`, by default in the view's placement."""
+        groups = (placement or self.view.placement).groups
+        return [(workers & _build_cached_mask(members)).bit_count() for members in groups]
 
     @property
     def read_quorum(self) -> int:

@@ -100,17 +100,25 @@ class RequestHandler:
         """Raise UnavailableError unless the change that `response` confirms would survive a loss of the metadata."""
         match request, response:
             case (BeginUpload() as upload) | CommitUpload(upload), UploadReceipt():
-                await self._confirmation.confirm_change(upload.job_id)
+                await self._confirm_job_change(upload.job_id)
             # A recovery must never find the manifest of a replacement without the withdrawal that preceded it.
             case BeginUpload(job_id), UploadPlan():
                 if (progress := self._context.view.jobs.get(job_id)) and progress.job.withdrawals:
                     await self._confirmation.confirm_change(job_id)
             case _, ValidationPending():
                 pass
-            case (WithdrawUpload() | CreateJob() | ChangeJob() | ExtendJob()) as change, _:
+            case (CreateJob() | ChangeJob(action="delete")) as change, _:
                 await self._confirmation.confirm_change(change.job_id)
+            case WithdrawUpload(job_id) | ChangeJob(job_id) | ExtendJob(job_id), _:
+                await self._confirm_job_change(job_id)
             case AddRevocations(waits_for_copies=True) | ReplaceWorker() | ReadmitWorker(), _:
                 await self._confirmation.confirm_change(CLUSTER_SCOPE)
+
+    async def _confirm_job_change(self, job_id: str) -> None:
+        """Confirm a change that an earlier, unconfirmed one could undo."""
+        await self._recovery.fence_absent_workers()
+        await self._confirmation.confirm_change(job_id)
+        await self._confirmation.confirm_generation()
 
     async def _answer_request(self, peer: Identity, request: CoordinatorRequest) -> Message:
         context = self._context

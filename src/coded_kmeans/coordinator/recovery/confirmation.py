@@ -10,12 +10,21 @@ from typing import TypeAlias
 
 from msgspec.structs import replace
 
-from coded_kmeans.api.records import CLUSTER_SCOPE, JobRecord, Manifest, compute_digest, decode_record, encode_record
+from coded_kmeans.api.records import (
+    CLUSTER_SCOPE,
+    JobRecord,
+    Manifest,
+    compute_digest,
+    decode_record,
+    encode_record,
+    format_generation_name,
+)
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
 from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, REPORTED_PREFIX, TOMBSTONE_PREFIX
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.errors import UnavailableError
+from coded_kmeans.mpc.runtime.messages import build_mask
 
 COPY_TIMEOUT_SECONDS = 2.0
 COPY_POLL_SECONDS = 0.05
@@ -55,6 +64,8 @@ class Confirmation:
                 break
             workers = self._get_responsive_workers()
             publisher.publish_records(workers, [CLUSTER_SCOPE])
+            if scope != CLUSTER_SCOPE:  # An absent spare stays trusted, so it must hold no unconfirmed change of a job.
+                workers &= ~build_mask(view.placement.spare_workers)
             publisher.publish_pending_records(workers, scope)
             await self._context.registry.changed.wait(COPY_POLL_SECONDS)
             await asyncio.sleep(COPY_POLL_SECONDS / 10)  # Batches the inventory changes of a large group.
@@ -80,6 +91,15 @@ class Confirmation:
             raise self._create_error(scope, count)
         if progress:
             await self._record_report(progress)
+
+    async def confirm_generation(self) -> None:
+        """Raise UnavailableError unless Q workers of each group know which workers are unverified."""
+        publisher, name = self._publisher, format_generation_name(self._context.view.generation.number)
+        records = {
+            each: record for each, record in publisher.table.get_records(CLUSTER_SCOPE).items() if each.name == name
+        }
+        if publisher.count_copies(CLUSTER_SCOPE, records) < self._context.cluster.group.quorum:
+            await self.confirm_change(CLUSTER_SCOPE)
 
     def _count_attainable_copies(self) -> int:
         context = self._context

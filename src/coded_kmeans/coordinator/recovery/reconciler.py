@@ -8,6 +8,7 @@ import contextlib
 import logging
 import secrets
 from collections.abc import Mapping
+from typing import cast
 
 from msgspec.structs import replace
 
@@ -22,9 +23,11 @@ from coded_kmeans.coordinator.state.audit import create_entry
 from coded_kmeans.coordinator.state.catalog import (
     GENERATION_KEY,
     JOB_PREFIX,
+    PLACEMENT_KEY,
     RECONCILER_KEY,
     REPORTED_PREFIX,
     Generation,
+    Placement,
     encode_records,
 )
 from coded_kmeans.coordinator.state.cluster.leases import LEASE_SECONDS, RENEWAL_SECONDS
@@ -38,9 +41,24 @@ class Reconciler:
     def __init__(self, context: Context, table: RecordTable) -> None:
         self._context, self._table = context, table
         self._reader = RecordReader(context.registry)
+        self._placements: dict[RecordVersion, Placement] = {}
 
-    def _has_quorums(self, workers: int) -> bool:
-        return min(self._context.count_members(workers)) >= self._context.cluster.group.quorum
+    def _has_quorums(self, workers: int, placement: Placement | None = None) -> bool:
+        return min(self._context.count_members(workers, placement)) >= self._context.cluster.group.quorum
+
+    async def can_reconcile(self, reporting: int) -> bool:
+        """Return whether the mask has Q members of each group, in the store's placement or in one that it lacks."""
+        if self._has_quorums(reporting):
+            return True
+        for version, difference in self._table.list_differences(CLUSTER_SCOPE).items():
+            holders = self._table.get_holders(version) & reporting
+            if holders and difference != "superseded" and parse_object_name(version.name)[1] == "placement":
+                if version not in self._placements:
+                    data = await self._reader.fetch_record(version, holders)
+                    self._placements[version] = decode_record(data, Placement)
+                if self._has_quorums(reporting, self._placements[version]):
+                    return True
+        return False
 
     async def reconcile_metadata(self, reporting: int) -> None:
         """`reporting` is the mask of the workers that have reported since the view's generation began."""
@@ -75,11 +93,13 @@ class Reconciler:
                 scope: {version: mask & trusted for version, mask in each.items() if mask & trusted}
                 for scope, each in masks.items()
             }
-            if (merged_jobs := await self._merge_records(votes, fence)) is not None:
+            if (merged_jobs := await self._merge_records(votes, reporting, fence)) is not None:
                 # An absent spare stays trusted: it may hold a replacement that the reporting workers have missed.
                 trusted |= build_mask(view.placement.spare_workers) & ~connected
                 trusted &= ~await self._find_outvoted_workers(merged_jobs)
-                await self._activate_generation(replace(generation, number=previous.number + 1), trusted, fence)
+                await self._activate_generation(
+                    replace(generation, number=previous.number + 1, fence_count=0), trusted, fence
+                )
         finally:
             renewal.cancel()
             with contextlib.suppress(UnavailableError, TimeoutError):
@@ -95,13 +115,19 @@ class Reconciler:
         if not await self._context.catalog.write_in_chunks({GENERATION_KEY: fence}, encode_records(writes)):
             raise UnavailableError("the metadata changed during the reconciliation")
 
-    async def _merge_records(self, masks: Mapping[str, Mapping[RecordVersion, int]], fence: int) -> Writes | None:
+    async def _merge_records(
+        self, masks: Mapping[str, Mapping[RecordVersion, int]], reporting: int, fence: int
+    ) -> Writes | None:
         """Return the merged JobRecords by job id, or None if the quorums must be counted in a new placement."""
         context, table, view = self._context, self._table, self._context.view
         view.invalidate(view.stored_jobs)
         await view.refresh()
         placement, votes = view.placement, Votes(masks.get(CLUSTER_SCOPE, {}), table.get_records(CLUSTER_SCOPE))
-        await self._apply_writes(await merge_cluster(context, votes, self._reader), fence)
+        writes = await merge_cluster(context, votes, self._reader)
+        merged_placement = cast(Placement, writes.get(PLACEMENT_KEY, placement))
+        if not (self._has_quorums(reporting) or self._has_quorums(reporting, merged_placement)):
+            raise UnavailableError("too few members of the latest trusted placement have reported")
+        await self._apply_writes(writes, fence)
         await view.refresh()
         if view.placement != placement:
             return None

@@ -38,6 +38,8 @@ class Recovery:
         self._loop = asyncio.get_running_loop()
         self._next_scan_time = self._next_deletion_time = 0.0
         self._epoch: object = None
+        self._fenced_epoch: object = None
+        self._fence_lock = asyncio.Lock()
         self._reports: weakref.WeakKeyDictionary[WorkerLink, asyncio.Future[bytes]] = weakref.WeakKeyDictionary()
         self._compared_workers = self._compared_count = 0
         """The mask of the workers whose reports in this epoch agree with the store, and their number per group."""
@@ -55,7 +57,12 @@ class Recovery:
                 self._reports[link] = link.request_report()
         return build_mask(link.index for link in links if self._reports[link].done())
 
-    async def _compare_records(self) -> None:
+    async def _wait_for_reports(self) -> None:
+        self._collect_reports()
+        if pending := [self._reports[each] for each in self._context.registry.links.values()]:
+            await asyncio.wait(pending, timeout=REPORT_WAIT_SECONDS)
+
+    async def _compare_records(self, counts_all_reports: bool = False) -> None:
         """Refresh the view. Then count the reports that agree with it, or end its generation."""
         context, view, table = self._context, self._context.view, self._table
         if not view.shows_jobs:  # The store may lack revocations.
@@ -65,7 +72,11 @@ class Recovery:
         generation, revision = view.generation, view.generation_revision
         if generation.state != "active":
             return
-        if self._epoch == view.epoch and self._compared_count >= context.cluster.group.quorum:
+        if (
+            self._epoch == view.epoch
+            and self._compared_count >= context.cluster.group.quorum
+            and not counts_all_reports
+        ):
             reporting = self._compared_workers
         else:
             reporting = self._collect_reports()
@@ -81,7 +92,7 @@ class Recovery:
                 await view.refresh()
                 reported = {scope: each for scope, each in reported.items() if table.is_divergent(scope, each)}
         if (view.epoch, view.generation_revision) != (epoch, revision):
-            await self._compare_records()
+            await self._compare_records(counts_all_reports)
             return
         if reported:
             logger.warning("the metadata lacks or contradicts records that workers hold, for %s", sorted(reported))
@@ -93,7 +104,7 @@ class Recovery:
         if max(counts) >= context.cluster.group.quorum:
             self._implied_count = context.read_quorum
         if max(self._compared_count, self._implied_count) >= context.read_quorum:
-            context.registry.generation_number = generation.number
+            context.registry.generation_number = generation.activation_number
             view.confirm_generation()
 
     async def _end_generation(self) -> None:
@@ -109,7 +120,7 @@ class Recovery:
         ranks = [link.heartbeat.highest_rank for link in self._context.registry.links.values()]
         await view.refresh()
         number, revision = max(ranks, default=(0, 0))
-        if view.is_reconciled and number == view.generation.number and revision > (view.version or revision):
+        if view.is_reconciled and number == view.generation.activation_number and revision > (view.version or revision):
             logger.warning("workers run attempts under lease revision %d, which the metadata lacks", revision)
             await self._end_generation()
 
@@ -148,6 +159,31 @@ class Recovery:
         await self.check_reports(0 if is_deletion else self._context.cluster.group.quorum, needs_every_group=True)
         return {GENERATION_KEY: self._context.view.generation_revision}
 
+    async def fence_absent_workers(self) -> None:
+        """Once per epoch, mark the workers that have not reported in it as unverified, under a new generation number.
+
+        No quorum reveals a rollback of unconfirmed changes. An absent worker's copy must not undo a later change.
+        """
+        context, view = self._context, self._context.view
+        async with self._fence_lock:
+            while self._fenced_epoch != (epoch := view.epoch):
+                await self._wait_for_reports()
+                await self._compare_records(counts_all_reports=True)
+                await self.check_reports(context.cluster.group.quorum, needs_every_group=True)
+                generation, placement = view.generation, view.placement
+                workers = {index for _, index in placement.former_members} - set(generation.unverified_workers)
+                if absent := workers.union(*placement.groups).difference(iterate_mask(self._compared_workers)):
+                    generation = replace(
+                        generation,
+                        number=generation.number + 1,
+                        fence_count=generation.fence_count + 1,
+                        fence_id=secrets.token_hex(8),
+                        unverified_workers=tuple(sorted(absent.union(generation.unverified_workers))),
+                    )
+                conditions = {GENERATION_KEY: view.generation_revision}
+                if not absent or await context.catalog.write(conditions, {GENERATION_KEY: generation}):
+                    self._fenced_epoch = epoch
+
     @property
     def is_in_progress(self) -> bool:
         """Whether requests are unavailable now, but will become available without further workers or a restore."""
@@ -176,11 +212,12 @@ class Recovery:
             await self._verify_workers()
             await self._compare_plans()
         elif view.generation.state == "reconciling":
-            if self._describe_missing_reports(self._collect_reports(), quorum):
+            if not await self._reconciler.can_reconcile(self._collect_reports()):
                 return
-            await asyncio.wait(list(self._reports.values()), timeout=REPORT_WAIT_SECONDS)
-            reporting = self._collect_reports()
-            if view.generation.state == "reconciling" and not self._describe_missing_reports(reporting, quorum):
+            await self._wait_for_reports()
+            reporting, epoch = self._collect_reports(), view.epoch
+            can_reconcile = await self._reconciler.can_reconcile(reporting)
+            if can_reconcile and view.generation.state == "reconciling" and view.epoch == epoch:
                 await self._reconciler.reconcile_metadata(reporting)
                 await self._compare_records()
 
@@ -191,8 +228,8 @@ class Recovery:
         copies: dict[int, dict[str, str]] = {}
         for scope, masks in context.registry.record_masks.items():
             for version, difference in table.list_differences(scope).items():
-                job_id, kind, _ = parse_object_name(version.name)
-                is_republished = job_id in context.view.jobs or kind in ("placement", "generation")
+                kind = parse_object_name(version.name)[1]
+                is_republished = scope in context.view.jobs or kind in ("placement", "generation")
                 workers = -1 if difference == "outvoted" else untrusted if is_republished else 0
                 for index in iterate_mask(masks[version] & workers):
                     copies.setdefault(index, {})[version.name] = version.digest

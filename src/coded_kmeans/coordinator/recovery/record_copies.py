@@ -37,11 +37,14 @@ class RecordPublisher:
         self._loop = asyncio.get_running_loop()
         self._resend_times: weakref.WeakKeyDictionary[WorkerLink, dict[str, float]] = weakref.WeakKeyDictionary()
         self._scopes: dict[str, _ScopeCopies] = {}
-        self._reset_count = 0
+        self._reset_count = self._generation_number = 0
 
     def _get_copies(self, scope: str) -> _ScopeCopies:
         if self._reset_count != self._context.view.reset_count:
             self._scopes, self._reset_count = {}, self._context.view.reset_count
+            self._resend_times.clear()
+        if self._generation_number != self._context.view.generation.number:  # Workers refuse the earlier number.
+            self._generation_number = self._context.view.generation.number
             self._resend_times.clear()
         return self._scopes.get(scope) or self._scopes.setdefault(scope, _ScopeCopies())
 

@@ -125,9 +125,9 @@ class RecordTable:
 
     def get_trusted_workers(self, generation: Generation) -> int:
         """Return a mask. A worker receives a generation's record only after its other copies have been verified."""
-        trusted = ~build_mask(generation.unverified_workers)
+        trusted, name = ~build_mask(generation.unverified_workers), format_generation_name(generation.number)
         for number, version, holders in self.iterate_generations() if generation.unverified_workers else ():
-            if number > generation.number or version == _create_version(version.name, generation):
+            if number > generation.number or version == _create_version(name, generation):
                 trusted |= holders
         return trusted
 

@@ -133,11 +133,20 @@ class Generation(msgspec.Struct, frozen=True):
     generation_id: str = ""
     state: Literal["restoring", "reconciling", "active"] = "reconciling"
     unverified_workers: tuple[int, ...] = ()
-    """The workers that took no part in a reconciliation, and whose record copies have not been verified since."""
+    """The workers that missed a reconciliation or a fence, and whose record copies have not been verified since."""
     number: int = 0
-    """Increases with each activation. Workers hold a copy of every generation from number 1."""
+    """Increases with each activation and fence. Workers hold a copy of every generation from number 1."""
     cluster_id: str = ""
     """Empty if an earlier release activated the generation."""
+    fence_count: int = 0
+    """The increases of `number` since the activation. Each has only added `unverified_workers`."""
+    fence_id: str = ""
+    """Distinguishes a fence from one with the same `number` that a rollback has removed."""
+
+    @property
+    def activation_number(self) -> int:
+        """Ranks the attempts."""
+        return self.number - self.fence_count
 
     def check_cluster(self, cluster_id: str) -> None:
         if self.cluster_id not in ("", cluster_id):
