@@ -84,3 +84,12 @@ def test_batch_outlasts_a_change_that_follows_a_stall_with_an_absent_worker(batc
         assert cluster.count_copies("generation-2") == 5
         cluster.assert_result(job_id, "a")
         assert has_result(cluster, attempt_id)
+
+
+def test_lease_moves_to_the_coordinator_that_reaches_a_writable_quorum():
+    with start_recovery_cluster(coordinator_count=2) as cluster:
+        job_id = cluster.create_job()
+        [owner_index] = cluster.read_records(LEASE_PREFIX, int)
+        cluster.disks[0].full_count += 1
+        with cluster.block_links([cluster.workers[2]], [cluster.coordinators[owner_index]]):
+            cluster.finish_job(job_id, "a")

@@ -168,6 +168,8 @@ class CoordinatorRecord(msgspec.Struct, frozen=True):
     """The members that are disconnected or silent."""
     quorum_tokens: tuple[str, ...] = ()
     """One for each pending commit and each group in which this coordinator sees the commit's objects on a quorum."""
+    unwritable_groups: tuple[int, ...] = ()
+    """Those of `reachable_groups` in which fewer than a quorum of the answering workers can store shares."""
 
 
 def encode_records(records: Mapping[str, object | None]) -> dict[str, bytes | None]:

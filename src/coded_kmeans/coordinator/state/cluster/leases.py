@@ -87,6 +87,7 @@ class LeaseKeeper:
                 tuple(index for index in members if index not in context.registry.links),
                 tuple(sorted(set(members).difference(context.registry.get_responsive_workers(members)))),
                 list_quorum_tokens(context),
+                unwritable_groups=tuple(filter(context.describe_write_errors, reachable_groups)),
             ),
             SKEW_PREFIX + context.clock.name: context.clock.measure_skews().get(context.clock.name),
         }
@@ -112,7 +113,8 @@ class LeaseKeeper:
         candidates = {f"job/{job_id}": (int(job_id, 16), connected) for job_id in active_jobs}
         for group_index in range(self._context.cluster.group_count):
             capable = [index for index in connected if group_index in view.coordinators[index].reachable_groups]
-            candidates[format_group_resource(group_index)] = group_index, capable
+            writable = [index for index in capable if group_index not in view.coordinators[index].unwritable_groups]
+            candidates[format_group_resource(group_index)] = group_index, writable or capable
         owners = {}
         for resource, (number, capable) in candidates.items():
             lease = view.leases.get(resource)
