@@ -35,3 +35,19 @@ stubs that print these versions, and a real TLS 1.2 server.
 
 So the version parser, the refusal and the recovery before 3.5.30 have run against real releases. That 3.5.0 to 3.5.7 lack
 TLS 1.3 has not been observed here. Nor has the refusal of a 3.4 built with Go 1.12, because 3.3.15 is refused for its release too.
+
+## A new identity for each bootstrap
+
+An [old member](bugs/old-etcd-member-returns.md) won elections in a new store. Only the first and the last option were built.
+
+| Option | Result |
+|---|---|
+| A random id in the store, which `cluster up` compares with a member's files | It needed a running quorum, so it missed every cold start. Removed. |
+| Coordinators check that id | Too late: the old member has overwritten the others' logs by then. |
+| Remove the absent members after a bootstrap | A member that once rejoined has an id that the new store does not know, and cannot remove. |
+| A token from a counter or the date | A new bundle has no counter, and hosts start on different days. |
+| Each host starts etcd with a running peer's token, or else with its own | Hosts that start together, or before a firewall is open, never form a quorum. |
+| A small program holds the member's ports until a majority votes for one random token, and then executes etcd | Chosen. Later members read the token from the initial member names, which `/members` returns without a quorum. |
+
+If a winner's etcd takes over 15 s to start, the others can choose a second token. That cannot split the store, because each member starts with
+one token and a store needs a majority. The winner rejoins at its next `cluster up`.

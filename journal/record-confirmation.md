@@ -29,6 +29,20 @@ These were compared by reasoning; only the chosen ones were built.
 A job transaction is conditional on the generation, and a response checks the store again after its copies. So a reconciliation
 either finds the copies, or the client gets no confirmation.
 
+## Absent workers
+
+A rollback that removes only unconfirmed writes looks like no rollback to Q workers. A further worker can still hold such a record, and it
+[won the next merge](bugs/unconfirmed-change-returns.md).
+
+| Option | Result |
+|---|---|
+| Drop a record that Q workers lack | Undecidable if its holder is one of only Q reporting workers. |
+| Increase `state_version` with each repetition | It covers neither a tombstone nor two unconfirmed changes. |
+| Reconcile whenever a worker misses a comparison | Every stall with a worker down would cancel all attempts. |
+| A fence: a generation record with the absent workers, under the same id | Chosen. It is written only before a change is confirmed. Attempts keep the number of the activation as their rank. |
+
+The first version still trusted the absent worker, because a generation's digest was only its id.
+
 ## Cost
 
 Virtual milliseconds in the simulation, with 6 workers and 2 ms of latency: the median and the maximum of 9 seeds, directly before

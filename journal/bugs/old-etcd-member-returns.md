@@ -1,15 +1,14 @@
 # An old etcd member joined a new store, and stopped or split it
 
-State: partly fixed. Harm: lost data.
+State: fixed. Harm: lost data.
 
 - **Found by:** an independent, model-run test of the operator's tools.
 - **Symptom:** Requests timed out, or audit entries vanished.
-- **Cause:** etcd derives its ids from the addresses, so two bootstraps look like one cluster.
-- **Fix:** Coordinators write a random id into the store. `cluster up` compares the id in a stopped member's files with that of
-  the others' quorum, and lets a foreign member rejoin empty. **It cannot tell if the others have no quorum at that moment, or if
-  the member's files predate the id.** A cluster token would cover that, but hosts bootstrap independently and have no way to
-  agree on a new one. Refusing to start without a quorum would prevent every cold start.
-- **Cost:** Up to 3 s per other member that runs without a quorum.
-- **Test:** `tests/cluster/test_etcd_members.py::test_members_of_a_replaced_store_rejoin_without_its_data`. It fails without the
-  comparison, and passes. `tests/known_issues/test_records.py` shows the rest. Both variants of the reproduction script and their
-  controls pass.
+- **Cause:** etcd derives its ids from the addresses and a token that was constant, so two bootstraps looked like one cluster.
+- **Fix:** The hosts agree on a random token for each bootstrap, so etcd itself refuses an old member. `cluster up` lets a member
+  rejoin empty if a majority has another cluster id. [etcd-recovery.md](../etcd-recovery.md#a-new-identity-for-each-bootstrap) has the
+  rejected options. Two stores that were both bootstrapped by earlier releases still share their id.
+- **Cost:** A new member runs only once a majority has reached each other. `cluster up` waits up to 2 s for silent members. An old
+  member that started before the others stays isolated until its next `cluster up`.
+- **Test:** `tests/cluster/test_etcd_members.py::test_members_of_a_replaced_store_that_start_first_do_not_disturb_the_new_one` fails
+  with a constant token, and passes. Both variants of the reproduction script and their controls pass, with etcd 3.4.23.
