@@ -96,3 +96,12 @@ def test_suspect_discards_its_wrong_share_of_a_committed_object_with_s_workers_d
         cluster.call("admin", "seal_job", job_id)
         assert cluster.call("admin", "wait_for_job", job_id).state == "succeeded"
         assert cluster.disks[0].objects[name] == share
+
+
+@pytest.mark.parametrize("coordinator_index", [0, 1])
+def test_replacement_is_left_to_the_coordinator_that_reaches_the_spare(coordinator_index):
+    with start_recovery_cluster(spare_count=1, coordinator_count=2) as cluster:
+        with cluster.block_links(cluster.workers[-1:], [cluster.coordinators[coordinator_index]]):
+            cluster.advance_time(10)
+            status = cluster.call("admin", "replace_worker", 0)
+        assert status.groups == ((6, 1, 2, 3, 4, 5),)

@@ -12,7 +12,7 @@ from coded_kmeans.coordinator.state.audit import create_entry
 from coded_kmeans.coordinator.state.catalog import PLACEMENT_KEY, READMISSION_PREFIX, Placement
 from coded_kmeans.coordinator.state.cluster.suspects import format_suspect_key
 from coded_kmeans.coordinator.state.request_fences import format_worker_fence_key, read_request_fence
-from coded_kmeans.errors import InvalidInputError, RefusedError
+from coded_kmeans.errors import InvalidInputError, RefusedError, UnavailableError
 from coded_kmeans.net.interface import Identity
 
 
@@ -48,6 +48,14 @@ def _list_usable_spares(context: Context, placement: Placement) -> list[int]:
         for index in registry.get_responsive_workers(placement.spare_workers)
         if all(registry.links[index].objects.isdisjoint(progress.live_objects) for progress in jobs)
     ]
+
+
+def _check_spares_are_reachable(context: Context, placement: Placement) -> None:
+    """Leave the decision to another coordinator if that one reaches a spare which this one does not."""
+    unresponsive = set(placement.spare_workers) - set(context.registry.get_responsive_workers(placement.spare_workers))
+    for index, record in context.view.coordinators.items():
+        if index != context.index and (spares := sorted(unresponsive.intersection(record.responsive_spares))):
+            raise UnavailableError(f"spare workers {spares} answer coordinator {index}, but not {context.index}")
 
 
 def _check_worker_index(context: Context, worker_index: int) -> None:
@@ -87,6 +95,7 @@ async def replace_worker(
             return
         check_not_isolated(context)
         if not (spares := _list_usable_spares(context, placement)):
+            _check_spares_are_reachable(context, placement)
             raise RefusedError("no spare worker is responsive and free of the shares of current jobs")
         changed = assign_spare(placement, context.cluster, worker_index, spares)
         conditions = {PLACEMENT_KEY: revision, **await check_redundancy(context, placement, worker_index)}

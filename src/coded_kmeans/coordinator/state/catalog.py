@@ -170,6 +170,7 @@ class CoordinatorRecord(msgspec.Struct, frozen=True):
     """One for each pending commit and each group in which this coordinator sees the commit's objects on a quorum."""
     unwritable_groups: tuple[int, ...] = ()
     """Those of `reachable_groups` in which fewer than a quorum of the answering workers can store shares."""
+    responsive_spares: tuple[int, ...] = ()
 
 
 def encode_records(records: Mapping[str, object | None]) -> dict[str, bytes | None]:

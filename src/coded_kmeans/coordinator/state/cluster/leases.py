@@ -88,6 +88,7 @@ class LeaseKeeper:
                 tuple(sorted(set(members).difference(context.registry.get_responsive_workers(members)))),
                 list_quorum_tokens(context),
                 unwritable_groups=tuple(filter(context.describe_write_errors, reachable_groups)),
+                responsive_spares=tuple(context.registry.get_responsive_workers(context.view.placement.spare_workers)),
             ),
             SKEW_PREFIX + context.clock.name: context.clock.measure_skews().get(context.clock.name),
         }
