@@ -89,6 +89,8 @@ class SimulatedCluster:
         """The indexes of the workers in whose messages, arrays or stored shares a fault has flipped a bit."""
         self.miscomputing_workers = set()
         """Those of them with a flip in an array. It can follow the result check, so only reading back reveals it."""
+        self.hung_hosts = set()
+        """The workers whose disks have ever hung."""
         self._is_verbose = is_verbose
         self.fabric = Fabric(scheduler, scenario.latency_seconds, scenario.socket_buffer_bytes, self._observe_frame)
         self.database = MemoryDatabase(lambda: scheduler.now, self._observe_transaction)
@@ -125,6 +127,7 @@ class SimulatedCluster:
 
     async def _run_worker(self, machine, network):
         index = int(machine.identity.name)
+        network.loop.is_disk_hung = lambda: self.disks[index].state_counts["hung"]
         machine.service = Worker(self.config, index, network, self.disks[index], machine.get_wall_time)
         await machine.service.serve(self.config.worker_addresses[index])
 

@@ -2,8 +2,13 @@
 
 import errno
 import os
+from collections import Counter
+from contextlib import contextmanager
+
+from tests.simulation.scheduler import BlockedCallError
 
 CAPACITY_BYTES = 2**40
+DISK_STATES = ("hung", "hung writes", "read-only", "unreadable")
 
 
 class SimulatedDisk:
@@ -14,9 +19,21 @@ class SimulatedDisk:
         """The data of each object, or None if its checksum is wrong."""
         self.full_count = 0
         """The number of active faults that fill the disk."""
+        self.state_counts = Counter()
+        """The number of active faults for each of DISK_STATES."""
         self._on_write = on_write
         self._snapshots = [{}]
         self._unsynced_deletions = {}
+
+    @contextmanager
+    def enter_state(self, state):
+        self.state_counts[state] += 1
+        yield
+        self.state_counts[state] -= 1
+
+    def _check_writable(self):
+        if self.state_counts["read-only"]:
+            raise OSError(errno.EROFS, os.strerror(errno.EROFS))
 
     def write(self, name, data):
         if self.objects.get(name) is not None:
@@ -27,10 +44,15 @@ class SimulatedDisk:
         self._on_write(name, self.objects[name])
 
     def probe_write(self, byte_count):
+        if self.state_counts["hung writes"]:
+            raise BlockedCallError
+        self._check_writable()
         if self.full_count:
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
     def read(self, name):
+        if self.state_counts["unreadable"]:
+            return None
         if (data := self.objects.get(name)) is None:
             self.objects.pop(name, None)
             return None
@@ -40,9 +62,11 @@ class SimulatedDisk:
         return sorted(self.objects)
 
     def delete(self, names):
+        self._check_writable()
         self._unsynced_deletions |= {name: self.objects.pop(name) for name in names if name in self.objects}
 
     def delete_durably(self, names):
+        self._check_writable()
         for name in names:
             self.objects.pop(name, None)
 

@@ -14,6 +14,7 @@ from coded_kmeans.coordinator.state.catalog import (
 from coded_kmeans.coordinator.state.uploads.staging import Staging
 
 SHARE_KINDS = ("rows", "centers", "release", "counts", "labels", "totals")
+RECONNECT_SECONDS = 3.0
 
 
 class StorageMonitor:
@@ -26,6 +27,7 @@ class StorageMonitor:
         self._positions = {}
         self._result_writers = {}
         """By the key of each result and the name of each output: its writers before the result's transaction."""
+        self._result_times = {}
         self._rewritten_shares = set()
         """The name and the worker index of each share that was lost and stored again."""
         self.workers_by_job = defaultdict(set)
@@ -99,6 +101,7 @@ class StorageMonitor:
                 attempt_id = decode_record(value, TaskResult).attempt_id
                 names = [name for name in self._shares if name.endswith(attempt_id)]
                 self._result_writers[key] = {name: self.list_writers(name) for name in names}
+                self._result_times[key] = self._cluster.scheduler.now
                 self._check_quorum(key, names)
             elif "/copy/" in key:
                 self._check_quorum(key, decode_record(value, BatchCopy).object_names)
@@ -107,19 +110,35 @@ class StorageMonitor:
                 self._check(len(commit.releases) == len(commit.centers), f"{key} lacks releases")
                 self._check_quorum(key, commit.centers + commit.releases + commit.labels)
 
+    def _is_reachable_since(self, worker_index, start_time):
+        """Return whether no pause, restart or link fault has kept the worker from a coordinator since `start_time`."""
+        worker, fabric = self._cluster.workers[worker_index], self._cluster.fabric
+        links = [(worker.host, coordinator.host) for coordinator in self._cluster.coordinators]
+        links += [link[::-1] for link in links]
+        if not worker.is_up or worker.loop.is_paused or any(link in fabric.blocked_links for link in links):
+            return False
+        restored_at = max(worker.loop.resumed_at, *(fabric.link_restoration_times.get(link, 0) for link in links))
+        return restored_at == 0 or restored_at + RECONNECT_SECONDS < start_time
+
     def _has_lost_quorum(self, key):
-        """Return whether an uncommitted output of the result is beyond repair while any S of its holders are silent."""
+        """Return whether an uncommitted output has lost its quorum, and too few copies are reachable for a repair."""
         cluster, group = self._cluster, self._cluster.config.group
         commits = cluster.read_records(format_data_prefix(key.split("/")[1], "commit/"), Commit)
         committed = {name for each in commits for name in (*each.centers, *each.releases, *each.labels, each.counts)}
         members = set(sum(cluster.read_groups(), ())) - cluster.corrupted_workers
 
         def is_kept(name, index):
-            return cluster.disks[index].objects.get(name) is not None and (name, index) not in self._rewritten_shares
+            disk = cluster.disks[index]
+            is_readable = disk.objects.get(name) is not None and not disk.state_counts["unreadable"]
+            return is_readable and (name, index) not in self._rewritten_shares
 
+        def count_kept(name, indexes):
+            return sum(is_kept(name, index) for index in indexes)
+
+        reachable = [index for index in members if self._is_reachable_since(index, self._result_times.get(key, 0))]
         return any(
-            sum(is_kept(name, index) for index in writers & members) - group.fault_threshold
-            < group.minimum_sender_count
+            count_kept(name, writers & members) - group.fault_threshold < group.minimum_sender_count
+            and count_kept(name, reachable) < group.minimum_sender_count
             for name, writers in self._result_writers.get(key, {}).items()
             if name not in committed
         )

@@ -33,6 +33,8 @@ class Fabric:
         self.connections = {}
         """The open endpoints, as an ordered set."""
         self.blocked_links = Counter()
+        self.link_restoration_times = {}
+        """When each link was last unblocked, or a connection on it was reset."""
         self.duplicate_probability = 0.0
         self._stalled_connections = {}
         self._recorded_frames = []
@@ -50,6 +52,7 @@ class Fabric:
 
     def unblock_links(self, links):
         self.blocked_links -= Counter(links)
+        self.link_restoration_times |= dict.fromkeys(links, self.scheduler.now)
         connections, self._stalled_connections = self._stalled_connections, {}
         for connection in connections:
             self.scheduler.call_later(self.draw_latency(), connection.retransmit)
@@ -147,6 +150,7 @@ class SimulatedConnection:
         """Lose the frames in flight and close this endpoint. The other one gets an RST."""
         for connection in (self, self.remote):
             connection._in_flight = deque(frame and () for frame in connection._in_flight)
+        self._fabric.link_restoration_times[self._link] = self._fabric.scheduler.now
         self.close()
 
     def inject_frame(self, header, payload):

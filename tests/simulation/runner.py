@@ -18,8 +18,8 @@ from coded_kmeans.mpc.runtime.deferred_input import WAIT_STAGE
 from coded_kmeans.worker.attempt import WorkerAttempt
 from tests.masks.monitor import MaskMonitor
 from tests.simulation.cluster import SimulatedCluster
-from tests.simulation.corruption import CorruptionInjector
 from tests.simulation.defects import encode_with_defect
+from tests.simulation.degradation import DegradationInjector
 from tests.simulation.roles import get_hop_role
 from tests.simulation.scenario import draw_scenario
 from tests.simulation.scheduler import Scheduler
@@ -66,7 +66,9 @@ class _LogMonitor(logging.Handler):
             expects_failed_checks = self._cluster.corrupted_workers or (
                 self._has_defects and not self.validation_ids.isdisjoint(message.split())
             )
-            is_expected = expects_failed_checks and ("ProtocolError" in message or "InvalidUploadError" in message)
+            is_failed_check = "ProtocolError" in message or "InvalidUploadError" in message
+            is_disk_timeout = loop.name in self._cluster.hung_hosts and "failed: TimeoutError" in message
+            is_expected = (expects_failed_checks and is_failed_check) or is_disk_timeout
             if (record.levelno >= logging.ERROR and not is_expected) or is_abandoned_by_pauses:
                 self._cluster.scheduler.report_violation(message)
 
@@ -146,7 +148,7 @@ def run_scenario(scenario, seed, is_verbose=False, prepare_cluster=lambda cluste
     cluster = SimulatedCluster(scheduler, scenario, is_verbose)
     cluster.log_event(scenario)
     workload = Workload(cluster, scenario)
-    workload.injector = injector = CorruptionInjector(cluster, workload, scenario.faults)
+    workload.injector = injector = DegradationInjector(cluster, workload, scenario.faults)
     cluster.on_phase = injector.observe_phase
     prepare_cluster(cluster, injector)
     mask_monitor = MaskMonitor(cluster)

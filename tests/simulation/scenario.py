@@ -10,6 +10,7 @@ from msgspec import structs
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.coding.group import GroupParameters
 from tests.simulation.corruption import PERMANENT_CORRUPTION_KINDS, TRANSIENT_CORRUPTION_KINDS
+from tests.simulation.degradation import DEGRADATION_KINDS
 from tests.simulation.faults import (
     DATA_LOSS_KINDS,
     FAULT_KINDS,
@@ -44,6 +45,9 @@ FIRST_MASK_SEED = 300_000
 """From this seed on, those jobs also have stored masks."""
 FIRST_ROLE_SEED = 400_000
 """From this seed on, up to three jobs compete for memory and leaders, and faults aim at roles and early batches."""
+FIRST_DEGRADATION_SEED = 500_000
+"""From this seed on, S workers are degraded until the job has finished, and every request has a delayed duplicate."""
+COORDINATOR_FAULT_KINDS = ("kill_coordinator", "pause_coordinator", "isolate_coordinator")
 ROLE_EVENT_COUNTS = {
     "validate/pivot owner": 30,
     "assign/pivot owner": 12,
@@ -257,11 +261,38 @@ def _draw_role_scenario(seed):
     )
 
 
+def _draw_degradation_scenario(seed):
+    """Coordinators fail meanwhile. With every third seed, the degradation is transient and a group is replaced."""
+    random, has_replacements = Random(f"degradation {seed}"), seed % 3 == 0
+    scenario = _draw_job(seed, _CHECKED_GROUP_WEIGHTS, "permanent")
+    phase = random.choice(["create", "upload", "seal", "protocol"])
+    degradation = _draw_fault(random, DEGRADATION_KINDS[seed % len(DEGRADATION_KINDS)], phase)
+    faults = [
+        Fault("duplicate_requests", "create", 1, 0.0, math.inf),
+        replace(
+            degradation,
+            event_number=min(degradation.event_number, 6 if phase == "upload" else 10),
+            duration_seconds=random.uniform(5, 40) if has_replacements else math.inf,
+        ),
+    ]
+    for phase in random.choices(list(PHASE_EVENT_COUNTS), _PHASE_WEIGHTS, k=random.randint(1, 3)):
+        faults.append(_draw_fault(random, random.choice(COORDINATOR_FAULT_KINDS), phase))
+    cluster = scenario.cluster
+    if has_replacements:
+        phase = random.choice(["upload", "seal", "protocol", "commit"])
+        faults.append(Fault("replace_group", phase, 1, random.uniform(0, 0.3), 0.0))
+        addresses = _create_addresses("worker", (cluster.group_count + 1) * cluster.group_size)
+        cluster = structs.replace(cluster, worker_addresses=addresses)
+    return replace(scenario, cluster=cluster, faults=tuple(faults))
+
+
 def _create_addresses(role, count):
     return tuple(f"{role}-{index}:1" for index in range(count))
 
 
 def draw_scenario(seed):
+    if seed >= FIRST_DEGRADATION_SEED:
+        return _draw_degradation_scenario(seed)
     if seed >= FIRST_ROLE_SEED:
         return _draw_role_scenario(seed)
     if seed >= FIRST_MASK_SEED:

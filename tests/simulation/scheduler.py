@@ -10,6 +10,11 @@ from collections import deque
 from random import Random
 
 MAXIMUM_ITERATIONS_PER_EVENT = 10_000
+BLOCKED_CALL_RETRY_SECONDS = 0.5
+
+
+class BlockedCallError(Exception):
+    """A function in an executor raises this, before any effect, to be called again later."""
 
 
 class Scheduler:
@@ -67,6 +72,10 @@ class ProcessLoop(asyncio.AbstractEventLoop):
     def __init__(self, scheduler, name):
         self.name = name
         self.is_killed = False
+        self.is_disk_hung = lambda: False
+        """While it returns True, only the default executor runs functions."""
+        self.resumed_at = scheduler.now
+        """The time of the start, or of the end of the last pause."""
         self._scheduler = scheduler
         self._pause_count = 0
         self._ready = deque()
@@ -83,6 +92,7 @@ class ProcessLoop(asyncio.AbstractEventLoop):
 
     def resume(self):
         self._pause_count -= 1
+        self.resumed_at = self._scheduler.now
         self._mark_runnable()
 
     def kill(self):
@@ -156,7 +166,12 @@ class ProcessLoop(asyncio.AbstractEventLoop):
             if self.is_killed:
                 return
             try:
+                if executor and self.is_disk_hung():
+                    raise BlockedCallError
                 outcome = future.set_result, function(*arguments)
+            except BlockedCallError:
+                self.call_later(BLOCKED_CALL_RETRY_SECONDS, run_function)
+                return
             except Exception as error:
                 outcome = future.set_exception, error
             self.call_later(self._draw_executor_delay(), complete_future, future, *outcome)

@@ -16,7 +16,7 @@ from tests.simulation.scenario import FIRST_CORRUPTION_SEED, Fault, draw_scenari
 
 SEEDS = range(FIRST_CORRUPTION_SEED, FIRST_CORRUPTION_SEED + 32)
 
-REGRESSION_SEEDS = (100039, 100041, 100055, 100127, 100159, 100145, 100305, 100465, 100957)
+REGRESSION_SEEDS = (100039, 100041, 100055, 100059, 100063, 100127, 100159, 100145, 100305, 100465, 100957)
 """A dealer's victim was excluded, or a suspect held up the repairs that the job needed."""
 
 

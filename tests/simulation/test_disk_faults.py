@@ -10,12 +10,13 @@ from msgspec import structs
 
 from coded_kmeans.api.objects import is_mask_name, is_staged_name
 from coded_kmeans.api.records import Commit, JobRecord, decode_record
-from coded_kmeans.api.tasks import RepairTask
+from coded_kmeans.api.tasks import AssignTask, RepairTask
 from coded_kmeans.client.async_client import AsyncClient
 from coded_kmeans.client.job_file import JobSpec
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import STALL_SECONDS, Failure
 from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
+from coded_kmeans.coordinator.scheduling.retry_policy import FULL_SWEEP_COUNT
 from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.catalog import JOB_PREFIX
 from coded_kmeans.coordinator.state.cluster.leases import LeaseKeeper
@@ -355,3 +356,25 @@ def test_job_commits_if_each_coordinator_lacks_another_worker(monkeypatch):
     choose_owners = LeaseKeeper._choose_owners
     monkeypatch.setattr(LeaseKeeper, "_choose_owners", choose_different_owners)
     run_script(break_links)
+
+
+def test_retry_after_failed_checks_omits_no_worker_that_full_disks_make_necessary(monkeypatch):
+    async def fail_first_checks(attempt, **options):
+        outcome = await run_attempt(attempt, **options)
+        is_first_batch = isinstance(task := attempt.plan.task, AssignTask) and failed_tasks[:1] in ([], [task])
+        if is_first_batch and len(failed_tasks) < FULL_SWEEP_COUNT:
+            failed_tasks.append(task)
+            return Failure("inconsistent", "injected")
+        return outcome
+
+    async def fill_disks(job):
+        await job.upload_rows()
+        await asyncio.sleep(1)
+        for disk in job.cluster.disks[-2:]:
+            disk.full_count += 1
+        await job.finish_job()
+
+    failed_tasks, run_attempt = [], Attempt.run
+    monkeypatch.setattr(Attempt, "run", fail_first_checks)
+    run_script(fill_disks)
+    assert len(failed_tasks) == FULL_SWEEP_COUNT

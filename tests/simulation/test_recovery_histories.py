@@ -15,9 +15,12 @@ STEP_COUNT = 10
 
 
 class History:
+    cutoff_delays_seconds = (15, 40, 1000)
+    actions = ("upload",) * 4 + ("withdraw",) * 2 + ("extend", "seal", "cancel", "cancel")
+
     def __init__(self, cluster, random):
         self._cluster, self._random = cluster, random
-        self._cutoff = cluster.get_datetime(random.choice([15, 40, 1000]))
+        self._cutoff = cluster.get_datetime(random.choice(self.cutoff_delays_seconds))
         self._job_id = cluster.create_job(iteration_count=2, cutoff=self._cutoff)
         self._snapshots = [cluster.empty_store]
         self._is_included = {"a": True, "b": False, "c": False}
@@ -57,9 +60,12 @@ class History:
         self._cluster.load_store(self._random.choice(self._snapshots))
 
     def _call(self, name, method, /, *arguments, **options):
+        return self._classify_outcome(lambda: self._cluster.call(name, method, self._job_id, *arguments, **options))
+
+    def _classify_outcome(self, get_result):
         """Return True for a confirmation, False for a refusal and None for an unknown outcome."""
         try:
-            self._cluster.call(name, method, self._job_id, *arguments, **options)
+            get_result()
         except UnavailableError:
             return None
         except (InvalidInputError, RefusedError) as error:
@@ -69,7 +75,7 @@ class History:
 
     def _change_job(self):
         holder = self._random.choice("bc")
-        match self._random.choice(["upload"] * 4 + ["withdraw"] * 2 + ["extend", "seal", "cancel", "cancel"]):
+        match self._random.choice(self.actions):
             case "upload":
                 if (outcome := self._call(holder, "upload", ROWS[holder], name="rows")) is not False:
                     self._is_included[holder] = outcome or self._is_included[holder] or None

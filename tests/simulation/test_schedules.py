@@ -1,6 +1,7 @@
 """A fixed set of schedules, their determinism, and planted bugs that they must detect."""
 
 import dataclasses
+import math
 import os
 import re
 import subprocess
@@ -19,10 +20,13 @@ from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.cluster.leases import LeaseKeeper
 from coded_kmeans.lloyd.release import build_release
 from coded_kmeans.worker.router import FrameRouter
+from tests.simulation.degradation import DEGRADATION_KINDS
 from tests.simulation.faults import FAULT_KINDS, PERMANENT_FAULT_KINDS, ROLE_FAULT_KINDS, ROTATION_PERIODS
 from tests.simulation.runner import run_seed
 from tests.simulation.scenario import (
+    COORDINATOR_FAULT_KINDS,
     FIRST_CHECKED_SEED,
+    FIRST_DEGRADATION_SEED,
     FIRST_INVALID_UPLOAD_SEED,
     FIRST_MASK_SEED,
     FIRST_MIXED_SEED,
@@ -41,6 +45,7 @@ INVALID_UPLOAD_SEEDS = range(FIRST_INVALID_UPLOAD_SEED, FIRST_INVALID_UPLOAD_SEE
 CHECKED_SEEDS = range(FIRST_CHECKED_SEED, FIRST_CHECKED_SEED + 20)
 MIXED_SEEDS = range(FIRST_MIXED_SEED, FIRST_MIXED_SEED + 16)
 ROLE_SEEDS = range(FIRST_ROLE_SEED, FIRST_ROLE_SEED + 12)
+DEGRADATION_SEEDS = [FIRST_DEGRADATION_SEED + offset for offset in (*range(7), 8, 11)]
 SEEDS = (*REGRESSION_SEEDS, *range(120), *range(FIRST_WITHDRAWAL_SEED, FIRST_WITHDRAWAL_SEED + 30))
 
 
@@ -66,6 +71,20 @@ def test_schedules_with_stored_masks_keep_promises():
 def test_schedule_with_faults_in_roles_and_early_batches_keeps_promises(seed):
     outcome = run_seed(seed)
     assert not outcome.violations and outcome.coverage
+
+
+@pytest.mark.parametrize("seed", DEGRADATION_SEEDS)
+def test_schedule_with_degraded_workers_keeps_promises(seed):
+    outcome, drawn_kinds = run_seed(seed), {fault.kind for fault in draw_scenario(seed).faults}
+    assert not outcome.violations
+    assert {kind for kind, _ in outcome.coverage} >= drawn_kinds.difference(COORDINATOR_FAULT_KINDS)
+    assert outcome.coverage["duplicate_requests", "request"]
+
+
+def test_degradation_seeds_cover_every_permanent_degradation_and_coordinator_fault():
+    faults = [fault for seed in DEGRADATION_SEEDS for fault in draw_scenario(seed).faults]
+    assert {fault.kind for fault in faults if fault.duration_seconds == math.inf} > set(DEGRADATION_KINDS)
+    assert {fault.kind for fault in faults} > {*COORDINATOR_FAULT_KINDS, "replace_group"}
 
 
 def test_role_seeds_cover_every_role_and_competing_jobs():

@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from coded_kmeans.api.control import Plan
+from coded_kmeans.api.control import HEARTBEAT_SECONDS, Plan
 from coded_kmeans.api.tasks import AssignTask
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.scheduling import admission, group_driver
@@ -161,9 +161,9 @@ def test_further_batches_start_beside_blocked_ones_up_to_the_memory_limit(monkey
     admitted_loads = []
 
     def record_loads(loads):
-        has_blocking_ended = len(batches) >= 9 and all(batch.finished_at for batch in batches[:blocked_count])
-        if (is_admitted := admits_batch(loads)) and has_blocking_ended:
-            admitted_loads.append(loads)
+        if (is_admitted := admits_batch(loads)) and batches:
+            report_time = asyncio.get_running_loop().time() - 2 * HEARTBEAT_SECONDS
+            admitted_loads.append((loads, sum(each > report_time for each in release_times.values())))
         return is_admitted
 
     monkeypatch.setattr(group_driver, "admits_batch", record_loads)
@@ -176,8 +176,9 @@ def test_further_batches_start_beside_blocked_ones_up_to_the_memory_limit(monkey
     assert (finished_count > 0) == (blocked_count < BLOCKED_BATCH_LIMIT)
     assert started_count > INITIAL_BATCH_COUNT
     assert started_count - finished_count <= BLOCKED_BATCH_LIMIT
-    # Nothing is blocked in the later passes.
-    assert admitted_loads and not any(load.is_blocked for loads in admitted_loads for load in loads)
+    # At every admission, only the batches whose frames are delayed count as blocked.
+    assert any(delayed_count == 0 for _, delayed_count in admitted_loads[9:])
+    assert all(sum(load.is_blocked for load in loads) <= delayed_count for loads, delayed_count in admitted_loads)
 
 
 @pytest.mark.parametrize(

@@ -84,8 +84,8 @@ class Workload:
     def request_revocation(self, worker_index):
         self._admin_operations.append(functools.partial(self._revoke_worker, worker_index))
 
-    def request_replacement(self, worker_index):
-        self._admin_operations.append(functools.partial(self._replace_worker, worker_index))
+    def request_replacement(self, worker_index, is_required=False):
+        self._admin_operations.append(functools.partial(self._replace_worker, worker_index, is_required))
 
     def request_cancellation(self):
         self._admin_operations.append(self._cancel_job)
@@ -251,12 +251,13 @@ class Workload:
                 await self._check_iteration(client, uploads, 1)
         self._finished_holders.add(name)
 
-    async def _replace_worker(self, worker_index, client):
-        """A revoked worker never returns, so its replacement is repeated until a spare is responsive."""
+    async def _replace_worker(self, worker_index, is_required, client):
+        """Repeat a refused replacement if it `is_required`, or if the worker is revoked and so never returns."""
         while True:
             with contextlib.suppress(RefusedError):
                 await call_until_answered(client.replace_worker, worker_index)
-            if worker_index not in self._cluster.revoked_workers.intersection(sum(self._cluster.read_groups(), ())):
+            is_repeated = is_required or worker_index in self._cluster.revoked_workers
+            if not is_repeated or worker_index not in sum(self._cluster.read_groups(), ()):
                 return
             await asyncio.sleep(POLL_SECONDS)
 

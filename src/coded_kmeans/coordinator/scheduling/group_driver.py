@@ -21,7 +21,7 @@ from coded_kmeans.coordinator.scheduling.validation_merger import ValidationMerg
 from coded_kmeans.coordinator.state import lifecycle, warm_start
 from coded_kmeans.coordinator.state.catalog import TOMBSTONE_PREFIX, TaskKey, TaskResult
 from coded_kmeans.coordinator.state.progress import ReadyTask
-from coded_kmeans.coordinator.state.results import write_while_running
+from coded_kmeans.coordinator.state.results import get_writable_mask, write_while_running
 from coded_kmeans.coordinator.waiting import (
     POLL_SECONDS,
     ChangeSignal,
@@ -223,11 +223,17 @@ class GroupDriver:
         return [self._group_index] if receiver is None else [self._group_index, receiver]
 
     def _get_slacks(self, ready: ReadyTask) -> list[Slack]:
-        """Return the usable workers that hold every input, and then the usable ones of a receiving group."""
+        """Return the usable workers that hold every input, and then the usable ones of a receiving group.
+
+        Workers that cannot store an output count as down, unless that leaves no quorum.
+        """
         context = self._context
         masks = [build_mask(context.list_usable_workers(index)) for index in self._list_groups(ready)]
         for name in ready.task.inputs:
             masks[0] &= context.registry.location_masks.get(name, 0)
+        for position, index in enumerate(self._list_groups(ready)):
+            if (writable_mask := masks[position] & get_writable_mask(context, index)).bit_count() >= ready.group.quorum:
+                masks[position] = writable_mask
         return [
             Slack(
                 list(iterate_mask(mask)), mask.bit_count() - ready.group.quorum, context.list_dispensable_workers(index)
