@@ -185,6 +185,7 @@ class JobChecker:
                 self._check_withdrawn_listing(key)
             self._check_read_order()
             self._check_results()
+            self._check_failure_causes()
             self._check_final_state()
 
     def _check(self, promise, condition, message, operation=None):
@@ -368,6 +369,16 @@ class JobChecker:
         self._report.counts["centers withheld"] += len(withheld_clusters)
         self._report.counts["centers released"] += len(centers) - len(withheld_clusters)
 
+    def _check_failure_causes(self):
+        """The workload gives a job only one cause to fail: its cutoff has passed, and it has no upload."""
+        failure_time = (self._job["cutoff"] or math.inf) - self._clock_skew_seconds
+        for status in self._statuses:
+            if status.response["state"] == "failed":
+                reason = status.response["reason"]
+                is_empty = reason == "no rows were uploaded before the cutoff" and not self._included
+                has_cause = is_empty and status.finished_at >= failure_time
+                self._check(5, has_cause, f"the job failed without a cause in the history: {reason}", status)
+
     def _check_final_state(self):
         """The final reads take place after all faults have ended."""
         status = self._statuses[-1].response
@@ -380,12 +391,7 @@ class JobChecker:
             group_count = len({task["group_index"] for task in tasks})
             self._report.counts["jobs with several batches per group"] += len(tasks) > group_count
         is_cancelled = state == "cancelled" and bool(select_operations(self._operations, "cancel_job"))
-        is_empty_at_cutoff = (
-            (state, status["reason"]) == ("failed", "no rows were uploaded before the cutoff")
-            and self._job["cutoff"] is not None
-            and not self._included
-        )
-        has_ended = state == "succeeded" or is_cancelled or is_empty_at_cutoff
+        has_ended = state == "succeeded" or is_cancelled or (state == "failed" and not self._included)
         description = f"state {state} at iteration {committed}: {status['reason']}"
         self._check(5, has_ended, f"the job did not finish; {description}")
         is_lost = state == "failed" and "lost" in (status["reason"] or "")

@@ -29,9 +29,12 @@ from tests.faults.checker import check_history
 from tests.faults.history import Recorder, capture_outcome
 from tests.faults.patches import (
     CLOCK_OFFSET_FILE_NAME,
+    COMMIT_DELAY_FILE_NAME,
     CORRUPTION_FILE_NAME,
+    FAULT_LOG_FILE_NAME,
     ISOLATION_FILE_NAME,
     MASK_LOG_FILE_NAME,
+    PARTITION_FILE_PREFIX,
     PERMANENT_CORRUPTION,
     ROLE_FILE_NAME,
     SLICE_LOG_FILE_NAME,
@@ -65,6 +68,7 @@ class Scenario:
     group_size: int = GROUP_SIZE
     privacy_threshold: int = 1
     memory_budget_bytes: int = MEMORY_BUDGET_BYTES
+    spare_count: int = 1
 
 
 class FaultRun:
@@ -306,14 +310,37 @@ class FaultRun:
             path.unlink()
 
     @contextmanager
-    def delay_update(self):
-        """Enter once an early batch waits for the update. It needs the patch `delay_updates`."""
-        paths = [self._write_control_file("coordinators", index, UPDATE_DELAY_FILE_NAME, "") for index in range(2)]
-        wait_until(lambda: any(path.read_text() for path in paths), TIMEOUT_SECONDS)
-        self.recorder.record_event("fault", action="delay an update")
+    def partition_coordinator(self, coordinator_index, worker_indexes):
+        """It needs the patch `partition_coordinators`."""
+        self.recorder.record_event("fault", action=f"partition coordinator {coordinator_index}", indexes=worker_indexes)
+        file_name, event = f"{PARTITION_FILE_PREFIX}{coordinator_index}", "frames to a coordinator delayed"
+        initial_count = self.count_fault_events()[event]
+        paths = [self._write_control_file("workers", index, file_name, "") for index in worker_indexes]
         yield
+        assert self.count_fault_events()[event] > initial_count, f"{file_name} delayed no frame"
         for path in paths:
             path.unlink()
+
+    @contextmanager
+    def _delay_coordinators(self, file_name, action):
+        """Yield the words that a coordinator writes to the control file `file_name`."""
+        paths = [self._write_control_file("coordinators", index, file_name, "") for index in range(2)]
+        wait_until(lambda: any(path.read_text() for path in paths), TIMEOUT_SECONDS)
+        self.recorder.record_event("fault", action=action)
+        yield [word for path in paths for word in path.read_text().split()]
+        for path in paths:
+            path.unlink()
+
+    def delay_update(self):
+        """Enter once an early batch waits for the update. It needs the patch `delay_updates`."""
+        return self._delay_coordinators(UPDATE_DELAY_FILE_NAME, "delay an update")
+
+    def delay_commit(self):
+        """Enter with the label names of an iteration that is ready to commit. It needs the patch `delay_commits`."""
+        return self._delay_coordinators(COMMIT_DELAY_FILE_NAME, "delay a commit")
+
+    def count_fault_events(self):
+        return count_logged_events(self.cluster.directory, FAULT_LOG_FILE_NAME)
 
     def run_metadata_command(self, action):
         """`action` is "backup" or "restore"."""
@@ -365,9 +392,13 @@ def is_successful(operation, name):
     return operation.name == name and operation.outcome == "ok"
 
 
-def count_slice_events(cluster_directory):
-    paths = cluster_directory.glob(f"coordinators/*/{SLICE_LOG_FILE_NAME}")
+def count_logged_events(cluster_directory, file_name):
+    paths = cluster_directory.glob(f"*/*/{file_name}")
     return Counter(line for path in paths for line in path.read_text().splitlines())
+
+
+def count_slice_events(cluster_directory):
+    return count_logged_events(cluster_directory, SLICE_LOG_FILE_NAME)
 
 
 def run_scenario(scenario, directory, seed=0):
@@ -375,7 +406,7 @@ def run_scenario(scenario, directory, seed=0):
     cluster_directory, history_path = directory / "cluster", directory / "history.jsonl"
     initialize_cluster(
         cluster_directory,
-        worker_count=GROUP_COUNT * scenario.group_size + 1,
+        worker_count=GROUP_COUNT * scenario.group_size + scenario.spare_count,
         privacy_threshold=scenario.privacy_threshold,
         fault_threshold=FAULT_THRESHOLD,
         holders=["a", "b", "c"],
@@ -402,6 +433,7 @@ def run_scenario(scenario, directory, seed=0):
                 for attempt_id, *names in map(str.split, path.read_text().splitlines()):
                     recorder.record_event("mask_use", attempt_id=attempt_id, names=names)
             recorder.record_event("counts", counts=count_slice_events(cluster_directory))
+            recorder.record_event("counts", counts=count_logged_events(cluster_directory, FAULT_LOG_FILE_NAME))
             for index in range(3):  # etcd preallocates 128 MiB per member.
                 shutil.rmtree(cluster_directory / "metadata" / str(index) / "data", ignore_errors=True)
     return check_history(history_path)

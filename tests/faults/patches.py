@@ -1,6 +1,7 @@
 """Faults and planted bugs that need a change inside a process. Each takes a function with the signature of setattr."""
 
 import asyncio
+import contextlib
 import functools
 import os
 import random
@@ -24,6 +25,7 @@ from coded_kmeans.coordinator.maintenance import validation
 from coded_kmeans.coordinator.maintenance.jobs import JobMaintenance
 from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
 from coded_kmeans.coordinator.service import Coordinator
+from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.cluster.clock import ClusterClock
 from coded_kmeans.coordinator.state.uploads import storage_checks
 from coded_kmeans.coordinator.state.uploads.staging import Staging
@@ -39,12 +41,14 @@ from coded_kmeans.mpc.slices import leader
 from coded_kmeans.mpc.slices.agreement import SliceAgreement, count_epoch_slices
 from coded_kmeans.mpc.slices.messages import HEADER, REPLY, RunSchedule, RunSelection
 from coded_kmeans.net.mesh import Mesh
+from coded_kmeans.net.rpc import _RpcServer
 from coded_kmeans.planning import programs
 from coded_kmeans.worker.attempt import WorkerAttempt
 from coded_kmeans.worker.router import FrameRouter
-from coded_kmeans.worker.service import Worker
+from coded_kmeans.worker.service import Worker, _CoordinatorLink
 from coded_kmeans.worker.shares import ShareStore
 from tests.simulation.bit_flips import create_flipping_methods, get_stage
+from tests.simulation.duplicates import create_duplicating_handler, draw_duplicate_delay
 from tests.simulation.roles import get_hop_role
 
 CLOCK_OFFSET_FILE_NAME = "clock-offset"
@@ -55,6 +59,9 @@ ROLE_FILE_NAME = "stopping-role"
 ISOLATION_FILE_NAME = "isolation"
 SLICE_LOG_FILE_NAME = "slice-events"
 UPDATE_DELAY_FILE_NAME = "update-delay"
+COMMIT_DELAY_FILE_NAME = "commit-delay"
+PARTITION_FILE_PREFIX = "partition-from-coordinator-"
+FAULT_LOG_FILE_NAME = "fault-events"
 STOP_PROBABILITIES = {"leader": 0.03, "anchor": 0.1, "update leader": 0.03, "pivot owner": 0.5}
 """Per hop in that role."""
 ISOLATION_POLL_SECONDS = 0.05
@@ -75,6 +82,36 @@ def wrap_attribute(set_attribute, owner, name):
 def get_control_path(file_name):
     """Return the path of a file beside this process's configuration, through which the harness controls a fault."""
     return Path(sys.argv[1]).with_name(file_name)
+
+
+def record_fault_event(event):
+    with get_control_path(FAULT_LOG_FILE_NAME).open("a") as file:
+        print(event, file=file)
+
+
+class CallQueue:
+    """Delays calls, in their order, until the control file `file_name` is removed."""
+
+    def __init__(self, file_name):
+        self._get_path = functools.cache(lambda: get_control_path(file_name))
+        self._calls = []
+
+    @property
+    def is_blocked(self):
+        return bool(self._calls) or os.access(self._get_path(), os.F_OK)
+
+    def delay_call(self, function, *arguments):
+        if not self._calls:
+            asyncio.get_running_loop().call_soon(self._release_calls)
+        self._calls.append(functools.partial(function, *arguments))
+
+    def _release_calls(self):
+        if self._get_path().exists():
+            asyncio.get_running_loop().call_later(ISOLATION_POLL_SECONDS, self._release_calls)
+            return
+        calls, self._calls = self._calls, []
+        for call in calls:
+            call()
 
 
 def skew_clock(set_attribute):
@@ -196,36 +233,19 @@ def stop_in_role(set_attribute):
 
 def isolate_from_peers(set_attribute):
     """While a control file exists, delay all frames from and to other workers. Heartbeats continue."""
-    delayed_calls = []
-    get_path = functools.cache(lambda: get_control_path(ISOLATION_FILE_NAME))
-
-    def release_calls():
-        if get_path().exists():
-            asyncio.get_running_loop().call_later(ISOLATION_POLL_SECONDS, release_calls)
-            return
-        calls, delayed_calls[:] = list(delayed_calls), []
-        for call in calls:
-            call()
-
-    def delay_call(function, *arguments):
-        if not delayed_calls:
-            asyncio.get_running_loop().call_soon(release_calls)
-        delayed_calls.append(functools.partial(function, *arguments))
-
-    def is_isolated():
-        return bool(delayed_calls) or os.access(get_path(), os.F_OK)
+    queue = CallQueue(ISOLATION_FILE_NAME)
 
     @wrap_attribute(set_attribute, Mesh, "send_hop")
     def send_hop(original, mesh, header, messages, *options):
-        if is_isolated():
-            delay_call(original, mesh, header, [(index, bytes(payload)) for index, payload in messages], *options)
+        if queue.is_blocked:
+            queue.delay_call(original, mesh, header, [(index, bytes(payload)) for index, payload in messages], *options)
         else:
             original(mesh, header, messages, *options)
 
     @wrap_attribute(set_attribute, FrameRouter, "route_frame")
     def route_frame(original, *arguments):
-        if is_isolated():
-            delay_call(original, *arguments)
+        if queue.is_blocked:
+            queue.delay_call(original, *arguments)
         else:
             original(*arguments)
 
@@ -243,6 +263,60 @@ def delay_updates(set_attribute):
         except FileNotFoundError:
             return original(driver, ready)
         return False
+
+
+def partition_coordinators(set_attribute):
+    """While a worker has the control file of a coordinator, delay all frames between the two."""
+    get_queue = functools.cache(lambda name: CallQueue(PARTITION_FILE_PREFIX + name))
+
+    @wrap_attribute(set_attribute, _CoordinatorLink, "send")
+    def send(original, link, *arguments):
+        if (queue := get_queue(link.connection.peer.name)).is_blocked:
+            record_fault_event("frames to a coordinator delayed")
+            queue.delay_call(original, link, *arguments)
+        else:
+            original(link, *arguments)
+
+    @wrap_attribute(set_attribute, Worker, "_handle_message")
+    def handle_message(original, worker, link, *frame):
+        if (queue := get_queue(link.connection.peer.name)).is_blocked:
+            queue.delay_call(lambda: link.connection.is_closed or original(worker, link, *frame))
+        else:
+            original(worker, link, *frame)
+
+
+def duplicate_requests(set_attribute):
+    """Make coordinators and workers handle each request a second time, after a random delay."""
+    handler = create_duplicating_handler(
+        lambda: [draw_duplicate_delay(random)],
+        lambda: record_fault_event("requests duplicated"),
+    )
+    set_attribute(_RpcServer, "handle_request", handler)
+
+
+def delay_commits(set_attribute):
+    """While a control file exists, commit no iteration. Write the label names of the waiting commit to that file.
+
+    When that iteration is committed, record whether the files of each of its objects exist on Q workers.
+    """
+    delayed_iterations = set()
+
+    @wrap_attribute(set_attribute, lifecycle, "can_commit")
+    def can_commit(original, context, progress, commit):
+        if not original(context, progress, commit):
+            return False
+        path, key = get_control_path(COMMIT_DELAY_FILE_NAME), (progress.job.job_id, commit.iteration)
+        with contextlib.suppress(FileNotFoundError), path.open("r+") as file:
+            file.write(" ".join(commit.labels))
+            delayed_iterations.add(key)
+            return False
+        if key in delayed_iterations:
+            has_quorum = all(
+                len(list(path.parents[2].glob(f"workers/*/data/{name}"))) >= context.cluster.group.quorum
+                for name in (*commit.centers, *commit.releases, *commit.labels)
+            )
+            record_fault_event(f"delayed commits {'with' if has_quorum else 'without'} a quorum of files")
+        return True
 
 
 def ignore_tags(set_attribute):
@@ -371,6 +445,9 @@ PATCHES = {
         stop_in_role,
         isolate_from_peers,
         delay_updates,
+        partition_coordinators,
+        duplicate_requests,
+        delay_commits,
         ignore_tags,
         skip_checks,
         acknowledge_before_quorum,

@@ -18,6 +18,7 @@ from tests.faults.harness import (
     count_slice_events,
     is_successful,
 )
+from tests.faults.recovery_scenarios import RECOVERY_SCENARIOS
 from tests.faults.workload import run_concurrently
 from tests.simulation.bit_flips import SEAMS
 
@@ -489,6 +490,7 @@ SCENARIOS = {
     ),
 }
 SOAK_SCENARIOS = SCENARIOS | {
+    **RECOVERY_SCENARIOS,
     "interrupt_conversion_roles": Scenario(
         functools.partial(interrupt_roles, roles=("update leader", *["pivot owner"] * 3)),
         LONG_JOB,
@@ -497,4 +499,4 @@ SOAK_SCENARIOS = SCENARIOS | {
     ),
     "interrupt_early_batches": Scenario(interrupt_early_batches, LONG_JOB, ("delay_updates",), CHECKED_GROUP_SIZE),
 }
-"""The test suite has the additional faults only in the simulation, which is faster."""
+"""The test suite has the faults of the last two only in the simulation, which is faster."""

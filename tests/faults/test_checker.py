@@ -172,11 +172,14 @@ def test_mask_must_serve_one_attempt(second_attempt_id, expected_promises, tmp_p
     [
         ("no rows were uploaded before the cutoff", 1.0, True),
         ("no rows were uploaded before the cutoff", None, False),
+        ("no rows were uploaded before the cutoff", 2.0**40, False),
         ("a check failed", 1.0, False),
     ],
 )
-def test_failed_job_needs_a_cause_in_the_history(reason, cutoff, is_explained, tmp_path):
+@pytest.mark.parametrize("final_state", ["failed", "cancelled"])
+def test_failed_job_needs_a_cause_in_the_history(reason, cutoff, is_explained, final_state, tmp_path):
     status = create_status("failed", 0, (), is_sealed=False)
     status[2]["reason"] = reason
-    report = check_steps(tmp_path / "history", dict.fromkeys(STEPS, status), job=JOB | {"cutoff": cutoff})
-    assert any("did not finish" in message for message in report.violations[5]) != is_explained
+    steps = dict.fromkeys(STEPS, status) | {"final download": (*status[:2], status[2] | {"state": final_state})}
+    report = check_steps(tmp_path / "history", steps, job=JOB | {"cutoff": cutoff})
+    assert any("without a cause" in message for message in report.violations[5]) != is_explained

@@ -45,6 +45,8 @@ class WorkloadOptions:
     precision_bits: tuple = (4, 10, 16)
     """Each job uses one of these. 4 bits cause many ties."""
     cutoff_probability: float = 0.3
+    first_cutoff_delay_seconds: float | None = None
+    """If set, the first job has a cutoff this long after its creation."""
     release_sizes: tuple = (None,)
     """Each job uses one of these as its `minimum_release_size`."""
     concurrent_job_count: int = 1
@@ -206,6 +208,8 @@ class Workload:
         cutoff_delay_seconds = (
             generator.uniform(2, 6) if generator.random() < self._options.cutoff_probability else None
         )
+        if job_index == 0:
+            cutoff_delay_seconds = self._options.first_cutoff_delay_seconds or cutoff_delay_seconds
         job = self._retry_while_unknown(self._create_job, arguments, cutoff_delay_seconds)
         if job.outcome != "ok":
             time.sleep(POLL_SECONDS)
