@@ -46,8 +46,7 @@ class CombinedHistory(History):
     @contextlib.contextmanager
     def _partition_coordinator(self):
         cluster, random = self._cluster, self._random
-        workers = [cluster.workers[index] for index in random.sample(self._members, random.choice([1, 2, GROUP_SIZE]))]
-        workers = random.choice([workers, workers, cluster.workers])
+        workers = random.sample(cluster.workers, random.choice([2, GROUP_SIZE, len(cluster.workers)]))
         coordinators = [random.choice(cluster.coordinators)]
         self.fault_counts["partition"] += 1
         with cluster.block_links(coordinators, workers), cluster.block_links(workers, coordinators):
