@@ -18,4 +18,4 @@ def test_monitor_detects_the_deletion_of_a_repairable_result(monkeypatch):
     monkeypatch.setattr(jobs, "find_unreachable_results", find_results_without_quorum)
     monkeypatch.setattr(GroupRepairer, "_choose_task", mock.Mock(return_value=None))
     with pytest.raises(AssertionError, match="was deleted without a tombstone"):
-        test_disk_faults.test_labels_that_are_lost_before_their_commit_return_to_a_quorum_first(4, 0)
+        test_disk_faults.test_labels_that_are_lost_before_their_commit_return_to_a_quorum_first(monkeypatch, 4, 0)
