@@ -13,6 +13,21 @@ LONG_TEST_PREFIXES = (
     "tests/simulation/test_schedules.py::test_schedules_with_stored_masks",
     "tests/upgrade/test_procedure.py",
 )
+LONG_SCENARIO_MARKERS = ("[mix_faults]", "[fill_disks]", "[interrupt_", "[replace_workers_in_succession]")
+SHORT_SCENARIO_MARKERS = (
+    "[rotate_pauses_",
+    "_after_acknowledgement]",
+    "_without_quorum]",
+    "_after_commit]",
+    "[replay_messages]",
+)
+"""These fault scenarios run about one job, and the others several."""
+
+
+def compute_start_rank(item):
+    if any(marker in item.name for marker in LONG_SCENARIO_MARKERS):
+        return 0
+    return 2 if any(marker in item.name for marker in SHORT_SCENARIO_MARKERS) else 1
 
 
 @pytest.hookimpl(trylast=True)
@@ -22,6 +37,7 @@ def pytest_collection_modifyitems(config, items):
     if worker_count is None:
         return
     long_items = [item for item in items if item.nodeid.startswith(LONG_TEST_PREFIXES)]
+    long_items.sort(key=compute_start_rank)
     short_items = [item for item in items if not item.nodeid.startswith(LONG_TEST_PREFIXES)]
     ordered_items = []
     for index in range(worker_count):
