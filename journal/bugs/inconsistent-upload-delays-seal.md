@@ -1,14 +1,14 @@
-# Under rotating pauses, an inconsistent upload delays the seal of a small group
+# Under rotating pauses, an inconsistent upload delayed the seal of a small group
 
-State: partly fixed. Harm: hang or crash.
+State: fixed. Harm: hang or crash.
 
 - **Found by:** an independent, model-run fault test.
-- **Symptom:** In a simulated group of 6, such an upload is refused at 8 s without pauses. With a rotation every 5 s, three seeds gave 69 s, and twice
+- **Symptom:** In a simulated group of 6, such an upload was refused at 8 s without pauses. With a rotation every 5 s, three seeds gave 69 s, and twice
   over 120 s.
 - **Cause:** Where the shares cannot rule out a faulty worker, attempts omit workers in turn. Each then needs a worker that the next rotation pauses.
-- **Fix:** A group with Q - D - 1 of at least 2 max(S, 2) now refuses an upload with many inconsistent shares in one attempt. In the group of 7 of
-  seed 50073, six runs under rotations refused it at 5 to 6 s. Nothing was attempted for smaller groups: fewer attempts would let one faulty worker
-  get a valid upload refused.
-- **Cost:** Time only.
-- **Test:** `tests/known_issues/test_pauses.py::test_inconsistent_upload_is_refused_within_30_seconds_under_rotating_pauses` fails. Seed 50073, with
-  masks and a later seal, passes in `tests/simulation/test_rotating_pauses.py`. It also passes on 94723cb.
+- **Fix:** A group with Q - D - 1 of at least 2 max(S, 2) refuses an upload with many inconsistent shares in one attempt. Since the degree check
+  [detects a worker's own errors](faulty-worker-gets-upload-refused.md), a smaller group refuses it after two attempts that no single wrong share explains.
+  Three seeds each in groups of 5 and 6 gave 5.0 to 5.7 s. A group of 4 has one syndrome, and took 57, 62 and 97 s. One sweep instead of two gave 32, 22 and 52 s.
+  Suspending the sweep after a stall, unless a worker was located, gave 24, 24 and 29 s. All of this was measured only in the simulation.
+- **Cost:** A small group with S of at least 2 refuses an upload of which the holder sent 2 to S inconsistent shares. A sweep could accept that before.
+- **Test:** `tests/simulation/test_upload_verdicts.py::test_inconsistent_upload_is_refused_within_30_seconds_under_rotating_pauses` failed before the fix.

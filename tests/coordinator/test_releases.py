@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from coded_kmeans.api.migrations import decode_commit
 from coded_kmeans.api.records import RECORD_FORMAT_VERSION, Commit, decode_record, encode_record
 from coded_kmeans.api.worker_requests import ReadCenters
+from coded_kmeans.coding.linear_checksum import TRAILER_BYTES
 from coded_kmeans.coordinator.state.catalog import format_commit_key
 from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.lloyd.layout import ShareLayout
@@ -57,7 +58,9 @@ def test_worker_never_answers_with_the_working_centers():
         wait_until(lambda: all(path.exists() for path in paths))
         cluster.kill_processes("coordinators")  # Nothing repairs the release.
         _, share = cluster.send_request(HOLDER_A, WORKER, ReadCenters(job_id, 1))
-        assert len(share) == layout.get_format("release").byte_count and paths[2].read_bytes().endswith(share)
+        assert len(share) == layout.get_format("release").byte_count and paths[2].read_bytes()[
+            :-TRAILER_BYTES
+        ].endswith(share)
         paths[2].unlink()
         for _ in range(2):  # The first read removes the release from the worker's inventory.
             with pytest.raises(UnavailableError, match="does not hold"):

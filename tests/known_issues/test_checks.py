@@ -1,23 +1,18 @@
 """Open bugs of the checks of shares."""
 
-from random import Random
-from unittest import mock
-
 import pytest
 
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.errors import InvalidInputError
-from coded_kmeans.worker.attempt import WorkerAttempt
+from coded_kmeans.errors import UnavailableError
 from tests.corruption.scenarios import get_scenario
-from tests.simulation.bit_flips import create_flipping_methods, get_stage
-from tests.simulation.recovery import ROWS, start_recovery_cluster
-from tests.simulation.test_small_groups import create_job_with_wrong_share
+from tests.simulation.recovery import start_recovery_cluster
+from tests.simulation.test_small_groups import create_job_with_wrong_share, flip_stored_bit, remove_linear_checksums
 
 
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="D + 1 shares cannot check each other, and a repair must not need more"
 )
-def test_repair_from_the_last_shares_does_not_spread_a_wrong_one():
+def test_repair_from_the_last_shares_of_an_earlier_release_does_not_spread_a_wrong_one():
     with start_recovery_cluster(group_size=4) as cluster:
         job_id = create_job_with_wrong_share(cluster, missing_indexes=[3])
         cluster.call("admin", "seal_job", job_id)
@@ -36,20 +31,18 @@ def test_first_attempt_finishes_despite_s_failed_links():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="D + 2 shares detect a wrong one, but cannot locate it")
-def test_group_with_one_surplus_answer_repairs_a_wrong_copy_among_the_last_ones():
+def test_group_with_one_surplus_answer_repairs_a_wrong_copy_among_the_last_ones_of_an_earlier_release():
     with start_recovery_cluster(group_size=5) as cluster:
         cluster.finish_job(create_job_with_wrong_share(cluster, missing_indexes=[4]), "a")
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the answers equal those of an inconsistent upload")
-def test_needed_worker_that_fails_only_the_degree_check_does_not_get_an_upload_refused():
-    def is_flip_due(seam, attempt, _):
-        return (seam, attempt.session.position, get_stage(attempt)) == ("sent", 1, "degree check")
-
-    with start_recovery_cluster() as cluster:
-        cluster.workers[0].kill()
-        with mock.patch.multiple(WorkerAttempt, **create_flipping_methods(is_flip_due, Random(0))):
-            upload = cluster.start_call("a", "upload", cluster.create_job(holders=""), ROWS["a"], name="rows")
-            cluster.advance_time(60)
-        cluster.run_until(upload.done)
-        upload.result()
+@pytest.mark.xfail(
+    strict=True, raises=UnavailableError, reason="a download excludes a share only if D + 3 others agree"
+)
+def test_wrong_result_share_of_an_earlier_release_does_not_block_a_download():
+    with start_recovery_cluster(group_size=4) as cluster:
+        cluster.finish_job(job_id := cluster.create_job(), "a")
+        cluster.run_until(lambda: cluster.count_copies("/labels-") == 4)
+        remove_linear_checksums(cluster)
+        flip_stored_bit(cluster, 1, "/labels-")
+        cluster.assert_result(job_id, "a")

@@ -11,7 +11,6 @@ from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure
 from tests.masks.test_simulation import MaskedRun, create_scenario
 from tests.simulation.runner import run_scenario
-from tests.simulation.scenario import draw_scenario
 
 FAULT_SECONDS = 30
 
@@ -72,22 +71,3 @@ def test_workers_without_peers_stall_no_batch(batch_failures):
     scenario = replace(scenario, cluster=structs.replace(scenario.cluster, privacy_threshold=1))
     check_violations(run_scenario(scenario, 0, prepare_cluster=bind_rotation(3, "sums", isolate_workers)).violations)
     assert not batch_failures
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each validation that omits a worker waits for pauses")
-def test_inconsistent_upload_is_refused_within_30_seconds_under_rotating_pauses():
-    def prepare_cluster(cluster, injector):
-        def record_event(message):
-            if "refused an upload" in str(message):
-                refusal_times.append(cluster.scheduler.now)
-
-        cluster.log_event = record_event
-        cluster.scheduler.call_at(1, injector.start_rotation, 5.0)
-
-    scenario, refusal_times = draw_scenario(50_073), []
-    uploads = replace(scenario.uploads[0], defect=None), replace(scenario.uploads[1], start_seconds=2.0)
-    cluster = structs.replace(scenario.cluster, group_size=6)
-    run_scenario(
-        replace(scenario, cluster=cluster, uploads=uploads, mode="faults", faults=()), 1, False, prepare_cluster
-    )
-    assert refusal_times and refusal_times[0] < 30

@@ -18,6 +18,7 @@ from coded_kmeans.mpc.masks.slicing import Slicing
 from coded_kmeans.mpc.primitives import opening
 from coded_kmeans.mpc.runtime.session import ProtocolError
 from coded_kmeans.planning.sizing import predict_batch_cost, predict_validation_cost
+from tests.corruption.planted_bugs import plant_bug
 from tests.support.protocol import ALL_FAULTS, NO_FAULTS, Faults
 from tests.support.sharing import SEEDS, draw_groups, share_secrets
 from tests.support.tasks import TaskRunner
@@ -187,22 +188,19 @@ def test_two_wrong_shares_are_located_and_give_no_verdict():
 
 @pytest.mark.parametrize(("is_mask_verified", "expected_error"), [(True, ProtocolError), (False, InvalidUploadError)])
 def test_inconsistent_mask_gives_no_verdict_against_a_valid_upload(monkeypatch, is_mask_verified, expected_error):
-    sample_masks, verify_shares = opening.sample_check_masks, validation.verify_shares
+    sample_masks = opening.sample_check_masks
 
     def sample_inconsistent_masks(rows):
         async def add_error(session, _, shares):
             return [PRIME_FIELD.add(shares, session.position**9)]
 
         masks = sample_masks(rows)
-        if len(rows.shape) == 1:  # The mask for the check of the mask.
-            return masks
         rows.program.add_operation(add_error, [masks], [output := masks.derive()])
         return output
 
     monkeypatch.setattr(opening, "sample_check_masks", sample_inconsistent_masks)
-    if not is_mask_verified:
-        monkeypatch.setattr(validation, "verify_shares", lambda *args, **_: len(args) > 1 and verify_shares(*args))
-    with pytest.raises(expected_error):
+    replacements = {} if is_mask_verified else {".evaluate()": ""}
+    with plant_bug(opening.verify_staged_shares, replacements), pytest.raises(expected_error):
         validate_shares(encode_altered_rows({}, 7))
 
 

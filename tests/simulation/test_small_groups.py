@@ -7,11 +7,17 @@ import pytest
 
 from coded_kmeans.coding.conversion_code import ConversionCode
 from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.coding.linear_checksum import remove_trailer
+from coded_kmeans.coordinator.scheduling.retry_policy import RetryPolicy
 from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.mpc.conversion.coordinates import _CoordinateExchange
 from coded_kmeans.mpc.conversion.pivot_agreement import PivotAgreement, PivotAssignment
+from coded_kmeans.mpc.runtime.program import Program
+from coded_kmeans.planning import programs
+from coded_kmeans.worker import attempt as worker_attempt
 from coded_kmeans.worker.attempt import WorkerAttempt
 from tests.simulation.bit_flips import create_flipping_methods, get_stage
+from tests.simulation.defects import add_defect
 from tests.simulation.recovery import ROWS, start_recovery_cluster
 
 
@@ -21,11 +27,19 @@ def flip_stored_bit(cluster, worker_index, name_part):
     objects[name] = bytes([objects[name][0] ^ 0x40]) + objects[name][1:]
 
 
-def create_job_with_wrong_share(cluster, missing_indexes=()):
+def remove_linear_checksums(cluster):
+    """Give all shares the format of release 0.3.0."""
+    for disk in cluster.disks:
+        disk.objects |= {name: bytes(remove_trailer(memoryview(data))) for name, data in disk.objects.items()}
+
+
+def create_job_with_wrong_share(cluster, missing_indexes=(), has_checksums=False):
     """Worker 1 has the wrong share. The workers `missing_indexes` are down during the upload, and then worker 0."""
     with cluster.stop_machines([cluster.workers[index] for index in missing_indexes]):
         job_id = cluster.create_job()
         cluster.run_until(lambda: cluster.count_copies("/rows-") == len(cluster.workers) - len(missing_indexes))
+        if not has_checksums:
+            remove_linear_checksums(cluster)
         flip_stored_bit(cluster, 1, "/rows-")
         cluster.workers[0].kill()
     cluster.advance_time(2)
@@ -115,6 +129,7 @@ def test_shares_that_failed_one_repair_are_not_repaired_from_too_few_to_check_th
     with start_recovery_cluster(group_size=4) as cluster:
         with cluster.stop_machines([cluster.workers[3]]):
             cluster.create_job()
+            remove_linear_checksums(cluster)
             flip_stored_bit(cluster, 1, "/rows-")
         counts = cluster.coordinators[0].service._context.suspects.inconsistency_counts
         cluster.run_until(lambda: counts[0])
@@ -138,3 +153,32 @@ def test_valid_upload_is_acknowledged_with_one_staged_share_missing_and_one_wron
 
 def test_smallest_group_can_repair_one_lost_share():
     assert GroupParameters(3, 1, 0).minimum_sender_count == 2
+
+
+def build_unchecked_program(*arguments):
+    with mock.patch.object(programs, "_create_program", lambda group, _: Program(group)):
+        return programs.build_program(*arguments)
+
+
+@pytest.mark.parametrize(("has_checks", "expected_state"), [(True, "failed"), (False, "succeeded")])
+def test_sweep_of_a_job_without_surplus_accepts_no_inconsistent_rows(monkeypatch, has_checks, expected_state):
+    """Release 0.1.0 stored rows without a validation. A sweep omits the further answer that would contradict them."""
+
+    def record_omitted(policy, slacks):
+        omitted_workers.update(omitted := choose_omitted(policy, slacks))
+        return omitted
+
+    choose_omitted, omitted_workers = RetryPolicy.choose_omitted, set()
+    monkeypatch.setattr(RetryPolicy, "choose_omitted", record_omitted)
+    with start_recovery_cluster(group_size=4) as cluster:
+        job_id = cluster.create_job()
+        cluster.run_until(lambda: cluster.count_copies("/rows-") == 4)
+        remove_linear_checksums(cluster)
+        for index, disk in enumerate(cluster.disks):
+            (name,) = (name for name in disk.objects if "/rows-" in name)
+            disk.objects[name] = add_defect(disk.objects[name], "inconsistent", index)
+        if not has_checks:
+            monkeypatch.setattr(worker_attempt, "build_program", build_unchecked_program)
+        cluster.call("admin", "seal_job", job_id)
+        cluster.run_until(lambda: cluster.read_job(job_id).state in ("failed", "succeeded"))
+        assert cluster.read_job(job_id).state == expected_state and omitted_workers

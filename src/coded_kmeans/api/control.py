@@ -159,7 +159,7 @@ class Failed(Message, frozen=True):
     is_invalid_upload: bool = False
     """The checked verdict of a ValidateTask: a value, a weight or a padding row is wrong."""
     is_worker_fault: bool = False
-    """A check of a ValidateTask failed in a stage that no holder's shares can make inconsistent."""
+    """A check of a task with staged inputs failed that no holder's shares can fail."""
 
 
 class RecordContent(Message, frozen=True):

@@ -83,6 +83,12 @@ def is_staged_name(name: str) -> bool:
     return "/upload-" in name
 
 
+def is_validated_share_name(name: str) -> bool:
+    """Return False for records, masks and staged shares."""
+    kind = parse_object_name(name)[1]
+    return kind in ("rows", "centers", "release", "counts", "labels", "totals", "sample", "seeding")
+
+
 def is_mask_name(name: str) -> bool:
     return "/mask-" in name
 

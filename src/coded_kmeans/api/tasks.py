@@ -212,7 +212,13 @@ class RepairTask(Message, frozen=True, tag="repair"):
     targets: tuple[int, ...]
     surplus_count: int
     senders: tuple[int, ...] = ()
-    """The positions that hold every object, in a group whose `minimum_sender_count` is below its `decoding_count`."""
+    """The positions that hold every object, in a group that may repair from fewer than `decoding_count`."""
+    has_checksums: bool = False
+    """Whether each share is repaired together with its linear checksum, which `element_counts` does not include."""
+    requires_stored_checksums: bool = False
+    """Whether a sender fails if a share has no stored checksum. Otherwise it computes one."""
+    checks_degree: bool = False
+    """Whether `senders` first check their staged shares. Any later failure is then a worker's fault."""
 
 
 SlicedTask: TypeAlias = AssignTask | ValidateTask | PrepareTask

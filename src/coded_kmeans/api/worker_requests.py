@@ -18,6 +18,8 @@ class StoreShare(Message, frozen=True):
     """New for every encoding: shares of two encodings must never mix."""
     commitment: bytes = b""
     """The salt and the digests of a segment's share. They are stored after the payload."""
+    trailer: bytes = b""
+    """Has the linear checksum of a share of centers, in a group that stores those."""
 
 
 class ReadCenters(Message, frozen=True):

@@ -49,7 +49,7 @@ class GroupParameters:
 
     @property
     def minimum_sender_count(self) -> int:
-        """The fewest shares from which an object is repaired.
+        """The fewest shares from which an object is repaired, whether they have linear checksums or not.
 
         One that a quorum stored must survive max(S, 1) losses, and a wrong share if D + 2 right ones then remain.
         """
@@ -58,8 +58,13 @@ class GroupParameters:
 
     @property
     def checked_sender_count(self) -> int:
-        """The fewest shares from which an object is repaired while one of its shares is known to be wrong."""
+        """The fewest shares without linear checksums that repair an object of which one is known to be wrong."""
         return max(self.minimum_sender_count, self.degree + 2)
+
+    @property
+    def has_linear_checksums(self) -> bool:
+        """Whether the shares that remain of a quorum's after max(S, 1) losses are too few to locate a wrong one."""
+        return self.quorum - max(self.fault_threshold, 1) <= self.add_surplus().degree + SURPLUS_COUNT
 
     @property
     def slot_count(self) -> int:

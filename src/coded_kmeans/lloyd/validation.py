@@ -21,7 +21,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from coded_kmeans.coding.error_location import find_wrong_positions
-from coded_kmeans.coding.group import LANE_COUNT, SURPLUS_COUNT
+from coded_kmeans.coding.group import LANE_COUNT, SURPLUS_COUNT, GroupParameters
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.layout import ShareLayout
@@ -30,8 +30,7 @@ from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
 from coded_kmeans.mpc.masks.direct import convert_in_slices
 from coded_kmeans.mpc.masks.slicing import plan_slices
-from coded_kmeans.mpc.primitives import opening
-from coded_kmeans.mpc.primitives.opening import compress, require_zero, verify_shares
+from coded_kmeans.mpc.primitives.opening import compress, require_zero, verify_shares, verify_staged_shares
 from coded_kmeans.mpc.primitives.sources import encode_public, sample_challenge
 from coded_kmeans.mpc.runtime.codeword import Codeword
 from coded_kmeans.mpc.runtime.program import Sharing, compute, pad_rows
@@ -52,18 +51,25 @@ class InvalidUploadError(InvalidInputError):
     """A worker's verdict against an upload, which another attempt would not change."""
 
 
+def can_locate_wrong_shares(group: GroupParameters) -> bool:
+    """Return whether Q answers of degree D locate `max(S, 2)` wrong ones."""
+    return group.quorum - group.degree - 1 >= 2 * max(group.fault_threshold, SURPLUS_COUNT)
+
+
 def _check_degree(rows: Sharing) -> None:
     """Raise InvalidUploadError if too many shares are wrong for workers to be the cause, and ProtocolError if some are.
 
-    The mask is verified first, so that a faulty dealer cannot make the holder's shares look wrong. That check has
-    a mask of its own, so the first one stays secret (leak).
+    A group with too few syndromes to locate `max(S, 2)` wrong shares tolerates one.
     """
-    group, masks = rows.program.group, opening.sample_check_masks(rows)
-    tolerated_count = max(group.fault_threshold, SURPLUS_COUNT)
-    can_locate = group.quorum - group.degree - 1 >= 2 * tolerated_count
+    group = rows.program.group
+    syndrome_count, tolerated_count = group.quorum - group.degree - 1, max(group.fault_threshold, SURPLUS_COUNT)
 
     def diagnose_answers(session: Session, codeword: Codeword) -> None:
-        if not can_locate or codeword.code.is_consistent(codeword.answers, group.degree):
+        if syndrome_count < SURPLUS_COUNT or codeword.code.is_consistent(codeword.answers, group.degree):
+            return
+        if not can_locate_wrong_shares(group):
+            if codeword.code.locate_error(codeword.answers, group.degree) is None:
+                raise InvalidUploadError("the shares of more than 1 worker are inconsistent")
             return
         positions = find_wrong_positions(codeword.code, codeword.answers, group.degree)
         if not positions or len(positions) > tolerated_count:
@@ -72,10 +78,8 @@ def _check_degree(rows: Sharing) -> None:
         suspect_position = sorted(positions)[session.position % len(positions)]
         raise ProtocolError(f"the answers are inconsistent in stage {codeword.stage!r}", suspect_position)
 
-    rows.program.stage = "mask check"
-    verify_shares([masks], answer_count=group.quorum)
     rows.program.stage = DEGREE_CHECK_STAGE
-    verify_shares([rows], masks, group.quorum, diagnose_answers)
+    verify_staged_shares(rows, group.quorum, diagnose_answers)
 
 
 def _list_pattern_errors(rows: Sharing, layout: ShareLayout, row_counts: Sequence[int]) -> list[Sharing]:

@@ -39,6 +39,7 @@ from coded_kmeans.circuits.tournament import build_argmin_circuit, build_masked_
 from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.lagrange import get_code
+from coded_kmeans.coding.linear_checksum import CHECKSUM_BYTES
 from coded_kmeans.coding.rotation_code import get_rotation_code
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.fields.prime import PRIME_FIELD
@@ -47,10 +48,16 @@ from coded_kmeans.lloyd.layout import ShareKind, ShareLayout
 from coded_kmeans.lloyd.release import build_release
 from coded_kmeans.lloyd.sums import insert_absent_holders
 from coded_kmeans.lloyd.update import replace_clusters, update_centers
-from coded_kmeans.lloyd.validation import validate_rows
+from coded_kmeans.lloyd.validation import DEGREE_CHECK_STAGE, validate_rows
 from coded_kmeans.mpc.masks.storage import prepare_masks
 from coded_kmeans.mpc.primitives.combinations import exchange_with_combinations
-from coded_kmeans.mpc.primitives.opening import open_and_compare, sample_check_masks, verify_differences, verify_shares
+from coded_kmeans.mpc.primitives.opening import (
+    open_and_compare,
+    sample_check_masks,
+    verify_differences,
+    verify_shares,
+    verify_staged_shares,
+)
 from coded_kmeans.mpc.primitives.recomputation import (
     PRODUCT_CHECK_STAGE,
     RecomputingProgram,
@@ -171,7 +178,11 @@ def _add_start(program: Program, task: StartTask) -> Outputs:
 
 def _add_repair(program: Program, task: RepairTask) -> dict[str, Sharing]:
     field, widths = BINARY_FIELD if task.is_binary else PRIME_FIELD, list(task.element_counts.values())
+    widths = [width + task.has_checksums * CHECKSUM_BYTES // field.dtype.itemsize for width in widths]
     values = program.read_objects(list(task.element_counts), field, (sum(widths),), is_required=False)
+    if task.checks_degree and len(task.senders) > program.group.degree + 1:
+        program.stage = DEGREE_CHECK_STAGE
+        verify_staged_shares(values := restrict_shares(values, task.senders), len(task.senders))
     program.stage = "exchange"
     values = repair_shares(values, task.targets, sender_count=min(len(task.senders), program.group.decoding_count))
     program.stage = CHECK_STAGE

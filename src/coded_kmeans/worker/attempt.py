@@ -11,13 +11,31 @@ from collections.abc import Callable, Iterable, Sequence
 from typing import TypeVar
 
 import msgspec
+import numpy as np
 
 from coded_kmeans.api.control import Failed, Finished, Plan, Reported, WorkerMessage
 from coded_kmeans.api.frames import format_header
-from coded_kmeans.api.objects import format_object_name, is_mask_name, parse_encoding_id
-from coded_kmeans.api.tasks import AssignTask, PrepareTask, Task, TransferTask, UpdateTask, ValidateTask
+from coded_kmeans.api.objects import (
+    format_object_name,
+    is_mask_name,
+    is_staged_name,
+    is_validated_share_name,
+    parse_encoding_id,
+)
+from coded_kmeans.api.tasks import AssignTask, PrepareTask, RepairTask, Task, TransferTask, UpdateTask, ValidateTask
 from coded_kmeans.api.worker_requests import StageMetrics
 from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.coding.linear_checksum import (
+    CHECKSUM_BYTES,
+    MARKER_BYTES,
+    compute_linear_checksum,
+    create_trailer,
+    find_trailer_field,
+    remove_trailer,
+)
+from coded_kmeans.fields.binary import BINARY_FIELD
+from coded_kmeans.fields.field import Field
+from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.commitment import open_commitment
 from coded_kmeans.lloyd.validation import INPUT_STAGES, InvalidUploadError
 from coded_kmeans.mpc.runtime.execution import Output, compute_checksum, run_program
@@ -184,13 +202,34 @@ class WorkerAttempt:
         objects = zip(
             names, await self._store.read_objects(names, is_required, self._record_local_progress), strict=True
         )
-        is_staged = isinstance(self.plan.task, ValidateTask)
-        return [await self._open_commitment(name, data) if data and is_staged else data for name, data in objects]
+        return [None if data is None else await self._extract_input(name, data) for name, data in objects]
+
+    async def _extract_input(self, name: str, data: memoryview) -> Payload:
+        """Return the part of the stored object `data` that the task's program reads."""
+        if isinstance(task := self.plan.task, ValidateTask):
+            return await self._open_commitment(name, data)
+        if is_staged_name(name):
+            await self._open_commitment(name, data)
+            return data
+        if not self.session.group.has_linear_checksums:
+            return data
+        if not (isinstance(task, RepairTask) and task.has_checksums):
+            return remove_trailer(data)
+        if find_trailer_field(data):
+            return data[:-MARKER_BYTES]
+        if task.requires_stored_checksums:
+            raise ProtocolError(f"{len(task.senders)} senders are too few to check a share without a linear checksum")
+        field = BINARY_FIELD if task.is_binary else PRIME_FIELD
+        return await self.compute(lambda: b"".join([data, compute_linear_checksum(name, field, data)]), len(data))
 
     async def _open_commitment(self, name: str, data: memoryview) -> memoryview:
         group, position = self.session.group, self.session.position
-        share = await self.compute(lambda: open_commitment(parse_encoding_id(name), data, group, position), len(data))
+        open_share = functools.partial(open_commitment, parse_encoding_id(name), group=group, position=position)
+        share = await self.compute(lambda: open_share(data), len(data))
         if share is None:
+            stored = await self._store.read(name)
+            if stored is None or await self.compute(lambda: open_share(stored) is not None, len(stored)):
+                raise ProtocolError("two checks of a commitment differ", position, is_worker_fault=True)
             raise ProtocolError("a staged share differs from the one that its holder committed to", position)
         return share
 
@@ -200,14 +239,31 @@ class WorkerAttempt:
         def is_intact(data: Payload) -> bool:
             return compute_checksum(data) == output.checksum
 
-        if not is_intact(data := output.shares.tobytes()):  # A cancellation would end the attempt after the write.
+        data, has_trailer = (
+            output.shares.tobytes(),
+            self.session.group.has_linear_checksums and is_validated_share_name(name),
+        )
+        field = BINARY_FIELD if output.shares.dtype == BINARY_FIELD.dtype else PRIME_FIELD
+        trailer = create_trailer(name, field, data) if has_trailer else b""
+        if not is_intact(data):  # A cancellation would end the attempt after the write.
             raise self.session.create_self_check_error("a result")
-        await self._store.write(name, data)
+        await self._store.write(name, data := data + trailer)
         if (stored := await self._store.read(name)) is None:
             raise OSError(errno.EIO, "it could not be read back")
-        if not is_intact(stored):
+        if not is_intact(remove_trailer(stored) if has_trailer else stored):
             await self._store.delete([name])
             raise self.session.create_self_check_error("a stored result")
+
+    def _verify_repaired_share(self, name: str, output: Output, field: Field) -> Output:
+        """Return the share in `output` if it matches the repaired linear checksum that follows it."""
+        data = memoryview(output.shares.tobytes())
+        share = np.frombuffer(data[:-CHECKSUM_BYTES], field.dtype)
+        verified = Output(share, compute_checksum(share))
+        if compute_checksum(data) != output.checksum:
+            raise self.session.create_self_check_error("a result")
+        if compute_linear_checksum(name, field, share.data) != data[-CHECKSUM_BYTES:]:
+            raise ProtocolError("a repaired share differs from its linear checksum")
+        return verified
 
     async def _run_program(self) -> None:
         session, plan = self.session, self.plan
@@ -230,12 +286,20 @@ class WorkerAttempt:
         session.enter_stage("store")
         try:
             for name, output in outputs.items():
+                if isinstance(plan.task, RepairTask) and plan.task.has_checksums:
+                    output = self._verify_repaired_share(name, output, program.outputs[name].field)
                 await self._store_output(name, output)
                 self._record_local_progress()
         except OSError as error:
             self._notify(Failed(self.plan.attempt_id, f"cannot store an object: {error.strerror}"))
         else:
             self._notify(Finished(self.plan.attempt_id))
+
+    def _is_worker_fault(self, error: ProtocolError) -> bool:
+        """Return whether the task has ruled out that a holder's shares caused `error`."""
+        task = self.plan.task
+        checks_degree = isinstance(task, ValidateTask) or (isinstance(task, RepairTask) and task.checks_degree)
+        return checks_degree and (error.is_worker_fault or self.session.stage not in INPUT_STAGES)
 
     async def _run(self) -> None:
         try:
@@ -247,7 +311,7 @@ class WorkerAttempt:
             error = errors.exceptions[0]
             logger.error("attempt %s failed: %s", self.plan.attempt_id.hex(), describe_exception(error))
             if isinstance(error, ProtocolError):
-                is_worker_fault = isinstance(self.plan.task, ValidateTask) and self.session.stage not in INPUT_STAGES
+                is_worker_fault = self._is_worker_fault(error)
                 self._notify(
                     Failed(
                         self.plan.attempt_id, str(error), True, error.suspect_position, is_worker_fault=is_worker_fault

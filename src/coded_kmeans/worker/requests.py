@@ -39,6 +39,7 @@ from coded_kmeans.api.worker_requests import (
     WorkerMetrics,
     WorkerRequest,
 )
+from coded_kmeans.coding.linear_checksum import TRAILER_BYTES, contradicts_trailer, find_trailer_field, remove_trailer
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError, PermissionDeniedError, UnavailableError
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME, PRIME_FIELD
@@ -95,7 +96,8 @@ class RequestHandler:
         raise PermissionDeniedError(f"{peer.role} {peer.name!r} may not send this {type(request).__name__} request")
 
     async def _store_share(self, owner: Identity, request: StoreShare, payload: Buffer) -> None:
-        payload = b"".join([payload, request.commitment])
+        data = memoryview(b"".join([payload, request.commitment, request.trailer]))
+        payload = data[: len(data) - len(request.trailer)]
         if not payload or len(payload) % 8 or np.frombuffer(payload, PRIME_FIELD.dtype).max() >= PRIME:
             raise InvalidInputError(f"the payload of {len(payload)} bytes is not an array of 8-byte field elements")
         if request.kind == "upload":
@@ -105,10 +107,19 @@ class RequestHandler:
             name = format_uploaded_name(
                 request.job_id, "centers", owner, request.key, len(payload), request.encoding_id
             )
+        if request.trailer:
+            self._check_trailer(request, name, data)
         try:
-            await self._store.write(name, payload)
+            await self._store.write(name, data)
         except OSError as error:
             raise UnavailableError(f"the worker cannot store the share: {error.strerror}") from error
+
+    def _check_trailer(self, request: StoreShare, name: str, data: memoryview) -> None:
+        is_expected = request.kind == "centers" and self._cluster.group.has_linear_checksums
+        if not is_expected or len(request.trailer) != TRAILER_BYTES:
+            raise InvalidInputError(f"unexpected trailer of {len(request.trailer)} bytes for kind {request.kind!r}")
+        if find_trailer_field(data) is not PRIME_FIELD or contradicts_trailer(name, data):
+            raise UnavailableError("the share differs from its linear checksum")
 
     def _check_quota(self, holder: str, name: str, byte_count: int) -> None:
         """A holder's staged objects may occupy as much disk as remains free. The coordinators limit validated rows."""
@@ -136,7 +147,7 @@ class RequestHandler:
         """A wrong commit record must not release rows, totals or the results of another job."""
         if parse_object_name(name)[:2] != (job_id, kind):
             raise CodedKMeansError(f"a commit record names {name}, which is not a {kind} object of job {job_id}")
-        return await self._read_object(name)
+        return remove_trailer(await self._read_object(name))
 
     async def _read_seal(self, holder: str, job_id: str) -> Seal:
         seal = decode_record(await self._read_object(format_commit_name(job_id, 0)), Seal)

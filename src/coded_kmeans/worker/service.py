@@ -82,7 +82,9 @@ class Worker:
         self._cluster, self._index, self._network, self._get_time = cluster, index, network, get_time
         self._links: list[_CoordinatorLink] = []
         self._stages: defaultdict[str, StageMetrics] = defaultdict(StageMetrics)
-        self._store = ShareStore(objects, self._broadcast_change, cluster.create_mask_budget(index))
+        self._store = ShareStore(
+            objects, self._broadcast_change, cluster.create_mask_budget(index), cluster.group.has_linear_checksums
+        )
         self._records = RecordStore(self._store, self._broadcast_message)
         network.peer_certificates.add_revocations(list_revocation_ids(self._store.names))
         self._link_errors: dict[int, str] = {}

@@ -9,8 +9,9 @@ from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterat
 from typing import Any, TypeVar
 
 from coded_kmeans.api.control import InventoryChange
-from coded_kmeans.api.objects import is_mask_name, is_staged_name, parse_object_name
+from coded_kmeans.api.objects import is_mask_name, is_staged_name, is_validated_share_name, parse_object_name
 from coded_kmeans.api.records import is_record_name
+from coded_kmeans.coding.linear_checksum import contradicts_trailer
 from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.net.interface import Buffer
 from coded_kmeans.storage.objects import ObjectStore
@@ -59,7 +60,9 @@ class ShareStore:
         objects: ObjectStore,
         on_change: Callable[[InventoryChange], None],
         get_mask_budget: Callable[[int], int] = lambda free_bytes: 0,
+        has_linear_checksums: bool = False,
     ) -> None:
+        self._has_linear_checksums = has_linear_checksums
         self._objects, self._on_change, self._get_mask_budget = objects, on_change, get_mask_budget
         self.names = {name for name in objects.list_names() if not is_mask_name(name)}
         self._mask_sizes: dict[str, int] = {}
@@ -175,13 +178,29 @@ class ShareStore:
         for record_progress in self._queued_reads:
             record_progress()
 
+    def _is_wrong_share(self, name: str, data: memoryview) -> bool:
+        return self._has_linear_checksums and is_validated_share_name(name) and contradicts_trailer(name, data)
+
+    def _read_verified(self, name: str) -> memoryview | None:
+        data = self._objects.read(name)
+        return None if data is None or self._is_wrong_share(name, data) else data
+
+    def _read_or_discard(self, name: str) -> memoryview | None:
+        """A share that contradicts its linear checksum in two reads is a damaged file. Hold the lock of `name`."""
+        for _ in range(2):
+            if (data := self._objects.read(name)) is None or not self._is_wrong_share(name, data):
+                return data
+        with contextlib.suppress(OSError):  # The disk may be read-only.
+            self._objects.delete([name])
+        return None
+
     async def _read_concurrently(
         self, names: Sequence[str], on_progress: Callable[[], None]
     ) -> list[memoryview | None]:
         async def read_range(start: int) -> list[memoryview | None]:
             range_names = _iterate_with_progress(names[start : start + OBJECTS_PER_READ], on_progress)
             async with self._reserve_read_thread(on_progress):
-                return await self._threads.run_operation(lambda: list(map(self._objects.read, range_names)))
+                return await self._threads.run_operation(lambda: list(map(self._read_verified, range_names)))
 
         ranges = await asyncio.gather(*map(read_range, range(0, len(names), OBJECTS_PER_READ)))
         return [data for each in ranges for data in each]
@@ -209,7 +228,7 @@ class ShareStore:
     async def read(self, name: str) -> memoryview | None:
         """Return None if the object is missing, unreadable or damaged."""
         async with self._get_lock(name):
-            data = await self._threads.run_operation(lambda: self._objects.read(name))
+            data = await self._threads.run_operation(lambda: self._read_or_discard(name))
         if data is None and name in self.names:
             logger.warning("object %s is missing, unreadable or damaged", name)
             self._record_missing([name])

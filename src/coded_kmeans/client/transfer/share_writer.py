@@ -12,7 +12,9 @@ from coded_kmeans.api.worker_requests import StoreShare
 from coded_kmeans.client.connections.peers import WorkerCall, check_quorum
 from coded_kmeans.client.connections.session import Session
 from coded_kmeans.client.connections.task_scope import TaskScope
+from coded_kmeans.coding.linear_checksum import create_trailer
 from coded_kmeans.fields.field import Array
+from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.mpc.runtime.messages import build_mask, encode_mask
 
 BACKGROUND_WINDOW_BYTES = 128 * 2**20
@@ -68,8 +70,10 @@ class ShareWriter:
         shares, encoding_id, commitments = await asyncio.to_thread(encode_and_commit)
         workers = await self._session.confirm_workers(worker_indexes)
         calls = [WorkerCall(worker, share.data.cast("B")) for worker, share in zip(workers, shares, strict=True)]
-        for call, commitment in zip(calls, commitments, strict=True):
-            request = StoreShare(self._job_id, self._kind, key, encoding_id, commitment.tobytes())
+        has_trailers = self._kind == "centers" and self._session.group.has_linear_checksums
+        for call, share, commitment in zip(calls, shares, commitments, strict=True):
+            trailer = create_trailer(encoding_id, PRIME_FIELD, share.data) if has_trailers else b""
+            request = StoreShare(self._job_id, self._kind, key, encoding_id, commitment.tobytes(), trailer)
             self._pending_writes[call] = self._scope.start_task(self._write_share(call, request))
         quorum = self._session.group.quorum
         await self._session.wait_for_quorum(self._scope, calls, quorum, self._get_progress)

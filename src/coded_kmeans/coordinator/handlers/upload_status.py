@@ -4,7 +4,11 @@ from coded_kmeans.api.records import Manifest
 from coded_kmeans.api.upload_requests import BeginUpload, StoredUpload, UnfinishedUpload, UploadList, UploadSettings
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.progress import JobProgress
-from coded_kmeans.coordinator.state.uploads.missing_shares import list_awaited_workers, list_unrepairable_objects
+from coded_kmeans.coordinator.state.uploads.missing_shares import (
+    is_upload_blocked,
+    is_validation_failing,
+    list_awaited_workers,
+)
 from coded_kmeans.net.interface import Identity
 
 LISTED_LOSS_COUNT = 20
@@ -55,11 +59,13 @@ def _format_upload_name(holder: str, name: str, peer: Identity) -> str:
 
 def _describe_blocked_uploads(context: Context, progress: JobProgress, peer: Identity) -> str:
     """Return clauses to append to a reason."""
-    blocked = [each for each in progress.validating_stagings if list_unrepairable_objects(context, progress, each)]
+    blocked = [each for each in progress.validating_stagings if is_upload_blocked(context, progress, each)]
     clauses = ""
     for staging in blocked[:LISTED_LOSS_COUNT]:
         workers = list_awaited_workers(context, progress, staging)
         condition = f"waits for workers {workers}, until they return or are replaced" if workers else "has lost shares"
+        if not workers and is_validation_failing(context, staging):
+            condition = "keeps failing its validation, perhaps through a faulty worker"
         clauses += f"; {_format_upload_name(staging.holder, staging.upload.name, peer)} {condition}"
     return clauses and f"{clauses}; `job seal --without HOLDER` discards such an upload"
 

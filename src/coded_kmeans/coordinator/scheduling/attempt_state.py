@@ -145,7 +145,9 @@ class AttemptState:
         else:
             return
         self._first_report = self._first_report or self._last_failure
-        self._is_worker_fault &= message.is_worker_fault
+        self._is_worker_fault &= message.is_worker_fault or (
+            message.is_invalid_upload and len(self._invalid_reasons) == 1
+        )
 
     def _handle_tick(self, tick: Tick) -> list[Instruction]:
         elapsed_seconds, self._ticked_at = min(tick.now - self._ticked_at, MAXIMUM_TICK_GAP_SECONDS), tick.now

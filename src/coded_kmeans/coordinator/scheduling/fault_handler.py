@@ -19,6 +19,7 @@ from coded_kmeans.coordinator.state.progress import ReadyTask
 from coded_kmeans.coordinator.waiting import wait_until
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.fields.binary import BINARY_FIELD
+from coded_kmeans.lloyd.validation import can_locate_wrong_shares
 from coded_kmeans.mpc.runtime.messages import build_mask
 
 DISCARD_TIMEOUT_SECONDS = 5.0
@@ -35,7 +36,8 @@ class FaultHandler:
     def create_policy(self, group: GroupParameters, is_validation: bool = False) -> RetryPolicy:
         """Shares with E = 0 count as unvalidated, because release 0.1.0 may have stored them."""
         has_surplus = group.surplus_count > 0
-        return RetryPolicy(has_surplus and not is_validation, self._earlier_omissions, is_validation, not has_surplus)
+        confirms_verdict = not (has_surplus and can_locate_wrong_shares(group))
+        return RetryPolicy(has_surplus and not is_validation, self._earlier_omissions, is_validation, confirms_verdict)
 
     def record_success(self, policy: RetryPolicy, omitted: Collection[int]) -> None:
         if omitted and policy.is_validated:

@@ -15,17 +15,17 @@ from typing import cast
 
 from msgspec.structs import replace
 
-from coded_kmeans.api.objects import parse_object_name
+from coded_kmeans.api.objects import is_validated_share_name, parse_object_name
 from coded_kmeans.api.tasks import RepairTask, ValidateTask
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.context import Context, Stall
 from coded_kmeans.coordinator.maintenance.validation import has_input_quorum
 from coded_kmeans.coordinator.scheduling.attempt import MISSED_HEARTBEAT_SECONDS, Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Success
 from coded_kmeans.coordinator.scheduling.broken_links import BrokenLinks
 from coded_kmeans.coordinator.scheduling.fault_handler import FaultHandler
 from coded_kmeans.coordinator.scheduling.repair_runner import Repair, RepairRunner
-from coded_kmeans.coordinator.scheduling.retry_policy import GiveUp, RetryPolicy, Slack
+from coded_kmeans.coordinator.scheduling.retry_policy import FULL_SWEEP_COUNT, GiveUp, RetryPolicy, Slack
 from coded_kmeans.coordinator.state.catalog import TaskKey
 from coded_kmeans.coordinator.state.inventory_cache import InventoryCache, list_incomplete_objects
 from coded_kmeans.coordinator.state.progress import JobProgress, LiveObject, ReadyTask
@@ -61,6 +61,10 @@ def _count_bytes(element_count: int, is_binary: bool) -> int:
     return element_count * (1 if is_binary else 8)
 
 
+def _has_checksum(name: str, group: GroupParameters) -> bool:
+    return group.has_linear_checksums and is_validated_share_name(name)
+
+
 class GroupRepairer:
     def __init__(
         self, context: Context, group_index: int, fence: int, faults: FaultHandler, links: BrokenLinks
@@ -75,6 +79,7 @@ class GroupRepairer:
         """By worker index: the time of the latest failure, and the delay of background repairs."""
         self._inconsistent_names: set[str] = set()
         """The objects of a repair that had enough senders to detect a wrong share, and failed a check."""
+        self._stalled_validations: set[TaskKey] = set()
         self._failure_times: dict[str, float] = {}
         """When each object's repair last failed its checks with no remedy left, for example on a faulty target."""
 
@@ -97,8 +102,13 @@ class GroupRepairer:
         return progress.live_objects.get(name) if progress else None
 
     def _count_needed_senders(self, name: str, group: GroupParameters) -> int:
-        """Shares that have been inconsistent are never repaired from too few to detect it."""
+        """Without linear checksums, shares that have been inconsistent are never repaired from too few to detect it."""
         return group.checked_sender_count if name in self._inconsistent_names else group.minimum_sender_count
+
+    def _can_repair(self, name: str, group: GroupParameters, sender_count: int) -> bool:
+        if _has_checksum(name, group) and name not in self._context.lost_objects:
+            return sender_count > group.degree
+        return sender_count >= self._count_needed_senders(name, group)
 
     def _get_eligible_targets(self, is_background: bool) -> int:
         """Return the mask of the usable workers that can store shares, and have not failed recently."""
@@ -155,11 +165,14 @@ class GroupRepairer:
                 continue
             if not live_object.surplus_count and now < self._failure_times.get(name, -math.inf) + GIVE_UP_DELAY_SECONDS:
                 continue
-            needed_count = self._count_needed_senders(name, context.cluster.get_group(live_object.surplus_count))
-            if locations[name].bit_count() < needed_count:
+            job_group, copy_count = context.cluster.get_group(live_object.surplus_count), locations[name].bit_count()
+            if not self._can_repair(name, job_group, copy_count):
                 continue
             if chosen:  # Leave enough common senders for S of them to pause.
+                needed_count = self._count_needed_senders(name, job_group)
                 sender_count = min(senders.bit_count(), needed_count + group.fault_threshold)
+                # No object loses the sender that checks the others.
+                sender_count = max(sender_count, min(max(senders.bit_count(), copy_count), job_group.degree + 2))
                 first = next(iter(chosen.values()))
                 is_same_code = (live_object.format.field, live_object.surplus_count) == (
                     first.format.field,
@@ -228,11 +241,21 @@ class GroupRepairer:
         if (policy := repair.policy) is None or policy.is_validated != is_validated:
             policy = self._faults.create_policy(group, is_validation=bool(validation))
         senders, ignored_senders = self._find_senders(task, group)
+        if validation and len(senders - policy.self_reporting_workers) > group.degree:
+            ignored_senders |= senders & policy.self_reporting_workers  # The commitment checks D + 1 other senders.
+            senders -= ignored_senders
         slacks = [self._get_slack(task, policy, senders, group.decoding_count)]
         disconnected, slacks = self._links.choose_omitted(context.list_usable_workers(self._group_index), slacks)
         omitted = policy.choose_omitted(slacks) | disconnected
-        if group.minimum_sender_count < group.decoding_count:
+        has_checksums = all(_has_checksum(name, group) for name in task.element_counts)
+        task = replace(task, checks_degree=bool(validation and policy.inconsistent_count))
+        if has_checksums or task.checks_degree or group.minimum_sender_count < group.decoding_count:
             task = replace(task, senders=self._list_awaited_senders(task, group, senders - omitted))
+        if has_checksums:
+            is_unchecked = any(
+                len(task.senders) < self._count_needed_senders(name, group) for name in task.element_counts
+            )
+            task = replace(task, has_checksums=True, requires_stored_checksums=is_unchecked)
         repair.attempt = attempt = Attempt(
             context.registry,
             group,
@@ -271,6 +294,11 @@ class GroupRepairer:
         if outcome.kind == "stalled":
             self._links.start_avoidance()
         verdict = await self._faults.handle_failure(policy, outcome, slacks, omitted, group, task.element_counts)
+        if validation and policy.inconsistent_count >= FULL_SWEEP_COUNT and self._is_blocked(validation):
+            context.stalls[validation.key] = Stall(True, outcome.reason)
+            self._stalled_validations.add(validation.key)
+            if len(policy.self_reporting_workers) == 1 and self._may_regain_sender(senders, group):
+                verdict = None
         if verdict == GiveUp() and validation:
             if self._is_blocked(validation):
                 await self._faults.reject_upload(validation, outcome.reason)
@@ -283,6 +311,16 @@ class GroupRepairer:
             return None
         await asyncio.sleep(policy.delay_seconds)
         return policy
+
+    def _may_regain_sender(self, senders: set[int], group: GroupParameters) -> bool:
+        """Return whether no sender can be spared, and an unusable member may hold a further share."""
+        usable_count = len(self._context.list_usable_workers(self._group_index))
+        return len(senders) <= group.degree + 1 and usable_count < group.size
+
+    def _clear_stalls(self, blocked_keys: set[TaskKey]) -> None:
+        for key in self._stalled_validations - blocked_keys:
+            self._context.stalls.pop(key, None)
+        self._stalled_validations &= blocked_keys
 
     def _iterate_uncommittable_objects(self) -> Iterator[str]:
         """Yield this group's objects for whose repair a commit waits."""
@@ -322,6 +360,12 @@ class GroupRepairer:
 
     async def repair_staged_forever(self) -> None:
         """Each repair serves one validation, so that a failure is attributed to one upload."""
+        try:
+            await self._scan_validations_forever()
+        finally:
+            self._clear_stalls(set())
+
+    async def _scan_validations_forever(self) -> None:
         missing_since: dict[TaskKey, dict[str, float]] = {}
         overdue_times: dict[TaskKey, float] = {}
         async with asyncio.TaskGroup() as tasks:
@@ -336,6 +380,8 @@ class GroupRepairer:
                 missing_since = {ready.key: missing_since.get(ready.key, {}) for _, ready in validations}
                 overdue_times = {key: time for key, time in overdue_times.items() if key in missing_since}
                 runner.policies = {key: each for key, each in runner.policies.items() if key in missing_since}
+                stalled = [ready for _, ready in validations if ready.key in self._stalled_validations]
+                self._clear_stalls({ready.key for ready in stalled if self._is_blocked(ready)})
                 for progress, ready in validations:
                     if ready.task.inputs[0] in self._needed:  # It has an attempt, perhaps a merged one.
                         overdue_times.setdefault(ready.key, self._loop.time() + OVERDUE_VALIDATION_SECONDS)

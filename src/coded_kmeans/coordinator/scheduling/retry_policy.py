@@ -20,7 +20,8 @@ report came from the same worker, which may itself be faulty. The worker under t
 and its own replies are checked.
 
 Unvalidated inputs may be wrong through a holder's fault. They are evidence against nobody, and their task is given up
-after the same sweeps. Without a complete sweep, only the failures that the inputs can have caused count towards that.
+after the same sweeps, or after one if they are staged.
+Only the failures that the inputs can have caused count towards that.
 If nobody can be omitted, a named worker's staged shares are restored once. Their commitment checks that repair.
 journal/fault-location.md has the alternatives.
 """
@@ -94,6 +95,10 @@ class RetryPolicy:
         self._needs_confirmation = confirms_verdict
         self.is_validated, self._earlier_omissions = is_validated, earlier_omissions
         self.is_staged, self._input_failure_count = is_staged, 0
+        self.self_reporting_workers: set[int] = set()
+        """Those whose unvalidated inputs have failed a check of their own, such as that of the commitment."""
+        self._cleared_workers: set[int] = set()
+        """Those without which the unvalidated inputs have failed a check. None of them is the only cause."""
         self.timeout_factor, self.delay_seconds = 1, 0.0
         self.failure_count = self.inconsistent_count = 0
         self._delay_count = self._sweep_count = self._naming_attempt_count = 0
@@ -182,7 +187,9 @@ class RetryPolicy:
         self.failure_count += 1
         if failure.kind == "stalled":
             self.timeout_factor = min(2 * self.timeout_factor, MAXIMUM_TIMEOUT_FACTOR)
-        if failure.names_links and omitted:  # The margin counts workers that are cut off from the others.
+        is_holder_suspected = self.is_staged and self._input_failure_count and not self._located_workers
+        # The margin counts workers that are cut off from the others, or have just paused.
+        if omitted and (failure.names_links or (failure.kind == "stalled" and is_holder_suspected)):
             self._sweep_start_count = self.inconsistent_count + SWEEP_SUSPENSION_COUNT * self.timeout_factor
         has_margin = any(slack.margin > 0 for slack in slacks)
         self.is_sweeping = has_margin and self._sweep_count < CROSS_CHECK_COUNT
@@ -202,11 +209,21 @@ class RetryPolicy:
             self._swept_workers.clear()
         if self.is_validated:
             return self._judge_named_workers([index for slack in slacks for index in slack.dispensable_workers])
-        return self._judge_unvalidated_inputs(failure, has_margin)
+        return self._judge_unvalidated_inputs(failure, slacks, omitted)
 
-    def _judge_unvalidated_inputs(self, failure: Failure, has_margin: bool) -> Verdict:
-        self._input_failure_count += not failure.is_worker_fault
-        is_swept = self._sweep_count >= CROSS_CHECK_COUNT and self.inconsistent_count >= GIVE_UP_COUNTS[0]
+    def _judge_unvalidated_inputs(self, failure: Failure, slacks: Sequence[Slack], omitted: Collection[int]) -> Verdict:
+        has_margin = any(slack.margin > 0 for slack in slacks)
+        self_reporters = {index for index, suspect in failure.reports.items() if index == suspect}
+        # Without a margin all workers decode the same answers, so only a faulty one reports them alone.
+        is_single_report = self.is_staged and len(failure.reports) == 1 and not (has_margin or self_reporters)
+        if not (failure.is_worker_fault or is_single_report):
+            self._input_failure_count += 1
+            self.self_reporting_workers |= self_reporters
+            self._cleared_workers.update(omitted)
+        members = {index for slack in slacks for index in slack.dispensable_workers}
+        if self.is_staged and members and members <= self._cleared_workers:
+            return GiveUp()
+        is_swept = self._sweep_count >= CROSS_CHECK_COUNT and self._input_failure_count >= GIVE_UP_COUNTS[0]
         if is_swept or self._input_failure_count >= GIVE_UP_COUNTS[has_margin]:
             return GiveUp()
         if self.is_staged and not (has_margin or failure.is_worker_fault or self.restored_workers):

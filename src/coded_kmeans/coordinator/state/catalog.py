@@ -171,6 +171,8 @@ class CoordinatorRecord(msgspec.Struct, frozen=True):
     unwritable_groups: tuple[int, ...] = ()
     """Those of `reachable_groups` in which fewer than a quorum of the answering workers can store shares."""
     responsive_spares: tuple[int, ...] = ()
+    failing_validations: tuple[TaskKey, ...] = ()
+    """The validations whose checks or links keep failing."""
 
 
 def encode_records(records: Mapping[str, object | None]) -> dict[str, bytes | None]:

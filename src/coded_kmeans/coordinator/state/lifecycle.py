@@ -30,7 +30,7 @@ from coded_kmeans.coordinator.state.participants import Participants, list_exclu
 from coded_kmeans.coordinator.state.progress import JobProgress, ReadyTask
 from coded_kmeans.coordinator.state.request_fences import format_fence_prefix, read_job_fence
 from coded_kmeans.coordinator.state.results import can_commit
-from coded_kmeans.coordinator.state.uploads.missing_shares import list_unrepairable_objects
+from coded_kmeans.coordinator.state.uploads.missing_shares import is_upload_blocked
 from coded_kmeans.coordinator.state.uploads.staging import Staging, discard_staging
 from coded_kmeans.errors import InvalidInputError, NotFoundError, RefusedError, UnavailableError
 from coded_kmeans.net.interface import Identity
@@ -314,7 +314,7 @@ async def change_job(
         blocked = [
             each
             for each in progress.validating_stagings
-            if each.holder in excused_holders and list_unrepairable_objects(context, progress, each)
+            if each.holder in excused_holders and is_upload_blocked(context, progress, each)
         ][: TRANSACTION_SIZE // 2]
         if changed is job and not blocked:
             if await fence.block_earlier_requests():

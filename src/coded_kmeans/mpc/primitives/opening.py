@@ -6,6 +6,8 @@ public anyway, or has its own mask (leak).
 
 import functools
 from collections.abc import Callable, Sequence
+from dataclasses import replace
+from typing import Any
 
 import numpy as np
 
@@ -15,6 +17,7 @@ from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum
 from coded_kmeans.mpc.primitives.sources import sample_challenge, sample_polynomials
 from coded_kmeans.mpc.runtime.codeword import Codeword, receive_codeword
 from coded_kmeans.mpc.runtime.cost import Hop
+from coded_kmeans.mpc.runtime.execution import FACTOR_SCALE
 from coded_kmeans.mpc.runtime.pads import ExtractedPadPool
 from coded_kmeans.mpc.runtime.program import Program, Sharing, compute, concatenate
 from coded_kmeans.mpc.runtime.session import ProtocolError, Session, Step
@@ -150,6 +153,47 @@ def verify_shares(
         codeword.verify_own_share(session, shares)
 
     _broadcast(compress(flat) + (sample_check_masks(flat) if masks is None else masks), compare_shares, answer_count)
+
+
+def verify_staged_shares(
+    values: Sharing, answer_count: int, diagnose: Callable[[Session, Codeword], None] = lambda *_: None
+) -> None:
+    """As `verify_shares` in F_p, but a worker's error in the check itself has `is_worker_fault`.
+
+    Each worker also compresses its shares with a scaled challenge, under a second mask (leak). The shares cancel in the
+    scaled difference of its two answers. That is a share of the masks alone, so it has degree D for any `values`.
+    """
+    field, challenges = values.field, []
+
+    def sample_and_record(*arguments: Any) -> Sharing:
+        challenges.append(sample_challenge(*arguments))
+        return challenges[-1]
+
+    first = compress(values, sample_and_record) + sample_check_masks(values)
+    second = compress(values, lambda *_: challenges.pop(0) * FACTOR_SCALE) + sample_check_masks(values)
+
+    def compare_shares(session: Session, codeword: Codeword, shares: Array) -> None:
+        answers = [np.frombuffer(bytes(each), field.dtype) for each in codeword.answers.values()]
+        for position, answer in zip(codeword.answers, answers, strict=True):
+            if answer.shape != shares.shape or answer.max() >= field.characteristic:
+                raise ProtocolError(
+                    f"an answer is malformed in stage {codeword.stage!r}", position, is_worker_fault=True
+                )
+        unscaled, scaled = np.hsplit(np.array(answers), 2)
+        differences = field.subtract(scaled, field.multiply(unscaled, FACTOR_SCALE**2))
+        try:
+            replace(codeword, answers=dict(zip(codeword.answers, differences, strict=True))).evaluate()
+        except ProtocolError as error:
+            raise ProtocolError(str(error), error.suspect_position, is_worker_fault=True) from None
+        diagnose(session, codeword)
+        try:
+            codeword.verify_own_share(session, shares)
+        except ProtocolError as error:
+            is_consistent = codeword.code.is_consistent(codeword.answers, codeword.degree)
+            error.is_worker_fault = is_consistent and session.position in codeword.answers
+            raise
+
+    _broadcast(concatenate([first, second]), compare_shares, answer_count)
 
 
 def verify_product_shares(values: Sharing) -> None:

@@ -37,9 +37,10 @@ BLOCKED_POLL_COUNT = 10
 class ProtocolError(CodedKMeansError):
     """A check failed, so the attempt must be abandoned. It names a position, never a value or a syndrome (leak)."""
 
-    def __init__(self, message: str, suspect_position: int | None = None) -> None:
+    def __init__(self, message: str, suspect_position: int | None = None, is_worker_fault: bool = False) -> None:
+        """`is_worker_fault` says that no staged inputs can have caused the error."""
         super().__init__(message)
-        self.suspect_position = suspect_position
+        self.suspect_position, self.is_worker_fault = suspect_position, is_worker_fault
 
 
 class Channel(Protocol):
@@ -270,4 +271,6 @@ class Session:
 
     def create_self_check_error(self, subject: str) -> ProtocolError:
         """Return the error for a fault that this worker found in its own computation of `subject`."""
-        return ProtocolError(f"{subject} failed the worker's own check in stage {self._stage!r}", self.position)
+        return ProtocolError(
+            f"{subject} failed the worker's own check in stage {self._stage!r}", self.position, is_worker_fault=True
+        )

@@ -89,6 +89,9 @@ class LeaseKeeper:
                 list_quorum_tokens(context),
                 unwritable_groups=tuple(filter(context.describe_write_errors, reachable_groups)),
                 responsive_spares=tuple(context.registry.get_responsive_workers(context.view.placement.spare_workers)),
+                failing_validations=tuple(
+                    sorted(key for key, each in context.stalls.items() if key.kind == "validate" and each.names_cause)
+                ),
             ),
             SKEW_PREFIX + context.clock.name: context.clock.measure_skews().get(context.clock.name),
         }

@@ -29,6 +29,15 @@ def list_unrepairable_objects(context: Context, progress: JobProgress, staging: 
     }
 
 
+def is_validation_failing(context: Context, staging: Staging) -> bool:
+    keys = {key for record in context.view.coordinators.values() for key in record.failing_validations}
+    return not keys.isdisjoint(map(staging.get_task_key, staging.validations))
+
+
+def is_upload_blocked(context: Context, progress: JobProgress, staging: Staging) -> bool:
+    return is_validation_failing(context, staging) or bool(list_unrepairable_objects(context, progress, staging))
+
+
 def list_awaited_workers(context: Context, progress: JobProgress, staging: Staging) -> list[int]:
     """Return the unresponsive or excluded workers that may hold the shares without which `staging` cannot advance."""
     group_indexes = {each.group_index for each in list_unrepairable_objects(context, progress, staging).values()}

@@ -1,0 +1,40 @@
+# Checking a repair from D + 1 shares
+
+## Problem
+
+In a group of 3 S + 1, S losses leave D + 1 shares, which [cannot check each other](checks-without-surplus.md). On real processes, a repair spread a share
+with four flipped bits under a valid file checksum, and the job succeeded with a wrong result.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Require D + 2 senders | Built earlier. It lost acknowledged uploads. |
+| Mark the repaired share as unchecked until another share confirms it | Not built. After S lost disks none ever does, and with S workers down a healthy job would pause. |
+| Keep the upload's commitment with the rows | Not built. It covers no result, and nobody can validate the digest of an absent worker: a holder could make an acknowledged upload unrepairable. |
+| Store the masked combination that the result check opens, and each worker's share of the mask | My first design. Two validations of one segment give different masks under one name, and a receiving group deals none. |
+| Store the combination itself, unmasked and never opened | Chosen. The opened value and the mask share determine nothing else, so it detects the same errors without a hop. |
+
+## Why it works
+
+Worker i stores `t_i = <r, x_i>`, where `r` follows from the object's name. A repair is linear, so the target j gets `sum c_i x_i` and `sum c_i t_i`.
+With D + 1 senders every `c_i` is nonzero. An error `e` in one share makes the two differ by `c_i <r, e>`, which is zero with probability 2**-56.
+The target compares them, so the check needs no correct read or comparison at the sender. A test disables the senders' own comparison.
+
+Nothing leaks: the repair hides any polynomials of degree D, and a target could compute its checksum from its share.
+
+A worker computes the checksum before its last comparison of the share with the one that the group has checked. That of initial centers comes from the client.
+Before, a flip between their receipt and their write gave a wrong share under a valid checksum.
+
+## What it cannot do
+
+- Shares of earlier releases have no checksum, and for them the two states with the same bytes remain. They are repaired as before. The coordinator remembers
+  only in memory that one of their repairs has failed.
+- Whoever changes a share and recomputes its linear checksum too is not detected by D + 1 senders. That is a deliberate deviation. A MAC under a shared secret key would
+  detect it, at the price of a product in every task.
+- With S shares of Q lost and one more wrong, D right shares remain. The object is then reported as lost.
+
+## Cost
+
+40 bytes per object, in small groups only. One checksum of 16 MiB took 5.2 ms of CPU time in F_p and 4.4 ms in GF(2**8), as the mean of 20 on an overloaded machine.
+Each read computes one, and each write two. No whole job was timed.
