@@ -41,6 +41,7 @@ Each file records one design decision: the problem, the options with their figur
 ## Checks and validation
 
 - [answer-checks.md](answer-checks.md): Checking every element of every answer
+- [linear-checksums.md](linear-checksums.md): Checking a repair from D + 1 shares
 - [checks-without-surplus.md](checks-without-surplus.md): Checking products and repairs in groups without surplus answers
 - [download-checks.md](download-checks.md): How many shares a client decodes and checks
 - [fault-location.md](fault-location.md): Finding a faulty worker without excluding a healthy one

@@ -51,6 +51,7 @@ Other groups without surplus answers need D + 2, so beyond their promise they su
 
 A second checksum in each file was rejected: it has the same author and the same memory as the first. A salted digest of every share in the metadata would
 close the gap for new objects. It changes every result's format, and was not built. Downloads always need D + 2 shares.
+[linear-checksums.md](linear-checksums.md) later closed it for new objects.
 
 ## Cost
 

@@ -136,5 +136,6 @@ def measure_refusal_seconds(group_size, seed=1):
     return min(refusal_times, default=math.inf)
 
 
-def test_inconsistent_upload_is_refused_within_30_seconds_under_rotating_pauses():
-    assert measure_refusal_seconds(6) < 30
+@pytest.mark.parametrize("group_size", [4, 6])
+def test_inconsistent_upload_is_refused_within_30_seconds_under_rotating_pauses(group_size):
+    assert measure_refusal_seconds(group_size) < 30
