@@ -20,7 +20,7 @@ from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.fields.field import Array, Field
 from coded_kmeans.mpc.runtime.cost import Cost, Hop, SliceMemory, add_hops
 from coded_kmeans.mpc.runtime.deal import Deal
-from coded_kmeans.mpc.runtime.session import Session, Step
+from coded_kmeans.mpc.runtime.session import ProtocolError, Session, Step
 
 Shape: TypeAlias = tuple[int, ...]
 Runner: TypeAlias = Callable[..., Awaitable[Sequence[Array | None]]]
@@ -190,7 +190,10 @@ class Program:
             for data in await session.channel.read_objects(names, is_required):
                 if data is None:
                     return [None]
-                parts.append(np.frombuffer(data, field.dtype).reshape(*shape[:-1], -1))
+                parts.append(np.frombuffer(data, field.dtype))
+            if (size := sum(map(len, parts))) != math.prod(shape):  # For example, a trailer was overwritten.
+                raise ProtocolError(f"stored shares have {size} elements, expected shape {shape}", session.position)
+            parts = [part.reshape(*shape[:-1], -1) for part in parts]
             return [
                 await session.channel.compute(lambda: np.concatenate(parts, -1), sum(part.nbytes for part in parts))
             ]
