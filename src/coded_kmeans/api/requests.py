@@ -20,6 +20,8 @@ from coded_kmeans.lloyd.parameters import JobParameters
 JobState: TypeAlias = Literal["open", "running", "paused", "succeeded", "failed", "cancelled"]
 TaskKind: TypeAlias = Literal[
     "assign",
+    "part",
+    "join",
     "gather",
     "update",
     "scatter",

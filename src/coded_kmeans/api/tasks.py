@@ -30,6 +30,21 @@ class AssignTask(Message, frozen=True, tag="assign"):
         return (*filter(None, [self.centers]), *self.segments)
 
 
+class JoinTask(Message, frozen=True, tag="join"):
+    """Makes the outputs of a batch from those of its consecutive parts."""
+
+    parameters: JobParameters
+    block_count: int
+    labels: tuple[str, ...]
+    totals: tuple[str, ...]
+    holder_count: int
+    """As in TransferPart."""
+
+    @property
+    def inputs(self) -> tuple[str, ...]:
+        return self.labels + self.totals
+
+
 class UpdateTask(Message, frozen=True, tag="update"):
     parameters: JobParameters
     row_count: int
@@ -223,5 +238,5 @@ class RepairTask(Message, frozen=True, tag="repair"):
 
 SlicedTask: TypeAlias = AssignTask | ValidateTask | PrepareTask
 StartTask: TypeAlias = SampleTask | OrderTask | PackTask | SeedTask | ReseedTask | PerturbTask | CopyTask
-JobTask: TypeAlias = AssignTask | UpdateTask | TransferTask | ValidateTask | StartTask
+JobTask: TypeAlias = AssignTask | JoinTask | UpdateTask | TransferTask | ValidateTask | StartTask
 Task: TypeAlias = JobTask | PrepareTask | RepairTask

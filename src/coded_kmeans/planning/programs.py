@@ -12,6 +12,7 @@ from coded_kmeans.api.objects import ObjectKind
 from coded_kmeans.api.tasks import (
     AssignTask,
     CopyTask,
+    JoinTask,
     OrderTask,
     PackTask,
     PerturbTask,
@@ -111,6 +112,19 @@ def _add_assignment(program: Program, task: AssignTask) -> Outputs:
         verify_shares([values])
     if task.centers is None:
         defer_read(centers, center_names)
+    return outputs
+
+
+def _add_join(program: Program, task: JoinTask) -> Outputs:
+    layout = ShareLayout(program.group, task.parameters)
+    outputs: Outputs = {}
+    if task.labels:
+        outputs["labels"] = program.read_objects(task.labels, *layout.get_format("labels", task.block_count))
+    if task.totals:
+        outputs["totals"] = _read_sum(program, layout, "totals", task.totals, task.holder_count)
+    program.stage = CHECK_STAGE
+    for values in outputs.values():
+        verify_shares([values])
     return outputs
 
 
@@ -231,6 +245,8 @@ def build_program(group: GroupParameters, task: Task, format_name: Callable[[Obj
     match task:
         case AssignTask():
             outputs = _add_assignment(program, task)
+        case JoinTask():
+            outputs = _add_join(program, task)
         case UpdateTask():
             outputs = _add_update(program, task)
         case TransferTask():

@@ -62,7 +62,7 @@ def _list_unreachable_results(context: Context, progress: JobProgress, reporting
         and (mask & locations.get(name, 0)).bit_count() < group.minimum_sender_count
     }
     results = progress.list_unusable_results(unreachable_names)
-    return [each for each in results if each.key.kind in ("assign", "gather", "update", "scatter")]
+    return [each for each in results if each.key.kind in ("assign", "part", "gather", "update", "scatter")]
 
 
 async def find_unreachable_results(context: Context, progress: JobProgress) -> list[TaskResult]:

@@ -12,6 +12,7 @@ from coded_kmeans.coordinator.masks.pool import MaskPool
 from coded_kmeans.coordinator.scheduling.admission import BatchLoad, admits_batch
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure, Success
+from coded_kmeans.coordinator.scheduling.batch_divider import BatchDivider
 from coded_kmeans.coordinator.scheduling.broken_links import BrokenLinks
 from coded_kmeans.coordinator.scheduling.fault_handler import FaultHandler
 from coded_kmeans.coordinator.scheduling.group_memory import GroupMemory
@@ -59,7 +60,7 @@ class GroupDriver:
         self._memory_queue: dict[TaskKey, None] = {}
         """The running tasks whose next attempt waits for memory, in the order of their arrival."""
         self._masks = MaskPool(context, group_index, self._fence_revision, self._memory, self._has_advancing_tasks)
-        self._merger = ValidationMerger(context)
+        self._merger, self._divider = ValidationMerger(context), BatchDivider()
         self._tasks = asyncio.TaskGroup()
         self._running: dict[TaskKey, asyncio.Task[None]] = {}
         self._attempts: dict[TaskKey, Attempt] = {}
@@ -304,15 +305,18 @@ class GroupDriver:
         context, key, is_validation = self._context, ready.key, ready.key.kind == "validate"
         policy = self._faults.create_policy(ready.group, is_validation)
         built_formats: set[MaskFormat | None] = set()
+        loss_count = 0
         try:
             while not is_validation or self._has_quorums(ready):
                 ready = await self._wait_for_centers(ready) if policy.failure_count else self._refresh_task(ready)
+                ready = self._divider.choose_part(ready)
                 await self._wait_for_quorum(ready)
                 disconnected, slacks = self._avoid_broken_links(ready)
                 chosen = policy.choose_omitted(slacks)
                 omitted = chosen | self._list_omitted_without_inputs(policy, slacks[0])
                 task = ready.task
-                if isinstance(task, AssignTask) and not policy.failure_count:  # A retry uses no stored masks.
+                # A retry or a part of a batch uses no stored masks.
+                if isinstance(task, AssignTask) and not policy.failure_count and not ready.result_key:
                     task, omitted = self._masks.add_masks(key.job_id, task, slacks[0].workers)
                 if await self._build_circuits(ready, task, built_formats):
                     continue
@@ -325,11 +329,12 @@ class GroupDriver:
                     self._masks.spend_masks(task.masks)
                 omitted |= disconnected
                 attempt, uses_masks = self._create_attempt(ready, task, policy, omitted), task is not ready.task
+                result_keys, row_count = ready.merged_keys or (ready.result_key or key,), ready.row_count
                 outcome = await self._run_attempt(ready, attempt, policy)
                 ready = self._refresh_task(ready)
                 if isinstance(outcome, Success):
                     self._faults.record_success(policy, chosen)
-                    timing = ready.row_count, self._start_times[key], context.clock.get_local_time()
+                    timing = row_count, self._start_times[key], context.clock.get_local_time()
                     await self._record_result(
                         TaskResult(
                             key,
@@ -338,12 +343,14 @@ class GroupDriver:
                             *timing,
                             used_masks=uses_masks,
                         ),
-                        ready.merged_keys or (key,),
+                        result_keys,
                     )
                     return
                 logger.warning("%s: attempt abandoned: %s", key, outcome.reason)
                 if outcome.kind == "stalled":
                     self._links.start_avoidance()
+                elif outcome.kind == "lost":
+                    self._divider.record_loss(ready, loss_count := loss_count + 1)
                 if ready.merged_keys:  # Each of its validations now runs alone.
                     return
                 match await self._faults.handle_failure(

@@ -7,15 +7,19 @@ home group, which computes `C_(c+1)` and scatters it. Pass `c + 1` follows, and 
 A batch that has a copy is ready in two groups. The first result counts, and its outputs stay in the group that made it.
 """
 
+import bisect
 import functools
 import itertools
+import math
 from collections.abc import Iterator
+from dataclasses import replace
 from typing import Literal
 
 from coded_kmeans.api.objects import ObjectKind, compute_token, format_object_name
 from coded_kmeans.api.records import Batch, Commit
 from coded_kmeans.api.requests import TaskKind
-from coded_kmeans.api.tasks import AssignTask, JobTask, TransferPart, TransferTask, UpdateTask
+from coded_kmeans.api.tasks import AssignTask, JobTask, JoinTask, TransferPart, TransferTask, UpdateTask
+from coded_kmeans.coordinator.state.batch_parts import BatchPart, find_finished_prefixes
 from coded_kmeans.coordinator.state.catalog import BatchCopy, TaskKey
 from coded_kmeans.coordinator.state.job_records import JobRecords
 from coded_kmeans.coordinator.state.live_objects import list_update_outputs
@@ -112,21 +116,56 @@ class JobIterations:
         return tuple(map(tuple, ranges.values()))
 
     def _iterate_assignments(self, pass_index: int, is_early: bool = False) -> Iterator[ReadyTask]:
-        records, job, parameters = self._records, self._job, self._job.parameters
-        needs_labels, needs_totals = pass_index > 0, pass_index < parameters.iteration_count
-        needs_holder_counts = self._records.get_release_rule(pass_index).holder_count > 0
+        prefixes = find_finished_prefixes(self._records.results.values(), pass_index)
         for batch, copy in self._order_batches():
-            group_index, segments = (
-                (copy.group_index, copy.object_names) if copy else (batch.group_index, batch.object_names)
-            )
-            if ((centers := self._get_centers(pass_index, group_index)) is None) == is_early:
-                ranges = self._list_count_ranges(batch) if needs_holder_counts else ()
-                task = AssignTask(
-                    parameters, segments, batch.block_count, centers, needs_labels, needs_totals, count_ranges=ranges
-                )
-                key, group = TaskKey(job.job_id, pass_index, "assign", batch.index), records.layout.group
-                is_shared, size = batch.index in records.copies, min(batch.block_count / job.batch_block_limit, 1)
-                yield ReadyTask(key, group_index, group, task, batch.row_count, is_shared, bool(copy), size)
+            if ((centers := self._get_centers(pass_index, (copy or batch).group_index)) is None) != is_early:
+                continue
+            start, attempt_ids = prefixes.get(batch.index, (0, []))
+            if copy or (is_early and not start):
+                yield self._create_assignment(pass_index, batch, centers, copy)
+            elif centers and not self._records.find_batch_result(pass_index, batch):
+                if start < len(batch.segments):
+                    yield self._select_part(pass_index, batch, centers, start, math.inf)
+                else:
+                    yield self._create_join(pass_index, batch, attempt_ids)
+
+    def _create_assignment(
+        self, pass_index: int, batch: Batch, centers: str | None, copy: BatchCopy | None = None
+    ) -> ReadyTask:
+        records, job, parameters = self._records, self._job, self._job.parameters
+        needs_labels, needs_totals, rows = pass_index > 0, pass_index < parameters.iteration_count, copy or batch
+        ranges = self._list_count_ranges(batch) if records.get_release_rule(pass_index).holder_count else ()
+        task = AssignTask(
+            parameters, rows.object_names, batch.block_count, centers, needs_labels, needs_totals, count_ranges=ranges
+        )
+        key, group = TaskKey(job.job_id, pass_index, "assign", batch.index), records.layout.group
+        is_shared, size = batch.index in records.copies, min(batch.block_count / job.batch_block_limit, 1)
+        return ReadyTask(key, rows.group_index, group, task, batch.row_count, is_shared, bool(copy), size)
+
+    def _select_part(self, pass_index: int, batch: Batch, centers: str, start: int, fraction: float) -> ReadyTask:
+        """Return the task of the segments from index `start`, as `ReadyTask.select_part` describes."""
+        block_counts = list(itertools.accumulate(batch.block_counts[start:]))
+        segment_count = max(bisect.bisect_right(block_counts, fraction * self._job.batch_block_limit), 1)
+        part = BatchPart(batch.index, start, start + segment_count)
+        ready = self._create_assignment(pass_index, part.select_segments(batch), centers)
+        if segment_count < len(batch.segments):  # Only the join counts its rows as finished.
+            ready = replace(ready, row_count=0, result_key=ready.key._replace(kind="part", number=part.encode_number()))
+        return replace(ready, select_part=functools.partial(self._select_part, pass_index, batch, centers, start))
+
+    def _create_join(self, pass_index: int, batch: Batch, attempt_ids: list[str]) -> ReadyTask:
+        """The key identifies the inputs, so that a join is cancelled when one of them is lost."""
+        records, job = self._records, self._job
+
+        def list_names(kind: ObjectKind, is_needed: bool) -> tuple[str, ...]:
+            return tuple(format_object_name(job.job_id, kind, each) for each in attempt_ids if is_needed)
+
+        labels = list_names("labels", pass_index > 0)
+        totals = list_names("totals", pass_index < job.parameters.iteration_count)
+        holder_count = records.get_release_rule(pass_index).holder_count
+        task = JoinTask(job.parameters, batch.block_count, labels, totals, holder_count)
+        key = TaskKey(job.job_id, pass_index, "join", int(compute_token(*attempt_ids)[:15], 16))
+        result_key = TaskKey(job.job_id, pass_index, "assign", batch.index)
+        return ReadyTask(key, batch.group_index, records.layout.group, task, batch.row_count, result_key=result_key)
 
     def _iterate_update_tasks(self) -> Iterator[ReadyTask]:
         job, pass_index = self._job, self._job.committed_iteration

@@ -8,6 +8,7 @@ from typing import TypeAlias
 
 from coded_kmeans.api.objects import format_object_name
 from coded_kmeans.api.requests import Segment
+from coded_kmeans.coordinator.state.batch_parts import BatchPart
 from coded_kmeans.coordinator.state.catalog import TaskKey, TaskResult
 from coded_kmeans.coordinator.state.job_records import JobRecords
 from coded_kmeans.coordinator.state.start import HOME_GROUP_INDEX, JobStart
@@ -76,6 +77,21 @@ def list_update_outputs(result: TaskResult) -> tuple[str, str]:
     return format_name("centers"), format_name("release")
 
 
+def _iterate_part_outputs(records: JobRecords, result: TaskResult) -> _Objects:
+    (job_id, pass_index, _, number), get_format = result.key, records.layout.get_format
+    part, format_name = (
+        BatchPart.decode_number(number),
+        functools.partial(format_object_name, job_id, suffix=result.attempt_id),
+    )
+    if records.find_batch_result(pass_index, batch := records.batches[part.batch_index]):
+        return
+    if pass_index:
+        yield format_name("labels"), result.group_index, get_format("labels", part.select_segments(batch).block_count)
+    if pass_index < records.job.parameters.iteration_count:
+        holder_count = records.get_release_rule(pass_index).holder_count
+        yield format_name("totals"), result.group_index, get_format("totals", holder_count=holder_count)
+
+
 def _iterate_task_outputs(records: JobRecords) -> _Objects:
     job, get_format = records.job, records.layout.get_format
     for (_, pass_index, kind, number), result in records.results.items():
@@ -94,6 +110,8 @@ def _iterate_task_outputs(records: JobRecords) -> _Objects:
         ):
             totals_format = get_format("totals", holder_count=records.get_release_rule(pass_index).holder_count)
             yield format_name("totals"), HOME_GROUP_INDEX if kind == "gather" else result.group_index, totals_format
+        if kind == "part":
+            yield from _iterate_part_outputs(records, result)
         if kind == "assign" and pass_index:
             yield format_name("labels"), result.group_index, get_format("labels", records.batches[number].block_count)
 

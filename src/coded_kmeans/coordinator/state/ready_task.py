@@ -1,6 +1,7 @@
 """A task whose inputs exist, as the scheduler receives it."""
 
-from dataclasses import dataclass
+from collections.abc import Callable
+from dataclasses import dataclass, field
 
 from coded_kmeans.api.tasks import AssignTask, JobTask
 from coded_kmeans.coding.group import GroupParameters
@@ -21,6 +22,10 @@ class ReadyTask:
     """The part of a scheduler slot that a validation or a batch occupies."""
     merged_keys: tuple[TaskKey, ...] = ()
     """The validations that this task runs in one attempt. They get its result, and `key` is never stored."""
+    result_key: TaskKey | None = None
+    """Where the result is stored, if not under `key`."""
+    select_part: "Callable[[float], ReadyTask] | None" = field(default=None, compare=False)
+    """Returns the task of a batch's next segments, which have at most that fraction of a full batch, or of one."""
 
     @property
     def lacks_centers(self) -> bool:
