@@ -1,12 +1,15 @@
-# Restarts in rotation stop a job for as long as they last
+# Restarts in rotation stopped a job for as long as they lasted
 
-State: open. Harm: hang or crash.
+State: fixed. Harm: hang or crash.
 
 - **Found by:** an independent, model-run test of the core.
-- **Symptom:** With one of 7 workers restarting at a time and S = 1, no batch finished during 33 restarts in 122 s.
-- **Cause:** A restarted worker never rejoins an attempt, and only whole batches are stored. An attempt is lost once S + 1 different workers
-  have restarted during it.
-- **Fix:** None was attempted. A restarted worker has lost its pads, and the seal fixes the batches, so a fix needs stored slices or batches
-  that can be split. No data is lost, and the job resumes when the restarts end.
-- **Cost:** None.
-- **Test:** `tests/known_issues/test_scheduling.py::test_batches_finish_while_workers_restart_one_at_a_time` is an expected failure.
+- **Symptom:** With one of 6 workers restarting at a time and S = 1, no batch finished during 176 restarts in 240 s.
+- **Cause:** A restarted worker has lost its pads and never rejoins an attempt, and only whole batches were stored. An attempt is lost once S + 1 different
+  workers have restarted during it.
+- **Fix:** After a batch's third lost attempt, the group runs its batches in consecutive parts, each a quarter of that attempt. Their results are recorded and
+  repaired like any other, and a join makes the batch's outputs from them, so seals, commits and downloads are unchanged. The same job then gave the exact result after
+  48 restarts, in 70 s and 38 parts. Smaller batches at the seal would slow every job.
+- **Cost:** Three lost attempts per reduction, and again every 5 minutes. Parts use no stored masks. One segment, and each other task, must still end before S + 1
+  workers have restarted.
+- **Test:** `tests/simulation/test_rolling_restarts.py::test_job_finishes_while_workers_restart_one_at_a_time` failed before the fix, and passes. It replaces an expected failure
+  whose attempts took 15 s whatever their size. Now a whole batch takes 16 s, and the whole job must finish.

@@ -58,7 +58,7 @@ def test_job_finishes_while_workers_restart_one_at_a_time(monkeypatch):
 
 
 @pytest.mark.usefixtures("single_segment_parts")
-@pytest.mark.parametrize(("group_size", "cluster_count"), [(7, 3), (9, 3), (9, 1)])
+@pytest.mark.parametrize(("group_size", "cluster_count"), [(7, 3), (9, 3), (7, 1), (9, 1)])
 def test_joined_parts_have_the_labels_and_totals_of_their_batch(group_size, cluster_count):
     def prepare_cluster(cluster, _):
         cluster.on_transaction = keys.extend

@@ -119,7 +119,9 @@ def _add_join(program: Program, task: JoinTask) -> Outputs:
     layout = ShareLayout(program.group, task.parameters)
     outputs: Outputs = {}
     if task.labels:
-        outputs["labels"] = program.read_objects(task.labels, *layout.get_format("labels", task.block_count))
+        field, shape = layout.get_format("labels", task.block_count)
+        # The labels of a single cluster have no bits, so their size implies no block count.
+        outputs["labels"] = program.read_objects(task.labels, field, shape if task.parameters.label_bits else (0,))
     if task.totals:
         outputs["totals"] = _read_sum(program, layout, "totals", task.totals, task.holder_count)
     program.stage = CHECK_STAGE
