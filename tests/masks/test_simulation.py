@@ -195,8 +195,8 @@ def test_masks_are_usable_after_rotating_pauses(period_seconds):
     assert run.count_prepared_objects() == len(run.monitor.opening_attempts)
 
 
-@pytest.mark.parametrize("period_seconds", [1.0, 5.0, 30.0])
-def test_batches_of_many_slices_use_all_masks_under_rotating_pauses(period_seconds):
+@pytest.mark.parametrize(("period_seconds", "seed"), [(1.0, 0), (5.0, 0), (30.0, 0), (30.0, 13)])
+def test_batches_of_many_slices_use_all_masks_under_rotating_pauses(period_seconds, seed):
     """A socket buffer holds few frames, so a paused leader keeps some that a resumed worker needs."""
     scenario = create_scenario(
         mode="rotation",
@@ -207,7 +207,7 @@ def test_batches_of_many_slices_use_all_masks_under_rotating_pauses(period_secon
         socket_buffer_bytes=256,
     )
     with use_smallest_slices():
-        run = MaskedRun(scenario)
+        run = MaskedRun(scenario, seed)
     assert not run.violations and not run.list_batches(is_masked=False)
     assert run.count_prepared_objects() == len(run.monitor.opening_attempts) > len(run.list_batches(is_masked=True))
 
