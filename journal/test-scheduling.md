@@ -46,3 +46,8 @@ jobs that needed about the 300 s for which those tests wait, and they had taken 
 `make test` now runs `tests/faults` after the other tests, with half as many pytest workers. That restores each scenario's share of the CPU relative to its
 work. No limit, workload or seed of a test has changed, but more CPU makes the time limits easier to meet. A model that had not written the change
 reviewed it, and accepted it as a mitigation. That [an overload stops jobs](bugs/overload-expires-leases.md) remains a known issue.
+
+## Scenarios with several jobs start first
+
+Four more histories were added when CI took 27.6 of its 30 minutes. `tests/conftest.py` now starts the scenarios with the most jobs first, and those
+with one job last, so that the last pytest worker ends sooner. The order follows the scenarios' stages, not measured durations, and its gain was not measured.
