@@ -43,6 +43,7 @@ def read_upload(directory, *contents, suffix="csv", **options):
         (["x,y\n1,2\n1,2\n", "x,y\n1,-2\n-1,2\n0,0\n"], [[1, 2], [1, 2], [1, -2], [-1, 2], [0, 0]]),
         (["x,y\n1,5\n2,6\n3,7\n"], [[1, 5], [2, 6], [3, 7]]),
         ([f"x,y\n{x},\n" for x in (9542, 459906381, 459920666)], [[9542, -1], [459906381, -1], [459920666, -1]]),
+        ([f"x,y\n{x},\n" for x in (0, 1, -96964, -96964)], [[0, -1], [1, -1], [-96964, -1], [-96964, -1]]),
         (["x,y,\n1,2,   \n"], [[1, 2]]),
         (["x, y\n1, true\n2, false\n"], [[1, 1], [2, 0]]),
         (["x,y\n" + "1,\n" * 30 + "2,t\n3,f\n"], [[1, -1]] * 30 + [[2, 1], [3, 0]]),
@@ -190,9 +191,9 @@ def test_no_locale_is_misread(tmp_path_factory, integers, digit_count, separator
     translation = str.maketrans(dict(zip(",.", separators, strict=True)))
     contents = [f"x;y\n{value:,.{digit_count}f};\n".translate(translation) for value, _ in expected]
     separator = {".": "point", ",": "comma"}[separators[1]]
-    assert read_upload(directory, *contents, decimal_separator=separator, allow_totals=True) == expected
+    assert read_upload(directory, *contents, decimal_separator=separator) == expected
     try:
-        assert read_upload(directory, *contents, allow_totals=True) == expected
+        assert read_upload(directory, *contents) == expected
     except InvalidInputError as error:
         assert "--decimal-separator" in str(error)
 

@@ -112,8 +112,8 @@ def test_row_of_nulls_is_a_withheld_center(tmp_path, withheld_index, names):
     (tmp_path / "a.csv").write_text("\n".join([",".join(names), *lines]))
     pq.write_table(pa.table(dict.fromkeys(names, values)), tmp_path / "a.parquet")
     np.save(tmp_path / "a.npy", np.array([values] * len(names), float).T)
-    for name in ("a.csv", "a.parquet"):
-        np.testing.assert_array_equal(*(load_centers(tmp_path, each).initial_centers for each in (name, "a.npy")))
+    for name, keys in (("a.csv", "cluster_count = 3" if withheld_index == 2 else ""), ("a.parquet", "")):
+        np.testing.assert_array_equal(*(load_centers(tmp_path, each, keys).initial_centers for each in (name, "a.npy")))
 
 
 def test_tables_need_the_columns_of_a_table_of_centers(tmp_path):
@@ -156,3 +156,23 @@ def test_empty_record_that_ends_centers_without_an_index_is_refused(tmp_path):
     (tmp_path / "a.csv").write_text("x,y,size\n1.5,2,40\n7,6.5,90\n,,\n")
     with pytest.raises(InvalidInputError, match=r"row 2 .* only empty fields"):
         load_centers(tmp_path, "a.csv", "feature_names = ['x', 'y']")
+
+
+@pytest.mark.parametrize("empty_row_count", [1, 2000])
+def test_cluster_count_decides_whether_final_empty_records_are_centers(tmp_path, empty_row_count):
+    (tmp_path / "a.csv").write_text("x,y\n1.5,2\nNaN,NaN\n")
+    assert len(load_centers(tmp_path, "a.csv").initial_centers) == 2
+    (tmp_path / "a.csv").write_text("x,y\n1.5,2\n7,6.5\n" + ",\n" * empty_row_count)
+    for cluster_count in (2, 3):
+        assert len(load_centers(tmp_path, "a.csv", f"cluster_count = {cluster_count}").initial_centers) == cluster_count
+    with pytest.raises(InvalidInputError, match=r"row 2 .* only empty fields.* set cluster_count"):
+        load_centers(tmp_path, "a.csv")
+    with pytest.raises(InvalidInputError, match="has 2 rows, but cluster_count is 1"):
+        load_centers(tmp_path, "a.csv", "cluster_count = 1")
+
+
+def test_skipped_empty_records_are_reported_once(tmp_path, caplog):
+    (tmp_path / "a.csv").write_text("x,y\n1,2\n,\n")
+    (source,) = open_sources(tmp_path, ["x", "y"])
+    assert [len(chunk) for _ in range(2) for chunk in source.read_chunks(10)] == [1, 1]
+    assert caplog.text.count("from row 1 (0-based index) on have only empty fields") == 1

@@ -1,5 +1,7 @@
 """Summary lines and footers are refused, and ordinary exports are not."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 
@@ -129,3 +131,62 @@ def test_sums_in_one_feature_are_subtotals_only_without_ids(tmp_path):
     assert count_rows(tmp_path, [format_rows(np.concatenate(sections), "T{}")]) == 200
     with pytest.raises(InvalidInputError, match="sum of other rows"):
         count_rows(tmp_path, ["".join(format_rows(rows[:-1], "T{}") + format_rows(rows[-1], "") for rows in sections)])
+
+
+COUNTS = np.random.default_rng(7).poisson(3, (600, 2))
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_sum_of_one_count_that_exceeds_all_records_is_refused(tmp_path, order):
+    contents = list(map(format_rows, np.split(COUNTS, 30)))
+    contents[0] = "".join([contents[0], format_rows([COUNTS[:20, 0].sum(), 4])][::order])
+    with pytest.raises(InvalidInputError, match=r"000.csv: .*sum of other rows"):
+        count_rows(tmp_path, contents)
+    assert count_rows(tmp_path, [*contents, format_rows([40, 1])]) == 602
+
+
+def test_labelled_subtotals_of_one_count_are_refused(tmp_path):
+    content = "".join(
+        format_rows(rows, "2027-01-08,Aldi") + format_rows([rows[:, 0].sum(), 9], "2027-01-08,Total")
+        for rows in np.split(COUNTS[:30], 3)
+    )
+    with pytest.raises(InvalidInputError, match="label of a line of totals"):
+        count_rows(tmp_path, [content], "date,merchant,x,y")
+
+
+@pytest.mark.parametrize("label", ["Subtotal", "Zwischensumme", "Grand Total"])
+def test_label_that_names_no_merchant_is_refused_inside_a_file(tmp_path, label):
+    content = format_rows(ROWS[:30]) + "{},21.5,40.25\n" + format_rows(ROWS[30:])
+    assert count_rows(tmp_path, [content.format("Total")]) == 61
+    with pytest.raises(InvalidInputError, match=r"row 30 .*label"):
+        count_rows(tmp_path, [content.format(label)])
+
+
+def test_label_that_only_ends_files_is_refused(tmp_path):
+    contents = [format_rows(rows) + "Total,21.5,40.25\n" for rows in np.split(LONG_ROWS[:400], 4)]
+    with pytest.raises(InvalidInputError, match=r"row 100 .*label"):
+        count_rows(tmp_path, contents)
+    assert count_rows(tmp_path, [contents[0] + format_rows(ROWS), *contents[1:]]) == 464
+
+
+@pytest.mark.parametrize("functions", [(np.sum, np.max), (np.sum, np.sum, np.median, np.median)])
+def test_subtotals_that_sum_half_of_the_features_are_refused(tmp_path, functions):
+    *sections, remainder = LONG_ROWS.reshape(-1, 50, len(functions))[:3]
+    sections = [
+        [*rows, [function(each) for function, each in zip(functions, rows.T, strict=True)]] for rows in sections
+    ]
+    content = "".join(format_rows(rows, "2027-01-08") for rows in [*sections, remainder])
+    with pytest.raises(InvalidInputError, match="row 50 "):
+        count_rows(tmp_path, [content], ",".join(["date", *"wxyz"[: len(functions)]]))
+
+
+@pytest.mark.parametrize("function", [np.std, partial(np.std, ddof=1), np.var, np.max])
+def test_last_row_of_another_statistic_is_refused(tmp_path, function):
+    with pytest.raises(InvalidInputError, match=r"row 60 .*standard deviations"):
+        count_rows(tmp_path, [format_rows([*ROWS, function(ROWS, axis=0)])])
+
+
+@pytest.mark.parametrize("row_index", [20, 60])
+def test_last_record_that_repeats_the_largest_one_is_read(tmp_path, row_index):
+    rows = np.insert(ROWS, [row_index, 60], [2345.67, 1987.31], axis=0)
+    assert count_rows(tmp_path, [format_rows(rows)]) == 62

@@ -73,7 +73,6 @@ def test_child_sends_nothing_under_the_tls_keys_of_its_parent(run_script):
     assert run_script(CONNECTION_SCRIPT).split() == ["first", "parent"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/forked-child-crashes-at-exit.md")
 def test_child_that_ignores_an_inherited_client_exits_normally(run_script):
     script = """
 import os, sys
@@ -85,3 +84,18 @@ if os.fork() == 0:
 print(os.wait()[1])
 """
     assert run_script(script) == "0\n"
+
+
+def test_host_name_is_resolved_after_the_main_thread_has_ended(run_script):
+    script = """
+import concurrent.futures.thread, threading
+from coded_kmeans.client.connections.event_loop import ClientEventLoop
+
+def resolve_host():
+    threading.main_thread().join()
+    loop = ClientEventLoop()
+    print(loop.run_until_complete(loop.getaddrinfo("localhost", 7))[0][4][1])
+
+threading.Thread(target=resolve_host).start()
+"""
+    assert run_script(script) == "7\n"

@@ -1,11 +1,13 @@
 """Initial centers from a download, and from one member's rows."""
 
 import json
+from collections import Counter
 
 import numpy as np
 import pytest
 
 from coded_kmeans import InvalidInputError, JobSpec, fit_initial_centers, load_job
+from coded_kmeans.client.row_partition import partition_rows
 from coded_kmeans.lloyd.quantization import dequantize_centers, quantize_rows
 from coded_kmeans.lloyd.reference import Reference
 from tests.cli.support import CommandRunner
@@ -155,3 +157,30 @@ def test_copies_of_one_record_beside_zero_rows_are_left_out():
     copies = np.tile([0, 0, 0, 0, 0, 0, 19, 44, 3, 31, 11, 5], (4, 1))
     centers = fit_initial_centers(np.concatenate([rows, copies]), cluster_count=8)
     assert not centers[centers.sum(axis=1).argmin(), 6:].any()
+
+
+@pytest.mark.parametrize("copy_count", [5, 10, 19])
+@pytest.mark.parametrize("deviation", [0, 0.01])
+@pytest.mark.parametrize("is_sparse", [True, False])
+def test_no_center_is_a_multiple_of_a_repeated_record(is_sparse, deviation, copy_count):
+    record, generator = np.array([0, 0, 0, 0, 0, 0, 19, 44, 3, 31, 11, 5]), np.random.default_rng(2)
+    if is_sparse:
+        rows = (generator.random((3000, 12)) < 0.1) * generator.lognormal(3, 1, (3000, 12))
+    else:
+        rows = (generator.random((5000, 1)) > 0.7) * generator.poisson(50, (5000, 12))
+    rows[:, 6:] = 0
+    copies = record * generator.normal(1, deviation, (copy_count, 12))
+    centers = fit_initial_centers(np.concatenate([rows, copies]), cluster_count=16)
+    assert (centers @ record / np.linalg.norm(centers, axis=1) / np.linalg.norm(record)).max() < 0.99
+
+
+@pytest.mark.parametrize("density", [0.03, 0.1, 0.5])
+def test_scarce_rows_yield_disjoint_sets_without_a_dominant_row(density):
+    generator = np.random.default_rng(0)
+    rows = (generator.random((200, 32)) < density) * generator.poisson(3, (200, 32)).astype(float)
+    sets = partition_rows(rows, 9, 20)
+    assert len({each.mean(axis=0).tobytes() for each in sets}) == 9
+    assert Counter(map(tuple, np.concatenate(sets))) <= Counter(map(tuple, rows))
+    for each in sets:
+        errors = np.square(each - each.mean(axis=0)).sum(axis=1)
+        assert len(each) >= 20 and 0 < errors.max() <= 0.75 * errors.sum()

@@ -6,7 +6,6 @@ import pytest
 
 from coded_kmeans import InvalidInputError
 from coded_kmeans.client.sources.source_files import open_sources
-from tests.client.test_csv_records import load_centers
 from tests.client.test_csv_summaries import ROWS, count_rows, format_rows
 
 
@@ -30,12 +29,6 @@ def test_last_row_of_nulls_without_a_null_value_is_refused(tmp_path):
         list(open_sources(path, ["x", "y"])[0].read_chunks(10))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a withheld center has the same bytes")
-def test_empty_row_after_centers_without_an_index_is_skipped(tmp_path):
-    (tmp_path / "a.csv").write_text("x,y\n1.5,2\n7,6.5\n,\n")
-    assert len(load_centers(tmp_path, "a.csv").initial_centers) == 2
-
-
 @pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the quantities 1 and 1085 can have the same bytes")
 def test_rate_with_three_decimals_beside_an_integer_is_read(tmp_path):
     assert count_rows(tmp_path, ["a,12.5,1\nb,230.75,1.085\n"]) == 2
@@ -45,19 +38,6 @@ def test_rate_with_three_decimals_beside_an_integer_is_read(tmp_path):
 def test_repayment_with_a_single_feature_is_read(tmp_path):
     rows = ROWS[:, :1]
     assert count_rows(tmp_path, [format_rows([*rows, rows.sum(axis=0)], "{}")], "id,x") == 61
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/partial-summaries-are-read.md")
-def test_subtotals_that_sum_half_of_the_features_are_refused(tmp_path):
-    sections = [[*rows, [rows[:, 0].sum(), rows[:, 1].max()]] for rows in (ROWS[:20], ROWS[20:40])]
-    with pytest.raises(InvalidInputError):
-        count_rows(tmp_path, ["".join(format_rows(rows, "2027-01-08") for rows in [*sections, ROWS[40:]])], "date,x,y")
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/partial-summaries-are-read.md")
-def test_last_row_of_standard_deviations_is_refused(tmp_path):
-    with pytest.raises(InvalidInputError):
-        count_rows(tmp_path, [format_rows(ROWS) + format_rows(ROWS.std(axis=0), "StdDev")])
 
 
 @pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="journal/bugs/last-word-id-is-refused.md")

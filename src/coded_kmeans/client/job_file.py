@@ -239,6 +239,13 @@ def _read_centers(path: Path, job_file: JobFile) -> tuple[NDArray[np.generic], s
         centers = next(source.read_chunks(MAX_CLUSTER_COUNT + 1))
     except InvalidInputError as error:
         raise InvalidInputError(f"initial_centers: {error}") from error
+    if 0 < (minimum_row_count := getattr(source, "minimum_row_count", 0)) < len(centers):
+        if job_file.cluster_count is None:
+            raise InvalidInputError(
+                f"initial_centers: {path}: the records from row {minimum_row_count} (0-based index) on have only empty "
+                "fields, so they are either blank lines or withheld centers; set cluster_count"
+            )
+        centers = centers[: max(minimum_row_count, job_file.cluster_count)]
     if len(centers) > MAX_CLUSTER_COUNT:
         raise InvalidInputError(f"initial_centers: {path} has more rows than the cluster limit of {MAX_CLUSTER_COUNT}")
     return centers, _hash_center_columns(source, job_file.feature_names)

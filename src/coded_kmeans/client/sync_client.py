@@ -11,10 +11,9 @@ import weakref
 from collections.abc import Callable, Coroutine
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
-import uvloop
-
 from coded_kmeans.client.async_client import DEFAULT_TIMEOUT_SECONDS, AsyncClient
 from coded_kmeans.client.callbacks import CallbackQueue, DeferredCallback
+from coded_kmeans.client.connections.event_loop import ClientEventLoop
 from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.service.standard_streams import reserve_standard_descriptors
 
@@ -55,7 +54,7 @@ class Client:
     def __init__(self, profile: str | os.PathLike[str], timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> None:
         reserve_standard_descriptors()
         self._client = AsyncClient.load_profile(profile, timeout_seconds)
-        runner = asyncio.Runner(loop_factory=uvloop.new_event_loop)
+        runner = asyncio.Runner(loop_factory=ClientEventLoop)
         self._loop = runner.get_loop()
         self._thread = threading.Thread(
             target=_run_event_loop, args=(runner, self._client), name="coded-kmeans-client", daemon=True

@@ -35,6 +35,8 @@ class ParsedBlock(NamedTuple):
     fields: pa.Array | None
     """The features' text, unless pyarrow has converted them."""
     texts: Texts
+    final_empty_row_count: int
+    """How many of the last rows have only empty fields. Only a file of centers keeps such rows."""
 
 
 class BlockParser:
@@ -75,7 +77,9 @@ class BlockParser:
         if block.may_have_multiline_fields:
             self._check_enclosed_records(table)
         texts = describe_texts(table, [] if self._context.allow_totals else self._text_indexes)
-        return ParsedBlock(batch, fields, texts), has_empty_records
+        may_have_empty_rows = not self._context.has_options and table.num_columns > 1
+        is_empty = self._find_blank_records(table) if may_have_empty_rows else np.zeros(0, bool)
+        return ParsedBlock(batch, fields, texts, int(is_empty[::-1].cumprod().sum())), has_empty_records
 
     def _read_table(self, data: bytes, types: dict[int, pa.DataType], decimal_point: str = ".") -> pa.Table:
         """Columns without an entry in `types` are binary."""

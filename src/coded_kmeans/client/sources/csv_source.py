@@ -1,6 +1,7 @@
 """Streaming access to the rows of a UTF-8 CSV file with a header line. Blocks of records are parsed in parallel."""
 
 import io
+import logging
 import os
 from collections import deque
 from collections.abc import Iterator, Sequence, Set
@@ -25,9 +26,14 @@ from coded_kmeans.errors import EmptySourceError, InvalidInputError
 MAXIMUM_THREAD_COUNT = 16
 EMPTY_TABLE_CAUSE = "the table is empty: it has a header and 0 rows"
 
+logger = logging.getLogger(__name__)
+
 
 class CsvSource(TableSource):
     """Columns without a name, such as a pandas index, are not data columns."""
+
+    minimum_row_count = 0
+    """The number of rows read so far, without final ones of only empty fields, which a spreadsheet may have added."""
 
     def __init__(
         self,
@@ -39,6 +45,7 @@ class CsvSource(TableSource):
     ) -> None:
         self.name, self._compression, self._has_feature_names = str(path), compression, bool(feature_names)
         self._nullable_indexes, self._context = nullable_indexes, context
+        self._has_reported_empty_records = False
         with self._open_file() as file:
             head = file.read(HEAD_BYTES)
         self._header = header = parse_header(self.name, head, feature_names)
@@ -92,7 +99,9 @@ class CsvSource(TableSource):
                 has_empty_records |= ends_in_empty_records
                 if not block:
                     continue
-                batch, fields, texts = block
+                batch, fields, texts, empty_row_count = block
+                if empty_row_count < len(batch):
+                    self.minimum_row_count = row_count + len(batch) - empty_row_count
                 rows = self._convert_batch(batch, row_count)
                 if totals:
                     totals.add_block(rows, texts)
@@ -105,6 +114,14 @@ class CsvSource(TableSource):
                 raise RecordError(EMPTY_RECORD_CAUSE)
             if has_empty_records and not row_count and len(context.source_names) == 1:
                 raise EmptySourceError(f"{self.name}: {EMPTY_TABLE_CAUSE}")
+            if has_empty_records and not self._has_reported_empty_records:
+                self._has_reported_empty_records = True
+                logger.warning(
+                    "%s: the records from row %d (0-based index) on have only empty fields, and are skipped as blank "
+                    "lines; if they are rows of nulls, write NaN in their features",
+                    self.name,
+                    row_count,
+                )
             context.upload_format.finish_file(self.name)
             if totals:
                 totals.finish_file()

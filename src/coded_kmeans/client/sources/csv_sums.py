@@ -30,6 +30,8 @@ AVERAGE_TOLERANCE = 0.25
 MAXIMUM_ROUNDING_FRACTION = 0.02
 SIGNIFICANT_DIGIT_COUNT = 12
 MINIMUM_INDEPENDENT_FRACTION = 0.05
+CLOSE_PROBABILITY = 1e-3
+"""Sufficient together with a label or an unusual shape."""
 PROBE_FEATURE_COUNT = 4
 """Inside a file, candidates are ranked by this many features, those with the largest spread."""
 
@@ -59,7 +61,7 @@ class Match(NamedTuple):
     has_sum: bool
     """Whether a feature is a nonzero sum."""
     is_majority: bool
-    """Whether more features are evidence of a summary than of a record."""
+    """Whether more features are evidence of a summary than of a record, or two independent ones are close sums."""
 
 
 def _find_resolutions(rows: Values) -> tuple[Values, Values]:
@@ -96,18 +98,19 @@ def _estimate_grid_steps(rows: Values) -> Values:
     return np.asarray(_compute_spreads(rows) * (4 * repeated_counts + 2) / np.isfinite(ordered).sum(axis=0) ** 2)
 
 
-def _combine_probabilities(probabilities: Values, sample: Values, mismatch_count: int) -> float:
-    """Return the probability that any set of features matches as closely as the closest ones.
+def _combine_probabilities(probabilities: Values, sample: Values, mismatch_count: int) -> tuple[float, int]:
+    """Return the probability that any set of features matches as closely, and the number of independent close matches.
 
     A linear function of matching features, such as an amount in another currency, matches with them.
     The number of sets is squared, because each feature that does not match is evidence of a record.
     """
     if not len(indexes := np.argsort(probabilities)[: min(len(sample), np.count_nonzero(probabilities < 1))]):
-        return 1.0
+        return 1.0, 0
     triangular = np.linalg.qr(np.nan_to_num(sample[:, indexes] / np.linalg.norm(sample[:, indexes], axis=0)), "r")
     residuals = np.append(1, abs(np.diagonal(triangular))[1:])
     factors = np.where(residuals > MINIMUM_INDEPENDENT_FRACTION, np.fmin(probabilities[indexes] / residuals, 1), 1)
-    return float(np.cumprod(factors * (1 + mismatch_count / np.arange(1, len(indexes) + 1)) ** 2).min())
+    products = np.cumprod(factors * (1 + mismatch_count / np.arange(1, len(indexes) + 1)) ** 2)
+    return float(products.min()), int(np.count_nonzero(factors <= CLOSE_PROBABILITY))
 
 
 def _evaluate_candidate(candidate: Candidates, sample: Values, other_rows: Values, reference_rows: Values) -> Match:
@@ -131,13 +134,14 @@ def _evaluate_candidate(candidate: Candidates, sample: Values, other_rows: Value
     by_digits, on_grid = np.where(is_evidence, np.fmin(np.array([widths, grid_widths]) * densities, 1), 1)
     mismatch_count = int(np.count_nonzero(~(is_sum | is_mean | np.isnan(row))))
     terms = np.where(np.isfinite(sample), sample, means) - np.where(is_sum, 0, means)
+    _, close_sum_count = _combine_probabilities(np.where(is_sum, on_grid, 1), terms, mismatch_count)
     return Match(
         row_index=int(row_index),
-        probability=min(1.0, _combine_probabilities(on_grid, terms, mismatch_count) * int(trial_count)),
-        digit_probability=_combine_probabilities(by_digits, terms, mismatch_count) * int(trial_count) ** 2,
+        probability=min(1.0, _combine_probabilities(on_grid, terms, mismatch_count)[0] * int(trial_count)),
+        digit_probability=_combine_probabilities(by_digits, terms, mismatch_count)[0] * int(trial_count) ** 2,
         is_complete=not mismatch_count,
         has_sum=bool((is_sum & (row != 0)).any()),
-        is_majority=bool(is_evidence.sum() > mismatch_count),
+        is_majority=bool(is_evidence.sum() > mismatch_count or close_sum_count > 1),
     )
 
 
@@ -163,9 +167,19 @@ def find_matches(candidates: Candidates, reference_rows: Values) -> list[Match]:
     """`reference_rows` are like the summarized ones, and may include the candidates."""
     sample, matches = reference_rows[:KEPT_ROW_COUNT], []
     for each in map(candidates.select_rows, _rank_candidates(candidates, sample, np.ones(1))):
-        terms = sample[((sample != each.rows) & ~np.isnan(each.rows)).any(axis=1)]
+        is_equal = np.isclose(sample, each.rows, 0, 0, equal_nan=True).all(axis=1)
+        terms = np.delete(sample, np.flatnonzero(is_equal)[:1], axis=0)  # A copy of the candidate is a term.
         matches.append(_evaluate_candidate(each, terms, sample[:0], reference_rows))
     return matches
+
+
+def _mask_maxima(candidate: Candidates, section_rows: Values) -> Candidates:
+    """Replace by nulls the values that equal a unique maximum with too many digits for a tie by chance."""
+    row, sample = candidate.rows, section_rows[-SAMPLE_ROW_COUNT:]
+    is_maximum = np.count_nonzero(section_rows >= row, axis=0) == 1
+    is_maximum &= (section_rows == row).any(axis=0)
+    is_maximum &= _find_resolutions(sample)[0] < CLOSE_PROBABILITY * (row - _compute_means(sample))
+    return candidate._replace(rows=np.where(is_maximum, np.nan, row))
 
 
 def _accumulate_rows(rows: Values) -> Values:
@@ -213,7 +227,9 @@ class SumSearch:
         self.row_count, self.totals = 0, np.zeros((2, 1, feature_count))
         self.reference_rows = self.head = self._tail = np.empty((0, feature_count))
         self._sections = [_Section(0, None, self.totals, 1.0)]
-        self._totals_at_label = self.totals
+        self._totals_at_label, self._label_end = self.totals, 0
+        self.label_matches: list[Match] = []
+        """Those of the first labelled rows that match the rows since the preceding labelled row in any feature."""
 
     @np.errstate(all="ignore")
     def add_rows(
@@ -228,13 +244,25 @@ class SumSearch:
         starts = np.concatenate([self._totals_at_label, totals[:, label_indexes + 1]], axis=1)
         sums, counts = totals[:, label_indexes] - starts[:, :-1]
         labelled = Candidates(label_indexes, rows[label_indexes], sums, counts, np.ones_like(label_indexes))
-        is_sum, _ = _compare_rows(labelled, _find_resolutions(sample)[1], _compute_means(abs(sample)))
+        is_sum, is_mean = _compare_rows(labelled, _find_resolutions(sample)[1], _compute_means(abs(sample)))
         is_labelled_sum = (is_sum | np.isnan(labelled.rows)).all(axis=1) & (is_sum & (labelled.rows != 0)).any(axis=1)
+        section_starts = np.append(self._label_end - self.row_count, label_indexes + 1)
+        has_match = ((is_sum | is_mean) & (labelled.rows != 0) & (counts > 1)).any(axis=1)
+        for position in np.flatnonzero(has_match)[: EDGE_ROW_COUNT - len(self.label_matches)].tolist():
+            index = int(label_indexes[position])
+            terms = self._select_terms(rows[:index], index - section_starts[position])
+            match = _evaluate_candidate(labelled.select_rows(position), terms, self._other_rows, self.reference_rows)
+            self.label_matches.append(match._replace(row_index=self.row_count + index))
+        self._label_end = self.row_count + int(section_starts[-1])
         self.head = np.concatenate([self.head, rows[: KEPT_ROW_COUNT - len(self.head)]])
         self._tail = np.concatenate([self._tail, rows[-KEPT_ROW_COUNT:]])[-KEPT_ROW_COUNT:]
         self.row_count, self.totals = self.row_count + len(rows), totals[:, [-1]]
         self._totals_at_label = starts[:, [-1]]
         return matches, is_labelled_sum
+
+    def _select_terms(self, new_rows: Values, term_count: int) -> Values:
+        """Return a sample of the last `term_count` rows up to the end of `new_rows`."""
+        return np.concatenate([self._tail, new_rows[-SAMPLE_ROW_COUNT:]])[-min(term_count, SAMPLE_ROW_COUNT) :]
 
     def _search_sections(self, rows: Values, totals: Values, sample: Values, sums_need_majority: bool) -> list[Match]:
         """A match starts another section, so many small sections are as much evidence as a large one."""
@@ -251,9 +279,12 @@ class SumSearch:
             candidates = section.list_candidates(rows, totals, offset, indexes, probes)
             for index in map(indexes.__getitem__, _rank_candidates(candidates, sample[:, probes])):
                 candidate = section.list_candidates(rows, totals, offset, range(index, index + 1), slice(None))
-                terms = np.concatenate([self._tail, rows[: index + has_heading][-SAMPLE_ROW_COUNT:]])
-                terms = terms[-min(candidate.trial_counts[0], SAMPLE_ROW_COUNT) :]
-                match = _evaluate_candidate(candidate.select_rows(0), terms, self._other_rows, self.reference_rows)
+                candidate = candidate.select_rows(0)
+                terms = self._select_terms(rows[: index + has_heading], int(candidate.trial_counts))
+                match = _evaluate_candidate(candidate, terms, self._other_rows, self.reference_rows)
+                if sums_need_majority and not match.is_majority and match.probability <= CLOSE_PROBABILITY:
+                    candidate = _mask_maxima(candidate, rows[max(section.start - offset, 0) : index + has_heading])
+                    match = _evaluate_candidate(candidate, terms, self._other_rows, self.reference_rows)
                 if not (match.is_complete or match.is_majority or (match.has_sum and not sums_need_majority)):
                     continue
                 matches.append(match._replace(probability=match.probability * section.probability))
@@ -286,6 +317,20 @@ class SumSearch:
             terms = self.head[depth:] if 2 * index < len(candidates.rows) else self._tail[:-depth]
             matches.append(_evaluate_candidate(candidate, terms, self._other_rows, self.reference_rows))
         return matches
+
+    def match_statistics(self, index: int, statistics: Values, counts: Values) -> list[Match]:
+        """Compare the row at the negative `index` with each row of `statistics`, as if that had the means.
+
+        Every feature must match. A value of the preceding row is no evidence, because a sorted file may end in ties.
+        """
+        row, terms, matches = self._tail[index], self._tail[:index].copy(), []
+        tolerances = MAXIMUM_ROUNDING_FRACTION * np.fmax.reduce(abs(self._tail))
+        terms[:-1][terms[:-1] == row] = np.nan
+        for values in statistics[~(abs(statistics - row) > tolerances).any(axis=1)]:
+            trial_count = np.array(-index * len(statistics))
+            candidate = Candidates(np.array(self.row_count + index), row, values * counts, counts, trial_count)
+            matches.append(_evaluate_candidate(candidate, terms, self._other_rows, self.reference_rows))
+        return [match for match in matches if match.is_complete]
 
     @np.errstate(all="ignore")
     def ends_near_averages(self) -> bool:

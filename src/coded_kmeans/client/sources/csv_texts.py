@@ -12,13 +12,18 @@ from numpy.typing import NDArray
 from coded_kmeans.client.sources.csv_values import NULL_MARKERS, Mask, match_fields
 
 _TOTAL_LABELS = (
-    "(sub-?)?(totals?|totale|totaal|sum|suma|summe|somme)|(gesamt|zwischen|end)?(summe|ergebnis)|(ins)?gesamt"
+    "(sub-?|sous-)?(totals?|totale|totaal|sum|suma|summe|somme)|(gesamt|zwischen|end)?(summe|ergebnis)|(ins)?gesamt"
     "|eindtotaal"
 )
 _STATISTIC_LABELS = "trailer|footer|all|average|avg|mean|median|mittelwert|count|min|max|minimum|maximum|std"
 _LABEL_PATTERN = rf"(?i)^[\s*]*((.* )?({_TOTAL_LABELS})([ :(].*)?|{_STATISTIC_LABELS})[\s*:.]*$"
-_MARGIN_PATTERN = "^(All|(?i:grand total|gesamtergebnis|eindtotaal|totale? (g..?n..?rale?|geral|complessivo)))$"
-"""What pandas and spreadsheets call a pivot table's last row. Matched on bytes, so an accented letter has up to two."""
+_RESERVED_LABEL_PATTERN = (
+    r"(?i)^[\s*]*(grand total|(sub|sous)[- ]?(totals?|totale|totaal)|(gesamt|zwischen|end)(summe|ergebnis)|insgesamt"
+    r"|eindtotaal|totale? (g..?n..?rale?|geral|complessivo))[\s*:]*$"
+)
+"""Unlike `Total`, these name no merchant. Matched on bytes, so an accented letter has up to two."""
+_MARGIN_PATTERN = "^All$"
+"""What pandas calls a pivot table's last row."""
 _INDEX_LABEL_PATTERN = rf"(?i)^\W*({_TOTAL_LABELS}|{_STATISTIC_LABELS})[\W\d]*$"
 MINIMUM_INDEX_ROW_COUNT = 10
 """A column with this many values, all distinct, is an index, like that of a pivot table."""
@@ -41,12 +46,17 @@ class Texts(NamedTuple):
     shapes: NDArray[np.uint16]
     """By row and text column."""
     has_label: Mask
+    has_reserved_label: Mask
     ends_in_margin: bool = False
     ends_in_index_label: bool = False
 
 
 def describe_texts(table: pa.Table, text_indexes: list[int]) -> Texts:
-    texts = Texts(np.zeros((len(table), len(text_indexes)), np.uint16, order="F"), np.zeros(len(table), bool))
+    texts = Texts(
+        np.zeros((len(table), len(text_indexes)), np.uint16, order="F"),
+        np.zeros(len(table), bool),
+        np.zeros(len(table), bool),
+    )
     for shapes, index in zip(texts.shapes.T, text_indexes, strict=True):
         column = table[index].combine_chunks()
         offsets = np.frombuffer(column.buffers()[1], np.int32)[column.offset :][: len(column) + 1]
@@ -55,8 +65,9 @@ def describe_texts(table: pa.Table, text_indexes: list[int]) -> Texts:
             classes = np.bitwise_or.reduceat(np.frombuffer(data.translate(_CLASSES), np.uint8), starts)
             shapes[is_filled] = classes | _INITIALS[np.frombuffer(data, np.uint8)[starts]]
             shapes[np.asarray(pc.is_in(column, pa.array(NULL_MARKERS, column.type)))] = 0
-            if (classes & (_UPPER | _LOWER)).any():
-                texts.has_label[match_fields(column, _LABEL_PATTERN)] = True
+            if (classes & (_UPPER | _LOWER)).any() and (has_label := match_fields(column, _LABEL_PATTERN)).any():
+                texts.has_label[has_label] = True
+                texts.has_reserved_label[match_fields(column, _RESERVED_LABEL_PATTERN)] = True
     columns = [table[index].cast(pa.binary()) for index in text_indexes if texts.has_label[-1]]
     return texts._replace(
         ends_in_margin=any(match_fields(column[-1:], _MARGIN_PATTERN)[0] for column in columns),

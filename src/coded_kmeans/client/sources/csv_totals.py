@@ -8,12 +8,15 @@ from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import chain, takewhile
+from math import prod
 from typing import NamedTuple
 
 import numpy as np
 
 from coded_kmeans.client.sources.csv_records import RecordError
+from coded_kmeans.client.sources.csv_statistics import OUTLIER_RATIO, FileStatistics, Outliers
 from coded_kmeans.client.sources.csv_sums import (
+    CLOSE_PROBABILITY,
     EDGE_ROW_COUNT,
     REFERENCE_ROW_COUNT,
     SECTION_SEARCH_ROW_COUNT,
@@ -35,14 +38,15 @@ from coded_kmeans.client.sources.row_source import CsvContext
 from coded_kmeans.errors import InvalidInputError
 
 DECISIVE_PROBABILITY = 1e-6
-"""For one file. Each further file lowers the limit by more than it adds comparisons."""
-CLOSE_PROBABILITY = 1e-3
-"""Sufficient together with a label or an unusual shape."""
+"""For an upload. It is divided among the files."""
+LABEL_PROBABILITY = 1e-4
+"""The limit for the values, and that for the positions, of all labelled rows of an upload together."""
 LOOSE_PROBABILITY = 1e-2
 """The limit on `digit_probability` for a complete match that counts together with other evidence."""
 UPLOAD_EDGE_ROW_COUNT = 3
 """This many rows at each end of a file are also compared with the rows of all files."""
 _SUM_CAUSE = "equals the mean or the sum of other rows, like a line of totals"
+_STATISTIC_CAUSE = "has the extremes, variances or standard deviations of the preceding rows, like a summary line"
 _LABEL_CAUSE = "has the label of a line of totals and also its values or its missing fields"
 _SHAPE_CAUSE = "has a count, a sum or a mean of other rows and a text unlike theirs, like a trailer or a line of totals"
 _CAPTION_CAUSE = "has a word in place of an id or a date and no other text, like a line of totals"
@@ -63,6 +67,7 @@ class _Suspect:
     row_index: int
     shape: RowShape
     has_label: bool
+    has_reserved_label: bool
     is_at_edge: bool = False
     """Whether only other suspects are between it and the start or the end of its file."""
     is_null: bool = False
@@ -90,6 +95,8 @@ class FileEvidence(NamedTuple):
     has_match: bool
     sum_row_index: int | None
     """That of a complete sum at an edge."""
+    outliers: Outliers
+    label_matches: list[Match]
 
 
 class UploadTotals:
@@ -104,13 +111,13 @@ class UploadTotals:
         self.sample = np.concatenate([self.sample.reshape(-1, sample.shape[1]), sample])[:REFERENCE_ROW_COUNT]
         self._shapes.add_counts(shapes)
 
-    def check_matches(self, source_name: str, matches: list[Match]) -> None:
-        limit = DECISIVE_PROBABILITY / len(self._context.source_names) ** 1.5
+    def check_matches(self, source_name: str, matches: list[Match], cause: str = _SUM_CAUSE) -> None:
+        limit = DECISIVE_PROBABILITY / len(self._context.source_names)
         row_indexes = [
             each.row_index for each in matches if each.probability <= limit and (each.has_sum or each.is_majority)
         ]
         if row_indexes and self._context.has_options:
-            raise InvalidInputError(_format_message(source_name, min(row_indexes), _SUM_CAUSE))
+            raise InvalidInputError(_format_message(source_name, min(row_indexes), cause))
 
     def check_files(self) -> None:
         """Do nothing until every file has been added."""
@@ -123,7 +130,12 @@ class UploadTotals:
             return next(chain(self._find_labelled_lines(), self._find_null_lines()), None)
         self._check_upload_sums()
         messages = chain(
-            self._find_common_sums(), self._find_labelled_lines(), self._find_null_lines(), self._find_unusual_lines()
+            self._find_common_sums(),
+            self._find_labelled_lines(),
+            self._find_null_lines(),
+            self._find_unusual_lines(),
+            self._find_outlying_sums(),
+            self._find_labelled_matches(),
         )
         return next(messages, None)
 
@@ -142,6 +154,41 @@ class UploadTotals:
                 if file.sum_row_index is not None:
                     yield _format_message(name, file.sum_row_index, _SUM_CAUSE)
 
+    def _find_outlying_sums(self) -> Iterator[str]:
+        """A sum by chance is as large as other records, at least those of other files."""
+        limits = OUTLIER_RATIO * np.max([file.outliers.record_magnitudes for file in self.files.values()], axis=0)
+        for name, file in self.files.items():
+            for row_index, sums in file.outliers.sums_by_row_index.items():
+                if ((sums > 0) & (sums >= limits)).any():
+                    yield _format_message(name, row_index, _SUM_CAUSE)
+
+    def _count_rows(self) -> int:
+        return sum(file.row_count for file in self.files.values())
+
+    def _count_labels(self) -> int:
+        return sum(file.label_count for file in self.files.values())
+
+    def _find_labelled_matches(self) -> Iterator[str]:
+        """Each labelled row is one trial, whatever the number of files, and the closest matches multiply."""
+        matches = sorted(
+            (match.probability, name, match.row_index)
+            for name, file in self.files.items()
+            for match in file.label_matches
+            if match.has_sum or match.is_majority
+        )
+        label_count = self._count_labels()
+        if prod(min(1, probability * label_count) for probability, _, _ in matches) <= LABEL_PROBABILITY:
+            yield _format_message(*matches[0][1:], _LABEL_CAUSE)
+
+    def _has_labels_only_at_edges(self) -> bool:
+        """Return whether every labelled row is at an end of its file, and the files are too long for that by chance."""
+        files = [file for file in self.files.values() if file.label_count]
+        edge_fraction = 2 * len(self.files) / max(1, self._count_rows())
+        return min(1, edge_fraction) ** len(files) <= LABEL_PROBABILITY and all(
+            file.row_count > file.label_count == sum(each.has_label and each.is_at_edge for each in file.suspects)
+            for file in files
+        )
+
     def _list_suspects(self) -> list[_Suspect]:
         return [suspect for file in self.files.values() for suspect in file.suspects]
 
@@ -155,12 +202,14 @@ class UploadTotals:
 
     def _find_labelled_lines(self) -> Iterator[str]:
         labelled = [each for each in self._list_suspects() if each.has_label]
-        label_count = sum(file.label_count for file in self.files.values())
+        label_count, has_only_edge_labels = self._count_labels(), self._has_labels_only_at_edges()
+        has_few_labels = 2 * label_count <= self._count_rows()
         has_only_margins = label_count == sum(each.is_margin for each in labelled)
         has_only_index_labels = label_count == sum(each.has_index_label for each in labelled) > len(self.files) / 2
         for each in labelled:
             has_missing_texts = each.is_at_edge and self._shapes.has_only_one_text(each.shape)
             is_margin = (each.is_margin and has_only_margins) or (each.has_index_label and has_only_index_labels)
+            is_margin |= (each.is_at_edge and has_only_edge_labels) or (each.has_reserved_label and has_few_labels)
             if (
                 has_missing_texts
                 or (is_margin and not self._has_usual_keys(each))
@@ -206,13 +255,14 @@ class TotalsCheck:
     def __init__(self, source_name: str, text_names: list[str], feature_count: int, upload: UploadTotals) -> None:
         self._source_name, self._text_names, self._upload = source_name, text_names, upload
         self._search, self._shapes = SumSearch(feature_count, upload.sample), RecordShapes()
+        self._statistics = FileStatistics(feature_count)
         self._label_count, self._has_match = 0, False
         self._ends_in_margin = self._ends_in_index_label = False
         self._pending_blocks: list[tuple[Values, Texts]] = []
         self._pending_row_count = 0
         self._edge_rows: dict[int, _Suspect] = {}
         self._labelled_rows: dict[bytes, _Suspect] = {}
-        """By shape, and by whether they sum the rows since the preceding labelled row."""
+        """By shape, by kind of label, and by whether they sum the rows since the preceding labelled row."""
 
     def add_block(self, rows: Values, texts: Texts) -> None:
         self._pending_blocks.append((rows, texts))
@@ -221,25 +271,29 @@ class TotalsCheck:
             self._search_pending_blocks()
 
     def _search_pending_blocks(self) -> None:
-        columns = zip(*((rows, texts.shapes, texts.has_label) for rows, texts in self._pending_blocks), strict=True)
-        rows, shapes, has_label = (np.concatenate(each) if len(each) > 1 else each[0] for each in columns)
+        columns = zip(
+            *((rows, texts.shapes, texts.has_label, texts.has_reserved_label) for rows, texts in self._pending_blocks),
+            strict=True,
+        )
+        rows, shapes, has_label, is_reserved = (np.concatenate(each) if len(each) > 1 else each[0] for each in columns)
         _, last_texts = self._pending_blocks[-1]
         self._ends_in_margin, self._ends_in_index_label = last_texts.ends_in_margin, last_texts.ends_in_index_label
         self._pending_blocks, self._pending_row_count, offset = [], 0, self._search.row_count
 
         def describe_row(index: int) -> _Suspect:
             shape = tuple(zip(self._text_names, shapes[index].tolist(), strict=True))
-            return _Suspect(self._source_name, offset + index, shape, bool(has_label[index]))
+            return _Suspect(self._source_name, offset + index, shape, bool(has_label[index]), bool(is_reserved[index]))
 
         # One feature of a record may be a sum, as in a repayment. Only a text can show that the row is a subtotal.
         sums_need_majority = not self._text_names or has_key_column(shapes)
         matches, is_sum = self._search.add_rows(rows, label_indexes := np.flatnonzero(has_label), sums_need_majority)
         self._upload.check_matches(self._source_name, matches)
+        self._statistics.add_rows(rows)
         self._has_match |= any(match.is_complete for match in matches)
         self._shapes.add_rows(self._text_names, shapes[~has_label])
         self._label_count += len(label_indexes)
         if len(label_indexes):
-            kinds = np.column_stack([remove_initials(shapes[label_indexes]), is_sum])
+            kinds = np.column_stack([remove_initials(shapes[label_indexes]), is_reserved[label_indexes], is_sum])
             _, positions, counts = np.unique(kinds, axis=0, return_index=True, return_counts=True)
             for position, count in zip(positions, counts.tolist(), strict=True):
                 row = replace(describe_row(int(label_indexes[position])), has_match=bool(is_sum[position]), row_count=0)
@@ -255,8 +309,12 @@ class TotalsCheck:
             self._search_pending_blocks()
         search, rows, sum_row_index = self._search, self._edge_rows, None
         self._upload.check_matches(self._source_name, matches := search.find_edge_matches())
+        self._upload.check_matches(self._source_name, self._statistics.find_matches(search), _STATISTIC_CAUSE)
+        label_matches = {match.row_index: match for match in search.label_matches}
         for match in matches:
             row = rows[match.row_index]
+            if row.has_label:
+                label_matches.setdefault(match.row_index, match)
             is_loose_match = match.is_complete and match.digit_probability <= LOOSE_PROBABILITY
             row.has_close_match |= match.probability <= CLOSE_PROBABILITY
             row.has_match |= row.has_close_match or is_loose_match
@@ -288,6 +346,14 @@ class TotalsCheck:
         has_match = self._has_match or any(row.has_match for row in suspects)
         edges = search.list_edge_candidates(UPLOAD_EDGE_ROW_COUNT)
         evidence = FileEvidence(
-            search.row_count, search.totals, edges, suspects, self._label_count, has_match, sum_row_index
+            search.row_count,
+            search.totals,
+            edges,
+            suspects,
+            self._label_count,
+            has_match,
+            sum_row_index,
+            self._statistics.find_outliers(search),
+            list(label_matches.values()),
         )
         self._upload.add_file(self._source_name, evidence, self._shapes, search.reference_rows)
