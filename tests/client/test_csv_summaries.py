@@ -190,3 +190,9 @@ def test_last_row_of_another_statistic_is_refused(tmp_path, function):
 def test_last_record_that_repeats_the_largest_one_is_read(tmp_path, row_index):
     rows = np.insert(ROWS, [row_index, 60], [2345.67, 1987.31], axis=0)
     assert count_rows(tmp_path, [format_rows(rows)]) == 62
+
+
+def test_single_file_of_list_prices_is_read(tmp_path):
+    quantities = np.append([1, 1, 2, 1, 1, 1, 3, 2, 2, 4], np.random.default_rng(0).integers(1, 5, 200))
+    rows = quantities[:, np.newaxis] * 9.99 * np.array([1, 1.0837, 161.23])
+    assert count_rows(tmp_path, [format_rows(rows, "T{}")], "id,x,y,z") == 210

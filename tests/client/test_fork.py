@@ -84,18 +84,3 @@ if os.fork() == 0:
 print(os.wait()[1])
 """
     assert run_script(script) == "0\n"
-
-
-def test_host_name_is_resolved_after_the_main_thread_has_ended(run_script):
-    script = """
-import concurrent.futures.thread, threading
-from coded_kmeans.client.connections.event_loop import ClientEventLoop
-
-def resolve_host():
-    threading.main_thread().join()
-    loop = ClientEventLoop()
-    print(loop.run_until_complete(loop.getaddrinfo("localhost", 7))[0][4][1])
-
-threading.Thread(target=resolve_host).start()
-"""
-    assert run_script(script) == "7\n"

@@ -3,6 +3,7 @@
 Command modules import their dependencies inside the commands, so each command loads only what it uses.
 """
 
+import contextlib
 import os
 import signal
 import sys
@@ -123,4 +124,8 @@ def _raise_interrupt(_signal_number: int, _frame: FrameType | None) -> NoReturn:
 
 def _exit_with_error(message: str, exit_status: int) -> NoReturn:
     print("error:", *message.splitlines(), file=sys.stderr)
+    if (sync_client := sys.modules.get("coded_kmeans.client.sync_client")) and sync_client.has_blocked_reads():
+        with contextlib.suppress(OSError):
+            sys.stdout.flush()
+        os._exit(exit_status)
     sys.exit(exit_status)

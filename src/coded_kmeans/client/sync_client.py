@@ -18,6 +18,8 @@ from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.service.standard_streams import reserve_standard_descriptors
 
 CANCELLATION_INTERVAL_SECONDS = 1.0
+BLOCKED_READ_TIMEOUT_SECONDS = 10.0
+"""How long `close` waits for the last read of a cancelled operation, as on a network file system that hangs."""
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -54,10 +56,9 @@ class Client:
     def __init__(self, profile: str | os.PathLike[str], timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> None:
         reserve_standard_descriptors()
         self._client = AsyncClient.load_profile(profile, timeout_seconds)
-        runner = asyncio.Runner(loop_factory=ClientEventLoop)
-        self._loop = runner.get_loop()
+        self._loop = ClientEventLoop()
         self._thread = threading.Thread(
-            target=_run_event_loop, args=(runner, self._client), name="coded-kmeans-client", daemon=True
+            target=_run_event_loop, args=(self._loop, self._client), name="coded-kmeans-client", daemon=True
         )
         self._thread.start()
         self._stop_event_loop = weakref.finalize(self, self._loop.call_soon_threadsafe, self._loop.stop)
@@ -78,7 +79,8 @@ class Client:
             return
         with self._close_lock:
             _run_finalizer(self._stop_event_loop)
-        self._thread.join()
+        self._loop.have_tasks_ended.wait()
+        self._thread.join(BLOCKED_READ_TIMEOUT_SECONDS)
 
     create_job = _create_blocking_method(AsyncClient.create_job)
     find_job = _create_blocking_method(AsyncClient.find_job)
@@ -154,14 +156,22 @@ class Client:
             return is_open
 
 
-def _run_event_loop(runner: asyncio.Runner, client: AsyncClient) -> None:
-    with contextlib.closing(client):
+def _run_event_loop(loop: ClientEventLoop, client: AsyncClient) -> None:
+    runner = asyncio.Runner(loop_factory=lambda: loop)
+    with contextlib.ExitStack() as cleanup:
+        cleanup.callback(loop.have_tasks_ended.set)
+        cleanup.callback(client.close)
         try:
             runner.get_loop().run_forever()
         finally:
             # At exit, Python 3.12 refuses to start the thread that joins the executor, which has ended by then.
             with contextlib.suppress(RuntimeError):
                 runner.close()
+
+
+def has_blocked_reads() -> bool:
+    """Return whether a closed client still has threads, which the interpreter would join at exit."""
+    return any(thread.is_alive() and not finalizer.alive for thread, finalizer in list(_finalizers.items()))
 
 
 def _run_finalizer(finalizer: "weakref.finalize[..., Any]") -> None:

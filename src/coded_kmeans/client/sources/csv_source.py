@@ -5,7 +5,7 @@ import logging
 import os
 from collections import deque
 from collections.abc import Iterator, Sequence, Set
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from contextlib import contextmanager
 from functools import cached_property, partial
 from pathlib import Path
@@ -21,6 +21,7 @@ from coded_kmeans.client.sources.csv_records import RecordError, RecordSplitter,
 from coded_kmeans.client.sources.csv_totals import TotalsCheck
 from coded_kmeans.client.sources.row_source import CsvContext
 from coded_kmeans.client.sources.tables import RowBlock, TableSource
+from coded_kmeans.client.thread_pool import ThreadPool
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
 
 MAXIMUM_THREAD_COUNT = 16
@@ -54,11 +55,13 @@ class CsvSource(TableSource):
         self.column_names = self._match_names(
             feature_names or self._available_names, " from the first line, the header"
         )
-        if len(head) < HEAD_BYTES and not body.strip() and header.delimiter.encode() not in body:
-            raise EmptySourceError(f"{self.name}: {EMPTY_TABLE_CAUSE}")
         splitter = RecordSplitter(header.delimiter, lambda: self._is_unquoted)
         self._parser = BlockParser(header, self.column_names, nullable_indexes, context, splitter)
         check_title_lines(self.name, header, self._parser.feature_indexes, nullable_indexes)
+        # With one column, a blank line is a missing value.
+        has_records = body if len(header.names) == 1 else body.strip() or header.delimiter.encode() in body
+        if len(head) < HEAD_BYTES and not has_records:
+            raise EmptySourceError(f"{self.name}: {EMPTY_TABLE_CAUSE}")
         context.source_names.append(self.name)
 
     @cached_property
@@ -135,7 +138,7 @@ class CsvSource(TableSource):
         """Yield blocks in file order. The first is parsed alone, because it usually shows the format of the others."""
         thread_count = min(pa.cpu_count(), MAXIMUM_THREAD_COUNT)
         futures: deque[Future[tuple[ParsedBlock | None, bool]]] = deque()
-        with self._open_file() as file, ThreadPoolExecutor(thread_count) as executor:
+        with self._open_file() as file, ThreadPool(thread_count) as executor:
             if file.read(len(self._header_bytes)) != self._header_bytes:
                 raise InvalidInputError(f"{self.name}: the header changed while the file was being read")
             for index, block in enumerate(self._parser.splitter.read_blocks(file)):

@@ -132,6 +132,7 @@ def _evaluate_candidate(candidate: Candidates, sample: Values, other_rows: Value
     repetition_counts = np.count_nonzero(reference_rows == row, axis=0)
     is_evidence &= is_sum | (repetition_counts <= 2 + 10 * len(reference_rows) * divisors * densities)
     by_digits, on_grid = np.where(is_evidence, np.fmin(np.array([widths, grid_widths]) * densities, 1), 1)
+    on_grid = np.maximum(on_grid, (repetition_counts - 2) / len(reference_rows))  # A total may be repeated once.
     mismatch_count = int(np.count_nonzero(~(is_sum | is_mean | np.isnan(row))))
     terms = np.where(np.isfinite(sample), sample, means) - np.where(is_sum, 0, means)
     _, close_sum_count = _combine_probabilities(np.where(is_sum, on_grid, 1), terms, mismatch_count)

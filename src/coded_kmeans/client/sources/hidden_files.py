@@ -5,7 +5,7 @@ import re
 from collections.abc import Iterator, Sequence, Set
 from pathlib import Path
 
-from coded_kmeans.client.sources.row_source import DATA_SUFFIXES, open_source
+from coded_kmeans.client.sources.row_source import COMPRESSION_BY_SUFFIX, DATA_SUFFIXES, open_file_source
 from coded_kmeans.errors import InvalidInputError
 
 _TOOL_PATTERN = re.compile(
@@ -24,12 +24,22 @@ def _iterate_candidates(path: Path) -> Iterator[Path]:
         yield from (Path(directory, name) for name in sorted(file_names) if not _TOOL_PATTERN.fullmatch(name))
 
 
+def _remove_temporary_suffixes(path: Path) -> Path:
+    """Writers and rsync append them to a file's final name, as in `.part-1.csv.gz.Xa12bC`."""
+    final_path = path
+    while final_path.suffix and final_path.suffix.lower() not in {*DATA_SUFFIXES, *COMPRESSION_BY_SUFFIX, ".txt"}:
+        final_path = Path(final_path.stem)
+    return final_path if final_path.suffix else path
+
+
 def _has_rows(path: Path, column_names: Sequence[str]) -> bool:
+    final_path = _remove_temporary_suffixes(path)
     try:
-        source = open_source(path, column_names, frozenset(range(len(column_names))))
+        source = open_file_source(path, final_path, column_names, frozenset(range(len(column_names))))
     except InvalidInputError:
         return False
-    return bool(column_names) or getattr(source, "has_vector_column", False) or path.suffix.lower() in DATA_SUFFIXES
+    has_data_suffix = path.suffix.lower() in DATA_SUFFIXES or final_path.suffix.lower() in (".npy", ".parquet")
+    return bool(column_names) or getattr(source, "has_vector_column", False) or has_data_suffix
 
 
 def check_hidden_path(path: Path, column_names: Sequence[str], read_paths: Set[str]) -> None:

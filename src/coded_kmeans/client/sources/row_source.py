@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from io import BufferedReader
 from pathlib import Path
+from stat import S_ISREG
 from tokenize import TokenError
 from typing import TYPE_CHECKING, Any, Protocol, TypeAlias, runtime_checkable
 
@@ -99,10 +100,30 @@ def open_source(
         raise InvalidInputError(
             f"expected a file path, a numpy array, a data frame or a RowSource, got {type(data).__name__}"
         )
-    path = Path(data)
-    compression = COMPRESSION_BY_SUFFIX.get(path.suffix.lower())
-    suffix = (Path(path.stem) if compression else path).suffix.lower()
-    if not suffix and os.path.isfile(path):  # Hive, Trino and Redshift write files without an extension.
+    return open_file_source(Path(data), Path(data), feature_names, nullable_indexes, csv_context)
+
+
+def read_file_mode(path: Path) -> int:
+    """Return 0 for a missing file. `os.path.isdir` and `os.path.exists` would also discard an error of the storage."""
+    try:
+        return path.stat().st_mode
+    except (FileNotFoundError, NotADirectoryError, ValueError):
+        return 0
+    except OSError as error:
+        raise InvalidInputError(f"{path}: cannot read the path: {error.strerror}") from error
+
+
+def open_file_source(
+    path: Path,
+    format_path: Path,
+    feature_names: Sequence[str],
+    nullable_indexes: Set[int],
+    csv_context: CsvContext | None = None,
+) -> RowSource:
+    """The suffixes of `format_path` select the format."""
+    compression = COMPRESSION_BY_SUFFIX.get(format_path.suffix.lower())
+    suffix = (Path(format_path.stem) if compression else format_path).suffix.lower()
+    if not suffix and S_ISREG(read_file_mode(path)):  # Hive, Trino and Redshift write files without an extension.
         with _open_file(path) as file:
             suffix = ".parquet" if file.read(4) == b"PAR1" else ".csv"
     match suffix:
@@ -116,7 +137,7 @@ def open_source(
             from coded_kmeans.client.sources.csv_source import CsvSource
 
             return CsvSource(path, feature_names, compression, nullable_indexes, csv_context or CsvContext())
-    cause = "unsupported file type" if os.path.exists(path) else "no such file"
+    cause = "unsupported file type" if read_file_mode(path) else "no such file"
     raise InvalidInputError(
         f"{path}: {cause}: expected a .npy, .parquet, .csv, .tsv or .txt file, or CSV compressed as .gz, .bz2 or .zst"
     )
@@ -173,6 +194,8 @@ class NpySource:
         except (ValueError, TypeError, SyntaxError, TokenError):
             # numpy's message quotes the first bytes of the file, which may be secret.
             raise InvalidInputError(f"{self.name}: not a .npy file: the header is missing or damaged") from None
+        if shape[:1] == (0,) and dtype.kind in NUMERIC_KINDS and file.peek(1):
+            raise InvalidInputError(f"{self.name}: the file has data after the array, whose shape is {shape}")
         row_count, column_count = _get_table_shape(self.name, shape, dtype)
         expected_size = file.tell() + row_count * column_count * dtype.itemsize
         if (size := os.fstat(file.fileno()).st_size) != expected_size:

@@ -4,6 +4,7 @@ import os
 from collections.abc import Iterator, Sequence, Set
 from dataclasses import KW_ONLY, dataclass
 from pathlib import Path
+from stat import S_ISDIR
 from typing import Literal, TypeAlias
 
 import numpy as np
@@ -12,7 +13,14 @@ from numpy.typing import ArrayLike
 from coded_kmeans.api.objects import compute_token
 from coded_kmeans.api.records import check_column_digest
 from coded_kmeans.client.sources.hidden_files import check_hidden_path
-from coded_kmeans.client.sources.row_source import UNBOUNDED, CsvContext, RowSource, SourceData, open_source
+from coded_kmeans.client.sources.row_source import (
+    UNBOUNDED,
+    CsvContext,
+    RowSource,
+    SourceData,
+    open_source,
+    read_file_mode,
+)
 from coded_kmeans.client.sources.table_directories import check_directory, check_enclosing_directories
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
 from coded_kmeans.lloyd.parameters import JobParameters
@@ -164,7 +172,7 @@ def list_paths(data: UploadData) -> list[Path]:
 
 def _iterate_files(path: Path, hidden_paths: list[Path], ancestors: tuple[str, ...] = ()) -> Iterator[Path]:
     """Traverse depth-first, in code point order. Names that start with `.` or `_` only go to `hidden_paths`."""
-    if not os.path.isdir(path):
+    if not S_ISDIR(read_file_mode(path)):
         yield path
         return
     if (real_path := os.path.realpath(path)) in ancestors:

@@ -46,6 +46,8 @@ def check_enclosing_directories(paths: Iterable[Path]) -> None:
         _check_table_root(directory)
     output_directories: dict[Path, None] = {}
     for path in resolved_paths:
+        if "=" in path.parent.name or re.match(r"0\d{5}_\d", path.name):  # Hive names its files 000000_0.
+            output_directories[path := path.parent] = None
         while "=" in path.name or path.name.startswith("part-"):
             output_directories[path := path.parent] = None
     for directory in output_directories:

@@ -4,7 +4,6 @@ import os
 from abc import ABC, abstractmethod
 from collections import defaultdict
 from collections.abc import Iterator, Sequence, Set
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, TypeAlias
@@ -16,6 +15,7 @@ from numpy.typing import NDArray
 
 from coded_kmeans.client.sources.chunking import rechunk_rows
 from coded_kmeans.client.sources.frames import FRAME_NAME, convert_frame
+from coded_kmeans.client.thread_pool import ThreadPool
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
 
 BATCH_VALUE_COUNT = 2**21
@@ -25,6 +25,7 @@ COLUMN_BUFFER_BYTES = 1 << 16
 NUMERIC_TYPE_PREDICATES = (pa.types.is_floating, pa.types.is_integer, pa.types.is_decimal, pa.types.is_boolean)
 LIST_TYPE_PREDICATES = (pa.types.is_list, pa.types.is_large_list, pa.types.is_fixed_size_list)
 VECTOR_BATCH_ROW_COUNT = 2**12
+FILE_BOUNDARY = b"PAR1PAR1"
 
 RowBlock: TypeAlias = tuple[NDArray[np.float64], pa.Array | None]
 
@@ -182,9 +183,27 @@ class FrameSource(TypedTableSource):
         yield from self._table.select(names).to_batches(self._batch_row_count)
 
 
-def _read_plain_metadata(file: pa.OSFile) -> pq.FileMetaData:
+def _read_footer_size(file: pa.OSFile) -> int:
     """A Parquet file ends with its metadata, the length of that in 4 bytes, and 4 magic bytes."""
-    byte_count = int.from_bytes(file.read_at(4, file.size() - 8), "little") + 8
+    return int.from_bytes(file.read_at(4, file.size() - 8), "little") + 8
+
+
+def _check_metadata_coverage(file: pa.OSFile, metadata: pq.FileMetaData) -> None:
+    """Raise ValueError for undeclared rows. The last footer of concatenated files addresses the first file's pages."""
+    groups = list(map(metadata.row_group, range(metadata.num_row_groups)))
+    if (row_count := sum(group.num_rows for group in groups)) != metadata.num_rows:
+        raise ValueError(f"its metadata declares {metadata.num_rows} rows and its row groups contain {row_count}")
+    last_groups = [group for group in groups if group.num_rows][-1:]
+    columns = [group.column(index) for group in last_groups for index in range(group.num_columns)]
+    ends = [(each.dictionary_page_offset or each.data_page_offset) + each.total_compressed_size for each in columns]
+    footer_offset = file.size() - _read_footer_size(file)
+    for offset in range(max([0, *ends]), footer_offset, COLUMN_BUFFER_BYTES - len(FILE_BOUNDARY)):
+        if FILE_BOUNDARY in file.read_at(min(COLUMN_BUFFER_BYTES, footer_offset - offset), offset):
+            raise ValueError("it is a concatenation of several files; pass them separately, or as a directory")
+
+
+def _read_plain_metadata(file: pa.OSFile) -> pq.FileMetaData:
+    byte_count = _read_footer_size(file)
     footer = file.read_at(byte_count, file.size() - byte_count)
     return pq.read_metadata(pa.BufferReader(footer.replace(b"ARROW:schema", b"ARROW:unused")))
 
@@ -209,6 +228,7 @@ class ParquetSource(TypedTableSource):
             metadata = pq.read_metadata(file)
         except pa.ArrowNotImplementedError:
             self._has_unknown_types, metadata = True, _read_plain_metadata(file)
+        _check_metadata_coverage(file, metadata)
         if names and pq.ParquetFile(file, metadata=metadata).schema_arrow != self._schema:
             raise InvalidInputError(f"{self.name}: the schema changed while the file was being read")
         return _read_plain_metadata(file) if self._has_dictionary(names) else metadata
@@ -241,7 +261,7 @@ class ParquetSource(TypedTableSource):
             raise InvalidInputError(f"{self.name}: not a valid .parquet file: {error}") from error
 
     def _read_batches(self, names: list[str], is_parallel: bool) -> Iterator[pa.RecordBatch]:
-        with self._open_file(names) as file, ThreadPoolExecutor(1) as executor:
+        with self._open_file(names) as file, ThreadPool(1) as executor:
             row_count, batches = 0, self._iterate_batches(file, names, is_parallel)
             next_batch = executor.submit(next, batches, None)
             while (batch := next_batch.result()) is not None:

@@ -1,0 +1,29 @@
+"""A thread pool that also serves threads which outlive the main thread."""
+
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
+from typing import Any, TypeVar
+
+T = TypeVar("T")
+
+
+def complete_future(future: Future[T], function: Callable[[], T]) -> None:
+    try:
+        future.set_result(function())
+    except Exception as error:
+        future.set_exception(error)
+
+
+class ThreadPool(ThreadPoolExecutor):
+    """Python stops all pools when the main thread returns. From then on, functions run on the calling thread."""
+
+    def submit(self, function: Callable[..., T], /, *arguments: Any, **options: Any) -> Future[T]:
+        try:
+            return super().submit(function, *arguments, **options)
+        except RuntimeError as error:
+            if "after interpreter shutdown" not in str(error):  # After other errors, `function` may be queued.
+                raise
+        future: Future[T] = Future()
+        complete_future(future, partial(function, *arguments, **options))
+        return future

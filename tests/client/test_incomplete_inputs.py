@@ -1,0 +1,94 @@
+"""Files and directories that would otherwise yield only some of their rows."""
+
+import errno
+import os
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from coded_kmeans import InvalidInputError
+from coded_kmeans.client.sources.source_files import open_sources
+
+
+def create_parquet(row_count, seed=0, **options):
+    pq.write_table(
+        pa.table({"x": np.random.default_rng(seed).random(row_count)}), sink := pa.BufferOutputStream(), **options
+    )
+    return sink.getvalue().to_pybytes()
+
+
+def count_rows(path):
+    return sum(len(chunk) for source in open_sources(path, ["x"]) for chunk in source.read_chunks(1000))
+
+
+@pytest.mark.parametrize("options", [{}, {"write_page_index": True, "row_group_size": 30}])
+@pytest.mark.parametrize("row_counts", [(100, 100), (100, 7, 100), (100, 0)])
+def test_concatenated_parquet_files_are_refused(tmp_path, row_counts, options):
+    parts = [create_parquet(row_count, seed, **options) for seed, row_count in enumerate(row_counts)]
+    (tmp_path / "a.parquet").write_bytes(parts[0])
+    assert count_rows(tmp_path) == 100
+    (tmp_path / "b.parquet").write_bytes(b"".join(parts))
+    with pytest.raises(InvalidInputError, match="concatenation of several files"):
+        count_rows(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("name", "message"),
+    [
+        ("b.npy", "data after the array"),
+        ("b.parquet", "declares 0 rows"),
+        ("b.csv", "valid record"),
+        ("b.txt", "row 0"),
+    ],
+)
+def test_damaged_part_with_rows_does_not_count_as_empty(tmp_path, name, message):
+    np.save(path := tmp_path / "a.npy", np.zeros((0, 1)))
+    contents = {
+        "b.npy": path.read_bytes() + bytes(80),
+        "b.parquet": create_parquet(9).replace(b"\x16\x12\x19", b"\x16\x00\x19"),  # FileMetaData.num_rows
+        "b.csv": b"1,2\n3,5\nx,y\n",
+        "b.txt": b"x\n\n\n",
+    }
+    (tmp_path / "a.csv").write_text("x\n1\n")
+    (tmp_path / "c.csv").write_text("x\r\n")
+    assert count_rows(tmp_path) == 1
+    (tmp_path / name).write_bytes(contents[name])
+    with pytest.raises(InvalidInputError, match=f"{name}.*{message}"):
+        count_rows(tmp_path)
+
+
+@pytest.mark.parametrize("name", [".b.parquet.tmp", ".b.csv.Xa12bC"])
+def test_hidden_part_with_a_temporary_suffix_is_refused(tmp_path, name):
+    (tmp_path / "a.csv").write_text("x\n1\n")
+    (tmp_path / ".a.csv.swp").write_bytes(b"b0VIM 9.0" + bytes(4000) + b"1\0x\0")
+    assert count_rows(tmp_path) == 1
+    (tmp_path / name).write_bytes(create_parquet(5) if "parquet" in name else b"x\n2\n")
+    with pytest.raises(InvalidInputError, match="hidden name"):
+        count_rows(tmp_path)
+
+
+@pytest.mark.parametrize("name", ["region=north/data.csv", "000000_0"])
+def test_file_of_an_unfinished_write_is_refused(tmp_path, name):
+    (path := tmp_path / name).parent.mkdir(exist_ok=True)
+    path.write_text("x\n1\n")
+    assert count_rows(path) == 1
+    (tmp_path / ".hive-staging_1").mkdir()
+    with pytest.raises(InvalidInputError, match="still running or has failed"):
+        count_rows(path)
+
+
+def test_error_of_stat_is_reported_with_its_cause(tmp_path, monkeypatch):
+    def get_status(path, **options):
+        if str(path).endswith("day=1") and errors:
+            raise errors.pop()
+        return original_function(path, **options)
+
+    (tmp_path / "day=1").mkdir()
+    original_function = os.stat
+    errors = [OSError(errno.EIO, "Input/output error")]
+    monkeypatch.setattr(os, "stat", get_status)
+    with pytest.raises(InvalidInputError, match="Input/output error") as raised:
+        count_rows(tmp_path)
+    assert raised.value.__cause__.errno == errno.EIO
