@@ -124,7 +124,7 @@ def _evaluate_candidate(candidate: Candidates, sample: Values, other_rows: Value
     is_sum, is_mean = _compare_rows(candidate, row_units, _compute_means(abs(sample)))
     is_evidence = (is_sum | is_mean) & (row != 0) & (counts > 1) & ~(sample == row).any(axis=0)
     means, denominators = _compute_means(sample), np.where(is_sum, 1, counts)
-    all_rows = np.concatenate([sample, other_rows])
+    all_rows = np.concatenate([sample, other_rows[:KEPT_ROW_COUNT]])
     spreads = np.max([_compute_spreads(sample), _compute_spreads(all_rows), divisors, abs(row - means) / counts**2], 0)
     densities = (1 + ((row - means) / spreads) ** 2) ** -1.5 / (2 * spreads)  # Student's t, 2 degrees of freedom.
     widths = np.maximum(2 * abs(row - sums / denominators), divisors)
@@ -132,7 +132,9 @@ def _evaluate_candidate(candidate: Candidates, sample: Values, other_rows: Value
     repetition_counts = np.count_nonzero(reference_rows == row, axis=0)
     is_evidence &= is_sum | (repetition_counts <= 2 + 10 * len(reference_rows) * divisors * densities)
     by_digits, on_grid = np.where(is_evidence, np.fmin(np.array([widths, grid_widths]) * densities, 1), 1)
-    on_grid = np.maximum(on_grid, (repetition_counts - 2) / len(reference_rows))  # A total may be repeated once.
+    # A common value matches as often as it occurs. The candidate does not count, nor does one copy of a total.
+    copy_counts = repetition_counts + np.count_nonzero(other_rows == row, axis=0) - 2
+    on_grid = np.maximum(on_grid, copy_counts / (len(reference_rows) + len(other_rows)))
     mismatch_count = int(np.count_nonzero(~(is_sum | is_mean | np.isnan(row))))
     terms = np.where(np.isfinite(sample), sample, means) - np.where(is_sum, 0, means)
     _, close_sum_count = _combine_probabilities(np.where(is_sum, on_grid, 1), terms, mismatch_count)
@@ -224,7 +226,7 @@ class SumSearch:
     """The search in one file. Its memory does not depend on the row count."""
 
     def __init__(self, feature_count: int, other_rows: Values) -> None:
-        self._other_rows = other_rows.reshape(-1, feature_count)[:KEPT_ROW_COUNT]
+        self._other_rows = other_rows.reshape(-1, feature_count)
         self.row_count, self.totals = 0, np.zeros((2, 1, feature_count))
         self.reference_rows = self.head = self._tail = np.empty((0, feature_count))
         self._sections = [_Section(0, None, self.totals, 1.0)]

@@ -188,18 +188,31 @@ def _read_footer_size(file: pa.OSFile) -> int:
     return int.from_bytes(file.read_at(4, file.size() - 8), "little") + 8
 
 
-def _check_metadata_coverage(file: pa.OSFile, metadata: pq.FileMetaData) -> None:
-    """Raise ValueError for undeclared rows. The last footer of concatenated files addresses the first file's pages."""
-    groups = list(map(metadata.row_group, range(metadata.num_row_groups)))
-    if (row_count := sum(group.num_rows for group in groups)) != metadata.num_rows:
-        raise ValueError(f"its metadata declares {metadata.num_rows} rows and its row groups contain {row_count}")
-    last_groups = [group for group in groups if group.num_rows][-1:]
-    columns = [group.column(index) for group in last_groups for index in range(group.num_columns)]
+def _check_row_count(file: pq.ParquetFile, row_count: int, part_name: str) -> None:
+    if row_count != file.metadata.num_rows:
+        raise ValueError(f"its metadata declares {file.metadata.num_rows} rows and its {part_name} contain {row_count}")
+
+
+def _list_row_groups(file: pq.ParquetFile) -> list[pq.RowGroupMetaData]:
+    return [group for group in map(file.metadata.row_group, range(file.num_row_groups)) if group.num_rows]
+
+
+def _find_end_of_pages(file: pq.ParquetFile, names: Sequence[str]) -> int:
+    """The columns `names` must have been read: `RowGroupMetaData.column` aborts the process on damaged metadata."""
+    name_set = set(names)
+    indexes = [index for index, path in enumerate(file.reader.column_paths) if path[0] in name_set]
+    columns = [group.column(index) for group in _list_row_groups(file)[-1:] for index in indexes]
     ends = [(each.dictionary_page_offset or each.data_page_offset) + each.total_compressed_size for each in columns]
-    footer_offset = file.size() - _read_footer_size(file)
-    for offset in range(max([0, *ends]), footer_offset, COLUMN_BUFFER_BYTES - len(FILE_BOUNDARY)):
-        if FILE_BOUNDARY in file.read_at(min(COLUMN_BUFFER_BYTES, footer_offset - offset), offset):
-            raise ValueError("it is a concatenation of several files; pass them separately, or as a directory")
+    return int(max([0, *ends]))
+
+
+def _check_is_single_file(path: str, end_of_pages: int) -> None:
+    """The last footer of concatenated files addresses the pages of the first one."""
+    with pa.OSFile(os.fsencode(path)) as file:
+        footer_offset = file.size() - _read_footer_size(file)
+        for offset in range(end_of_pages, footer_offset, COLUMN_BUFFER_BYTES - len(FILE_BOUNDARY)):
+            if FILE_BOUNDARY in file.read_at(min(COLUMN_BUFFER_BYTES, footer_offset - offset), offset):
+                raise ValueError("it is a concatenation of several files; pass them separately, or as a directory")
 
 
 def _read_plain_metadata(file: pa.OSFile) -> pq.FileMetaData:
@@ -213,6 +226,9 @@ class ParquetSource(TypedTableSource):
         self.name, self._nullable_indexes = str(path), nullable_indexes
         self._has_unknown_types = False
         with self._open_file() as file:
+            _check_row_count(file, sum(group.num_rows for group in _list_row_groups(file)), "row groups")
+            if not file.metadata.num_rows:
+                _check_is_single_file(self.name, 0)
             self._select_columns(file.schema_arrow, file.metadata.num_rows, feature_names)
 
     def get_id_type(self, id_column: str) -> pa.DataType:
@@ -228,7 +244,6 @@ class ParquetSource(TypedTableSource):
             metadata = pq.read_metadata(file)
         except pa.ArrowNotImplementedError:
             self._has_unknown_types, metadata = True, _read_plain_metadata(file)
-        _check_metadata_coverage(file, metadata)
         if names and pq.ParquetFile(file, metadata=metadata).schema_arrow != self._schema:
             raise InvalidInputError(f"{self.name}: the schema changed while the file was being read")
         return _read_plain_metadata(file) if self._has_dictionary(names) else metadata
@@ -268,8 +283,5 @@ class ParquetSource(TypedTableSource):
                 next_batch = executor.submit(next, batches, None)  # Decoding overlaps the caller's conversion.
                 yield batch.select(names)
                 row_count += batch.num_rows
-            if row_count != file.metadata.num_rows:
-                raise InvalidInputError(
-                    f"{self.name}: not a valid .parquet file: its metadata declares {file.metadata.num_rows} rows "
-                    f"and its pages contain {row_count}"
-                )
+            _check_row_count(file, row_count, "pages")
+            _check_is_single_file(self.name, _find_end_of_pages(file, names))
