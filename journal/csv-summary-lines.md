@@ -9,7 +9,7 @@ nights with 200 parts, yet read subtotals, means, trailers and footers of nulls.
 
 A row is compared with the sums and means of its section, of the rest of its file, and of all files. For the closest candidates, the probability of a
 chance match is the deviation times a heavy-tailed density, fitted to up to 80 rows, times the number of equally plausible comparisons. A match
-starts another section, and the probabilities of consecutive sections multiply. The limit is 1e-6, divided by the file count to the power 1.5.
+starts another section, and the probabilities of consecutive sections multiply. The limit is 1e-6, divided by the file count. The first measurements below used its power 1.5.
 
 | Attempt | Result |
 |---|---|
@@ -51,6 +51,19 @@ CPU seconds of the first pass, alternating three times at a load average of abou
 | 300,000 rows of 16 amounts and 16 counts | 0.84, 0.54, 0.72 | 1.13, 1.34, 0.86 |
 | 1 million rows of 2 amounts and 2 texts | 0.40, 0.38, 0.37 | 0.65, 0.75, 0.84 |
 
+## Comparison with 0.3.0
+
+Both releases read 4,000 generated uploads with summary lines: 10 kinds of features, 10 layouts of texts, 3 to 400 rows per section, and 1 to 30 files.
+0.3.0 refused 3,232. The rules above refused 2,927, and missed 624 of those of 0.3.0. With these additions, they refuse REFUSEDCOUNT and miss REGRESSED:
+
+- A sum at an end of a file is refused if it is 4 times every record of the upload. 0.3.0 compared it only with the file's last 32 rows.
+  For one count feature with seven distributions and 100,000 nights each, the worst rate of false refusals was 0 with 200 parts of 8 rows, 4e-5 with 30 of 20, and 1.3e-4 with 10 of 10.
+  A ratio of 3 gave 3e-5, 3.7e-4 and 1.3e-3.
+- The matches of labelled rows multiply, with one trial per labelled row, and the limit is 1e-4. The same limit applies to the chance that all labels are at the ends of files.
+- A label that names no merchant, such as `Subtotal`, counts anywhere in a line without an id or a date.
+
+NIGHTS
+
 ## Same bytes, two meanings
 
 | Bytes | Meanings | Verdict |
@@ -59,7 +72,8 @@ CPU seconds of the first pass, alternating three times at a load average of abou
 | `id,x\n1,5\n2,7\n3,\n`, with a `null_value` | A record of nulls; a footer with the line count | Read |
 | `shop,x\nA,5\nB,9\nTotal,6\n` | A fuel station; a weighted mean | Read |
 | `id,a,x\nT1,"Via Roma, 12\nMilano, IT",5\n` | One address; two records with a stray quote each | Refused |
-| `x,y\n1,2\n,\n`, without a `null_value` | A spreadsheet's empty row; an invalid row of nulls | Skipped: no label shifts |
-| `x,y\n1.5,2\n7,6.5\n,\n`, as centers | A withheld center; a spreadsheet's empty row | Three centers, with a warning |
+| `x,y\n1,2\n,\n`, without a `null_value` | A spreadsheet's empty row; an invalid row of nulls | Skipped with a warning: no label shifts |
+| `x,y\n1.5,2\n7,6.5\n,\n`, as centers | A withheld center; a spreadsheet's empty row | By `cluster_count`; refused without it |
 | `x,y\n12.5,1\n230.75,1.085\n` | The rates 1 and 1.085; the quantities 1 and 1085 | Refused |
+| `id,x\n1,10.25\n2,30.75\nalle,21.00\n` | A user named `alle`; a German margin with a weighted mean | Refused |
 | `id,x\n0,10.25\n...\n60,2043.17\n`, whose last value is the sum | A repayment; a total with a row number | Refused |

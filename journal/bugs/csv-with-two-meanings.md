@@ -1,6 +1,6 @@
 # A summary line with few digits is read, and an address that reads as records is refused
 
-State: open. Harm: wrong answer.
+State: given up. Harm: wrong answer.
 
 - **Found by:** generated files, while the other CSV bugs were fixed.
 - **Symptom:** An unlabelled mean of one feature, or an unlabelled total of one small part among hundreds, becomes a record. Some multi-line addresses are refused.

@@ -1,6 +1,6 @@
 # A feature with only values such as `1` and `1.085` is refused
 
-State: open. Harm: false refusal.
+State: given up. Harm: false refusal.
 
 - **Found by:** an independent, model-run test of this release's CSV changes.
 - **Symptom:** Status 2, with the advice to pass `--decimal-separator`, if the bounds also admit 1085. Release 0.3.0 read the file.

@@ -1,13 +1,21 @@
-# `fit-centers` writes a multiple of a record that occurs 4 times
+# `fit-centers` wrote a multiple of a record with 4 to 19 copies or near-copies
 
-State: partly fixed. Harm: leak.
+State: fixed. Harm: leak.
 
 - **Found by:** a model-run test of this release's fixes.
-- **Symptom:** Beside zero rows, one center determined the record. Never released.
-- **Cause:** The rule for remote groups had replaced the one that counts equal rows as one.
-- **Fix:** Both rules apply.
-- **Cost:** None.
-- **Test:** `tests/client/test_initial_centers.py::test_copies_of_one_record_beside_zero_rows_are_left_out` failed before the fix and passes with it,
-  and so does the reproduction script.
-  Two forms remain, and `tests/known_issues/test_fitted_centers.py` is expected to fail. Copies that are a quarter of their set stay below the error share:
-  with 8, 10, 15 and 19 copies, 1, 4, 17 and 28 of 30 fits leaked, against 0, 0, 11 and 21 in 0.3.0. Near-copies leak in both releases.
+- **Symptom:** Beside zero rows, one center determined the record.
+- **Cause:** The rules compared shares of the squared error. But m copies enter the sum m times, so the other rows hide them m times less than one row, whatever their share.
+- **Fix:** The rule for equal rows is replaced by the error of the estimate itself. For a group of m similar rows, its square is the group's variance plus
+  the squared error within both parts of the set, divided by m². The group is omitted if that error is below a quarter of its distance from the other rows, unless
+  `minimum_row_count` rows of the whole sample are that close to it. That exception also replaces two special cases of remote groups. The rules for up to three rows and
+  for remote groups of dissimilar rows remain. If splits along the axes yield too few sets, splits with added noise mix the rows until none dominate.
+
+  | | 0.3.0 | Before | Now |
+  |---|---|---|---|
+  | Of 225 fits with 5 to 19 copies and 0 to 10% noise, a center's cosine with the record exceeds 0.97 | 106 | 104 | 0 |
+  | Of 600 sparse, zero-heavy, categorical and heavy-tailed data sets, refused | 263 | 279 | 186 |
+  | Of those, accepted by 0.3.0 | | 17 | 5 |
+
+  Those 5 have 2 to 9 nonzero rows per cluster. A record with at least `minimum_row_count` copies counts as common, as a set of that size does.
+- **Cost:** After 10 iterations, the inertia is that of 0.3.0 at the median and 11% higher at the 90th percentile (7% before). For 30,000 rows, 32 features and 64 clusters, one run each took 0.7 s of CPU in place of 0.5 s on normal rows, and 15 s in place of 11 s on Cauchy rows. The 600 data sets took 224 s in place of 16 s.
+- **Test:** `tests/client/test_initial_centers.py::test_no_center_is_a_multiple_of_a_repeated_record` failed in 6 of 12 cases before the fix, and passes now.

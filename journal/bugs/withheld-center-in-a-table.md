@@ -6,5 +6,5 @@ State: fixed. Harm: wrong answer.
 - **Symptom:** Two clusters instead of three, after pandas had written the row of NaN as empty fields.
 - **Cause:** Centers were read without nullable features, and a record of empty fields was skipped.
 - **Fix:** In a table of centers every feature is nullable, and a record of empty fields is a row.
-- **Cost:** In a file of only feature columns, empty records that a spreadsheet appends have the same bytes, and become withheld centers, with the usual warning.
+- **Cost:** A CSV file of only feature columns that ends in empty records [needs `cluster_count`](centers-footer-adds-clusters.md).
 - **Test:** `tests/client/test_csv_records.py::test_row_of_nulls_is_a_withheld_center` failed with release 0.3.0, and passes now. The reproduction script and its control pass.

@@ -1,5 +1,6 @@
 """CSV files whose bytes have two meanings."""
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.csv
 import pytest
@@ -44,3 +45,15 @@ def test_repayment_with_a_single_feature_is_read(tmp_path):
 def test_last_record_with_a_word_as_its_id_is_read(tmp_path):
     rows = ROWS[:, :1]
     assert count_rows(tmp_path, [format_rows(rows, "{}") + format_rows(rows.mean() + 0.05, "guest")], "id,x") == 61
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/partial-summaries-are-read.md")
+def test_unlabelled_row_of_medians_is_refused(tmp_path):
+    with pytest.raises(InvalidInputError):
+        count_rows(tmp_path, [format_rows([*ROWS, np.median(ROWS, axis=0)])])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/totals-of-0-3-0-are-read.md")
+def test_weighted_mean_with_the_name_of_a_merchant_is_refused(tmp_path):
+    with pytest.raises(InvalidInputError):
+        count_rows(tmp_path, [format_rows(ROWS) + format_rows(np.average(ROWS, 0, np.arange(60)), "Total")])
