@@ -54,7 +54,7 @@ CPU seconds of the first pass, alternating three times at a load average of abou
 ## Comparison with 0.3.0
 
 Both releases read 4,000 generated uploads with summary lines: 10 kinds of features, 10 layouts of texts, 3 to 400 rows per section, and 1 to 30 files.
-0.3.0 refused 3,232. The rules above refused 2,927, and missed 624 of those of 0.3.0. With these additions, they refuse REFUSEDCOUNT and miss REGRESSED:
+0.3.0 refused 3,232. The rules above refused 2,927, and missed 624 of those of 0.3.0. With these additions, they refuse 3,218 and miss 382:
 
 - A sum at an end of a file is refused if it is 4 times every record of the upload. 0.3.0 compared it only with the file's last 32 rows.
   For one count feature with seven distributions and 100,000 nights each, the worst rate of false refusals was 0 with 200 parts of 8 rows, 4e-5 with 30 of 20, and 1.3e-4 with 10 of 10.
@@ -62,7 +62,11 @@ Both releases read 4,000 generated uploads with summary lines: 10 kinds of featu
 - The matches of labelled rows multiply, with one trial per labelled row, and the limit is 1e-4. The same limit applies to the chance that all labels are at the ends of files.
 - A label that names no merchant, such as `Subtotal`, counts anywhere in a line without an id or a date.
 
-NIGHTS
+Of the 382, 278 have sections of 3 or 6 rows, and 145 have only weighted means.
+
+Ordinary nights had the same kinds of features, and a quarter were sorted. Two thirds had merchants, with an average of 1, 3 or 30 named like totals. Without parsing, the check refused none of
+12,000 nights of one file, 1,500 of 10 files and 300 of 200 files, after the fix for [list prices](bugs/list-prices-look-like-subtotals.md). That bounds the rate of this mixture by 2.2e-4 (95%).
+Estimates below 10,000, 1,000, 100 and 10 times the limit occurred in 109, 23, 4 and 1 nights, which predicts about 1.5e-5 for values, and 2e-4 for the nights of 200 files alone, from few cases.
 
 ## Same bytes, two meanings
 
@@ -71,6 +75,7 @@ NIGHTS
 | `x\n10.25\n30.75\n20.50\n` | Three payments; two and their mean | Read |
 | `id,x\n1,5\n2,7\n3,\n`, with a `null_value` | A record of nulls; a footer with the line count | Read |
 | `shop,x\nA,5\nB,9\nTotal,6\n` | A fuel station; a weighted mean | Read |
+| `x\n1\n2\n4\n7\n`, as one of many parts | Four counts; three and their total | Read |
 | `id,a,x\nT1,"Via Roma, 12\nMilano, IT",5\n` | One address; two records with a stray quote each | Refused |
 | `x,y\n1,2\n,\n`, without a `null_value` | A spreadsheet's empty row; an invalid row of nulls | Skipped with a warning: no label shifts |
 | `x,y\n1.5,2\n7,6.5\n,\n`, as centers | A withheld center; a spreadsheet's empty row | By `cluster_count`; refused without it |
