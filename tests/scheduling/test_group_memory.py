@@ -126,6 +126,7 @@ def test_retries_without_masks_wait_for_memory_and_starve_no_validation(monkeypa
                 byte_counts.append(sum(cost.count_held_bytes(cost.slices.slice_count, 0) for cost in costs))
 
     monkeypatch.setattr(Attempt, "run", run_attempt)
+    monkeypatch.setattr(f"{GroupDriver.__module__}.get_writable_mask", lambda *_: 2**150 - 1)
     run_in_virtual_time(run_driver())
     assert started_tasks[:4] == [tasks["masks"]] * 4
     assert started_tasks.count(tasks["direct"]) >= 4 and tasks["validate"] in started_tasks
