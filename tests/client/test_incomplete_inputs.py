@@ -92,3 +92,17 @@ def test_error_of_stat_is_reported_with_its_cause(tmp_path, monkeypatch):
     with pytest.raises(InvalidInputError, match="Input/output error") as raised:
         count_rows(tmp_path)
     assert raised.value.__cause__.errno == errno.EIO
+
+
+def test_stream_is_refused_after_a_partial_read():
+    def fetch_batch(index):
+        if index == 1:
+            raise ConnectionError
+        return batch
+
+    batch = pa.record_batch([[1.5]], ["x"])
+    reader = pa.RecordBatchReader.from_batches(batch.schema, map(fetch_batch, range(3)))
+    with pytest.raises((OSError, InvalidInputError)):
+        count_rows(reader)
+    with pytest.raises(InvalidInputError, match="pass a new stream"):
+        count_rows(reader)

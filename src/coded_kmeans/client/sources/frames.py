@@ -3,6 +3,7 @@
 import os
 from contextlib import suppress
 from typing import Any
+from weakref import WeakValueDictionary
 
 import msgspec
 import pyarrow as pa
@@ -11,6 +12,8 @@ from coded_kmeans.errors import InvalidInputError
 
 FRAME_NAME = "data frame"
 _CONVERSION_ERRORS = TypeError, ValueError, OverflowError, pa.ArrowException
+_partly_read_streams: WeakValueDictionary[int, Any] = WeakValueDictionary()
+"""By `id`, the single-use streams whose conversion has failed or still runs, as after a cancellation."""
 
 
 def convert_frame(frame: Any) -> pa.Table:
@@ -20,10 +23,21 @@ def convert_frame(frame: Any) -> pa.Table:
             return _convert_pandas_frame(frame)
         if hasattr(frame, "get_columns"):
             return pa.table(list(map(_convert_polars_column, frame.get_columns())), frame.columns)
-        return pa.table(frame)
+        return _read_stream(frame)
     except _CONVERSION_ERRORS as error:
         # pyarrow's message may quote a value, which is secret.
         raise InvalidInputError(f"{FRAME_NAME}: pyarrow cannot convert it ({type(error).__name__})") from None
+
+
+def _read_stream(stream: Any) -> pa.Table:
+    if id(stream) in _partly_read_streams:
+        raise InvalidInputError(f"{FRAME_NAME}: an earlier call has consumed part of this stream; pass a new stream")
+    if hasattr(stream, "__next__") or isinstance(stream, pa.RecordBatchReader):
+        with suppress(TypeError):  # Not every extension type supports weak references.
+            _partly_read_streams[id(stream)] = stream
+    table = pa.table(stream)
+    _partly_read_streams.pop(id(stream), None)
+    return table
 
 
 def _convert_pandas_frame(frame: Any) -> pa.Table:
