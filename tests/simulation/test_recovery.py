@@ -1,12 +1,14 @@
 """Nothing that was confirmed is lost or undone when the metadata store loses writes."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from coded_kmeans.api.control import DeleteObjects
 from coded_kmeans.api.records import Commit, Manifest, encode_record
+from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
 from coded_kmeans.coordinator.state.catalog import LEASE_PREFIX, VERSION_KEY, Generation, format_commit_key
 from coded_kmeans.coordinator.state.cluster.suspects import SuspectRecord, format_suspect_key
 from coded_kmeans.errors import CodedKMeansError, NotFoundError, UnavailableError
@@ -302,6 +304,22 @@ def test_upload_that_was_complete_in_time_survives_the_loss_of_its_staging(clust
         cluster.call("admin", "seal_job", job_id)
     cluster.restart_coordinators(saved)
     cluster.assert_result(job_id, "ab")
+
+
+def test_validated_upload_survives_a_wipe_before_any_worker_has_its_manifest(cluster):
+    job_id = cluster.create_job()
+    with mock.patch.object(GroupDriver, "_can_start", return_value=False):  # Until the workers hold its record.
+        upload = cluster.start_call("b", "upload", job_id, ROWS["b"], name="rows")
+        cluster.advance_time(2)
+    cluster.run_until(lambda: cluster.read_job(job_id).upload_count == 2)
+    upload.cancel()
+    for disk in cluster.disks:
+        disk.full_count += 1
+    cluster.advance_time(5)
+    cluster.restart_coordinators(cluster.empty_store)
+    for disk in cluster.disks:
+        disk.full_count -= 1
+    cluster.finish_job(job_id, "ab")
 
 
 def test_restore_keeps_an_upload_discarded_that_was_withdrawn_in_validation(cluster):

@@ -16,6 +16,7 @@ _RUN_STATE_DEFAULTS: dict[str, object] = {
     "state": "running",
     "reason": None,
     "ended_at": None,
+    "is_end_estimated": False,
     "state_version": 0,
     "suspect_sequences": (),
     "committed_iteration": 0,

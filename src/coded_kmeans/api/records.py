@@ -120,6 +120,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     warm_start: WarmStart | None = None
     column_digest: str | None = None
     """As `CreateJob.column_digest`."""
+    is_end_estimated: bool = False
+    """`ended_at` is the time of a recovery, because an earlier release's last commit lacks it."""
 
     @property
     def start(self) -> StartKind:

@@ -136,7 +136,7 @@ class UploadList(Message, frozen=True):
     pending: tuple[StoredUpload, ...] = ()
     """Those of `unfinished` that can still be saved, as `uploads` would then list them."""
     withdrawn_digests: tuple[str, ...] = ()
-    """The `content_digest` of each upload that the caller has withdrawn."""
+    """The `content_digest` of each upload that the caller has withdrawn, or else its `fingerprint`."""
 
 
 class WithdrawUpload(Message, frozen=True):

@@ -223,8 +223,8 @@ class Participation:
     async def _has_withdrawn_rows(self, job_id: str) -> bool:
         if not (digests := (await self._get_upload_list(job_id)).withdrawn_digests):
             return False
-        rows = await self._scan_job_rows(job_id)
-        return rows.compute_content_fingerprint(self.uploader.fingerprint_key, job_id) in digests
+        rows, name = await self._scan_job_rows(job_id), select_upload_name(self.data, self.name)
+        return not self.uploader.compute_digests(job_id, name, rows).isdisjoint(digests)
 
     async def _has_saved_rows(self, jobs: list[JobStatus], job_name: str | None) -> bool:
         """Return whether one of `jobs` has the name `job_name` and a saved upload of these rows."""

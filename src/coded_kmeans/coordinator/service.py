@@ -69,6 +69,7 @@ class Coordinator:
         """Run until cancelled."""
         context, tasks = self._context, asyncio.TaskGroup()
         view, leases = context.view, LeaseKeeper(context, tasks, self._drive_resource)
+        maintenance = JobMaintenance(context, self._publisher)
         synchronizer = WorkerSynchronizer(context, self._publisher)
         try:
             async with accept_connections(self._network, listen_address, self._accept_connection), tasks:
@@ -79,7 +80,7 @@ class Coordinator:
                 tasks.create_task(repeat_forever(self._recovery.advance_recovery, ChangeSignal(), POLL_SECONDS))
                 tasks.create_task(repeat_forever(synchronizer.synchronize_workers, view.changed, PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(synchronizer.send_peers, context.registry.link_added, PERIOD_SECONDS))
-                tasks.create_task(repeat_forever(JobMaintenance(context).maintain_jobs, view.changed, PERIOD_SECONDS))
+                tasks.create_task(repeat_forever(maintenance.maintain_jobs, view.changed, PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(self._apply_deadlines, view.changed, PERIOD_SECONDS))
                 tasks.create_task(repeat_forever(self._finish_deletions, ChangeSignal(), RENEWAL_SECONDS))
                 report_jobs = self._confirmation.report_durable_jobs

@@ -71,7 +71,7 @@ class Uploader:
         sources = await asyncio.to_thread(open_job_sources, data, settings.parameters)
         rows = await ScannedRows.scan_sources(sources, settings.parameters, allow_duplicate=allow_duplicate)
         if name is None:
-            name = f"array-{compute_mac(self.fingerprint_key, 'name', job_id, rows.digests[-1])}"
+            name = self._compute_array_name(job_id, rows)
         request = BeginUpload(
             job_id,
             name,
@@ -90,6 +90,14 @@ class Uploader:
                     raise InvalidInputError(request.describe_duplicate(other.name))
         layout = ShareLayout(self.session.cluster.get_group(settings.surplus_count), settings.parameters)
         return ScannedUpload(request, rows, layout)
+
+    def _compute_array_name(self, job_id: str, rows: ScannedRows) -> str:
+        return f"array-{compute_mac(self.fingerprint_key, 'name', job_id, rows.digests[-1])}"
+
+    def compute_digests(self, job_id: str, name: str | None, rows: ScannedRows) -> set[str]:
+        """Return the `content_digest` and the `fingerprint` of an upload. `name` is from `select_upload_name`."""
+        key, name = self.fingerprint_key, name or self._compute_array_name(job_id, rows)
+        return {rows.compute_content_fingerprint(key, job_id), compute_fingerprint(key, job_id, name, rows.digests[-1])}
 
     def has_same_rows(self, job_id: str, upload: StoredUpload, rows: ScannedRows) -> bool:
         """The row order matters only if `upload` has no `content_digest`."""

@@ -32,7 +32,7 @@ def list_own_uploads(progress: JobProgress, peer: Identity) -> UploadList:
         tuple(_describe_upload(each.upload_id, each) for each in manifests),
         list_unfinished_uploads(progress, peer),
         tuple(_describe_upload(each.upload_id, each.upload) for each in stagings if each.holder == peer.name),
-        tuple(each.content_digest for each in withdrawals if each.holder == peer.name and each.content_digest),
+        tuple(each.content_digest or each.fingerprint for each in withdrawals if each.holder == peer.name),
     )
 
 

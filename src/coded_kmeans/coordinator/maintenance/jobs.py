@@ -13,6 +13,7 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.maintenance.losses import find_lost_objects, find_unreachable_results, record_lost_objects
 from coded_kmeans.coordinator.maintenance.totals import ObsoleteTotals
 from coded_kmeans.coordinator.maintenance.validation import acknowledge_upload
+from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
 from coded_kmeans.coordinator.state import lifecycle
 from coded_kmeans.coordinator.state.catalog import JOB_PREFIX, LEASE_PREFIX, BatchCopy, TaskResult, format_copy_key
 from coded_kmeans.coordinator.state.cluster.leases import format_group_resource
@@ -31,8 +32,8 @@ logger = logging.getLogger(__name__)
 
 
 class JobMaintenance:
-    def __init__(self, context: Context) -> None:
-        self._context, self._totals = context, ObsoleteTotals(context)
+    def __init__(self, context: Context, publisher: RecordPublisher) -> None:
+        self._context, self._publisher, self._totals = context, publisher, ObsoleteTotals(context)
         self._incomplete = InventoryCache(context, list_incomplete_objects)
         self._loop = asyncio.get_running_loop()
         self._scanned_at = self._loop.time()
@@ -64,6 +65,10 @@ class JobMaintenance:
     def _list_unused_names(self, staged_names: list[str]) -> set[str]:
         stagings = (each for progress in self._context.view.jobs.values() for each in progress.retained_stagings)
         active_ids = {(staging.upload.job_id, staging.staging_id) for staging in stagings}
+        # A recovery that lacks the manifest validates the upload again.
+        for job_id in {parse_object_name(name)[0] for name in staged_names}:
+            for manifest in self._publisher.list_pending_manifests(job_id):
+                active_ids.add((job_id, parse_staging_id(manifest.segments[0].object_name)))
         return {name for name in staged_names if (parse_object_name(name)[0], parse_staging_id(name)) not in active_ids}
 
     async def _delete_staged_objects(self, staged_names: list[str]) -> None:

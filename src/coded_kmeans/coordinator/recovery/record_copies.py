@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from coded_kmeans.api.control import StoreRecord
 from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.record_versions import RecordVersion
-from coded_kmeans.api.records import CLUSTER_SCOPE, Commit, Seal, encode_record
+from coded_kmeans.api.records import CLUSTER_SCOPE, Commit, Manifest, Seal, encode_record
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery.record_table import ExpectedRecords, RecordTable
 from coded_kmeans.coordinator.state.cluster.registry import WorkerLink
@@ -73,6 +73,15 @@ class RecordPublisher:
     def list_pending_versions(self, scope: str, records: ExpectedRecords) -> set[RecordVersion]:
         """Return those of `records` that have not been seen on Q workers of each group."""
         return records.keys() - self._get_copies(scope).durable_versions
+
+    def list_pending_manifests(self, job_id: str) -> list[Manifest]:
+        """Return the manifests whose record, or whose seal, has not been seen on Q workers of each group."""
+        records, manifests = self.table.get_records(job_id), list[Manifest]()
+        if self.count_copies(job_id, records) < self._context.cluster.group.quorum:
+            for record in map(records.get, self.list_pending_versions(job_id, records)):
+                if isinstance(record, Manifest | Seal):
+                    manifests += record.manifests if isinstance(record, Seal) else [record]
+        return manifests
 
     def has_durable_records(self, job_id: str) -> bool:
         """Return whether Q workers of each group hold every record of the job now, and none holds a later one."""

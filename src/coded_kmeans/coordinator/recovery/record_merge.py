@@ -202,6 +202,7 @@ class JobMerge:
         if len(commits) == job.parameters.iteration_count:
             stored = self._progress.job if self._progress else job
             ended_at = commits[-1].ended_at or (stored.ended_at if stored.state == "succeeded" else None)
+            job = replace(job, is_end_estimated=not commits[-1].ended_at and (stored.is_end_estimated or not ended_at))
             ended_at = ended_at or self._context.get_time()
             return replace(job, state="succeeded", reason=None, suspect_sequences=(), ended_at=ended_at)
         return job if job.state in ("failed", "cancelled") else replace(job, state="running", ended_at=None)

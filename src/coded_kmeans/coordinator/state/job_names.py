@@ -50,7 +50,8 @@ def select_current_job(
     job = select_job(jobs, reference, action=None)
     if reference.job_date or job.ended_at is None:
         return job
-    if get_time() < max((job.sealed_at or job.ended_at) + NIGHT_SECONDS, job.ended_at + job.window_seconds):
+    window_end = 0.0 if job.is_end_estimated else job.ended_at + job.window_seconds
+    if get_time() < max((job.sealed_at or job.ended_at) + NIGHT_SECONDS, window_end):
         return job
     message = (
         f"'{reference}' names no current job: the newest is {describe_job(job)}, which ended at "
