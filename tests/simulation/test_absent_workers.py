@@ -1,9 +1,12 @@
 """Losses of the metadata while replaced workers, or the only holder of an unconfirmed record, are absent."""
 
+import asyncio
+
 import pytest
 
 from coded_kmeans.errors import UnavailableError
-from tests.simulation.recovery import start_recovery_cluster
+from coded_kmeans.worker.shares import ShareStore
+from tests.simulation.recovery import ROWS, start_recovery_cluster
 
 
 @pytest.mark.parametrize("is_wiped", [False, True])
@@ -42,3 +45,29 @@ def test_unconfirmed_change_on_an_absent_worker_undoes_no_later_receipt(method, 
             machine.start()
         cluster.advance_time(5)
         cluster.finish_job(job_id, "a")
+
+
+@pytest.mark.parametrize("hung_count", [1, 6])
+def test_unconfirmed_change_that_waits_in_a_hung_disk_undoes_no_later_receipt(monkeypatch, hung_count):
+    async def write_after_delay(store, name, data):
+        while store in hung_stores:
+            await asyncio.sleep(0.1)
+        await write(store, name, data)
+
+    hung_stores, write = [], ShareStore.write
+    monkeypatch.setattr(ShareStore, "write", write_after_delay)
+    with start_recovery_cluster() as cluster:
+        job_id, saved = cluster.create_job("ab"), cluster.save_store()
+        hung_stores += [each.service._store for each in cluster.workers[:hung_count]]
+        with cluster.stop_machines(cluster.workers[hung_count:]):
+            with pytest.raises(UnavailableError):
+                cluster.call("a", "withdraw_upload", job_id, "rows")
+            cluster.restart_coordinators(saved)
+        upload = cluster.start_call("a", "upload", job_id, ROWS["a"], name="rows")
+        cluster.run_until(upload.done)
+        has_receipt = upload.exception() is None
+        assert has_receipt == (hung_count == 1)
+        cluster.advance_time(2)
+        hung_stores.clear()
+        cluster.advance_time(5)
+        cluster.finish_job(job_id, "ab" if has_receipt else "b")

@@ -40,7 +40,8 @@ class RecordStore:
         """By job id or CLUSTER_SCOPE, and by name."""
         self._generation_numbers: set[int] = set()
         self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
-        self._pending_names: set[str] = set()
+        self._pending_names: dict[str, asyncio.Event] = {}
+        """The records that are being stored. Each event is set when that has ended."""
 
     def _get_digest(self, name: str) -> str | None:
         return self.digests.get(parse_object_name(name)[0], {}).get(name)
@@ -92,7 +93,7 @@ class RecordStore:
         job_id, kind, _ = parse_object_name(name := message.name)
         if name in self._pending_names or self._get_digest(name) is not None:
             return
-        self._pending_names.add(name)
+        self._pending_names[name] = asyncio.Event()
         try:
             async with self._locks.setdefault(name if job_id == CLUSTER_SCOPE else job_id, asyncio.Lock()):
                 if kind not in ("tombstone", "revocation"):
@@ -102,7 +103,12 @@ class RecordStore:
                 await self._store.write(name, data)
                 await self.read_record(name)
         finally:
-            self._pending_names.discard(name)
+            self._pending_names.pop(name).set()
+
+    async def wait_for_writes(self) -> None:
+        """Wait until every record that is being stored now has been reported, or has failed."""
+        for event in list(self._pending_names.values()):
+            await event.wait()
 
     async def _has_contradiction(self, name: str, data: bytes) -> bool:
         """Return whether a seal or a job's latest record would lack an upload, a withdrawal or an extension."""

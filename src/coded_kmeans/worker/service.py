@@ -233,8 +233,11 @@ class Worker:
                 self._tasks.create_task(_log_disk_error(self._records.delete_records(message)))
 
     async def _send_record(self, link: _CoordinatorLink, name: str) -> None:
-        content = await self._records.read_record(name) if is_record_name(name) else None
-        link.send(RecordContent(name), content or b"")
+        if is_record_name(name):
+            link.send(RecordContent(name), await self._records.read_record(name) or b"")
+        else:  # A request for a report.
+            await self._records.wait_for_writes()
+            link.send(RecordContent(name))
 
     def _start_attempt(self, link: _CoordinatorLink, plan: Plan) -> None:
         position = plan.workers.index(self._index)

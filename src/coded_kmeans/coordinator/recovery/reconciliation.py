@@ -247,7 +247,7 @@ class Recovery:
             self._next_deletion_time = self._loop.time() + SCAN_SECONDS / 2
             for index in sorted(responsive.intersection(copies)):
                 context.registry.links[index].send(DeleteRecords(copies[index], generation.number))
-        verified = responsive.difference(copies)
+        verified = responsive.difference(copies).intersection(iterate_mask(self._collect_reports()))
         remaining = tuple(index for index in generation.unverified_workers if index not in verified)
         generation = replace(generation, unverified_workers=remaining, cluster_id=context.cluster.cluster_id)
         if generation != view.generation:
