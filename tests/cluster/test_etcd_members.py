@@ -218,3 +218,15 @@ def test_follower_keeps_its_vote_while_the_proposer_may_be_starting():
     for now, expected_token in ((PROPOSER_TIMEOUT_SECONDS, None), (PROPOSER_TIMEOUT_SECONDS + 1, late.vote)):
         assert follower.update_vote({0: late.vote}, now) is None
         assert late.update_vote({2: follower.vote}, now) == expected_token
+
+
+@pytest.mark.parametrize("last_start_time", [0, 10, 25])
+def test_majority_elects_a_token_while_the_first_proposer_keeps_crashing(last_start_time):
+    elections, winners = {index: TokenElection(index, quorum=2) for index in range(3)}, set()
+    for now in range(last_start_time + 40):
+        indexes = [index for index, is_up in enumerate((now % 4 < 2, True, now >= last_start_time)) if is_up]
+        for index in indexes:
+            if elections[index].update_vote({each: elections[each].vote for each in indexes if each != index}, now):
+                winners.add(index)
+                elections[index] = TokenElection(index, quorum=2)
+    assert winners == {0, 1}

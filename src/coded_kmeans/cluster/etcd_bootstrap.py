@@ -5,6 +5,7 @@ cannot disturb a new one. Raft's safety does not depend on the agreement, becaus
 """
 
 import json
+import math
 import os
 import secrets
 import socket
@@ -41,19 +42,36 @@ class TokenElection:
     def __init__(self, index: int, quorum: int) -> None:
         self._index, self._quorum = index, quorum
         self._followed_index, self._answered_at = index, 0.0
-        self.vote = secrets.token_hex(16)
+        self._start_deadline = math.inf
+        self._exclusion_deadlines: dict[str, float] = {}
+        """For the proposers that had a quorum and started no etcd. One that is restarted must not win every time."""
+        self.vote = self._create_token()
+
+    def _create_token(self) -> str:
+        return f"{self._index}-{secrets.token_hex(16)}"
 
     def update_vote(self, votes: Mapping[int, str], now: float) -> str | None:
         """`votes` has those of the reachable peers. Return this member's own proposal if a quorum supports it."""
-        is_following = self._followed_index != self._index
-        if is_following and self._followed_index not in votes and now > self._answered_at + PROPOSER_TIMEOUT_SECONDS:
-            is_following, self.vote = False, secrets.token_hex(16)
-        if not is_following:
+        if has_failed := now > self._start_deadline:
+            self._exclusion_deadlines[_parse_proposer(self.vote)] = now + 2 * PROPOSER_TIMEOUT_SECONDS
+        excluded = {proposer for proposer, deadline in self._exclusion_deadlines.items() if now < deadline}
+        votes = {index: vote for index, vote in votes.items() if _parse_proposer(vote) not in excluded}
+        is_silent = self._followed_index not in votes and now > self._answered_at + PROPOSER_TIMEOUT_SECONDS
+        if self._followed_index != self._index and (has_failed or is_silent):
+            self._followed_index, self.vote, self._start_deadline = self._index, self._create_token(), math.inf
+        if self._followed_index == self._index:
             self._followed_index = min([self._index, *votes])
         if self._followed_index in votes:
             self.vote, self._answered_at = votes[self._followed_index], now
-        has_quorum = 1 + list(votes.values()).count(self.vote) >= self._quorum
-        return self.vote if has_quorum and self._followed_index == self._index else None
+        if 1 + list(votes.values()).count(self.vote) >= self._quorum:
+            if self._followed_index == self._index:
+                return self.vote
+            self._start_deadline = min(self._start_deadline, now + PROPOSER_TIMEOUT_SECONDS)
+        return None
+
+
+def _parse_proposer(token: str) -> str:
+    return token.partition("-")[0]
 
 
 def _serve_votes(member: MemberConfig, election: TokenElection) -> None:
