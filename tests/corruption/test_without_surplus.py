@@ -16,6 +16,7 @@ from coded_kmeans.fields.binary import BINARY_FIELD, NO_ROWS
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.mpc.conversion.coordinates import _CoordinateExchange
 from coded_kmeans.mpc.masks.encoding import NO_SEED
+from coded_kmeans.mpc.primitives import recomputation
 from coded_kmeans.mpc.primitives.evaluator import Wires
 from coded_kmeans.mpc.primitives.repair import repair_shares
 from coded_kmeans.mpc.primitives.reshare import reshare
@@ -25,6 +26,7 @@ from coded_kmeans.mpc.runtime.execution import Execution
 from coded_kmeans.mpc.runtime.session import ProtocolError
 from coded_kmeans.mpc.slices.messages import REPLY, RunSelection
 from coded_kmeans.planning import programs
+from tests.corruption import scenarios
 from tests.corruption.attempts import fix_planning
 from tests.corruption.campaign import MESSAGE_ROLE, run_campaign
 from tests.corruption.planted_bugs import plant_bug
@@ -81,7 +83,17 @@ def test_wrong_share_of_a_stored_mask_needs_the_second_computation():
 
 @pytest.mark.parametrize("kind", ["assign", "stored-mask assign", "update", "validate", "transfer", "repair"])
 def test_wrong_message_in_any_stage_gives_no_wrong_output(kind):
-    scenario = get_scenario(GROUP, kind, 1)
+    check_wrong_messages(get_scenario(GROUP, kind, 1))
+
+
+def test_errors_are_detected_in_a_batch_that_is_too_large_for_a_fresh_sharing(monkeypatch):
+    monkeypatch.setattr(recomputation, "MAXIMUM_COPY_MESSAGE_BYTES", 0)
+    monkeypatch.setattr(scenarios, "_get_scenario", scenarios._get_scenario.__wrapped__)
+    check_wrong_messages(scenario := get_scenario(GROUP, "assign", 1))
+    assert_detected(scenario, run_with_wrong_share(scenario, scenario.task.segments[0], get_faulty_position(scenario)))
+
+
+def check_wrong_messages(scenario):
     targets = defaultdict(list)
     for index, message in enumerate(scenario.reference.messages):
         if message.payload and message.receiver in scenario.running_positions:

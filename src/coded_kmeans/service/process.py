@@ -54,6 +54,7 @@ def run_service(process_name: str, serve: Callable[[], Awaitable[None]]) -> None
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter(process_name))
     logging.basicConfig(level=logging.INFO, handlers=[handler])
+    logging.captureWarnings(True)
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # A core dump would put shares and pads on disk.

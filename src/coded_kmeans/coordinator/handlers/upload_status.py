@@ -18,13 +18,13 @@ def list_unfinished_uploads(progress: JobProgress, peer: Identity) -> tuple[Unfi
     """Return those of `peer`, or all for an administrator."""
     return tuple(
         UnfinishedUpload(each.upload_id, each.holder, each.upload.name, each.upload.row_count, each.state)
-        for each in progress.active_stagings
+        for each in progress.retained_stagings
         if each.state != "discarded" and (peer.role == "admin" or each.holder == peer.name)
     )
 
 
 def list_own_uploads(progress: JobProgress, peer: Identity) -> UploadList:
-    stagings = progress.active_stagings if progress.job.accepts_uploads else progress.validating_stagings
+    stagings = progress.retained_stagings
     manifests = [each for each in progress.manifests if each.holder == peer.name]
     manifests.sort(key=Manifest.get_receipt_order)
     withdrawals = [each for each in progress.job.withdrawals if not (each.is_superseded or each.is_excluded)]

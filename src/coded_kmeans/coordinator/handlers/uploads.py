@@ -316,7 +316,8 @@ def _find_upload(progress: JobProgress, holder: str, upload: BeginUpload) -> tup
         manifest and manifest.version != version
     ):
         raise RefusedError(f"upload {upload.name!r} was withdrawn from job {job.job_id} after this request began")
-    if manifest and (manifest.fingerprint, manifest.row_count) != identity:
+    complete_upload = manifest or (staging.upload if staging and staging.state == "validating" else None)
+    if complete_upload and (complete_upload.fingerprint, complete_upload.row_count) != identity:
         raise InvalidInputError(
             f"job {job.job_id} already has an upload named {upload.name!r} with other rows; "
             "withdraw it or use another name"

@@ -20,7 +20,7 @@ from coded_kmeans.net.interface import Identity
 
 
 def _find_name(progress: JobProgress, holder: str, upload_id: str) -> str:
-    names = {each.upload_id: each.upload.name for each in progress.active_stagings if each.holder == holder}
+    names = {each.upload_id: each.upload.name for each in progress.retained_stagings if each.holder == holder}
     names |= {each.upload_id: each.name for each in progress.manifests if each.holder == holder}
     if upload_id not in names:
         raise NotFoundError(f"holder {holder!r} has no upload with id {upload_id} in job {progress.job.job_id}")

@@ -1,0 +1,43 @@
+"""Requests about an upload that is complete, but has no verdict yet."""
+
+from contextlib import contextmanager
+from unittest import mock
+
+import pytest
+
+from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
+from coded_kmeans.errors import InvalidInputError, RefusedError
+from tests.simulation.recovery import ROWS, start_recovery_cluster
+
+
+@contextmanager
+def delay_validation(cluster, job_id):
+    """Holder b's client ends during the validation."""
+    with mock.patch.object(GroupDriver, "_can_start", return_value=False):
+        upload = cluster.start_call("b", "upload", job_id, ROWS["b"], name="rows")
+        cluster.advance_time(3)
+        upload.cancel()
+        yield
+
+
+def test_other_rows_do_not_replace_a_complete_upload():
+    with start_recovery_cluster() as cluster:
+        with delay_validation(cluster, job_id := cluster.create_job()):
+            correction = cluster.start_call("b", "upload", job_id, ROWS["c"], name="rows")
+            cluster.advance_time(3)
+        cluster.run_until(correction.done)
+        with pytest.raises(InvalidInputError, match="withdraw it"):
+            correction.result()
+        cluster.finish_job(job_id, "ab")
+
+
+def test_cancelled_job_lists_the_upload_that_its_retry_includes():
+    with start_recovery_cluster() as cluster:
+        with delay_validation(cluster, job_id := cluster.create_job()):
+            cluster.call("admin", "seal_job", job_id)
+            cluster.call("admin", "cancel_job", job_id)
+        assert [each.name for each in cluster.call("b", "list_unfinished_uploads", job_id)] == ["rows"]
+        with pytest.raises(RefusedError, match="cannot be withdrawn"):
+            cluster.call("b", "withdraw_upload", job_id, "rows")
+        cluster.call("admin", "retry_job", job_id)
+        cluster.assert_result(job_id, "ab")
