@@ -265,3 +265,26 @@ The slowest was `interrupt_conversion_roles` with 390 s, against 228 s for the n
 
 Not run: the soak with `--checked` or `--participate`, the memory measurements, and the simulation's variants above (groups of 12 to 16, the smallest slices,
 and rotating pauses, including seed 400311).
+
+## Lost metadata writes and degraded workers
+
+Release 0.3.0 passed every test although a rolled-back store or successive replacements lost data, because no harness injected them.
+
+| Harness | Faults | Runs | Failed |
+|---|---|--:|--:|
+| Real processes, `recovery_scenarios.py` | etcd rolled back across a cutoff or emptied, partitioned coordinators, duplicated requests, 5 of 7 workers replaced, disks lost before a commit | 12, seeds 0 to 4 | 0 |
+| `test_combined_faults.py` | The same in one history, with degraded disks | 12 at first; 95 later | 2; 0 |
+| Seeds from 500,000 | Degraded disks and links, failing coordinators, duplicated requests, a replaced group | 14 at first; 70 later | 1; 0 |
+
+The three failures were bugs of the system. A worker that cannot store counted as healthy [in a sweep](bugs/sweep-counts-unwritable-worker.md) and in the choice of
+a lease's owner, and a coordinator that was cut off from the spares refused a replacement. Of the 95 later histories, 51 cut no coordinator off from only spares.
+Those histories abandon an upload after 30 s, because it rightly waits while more than S workers are faulty. So only a directed test covers the lease.
+
+The main simulation gets no rollbacks, because its workload and its invariants read the store as the truth.
+
+Seed 303 with `--participate` passed twice each for `mix_faults` and `fill_disks`, in 340 to 801 s, with up to 64 runnable processes on 8 cores.
+
+| Check | Earlier fixes had made it | Now |
+|---|---|---|
+| Deletion of an uncommitted result | Permitted if S further silent holders would prevent its repair | They must also have been down, paused or cut off. A planted deletion of a repairable result passed before, and is detected. |
+| Blocked batches in `test_stragglers.py` | Observed only after the delayed batches had finished | Observed at every admission. The original window began with the ninth batch, which starts only 0.6 s after the injected delay ends. |

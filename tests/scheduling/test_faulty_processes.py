@@ -8,6 +8,7 @@ from datetime import UTC, datetime, timedelta
 import pytest
 
 from coded_kmeans.client.sync_client import Client
+from coded_kmeans.cluster.addresses import is_listening
 from coded_kmeans.cluster.temporary import start_temporary_cluster
 from coded_kmeans.coordinator.scheduling.retry_policy import RETEST_COUNT, SUSPECT_COUNT
 from coded_kmeans.fields.prime import PRIME_FIELD
@@ -46,6 +47,7 @@ class PatchableCluster(RunningCluster):
         source = f"{patch}\nimport runpy\nrunpy.run_module('coded_kmeans.{role}', run_name='__main__')"
         command = [sys.executable, "-c", source, self.directory / f"{role}s/{index}/config.toml"]
         self._stack.callback(self._stack.enter_context(subprocess.Popen(command)).kill)
+        wait_until(lambda: is_listening(getattr(self.config, f"{role}_addresses")[index]))
 
     def wait_for_status(self, condition):
         wait_until(lambda: condition(self.admin.get_cluster_status()))
