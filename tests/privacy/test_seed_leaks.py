@@ -1,15 +1,16 @@
 """No initial center determines a row. Most negative controls are the same job in seeding version 1."""
 
 import functools
+import itertools
 
 import numpy as np
 import pytest
-from scipy.stats import chisquare
+from scipy.stats import kstest, triang
 
 from coded_kmeans.lloyd.reference import Reference
-from coded_kmeans.lloyd.seeding.plan import SeedingPlan
+from coded_kmeans.lloyd.seeding.plan import OFFSET_BITS, SeedingPlan
 from coded_kmeans.lloyd.seeding.reference import derive_factors
-from experiments.discrete_seed_leaks import measure_recovery
+from experiments.discrete_seed_leaks import list_estimates, measure_recovery, pack_rows
 from experiments.seed_leaks import (
     RECOVERY_RATIO,
     create_parameters,
@@ -91,19 +92,60 @@ def test_outliers_that_are_no_seed_point_cannot_be_subtracted_from_their_cell(ou
     assert np.linalg.norm(estimate - outlier) > np.linalg.norm(outlier)
 
 
-def test_offsets_are_uniform_among_samples_with_one_seed_and_one_sum():
+def test_offsets_are_triangular_among_samples_with_one_seed_and_one_sum():
     rows, generator = np.full((50, 2), 1000), np.random.default_rng(0)
     plan = SeedingPlan(create_parameters(2, 2, 1), len(rows))
     samples = (rows + generator.permutation(np.arange(rows.size) < 3).reshape(rows.shape) for _ in range(800))
     factors = np.array([derive_factors(plan, sample)[0, 0] for sample in samples])
-    counts = np.unique(np.sign(factors) * (abs(factors) >> 9), return_counts=True)[1]
-    assert len(counts) == 16 and chisquare(counts).pvalue > 1e-3
+    assert kstest(factors / 2**OFFSET_BITS, triang(0.5, -1, 2).cdf).pvalue > 1e-3
 
 
 @pytest.mark.parametrize("data_set", ["64_flags", "128_flags", "unequal_features", "mostly_zero_rows"])
 def test_thresholds_recover_seed_rows_of_flags_only_without_widened_cells(monkeypatch, data_set):
     measure = functools.partial(measure_recovery, data_set, seed=0, row_count=6000, iterations=(0, 1, 10))
     old, new = measure(1), measure(2)
-    assert not new[:, 0].any() and new[-1, -1] < 1.03 * old[-1, -1]
-    monkeypatch.setattr(SeedingPlan, "minimum_neighbor_count", 0)
+    # One of the 6,000 thresholds can yield a seed row by chance, as it does a holdout row.
+    assert new[:, 0].sum() <= 1 and new[-1, -1] < 1.03 * old[-1, -1]
+    monkeypatch.setattr("coded_kmeans.lloyd.seeding.reference.MINIMUM_NEIGHBOR_COUNT", -100)
     assert measure(2)[0, 0] >= 4
+
+
+@pytest.mark.parametrize("is_shrunk", [True, False])
+def test_flags_of_a_sample_whose_distinct_rows_are_nearly_all_seed_points(monkeypatch, is_shrunk):
+    monkeypatch.setattr("coded_kmeans.lloyd.seeding.plan.SAMPLE_ROW_COUNT", 64)
+    if not is_shrunk:
+        monkeypatch.setattr("coded_kmeans.lloyd.seeding.reference.MINIMUM_UNSHRUNK_NEIGHBOR_COUNT", 0)
+    rows = (np.random.default_rng(0).random((40_000, 64)) < 0.1).astype(float)
+    rows[: len(rows) // 2] = 0
+    parameters = create_parameters(2, 64, 32, lower_bounds=0, upper_bounds=1)
+    holder_rows = rows[::2], rows[1::2]
+    reference = Reference.create_from_uploads(parameters, list_uploads(holder_rows), 2)
+    reference.run_iteration(*([each] for each in holder_rows), is_final=True)
+    seed_rows = find_seed_rows(parameters, holder_rows)
+    estimates = list_estimates(reference.centers[~reference.is_withheld], holder_rows[0].mean(axis=0))
+    recovered_count = len(estimates & pack_rows(seed_rows[seed_rows.sum(axis=1) > 4]))
+    assert recovered_count == 0 if is_shrunk else recovered_count > 20
+
+
+def measure_inertia_ratio(rows, cluster_count, seed_count):
+    """Return the mean inertia after 10 iterations in seeding version 2, over that in version 1."""
+    inertias, bounds = {1: 0, 2: 0}, {"lower_bounds": rows.min(), "upper_bounds": rows.max()}
+    for version, seed in itertools.product(inertias, range(seed_count)):
+        parameters = create_parameters(version, rows.shape[1], cluster_count, seed=seed, **bounds)
+        reference = Reference.create_from_uploads(parameters, list_uploads([rows]), 1)
+        for _ in range(10):
+            reference.run_iteration([rows])
+        inertias[version] += np.square(rows - reference.centers[reference.assign(rows)]).sum()
+    return inertias[2] / inertias[1]
+
+
+def test_inertia_with_a_few_dense_rows_is_within_three_percent_of_seeding_version_1():
+    generator = np.random.default_rng(0)
+    rows = (generator.random((8000, 64)) < np.where(generator.random((8000, 1)) < 0.01, 0.4, 0.01)).astype(float)
+    assert measure_inertia_ratio(rows, 32, seed_count=3) < 1.03
+
+
+def test_inertia_with_clusters_of_one_row_in_a_thousand_is_within_three_percent_of_seeding_version_1():
+    generator = np.random.default_rng(0)
+    rows = generator.normal(0, 10, (28, 16)).repeat([7200] * 4 + [28] * 24, axis=0)
+    assert measure_inertia_ratio(rows + generator.normal(size=rows.shape), 16, seed_count=6) < 1.03

@@ -12,9 +12,8 @@ from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.fields.random import RandomStream
-from coded_kmeans.lloyd.seeding import plan
+from coded_kmeans.lloyd.seeding import plan, reference
 from coded_kmeans.lloyd.seeding.comparison import decompose_values
-from coded_kmeans.lloyd.seeding.reference import perturb_points
 from coded_kmeans.planning import seeding
 from coded_kmeans.planning.programs import build_program
 from tests.circuits.test_circuits import evaluate_circuit
@@ -69,17 +68,37 @@ def test_corners_at_the_widest_distances(feature_count, precision_bits):
     check_seeding(PACKED_GROUP, parameters, [rows])
 
 
-@pytest.mark.parametrize(("neighbor_count", "cell_size", "is_widened"), [(3, 32, True), (4, 32, False), (3, 31, False)])
-def test_cell_is_widened_only_with_few_neighbors_and_enough_rows(monkeypatch, neighbor_count, cell_size, is_widened):
-    """The first two distinct rows are the seed points. The third is slightly nearer to the first."""
-    parameters, counts = create_job(2).parameters, [200, neighbor_count, cell_size - neighbor_count]
-    rows = np.repeat(points := np.array([[0, 0], [100, 0], [45, 70]]), counts, axis=0)
+@pytest.mark.parametrize(
+    ("neighbor_count", "widened_count", "is_member", "is_shrunk"),
+    [
+        (3, 32, [0, 1, 1, 1], False),
+        (4, 256, [0, 1, 1, 1], False),
+        (4, 255, [0, 1, 0, 0], False),
+        (2, 31, [0, 1, 0, 0], False),
+        (1, 31, [1, 1, 1, 0], True),
+        (1, 32, [0, 1, 1, 1], False),
+    ],
+)
+def test_thresholds_of_each_kind_of_cell(neighbor_count, widened_count, is_member, is_shrunk):
+    """Of the distinct rows, two are seed points, one is slightly nearer to the first, and one is outside both balls."""
+    parameters, counts = create_job(2).parameters, [20, neighbor_count, widened_count - neighbor_count - 1, 1]
+    rows = np.repeat(points := np.array([[0, 0], [100, 0], [45, 70], [200, 200]]), counts, axis=0)
     runner = TaskRunner(PACKED_GROUP, parameters)
     _, outputs = run_reseeding(runner, [rows], points[:2], np.ones(2, int), np.ones(2, int))[-1]
     centers = runner.layout.decode_centers(runner.objects[outputs["centers"]])
-    np.testing.assert_array_equal(centers, perturb_points(parameters, rows, points[:2]))
-    monkeypatch.setattr(plan.SeedingPlan, "minimum_neighbor_count", 0)
-    assert (centers != perturb_points(parameters, rows, points[:2])).any(axis=1).tolist() == [False, is_widened]
+    np.testing.assert_array_equal(centers, reference.perturb_points(parameters, rows, points[:2]))
+    distances = np.square(rows - points[:2, None]).sum(axis=2)
+    cell = reference._choose_cell(distances[1], distances.min(axis=0), 100**2, is_reseeding=True)
+    np.testing.assert_equal(cell, (np.repeat(is_member, counts), is_shrunk))
+
+
+def test_seed_point_without_rows_is_shrunk_only_in_a_reseeding():
+    parameters, rows = create_job(3).parameters, np.array([[50, 60], [70, 80]])
+    assert not check_seeding(PACKED_GROUP, parameters, [rows])[2].any()
+    runner, points = TaskRunner(PACKED_GROUP, parameters), np.vstack([rows, [200, 200]])
+    _, outputs = run_reseeding(runner, [rows], points, np.ones(3, int), np.ones(3, int))[-1]
+    centers = runner.layout.decode_centers(runner.objects[outputs["centers"]])
+    np.testing.assert_array_equal(centers, reference.perturb_points(parameters, rows, points, is_reseeding=True))
 
 
 def test_flags_with_widened_cells():
@@ -95,7 +114,7 @@ def test_single_row_leaves_room_for_a_multiple_of_its_distance():
 
 def test_centers_beyond_the_distinct_rows_are_zero():
     centers = check_seeding(PACKED_GROUP, create_job().parameters, [np.array([[5, 6], [7, 8]] * 4)] * 2)
-    assert sorted(centers[:2].tolist()) == [[5, 6], [7, 8]] and not centers[2:].any()
+    assert np.allclose(sorted(centers[:2].tolist()), [[5, 6], [7, 8]], atol=1) and not centers[2:].any()
 
 
 def test_sample_of_several_runs_of_equally_long_uploads(monkeypatch):

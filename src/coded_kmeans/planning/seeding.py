@@ -81,7 +81,7 @@ def choose_pack_column_count(layout: ShareLayout, plan: SeedingPlan, batch_block
 def choose_perturbed_center_count(layout: ShareLayout, plan: SeedingPlan, batch_block_limit: int) -> int:
     """Return how many centers one task perturbs. Only the comparisons with the sample use all slots."""
     parameters, column_count = plan.parameters, get_sample_format(layout.group, plan).shape[1]
-    comparison_count = 2 * column_count + parameters.cluster_count + 2 * len(plan.list_roots())
+    comparison_count = 3 * column_count + parameters.cluster_count + 2 * len(plan.list_roots())
     score_count = SCORES_PER_TRIAL_ROW // 2 * comparison_count + SCORES_PER_CENTER_VALUE * parameters.feature_count
     return min(max(_count_task_scores(layout, batch_block_limit) // score_count, 1), parameters.cluster_count)
 

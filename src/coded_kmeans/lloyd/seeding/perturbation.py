@@ -10,7 +10,9 @@ its seed point's cell in the sample, plus a secret offset whose amplitude has th
 | `sqrt(count * gap)` | A cell of few rows, or of equal ones |
 
 The mean of the nearest rows is shifted towards the seed point in every feature, and the signs of that shift determine
-discrete features (leak). A seed point without enough similar rows therefore gets a wider, overlapping cell.
+discrete features (leak). A seed point without enough similar rows therefore gets a wider, overlapping cell. If
+that has too few rows, its center is the mean of a ball around it plus `1 / sqrt(d)` of its difference from that mean.
+The offset then hides each feature, while the center stays the nearest one of a rare, remote cluster.
 """
 
 import functools
@@ -29,8 +31,11 @@ from coded_kmeans.lloyd.seeding.plan import (
     COMPARABLE_BITS,
     DISTANCE_RATIO,
     KEY_WORD_COUNT,
+    MINIMUM_NEIGHBOR_COUNT,
+    MINIMUM_UNSHRUNK_NEIGHBOR_COUNT,
     MINIMUM_WIDENED_ROW_COUNT,
     OFFSET_BITS,
+    WIDENED_ROWS_PER_NEIGHBOR,
     SeedingPlan,
 )
 from coded_kmeans.lloyd.seeding.rounds import SeedingState, encode_row_values, encode_row_weights
@@ -46,31 +51,50 @@ def _broadcast_values(values: Sharing, *shape: int) -> Sharing:
     return rearrange(lambda shares: np.broadcast_to(shares, shape), values)
 
 
-def _compare_margins(margins: Sharing, plan: SeedingPlan) -> Sharing:
-    """Return where the products `margins`, of up to DISTANCE_RATIO times a distance, are positive."""
-    is_positive = find_positive(reshare(margins), plan.distance_bits + DISTANCE_RATIO.bit_length())
-    margins.program.stage = "cells"
-    return is_positive
+def _choose_cell_kinds(
+    neighbor_counts: Sharing, widened_counts: Sharing, plan: SeedingPlan, is_reseeding: bool
+) -> tuple[Sharing, Sharing]:
+    """Return is_widened[point] and is_shrunk[point], of which at most one is 1."""
+    program = widened_counts.program
+    bit_count = (WIDENED_ROWS_PER_NEIGHBOR * (plan.row_count + MINIMUM_NEIGHBOR_COUNT)).bit_length()
+    margins = [
+        widened_counts + 1 - (neighbor_counts + 1 - MINIMUM_NEIGHBOR_COUNT) * WIDENED_ROWS_PER_NEIGHBOR,
+        MINIMUM_UNSHRUNK_NEIGHBOR_COUNT - neighbor_counts,
+        widened_counts + 1 - MINIMUM_WIDENED_ROW_COUNT,
+        widened_counts + int(is_reseeding),
+    ]
+    is_positive, program.stage = find_positive(concatenate(margins), bit_count).reshape(len(margins), -1), "cells"
+    has_few_neighbors, can_widen, may_be_row = is_positive[:2], is_positive[2:3], is_positive[3:]
+    kinds = reshare(has_few_neighbors * concatenate([can_widen, may_be_row - can_widen]))
+    return kinds[0], kinds[1]
 
 
-def _choose_ratios(own_distances: Sharing, distances: Sharing, gaps: Sharing, plan: SeedingPlan) -> Sharing:
-    """Return DISTANCE_RATIO for each point of own_distances[point, column] whose cell is widened, and otherwise 1."""
-    program, weights = gaps.program, encode_row_weights(gaps.program, plan)
-    neighbor_margins = gaps[:, None] * weights[None] - own_distances * DISTANCE_RATIO
-    margins = concatenate([neighbor_margins, distances * DISTANCE_RATIO + weights - own_distances])
-    counts = reshare_slot_sum(_compare_margins(margins, plan).sum(axis=1)).reshape(2, -1)
-    differences = concatenate([plan.minimum_neighbor_count - counts[0], MINIMUM_WIDENED_ROW_COUNT - counts[1]])
-    bit_count = max(MINIMUM_WIDENED_ROW_COUNT, plan.row_count).bit_length()
-    is_below_minimum, program.stage = find_positive(differences, bit_count).reshape(2, -1), "cells"
-    return reshare(is_below_minimum[0] * (1 - is_below_minimum[1])) * (DISTANCE_RATIO - 1) + 1
+def _choose_cells(
+    sample: Sharing, distances: Sharing, points: Sharing, gaps: Sharing, plan: SeedingPlan, is_reseeding: bool
+) -> tuple[Sharing, Sharing]:
+    """Return is_member[point, column] for the cells of `points`, and is_shrunk[point]."""
+    program, weights = sample.program, encode_row_weights(sample.program, plan)[None]
+    own_distances = (points * points).sum(axis=1)[:, None] + sample[-1] - points @ sample[:-1] * 2
+    row_gaps, negated_distances = gaps[:, None] * weights, weights - own_distances
+    margins = [
+        row_gaps - own_distances * DISTANCE_RATIO,
+        negated_distances + distances * DISTANCE_RATIO,
+        negated_distances + row_gaps * DISTANCE_RATIO,
+        negated_distances + distances,
+    ]
+    is_positive = find_positive(reshare(concatenate(margins)), plan.distance_bits + DISTANCE_RATIO.bit_length())
+    is_positive, program.stage = is_positive.reshape(len(margins), len(points), -1), "cells"
+    counts = reshare_slot_sum(is_positive[:2].sum(axis=2))
+    is_widened, is_shrunk = _choose_cell_kinds(counts[0], counts[1], plan, is_reseeding)
+    is_in_widened_cell, is_in_ball = is_positive[1], is_positive[2]
+    is_member = is_widened[:, None] * is_in_widened_cell + is_shrunk[:, None] * is_in_ball
+    is_member += (1 - is_widened - is_shrunk)[:, None] * reshare(is_in_ball * is_positive[3])
+    return reshare(is_member), is_shrunk
 
 
-def _sum_cells(sample: Sharing, distances: Sharing, points: Sharing, gaps: Sharing, plan: SeedingPlan) -> Sharing:
-    """Return totals[point, feature + count + squared error] of the rows in the cells of `points`."""
-    weights, norms = encode_row_weights(sample.program, plan), (points * points).sum(axis=1)[:, None]
-    own_distances = norms + sample[-1] - points @ sample[:-1] * 2
-    ratios = _choose_ratios(own_distances, distances, gaps, plan)
-    is_member = _compare_margins(ratios[:, None] * distances[None] + weights - own_distances, plan)
+def _sum_cells(sample: Sharing, distances: Sharing, is_member: Sharing, plan: SeedingPlan) -> Sharing:
+    """Return totals[point, feature + count + squared error] of the rows with is_member[point, column]."""
+    weights = encode_row_weights(sample.program, plan)
     return reshare_slot_sum(is_member @ concatenate([sample[:-1], weights[None], distances[None]]).swap_axes(0, 1))
 
 
@@ -123,25 +147,25 @@ def _derive_factors(sample: Sharing, indexes: range, plan: SeedingPlan) -> Shari
     generate = functools.partial(_embed_counters, indexes.start * feature_count, unit_count)
     key_bits = _broadcast_values(key.reshape(-1, 1), key.size, unit_count)
     inputs = generate_constants(program, BINARY_FIELD, generate), key_bits
-    bits = convert_to_prime(evaluate_circuit(build_simon_circuit(), concatenate(inputs))[: OFFSET_BITS + 1])
+    bits = convert_to_prime(evaluate_circuit(build_simon_circuit(), concatenate(inputs))[: 2 * OFFSET_BITS])
     program.stage = "offsets"
-    factors = (recompose_bits(bits[:-1]) + (1 << OFFSET_BITS)) * (1 - bits[-1] * 2)
-    return reshare(factors[:value_count]).reshape(-1, feature_count)
+    factors = recompose_bits(bits[:OFFSET_BITS] - bits[OFFSET_BITS:])
+    return factors[:value_count].reshape(-1, feature_count)
 
 
 def _divide_and_reflect(numerators: Sharing, counts: Sharing, plan: SeedingPlan) -> Sharing:
     """Divide by `counts * plan.offset_divisor`, round, and reflect into the range of a coordinate. Count 0 gives 0.
 
-    An offset is below three times that range, so four times the range makes a quotient positive and adds three bits.
+    An offset is below six times that range, so eight times the range makes a quotient positive and adds four bits.
     """
     program, value_bits = numerators.program, plan.coordinate_bits
-    bit_count = plan.row_count.bit_length() + plan.offset_divisor.bit_length() + value_bits + 3
+    bit_count = plan.row_count.bit_length() + plan.offset_divisor.bit_length() + value_bits + 4
     divisors = counts * plan.offset_divisor
-    shifted = numerators + divisors * (4 << value_bits) + counts * (plan.offset_divisor // 2)
+    shifted = numerators + divisors * (8 << value_bits) + counts * (plan.offset_divisor // 2)
     operands = concatenate([shifted[None], _broadcast_values(divisors, 1, *shifted.shape)]).reshape(2, -1)
     words, program.stage = decompose_words(operands, bit_count), "division"
     fallback = encode_constant(program, BINARY_FIELD, 0, 1, *words.shape[1:])
-    bits = evaluate_circuit(build_division_circuit(bit_count, value_bits + 3, 1, 1, 1), concatenate([words, fallback]))
+    bits = evaluate_circuit(build_division_circuit(bit_count, value_bits + 4, 1, 1, 1), concatenate([words, fallback]))
     reflected = convert_to_prime(bits[:value_bits] + bits[value_bits])
     return recompose_bits(reflected)[: shifted.size].reshape(*shifted.shape)
 
@@ -157,13 +181,17 @@ def perturb_points(
     points = state.centers.reshape(-1, feature_count)[: plan.parameters.cluster_count]
     own_points, program.stage = points[indexes.start : indexes.stop], "cells"
     gaps = _compute_gaps(points, indexes, plan)
-    totals = _sum_cells(sample, state.distances, own_points, gaps, plan)
+    is_member, is_shrunk = _choose_cells(sample, state.distances, own_points, gaps, plan, is_reseeding)
+    totals = _sum_cells(sample, state.distances, is_member, plan)
     sums, counts, errors = totals[:, :-2], totals[:, -2], totals[:, -1]
     if is_reseeding:
         is_empty, program.stage = 1 - find_positive(counts, plan.row_count.bit_length()), "cells"
         sums, counts = sums + reshare(own_points * is_empty[:, None]), counts + is_empty
     squares = concatenate([errors, counts, reshare(counts * gaps)])
     roots, program.stage = _compute_roots(squares, plan).reshape(3, -1), "offsets"
-    amplitudes = reshare(roots[0] * (roots[1] + 3) + roots[2])
-    offsets = reshare(amplitudes[:, None] * _derive_factors(sample, indexes, plan))
+    products = (roots[0] * (roots[1] + 3) + roots[2])[:, None], (roots[1] * roots[2])[:, None]
+    terms = reshare(concatenate([*products, own_points * counts[:, None] - sums], axis=1))
+    amplitudes = reshare((1 - is_shrunk) * terms[:, 0] + is_shrunk * terms[:, 1])
+    shifts = is_shrunk[:, None] * terms[:, 2:] * (1 << OFFSET_BITS)
+    offsets = reshare(shifts + amplitudes[:, None] * _derive_factors(sample, indexes, plan))
     return _divide_and_reflect(sums * plan.offset_divisor + offsets, counts[:, None], plan)

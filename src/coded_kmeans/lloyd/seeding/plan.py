@@ -23,12 +23,16 @@ COMPARABLE_BITS = 53
 """A difference takes one more bit, and the highest privacy threshold 7 guard bits of the field's 61."""
 DRAW_BITS = 20
 KEY_WORD_COUNT = 4
-OFFSET_BITS = 12
-"""The random bits in the magnitude of each coordinate of an offset."""
+OFFSET_BITS = 14
+"""Each coordinate of an offset is the difference of two random integers of this many bits."""
 ROOT_BITS = 3
 """The leading bits of a square root that an offset's amplitude depends on."""
 DISTANCE_RATIO = 3
-"""Of a seed point's gap to its neighbors' squared distances, and of the squared distances in a widened cell."""
+"""Of a seed point's gap to its neighbors' squared distances, of its ball to its gap, and within a widened cell."""
+MINIMUM_NEIGHBOR_COUNT, WIDENED_ROWS_PER_NEIGHBOR = 4, 256
+"""A cell is widened below this count plus one per so many rows of the widened cell, for neighbors by chance."""
+MINIMUM_UNSHRUNK_NEIGHBOR_COUNT = 2
+"""A seed point with fewer neighbors, whose cell cannot be widened, is shrunk towards the mean of its ball."""
 MINIMUM_WIDENED_ROW_COUNT = 32
 """A smaller widened cell would merge rare, remote clusters, and its center would attract none of them."""
 MAXIMUM_SORTED_UPLOAD_COUNT = 128
@@ -116,14 +120,9 @@ class SeedingPlan:
         return self.distance_bits + self.row_count.bit_length()
 
     @property
-    def minimum_neighbor_count(self) -> int:
-        """A seed point with fewer neighbors gets a widened cell. Chance alone gives it more in a larger sample."""
-        return 4 + self.row_count // 1024
-
-    @property
     def offset_divisor(self) -> int:
-        """An offset is its amplitude times its factors over this, so its norm is at most half of the amplitude."""
-        return 4 * math.isqrt(self.parameters.feature_count << 2 * OFFSET_BITS)
+        """An offset is its amplitude times its factors over this, so its norm is about 0.4 times the amplitude."""
+        return math.isqrt(self.parameters.feature_count << 2 * OFFSET_BITS)
 
     def list_roots(self) -> NDArray[np.int64]:
         """Return the ascending integers of at most ROOT_BITS significant bits whose squares fit a potential."""

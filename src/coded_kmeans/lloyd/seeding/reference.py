@@ -12,9 +12,12 @@ from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.seeding.plan import (
     DISTANCE_RATIO,
     DRAW_BITS,
+    MINIMUM_NEIGHBOR_COUNT,
+    MINIMUM_UNSHRUNK_NEIGHBOR_COUNT,
     MINIMUM_WIDENED_ROW_COUNT,
     OFFSET_BITS,
     ROOT_BITS,
+    WIDENED_ROWS_PER_NEIGHBOR,
     SeedingPlan,
     choose_sampled_rows,
     generate_sort_coefficients,
@@ -121,13 +124,27 @@ def derive_factors(plan: SeedingPlan, rows: NDArray[np.int64]) -> NDArray[np.int
     words = plan.generate_key_coefficients().astype(np.int64) @ np.append(rows.sum(axis=0), rows.sum(axis=1))
     counters = np.arange(plan.parameters.cluster_count * rows.shape[1], dtype=np.uint32).reshape(-1, rows.shape[1])
     bits = encrypt_blocks((words ^ words >> 32).astype(np.uint32), counters, np.zeros_like(counters))[0]
-    magnitudes = (1 << OFFSET_BITS) + bits.astype(np.int64) % (1 << OFFSET_BITS)
-    return np.where(bits >> OFFSET_BITS & 1, -magnitudes, magnitudes)
+    high_bits, low_bits = np.divmod(bits.astype(np.int64), 1 << OFFSET_BITS)
+    return np.asarray(low_bits - high_bits % (1 << OFFSET_BITS))
 
 
 def _compute_root(value: int) -> int:
     shift = max((root := math.isqrt(value)).bit_length() - ROOT_BITS, 0)
     return root >> shift << shift
+
+
+def _choose_cell(
+    own_distances: NDArray[np.int64], distances: NDArray[np.int64], gap: int, is_reseeding: bool
+) -> tuple[NDArray[np.bool_], bool]:
+    """Return which sampled rows are in a seed point's cell, and whether the seed point is shrunk towards their mean."""
+    is_in_widened_cell, is_in_ball = own_distances <= DISTANCE_RATIO * distances, own_distances <= DISTANCE_RATIO * gap
+    neighbor_count, widened_count = (DISTANCE_RATIO * own_distances < gap).sum(), is_in_widened_cell.sum()
+    if widened_count >= MINIMUM_WIDENED_ROW_COUNT:
+        if neighbor_count < MINIMUM_NEIGHBOR_COUNT + widened_count // WIDENED_ROWS_PER_NEIGHBOR:
+            return is_in_widened_cell, False
+    elif neighbor_count < MINIMUM_UNSHRUNK_NEIGHBOR_COUNT and (widened_count or is_reseeding):
+        return is_in_ball, True
+    return is_in_ball & (own_distances == distances), False
 
 
 def perturb_points(
@@ -145,19 +162,18 @@ def perturb_points(
 
     distances = functools.reduce(np.minimum, map(compute_distances, points))
     for index, point in enumerate(points):
-        gap = np.delete(((points - point) ** 2).sum(axis=1), index).min(initial=plan.initial_distance)
-        own_distances = compute_distances(point)
-        is_isolated = (DISTANCE_RATIO * own_distances < gap).sum() < plan.minimum_neighbor_count
-        is_member = own_distances <= DISTANCE_RATIO * distances
-        if not is_isolated or is_member.sum() < MINIMUM_WIDENED_ROW_COUNT:
-            is_member = own_distances == distances
+        gap = int(np.delete(((points - point) ** 2).sum(axis=1), index).min(initial=plan.initial_distance))
+        is_member, is_shrunk = _choose_cell(compute_distances(point), distances, gap, is_reseeding)
         cell, error = rows[is_member], int(distances[is_member].sum())
         if is_reseeding and not len(cell):
             cell = point[None]
         if len(cell):
-            amplitude = _compute_root(error) * (_compute_root(len(cell)) + 3) + _compute_root(len(cell) * int(gap))
+            error_root, count_root, gap_root = map(_compute_root, (error, len(cell), len(cell) * gap))
+            amplitude = count_root * gap_root if is_shrunk else error_root * (count_root + 3) + gap_root
             divisor = len(cell) * plan.offset_divisor
             numerators = cell.sum(axis=0) * plan.offset_divisor + amplitude * factors[index]
+            if is_shrunk:
+                numerators += (point - cell).sum(axis=0) << OFFSET_BITS
             values = (numerators + divisor // 2) // divisor % (2 * limit)
             centers[index] = np.minimum(values, 2 * limit - 1 - values)
     return centers << plan.dropped_bits
