@@ -1,5 +1,6 @@
 """Tasks whose size does not follow from a batch's rows fit a worker's memory budget and the frame limit."""
 
+import itertools
 import subprocess
 import sys
 from types import SimpleNamespace
@@ -9,16 +10,16 @@ from msgspec.structs import replace
 
 from coded_kmeans.api.records import JobRecord, Manifest
 from coded_kmeans.api.requests import Segment
-from coded_kmeans.api.tasks import AssignTask, PerturbTask, SeedTask, UpdateTask
+from coded_kmeans.api.tasks import AssignTask, PerturbTask, ReseedTask, SeedTask, UpdateTask
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.release import choose_release_rule
-from coded_kmeans.lloyd.seeding.plan import SAMPLE_ROW_COUNT, SeedingPlan
+from coded_kmeans.lloyd.seeding.plan import RESEEDING_ROW_COUNT, SAMPLE_ROW_COUNT, SeedingPlan
 from coded_kmeans.net.interface import MAXIMUM_PAYLOAD_BYTES
 from coded_kmeans.planning.batches import plan_batches
 from coded_kmeans.planning.programs import build_program
 from coded_kmeans.planning.sample_tasks import SampleTasks
-from coded_kmeans.planning.seeding import choose_perturbed_center_count, choose_trial_count
+from coded_kmeans.planning.seeding import choose_perturbed_center_count, choose_trial_count, list_reseeding_splits
 from coded_kmeans.planning.sizing import (
     RESERVED_MEMORY_BYTES,
     choose_batch_block_limit,
@@ -81,6 +82,21 @@ def test_trials_of_one_task_fit_512_mib(group):
     )
     trial_count = choose_trial_count(layout, plan, choose_batch_block_limit(cluster, plan.parameters))
     check_task_size(group, SeedTask(plan.parameters, plan.row_count, (), None, 0, 1, 0, trial_count), 512 << 20)
+
+
+def test_reseeding_and_sort_fit_512_mib_in_a_group_with_one_slot():
+    group, parameters = GroupParameters(15, 4, 4, 2), create_job(64, 64, 16).parameters
+    block_limit = choose_batch_block_limit(SimpleNamespace(group=group, batch_budget_bytes=512 << 20), parameters)
+    layout, upload_ranges = ShareLayout(group, parameters), itertools.pairwise(range(0, SAMPLE_ROW_COUNT + 1, 256))
+    sample_tasks = SampleTasks(layout, [256] * 128, [[each] for each in upload_ranges], block_limit)
+    compare_tasks = sample_tasks.list_compare_tasks(())
+    tasks = compare_tasks[:1] + sample_tasks.list_order_tasks((), ("",) * len(compare_tasks))
+    splits = list_reseeding_splits(layout, SeedingPlan(parameters, RESEEDING_ROW_COUNT), block_limit)
+    for first, end in itertools.pairwise([0, *splits, None]):
+        state = "" if first else None
+        tasks.append(ReseedTask(parameters, RESEEDING_ROW_COUNT, (), "", "", None, False, first, end, state))
+    for task in tasks:
+        check_task_size(group, task, 512 << 20)
 
 
 def test_tournament_of_a_thousand_clusters_is_built_within_half_of_the_reserve():

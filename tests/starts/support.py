@@ -10,8 +10,9 @@ from coded_kmeans import JobSpec
 from coded_kmeans.api.tasks import PerturbTask, ReseedTask, SampleTask, SeedTask
 from coded_kmeans.lloyd.layout import encode_centers, encode_rows
 from coded_kmeans.lloyd.reference import Reference
-from coded_kmeans.lloyd.seeding.plan import choose_sampled_rows
+from coded_kmeans.lloyd.seeding.plan import SeedingPlan, choose_sampled_rows
 from coded_kmeans.planning.sample_tasks import SampleTasks
+from coded_kmeans.planning.seeding import list_reseeding_splits
 from tests.support.lloyd_cases import iterate_reference
 
 JOB_TIMEOUT_SECONDS = 600
@@ -63,7 +64,8 @@ def run_sampling(runner, uploads, store_rows=None, is_reseeding=False):
         return tuple(outputs["sample"] for _, outputs in results)
 
     extracted = tuple(outputs["sample"] for _, outputs in history)
-    packed = run_tasks(later_tasks.list_pack_tasks(extracted, run_tasks(later_tasks.list_order_tasks(extracted))))
+    ordered = run_tasks(later_tasks.list_order_tasks(extracted, run_tasks(later_tasks.list_compare_tasks(extracted))))
+    packed = run_tasks(later_tasks.list_pack_tasks(extracted, ordered))
     return history, (parameters, later_tasks.plan.row_count, packed)
 
 
@@ -94,8 +96,9 @@ def run_reseeding(runner, uploads, centers, counts, flags, call_encoder=operator
     names = [
         runner.store_shares(call_encoder(encode_centers, each, runner.group)) for each in (centers, counts, release)
     ]
-    task = ReseedTask(*sample, *names, False)
-    history.append((task, runner.run_task(task)))
+    for first, end in itertools.pairwise([0, *list_reseeding_splits(runner.layout, SeedingPlan(*sample[:2]), 1), None]):
+        task = ReseedTask(*sample, *names, False, first, end, history[-1][1].get("seeding"))
+        history.append((task, runner.run_task(task)))
     return run_perturbation(runner, history, sample, center_count=7) if is_perturbed else history
 
 

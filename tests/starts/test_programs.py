@@ -125,16 +125,18 @@ def test_sample_of_several_runs_of_equally_long_uploads(monkeypatch):
     check_seeding(PACKED_GROUP, parameters, create_uploads(parameters, [50, 9, 31, 9, 20, 31, 9, 50, 50, 50]))
 
 
-@pytest.mark.parametrize("row_count", [1, 700])
-def test_uploads_are_sorted_by_their_first_difference(row_count):
+@pytest.mark.parametrize(("row_count", "pair_count", "task_count"), [(1, 28, 1), (700, 28, 1), (20, 10, 3)])
+def test_uploads_are_sorted_by_their_first_difference(monkeypatch, row_count, pair_count, task_count):
     """700 rows take three steps of the search. Two uploads are equal, and the others differ in single values."""
     parameters = create_job(precision_bits=24).parameters
     uploads = np.tile(create_uploads(parameters, [row_count])[0].clip(1, 2**24 - 2), (8, 1, 1))
     for upload, row_index, change in zip(uploads, [0, -1, row_count // 2] * 2, [1] * 3 + [-1] * 3, strict=False):
         upload[row_index, row_index % 2] += change
     runner = TaskRunner(PACKED_GROUP, parameters)
-    (name,) = (outputs["sample"] for task, outputs in run_sampling(runner, uploads)[0] if isinstance(task, OrderTask))
-    values = get_code(PRIME_FIELD, PACKED_GROUP).decode(runner.objects[name], PACKED_GROUP.degree)[0]
+    monkeypatch.setattr("coded_kmeans.planning.sample_tasks.choose_pair_count", lambda *_: pair_count)
+    names = [outputs["sample"] for task, outputs in run_sampling(runner, uploads)[0] if isinstance(task, OrderTask)]
+    assert len(names) == task_count
+    values = get_code(PRIME_FIELD, PACKED_GROUP).decode(runner.objects[names[-1]], PACKED_GROUP.degree)[0]
     assert values.reshape(2, -1).T.reshape(uploads.shape).tolist() == sorted(uploads.tolist())
 
 

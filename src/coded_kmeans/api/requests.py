@@ -27,6 +27,7 @@ TaskKind: TypeAlias = Literal[
     "scatter",
     "validate",
     "sample",
+    "compare",
     "order",
     "pack",
     "trial",

@@ -108,16 +108,21 @@ class SampledRows(msgspec.Struct, frozen=True):
 
 
 class OrderTask(Message, frozen=True, tag="order"):
-    """Sorts the samples of equally long uploads."""
+    """Sorts the samples of equally long uploads, or stores only the comparisons of some of their pairs."""
 
     parameters: JobParameters
     rows: SampledRows
     runs: tuple[tuple[int, int], ...]
     """For each set of uploads that is sorted: their number, and the sampled rows of each."""
+    first_pair: int = 0
+    end_pair: int | None = None
+    """Set if later tasks compare the remaining pairs of the only run."""
+    comparisons: tuple[str, ...] = ()
+    """The results for the pairs before `first_pair`."""
 
     @property
     def inputs(self) -> tuple[str, ...]:
-        return self.rows.inputs
+        return self.rows.inputs + self.comparisons
 
 
 class PackTask(Message, frozen=True, tag="pack"):
@@ -169,10 +174,16 @@ class ReseedTask(Message, frozen=True, tag="reseed"):
     release: str | None
     flags_all_centers: bool
     """Both as in UpdateTask."""
+    first_step: int = 0
+    """There is one step per center, and then one per round."""
+    end_step: int | None = None
+    """Set if later tasks run the remaining steps. The task then stores only a `ReseedingState`."""
+    state: str | None = None
+    """That of the steps before `first_step`."""
 
     @property
     def inputs(self) -> tuple[str, ...]:
-        return (*self.sample, self.centers, *filter(None, [self.counts, self.release]))
+        return (*self.sample, self.centers, *filter(None, [self.counts, self.release, self.state]))
 
 
 class PerturbTask(Message, frozen=True, tag="perturb"):

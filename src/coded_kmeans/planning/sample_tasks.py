@@ -4,11 +4,13 @@ import itertools
 import math
 from collections.abc import Iterable, Sequence
 
+from msgspec.structs import replace
+
 from coded_kmeans.api.tasks import OrderTask, PackTask, SampledRows
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.seeding.plan import SeedingPlan, list_tied_uploads
 from coded_kmeans.lloyd.seeding.rounds import get_sample_format
-from coded_kmeans.planning.seeding import choose_pack_column_count
+from coded_kmeans.planning.seeding import choose_pack_column_count, choose_pair_count
 
 ORDER_PAIR_COUNT = 256
 """One task sorts several runs of equally long uploads while they have at most this many pairs in total."""
@@ -44,6 +46,13 @@ class SampleTasks:
         columns = range(get_sample_format(layout.group, self.plan).shape[1])
         step = choose_pack_column_count(layout, self.plan, batch_block_limit)
         self.pack_columns = [columns[start : start + step] for start in columns[::step]]
+        self.compared_pairs: list[tuple[int, range]] = []
+        """For each task that only compares: the index of the task that sorts its run, and its pairs."""
+        for index, (run, *other_runs) in enumerate(self._run_groups):
+            if layout.parameters.seeding_version > 1 and not other_runs:
+                pair_count = choose_pair_count(layout, _count_rows(upload_ranges[run.start]), batch_block_limit)
+                starts = range(0, math.comb(len(run), 2), pair_count)
+                self.compared_pairs += [(index, range(*bounds)) for bounds in itertools.pairwise(starts)]
 
     def _list_tied_ranges(self, task_index: int) -> tuple[tuple[int, int], ...]:
         uploads = itertools.chain(*self._run_groups[task_index])
@@ -52,7 +61,7 @@ class SampleTasks:
     def count_ordered_rows(self, task_index: int) -> int:
         return _count_rows(self._list_tied_ranges(task_index))
 
-    def list_order_tasks(self, extracted_names: tuple[str, ...]) -> list[OrderTask]:
+    def _list_unsplit_tasks(self, extracted_names: tuple[str, ...]) -> list[OrderTask]:
         return [
             OrderTask(
                 self.plan.parameters,
@@ -61,6 +70,18 @@ class SampleTasks:
             )
             for index, runs in enumerate(self._run_groups)
         ]
+
+    def list_compare_tasks(self, extracted_names: tuple[str, ...]) -> list[OrderTask]:
+        tasks = self._list_unsplit_tasks(extracted_names)
+        return [
+            replace(tasks[index], first_pair=pairs.start, end_pair=pairs.stop) for index, pairs in self.compared_pairs
+        ]
+
+    def list_order_tasks(self, extracted_names: tuple[str, ...], compared_names: tuple[str, ...]) -> list[OrderTask]:
+        tasks = self._list_unsplit_tasks(extracted_names)
+        for (index, pairs), name in zip(self.compared_pairs, compared_names, strict=True):
+            tasks[index] = replace(tasks[index], first_pair=pairs.stop, comparisons=(*tasks[index].comparisons, name))
+        return tasks
 
     def list_pack_tasks(self, extracted_names: tuple[str, ...], ordered_names: tuple[str, ...]) -> list[PackTask]:
         ranges, end = list(self._upload_ranges), self.plan.row_count

@@ -20,10 +20,16 @@ from coded_kmeans.api.tasks import (
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.layout import ShareKind, ShareLayout
 from coded_kmeans.lloyd.release import build_release
-from coded_kmeans.lloyd.seeding.order import sort_samples
+from coded_kmeans.lloyd.seeding.order import compare_pairs, sort_samples
 from coded_kmeans.lloyd.seeding.perturbation import perturb_points
 from coded_kmeans.lloyd.seeding.plan import SeedingPlan
-from coded_kmeans.lloyd.seeding.reseeding import reseed_centers
+from coded_kmeans.lloyd.seeding.reseeding import (
+    ReseedingState,
+    add_centers,
+    get_reseeding_format,
+    reseed_centers,
+    run_rounds,
+)
 from coded_kmeans.lloyd.seeding.rounds import (
     SeedingState,
     choose_center,
@@ -47,6 +53,8 @@ MAXIMUM_TASK_SCORE_COUNT = 2**22
 """Per slot, recomputations included. It keeps a task's messages far below the frame limit under any memory budget."""
 SCORES_PER_CENTER_VALUE = 40
 """The cipher and the division of one coordinate, in each slot."""
+SCORES_PER_PAIR, PAIR_VALUES_PER_SCORE = 256, 64
+"""The comparison of two uploads' samples has a fixed part, and one in proportion to the values of each."""
 
 
 def _count_batch_scores(layout: ShareLayout, batch_block_limit: int) -> int:
@@ -86,6 +94,26 @@ def choose_perturbed_center_count(layout: ShareLayout, plan: SeedingPlan, batch_
     return min(max(_count_task_scores(layout, batch_block_limit) // score_count, 1), parameters.cluster_count)
 
 
+def choose_pair_count(layout: ShareLayout, sampled_row_count: int, batch_block_limit: int) -> int:
+    """Return how many pairs of uploads, with `sampled_row_count` rows each, one task compares."""
+    score_count = SCORES_PER_PAIR + sampled_row_count * layout.parameters.feature_count // PAIR_VALUES_PER_SCORE
+    return _count_task_scores(layout, batch_block_limit) // score_count
+
+
+def list_reseeding_splits(layout: ShareLayout, plan: SeedingPlan, batch_block_limit: int) -> list[int]:
+    """Return the `end_step` of each ReseedTask but the last. It runs alone, and may take two batches' memory."""
+    parameters, column_count = plan.parameters, get_sample_format(layout.group, plan).shape[1]
+    dropping_score_count = parameters.feature_count * parameters.precision_bits * 2 if plan.dropped_bits else 0
+    step_score_counts = [SCORES_PER_TRIAL_ROW // 2 * column_count + dropping_score_count] * parameters.cluster_count
+    step_score_counts += [SCORES_PER_TRIAL_ROW * plan.trial_count * column_count] * len(plan.reseeding_rounds)
+    splits, score_count, limit = [], 0, 2 * _count_task_scores(layout, batch_block_limit)
+    for step, step_score_count in enumerate(step_score_counts):
+        if (score_count := score_count + step_score_count) > limit and step:
+            splits.append(step)
+            score_count = step_score_count
+    return splits
+
+
 def _read_rows(program: Program, rows: SampledRows, feature_count: int) -> Sharing:
     """Return rows[row, feature]. The caller passes the part that it needs to `prepare_input`, which may reshare it."""
     values = program.read_unchecked(rows.inputs, PRIME_FIELD, (feature_count, rows.input_row_count))
@@ -99,7 +127,12 @@ def _add_ordering(program: Program, task: OrderTask) -> Sharing:
         rows[start:end].reshape(upload_count, -1)
         for (start, end), (upload_count, _) in zip(itertools.pairwise(starts), task.runs, strict=True)
     ]
-    return sort_samples(runs, task.parameters).reshape(*rows.shape).swap_axes(0, 1)
+    if task.end_pair:
+        return compare_pairs(runs, task.parameters, slice(task.first_pair, task.end_pair))[0].reshape(1, -1)
+    comparisons = None
+    if task.first_pair:
+        comparisons = program.read_objects(task.comparisons, PRIME_FIELD, (1, task.first_pair)).reshape(-1, 1)
+    return sort_samples(runs, task.parameters, comparisons).reshape(*rows.shape).swap_axes(0, 1)
 
 
 def _add_packing(program: Program, task: PackTask) -> Sharing:
@@ -155,14 +188,25 @@ def _add_reseeding(program: Program, task: ReseedTask) -> dict[ObjectKind, Shari
     plan, layout = SeedingPlan(task.parameters, task.sample_row_count), ShareLayout(program.group, task.parameters)
     sample = program.read_objects(task.sample, *get_sample_format(program.group, plan))
     centers = program.read_objects([task.centers], *layout.get_format("centers"))
+    steps, state = range(len(centers) + len(plan.reseeding_rounds))[task.first_step : task.end_step], None
+    if task.state is not None:
+        stored = program.read_objects([task.state], *get_reseeding_format(program.group, plan, steps.start))
+        state = ReseedingState.split(stored[0], sample.shape[1], steps.start)
+    if state is None or steps.start < len(centers):
+        state = add_centers(sample, state, centers[steps.start : steps.stop], plan)
+    if not (rounds := range(len(state.points) - len(centers), steps.stop - len(centers))):
+        return {"seeding": state.flatten_values()}
     if task.counts is None:
         counts = encode_constant(program, PRIME_FIELD, 1, len(centers))
     else:
         counts = program.read_objects([task.counts], *layout.get_format("counts"))[:, 0]
-    centers, flags, state = reseed_centers(sample, centers, read_flags(program, task), counts, plan)
+    state, is_empty = run_rounds(sample, state, counts, rounds, plan)
+    if task.end_step:
+        return {"seeding": state.flatten_values()}
+    centers, flags, seeding_state = reseed_centers(state, centers, read_flags(program, task), is_empty, plan)
     if task.parameters.seeding_version == 1:
         return {"centers": centers, "release": build_release(centers, flags)}
-    return {"seeding": concatenate(state), "release": build_release(centers, flags)}
+    return {"seeding": concatenate(seeding_state), "release": build_release(centers, flags)}
 
 
 def _add_copy(program: Program, task: CopyTask) -> dict[ObjectKind, Sharing]:

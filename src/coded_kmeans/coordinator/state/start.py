@@ -6,8 +6,10 @@ job's while the job is open, or runs k-means++ after the seal. A `start` transfe
 k-means++ has one `sample` task per batch, followed by `order` and `pack` tasks. Each `seed` task continues from the
 latest stored state, and has the number of points in its own: first the k seed points, and then their k centers. All
 have pass index 0, and can be recomputed. If a round does not fit the memory, `trial` tasks run its first trials.
+Likewise, `compare` tasks precede an `order` task.
 
-A warm start gets its seed points from one `reseed` task instead. In seeding version 1, the seed points are the centers.
+A warm start gets its seed points from `reseed` task 0 instead. Earlier `reseed` tasks have their `end_step` as their
+number. In seeding version 1, the seed points are the centers.
 """
 
 import functools
@@ -36,9 +38,15 @@ from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.layout import ObjectFormat, ShareKind, ShareLayout
 from coded_kmeans.lloyd.release import keeps_source_flags
 from coded_kmeans.lloyd.seeding.plan import choose_sampled_rows
+from coded_kmeans.lloyd.seeding.reseeding import get_reseeding_format
 from coded_kmeans.lloyd.seeding.rounds import get_state_format
 from coded_kmeans.planning.sample_tasks import SampleTasks
-from coded_kmeans.planning.seeding import choose_perturbed_center_count, choose_round_count, choose_trial_count
+from coded_kmeans.planning.seeding import (
+    choose_perturbed_center_count,
+    choose_round_count,
+    choose_trial_count,
+    list_reseeding_splits,
+)
 
 HOME_GROUP_INDEX = 0
 
@@ -190,10 +198,15 @@ class JobStart:
         return [number for number in numbers if number // self._sample.later_tasks.plan.trial_count == index]
 
     def _create_reseed_task(self, packed: tuple[str, ...]) -> PlacedTask:
-        copies, row_count = self._list_copies(), self._sample.later_tasks.plan.row_count
-        flags = copies.get("release"), self._flags_all_centers()
-        task = ReseedTask(self.job.parameters, row_count, packed, copies["centers"], copies.get("counts"), *flags)
-        return self._create_task("reseed", 0, task)
+        copies, plan = self._list_copies(), self._sample.later_tasks.plan
+        flags, first = (copies.get("release"), self._flags_all_centers()), self._count_reseeding_steps()
+        splits = list_reseeding_splits(self.layout, plan, self.job.batch_block_limit)
+        end, state = next((step for step in splits if step > first), None), self._get_output("reseed", first, "seeding")
+        arguments = plan.parameters, plan.row_count, packed, copies["centers"], copies.get("counts")
+        return self._create_task("reseed", end or 0, ReseedTask(*arguments, *flags, first, end, state))
+
+    def _count_reseeding_steps(self) -> int:
+        return max((key.number for key in self.results if key.kind == "reseed"), default=0)
 
     def _create_next_task(self, packed: tuple[str, ...]) -> PlacedTask:
         job, plan, cluster_count = self.job, self._sample.later_tasks.plan, self.job.parameters.cluster_count
@@ -221,7 +234,10 @@ class JobStart:
             yield self._create_task("sample", index, task, self.batches[index].group_index)
         if (extracted := self._list_outputs("sample", tasks)) is None:
             return
-        orderings = later_tasks.list_order_tasks(extracted)
+        if (compared := self._list_outputs("compare", range(len(later_tasks.compared_pairs)))) is None:
+            yield from self._list_first_pending("compare", later_tasks.list_compare_tasks(extracted))
+            return
+        orderings = later_tasks.list_order_tasks(extracted, compared)
         yield from self._list_first_pending("order", orderings)
         if (ordered := self._list_outputs("order", range(len(orderings)))) is not None:
             yield from self._list_first_pending("pack", later_tasks.list_pack_tasks(extracted, ordered))
@@ -250,8 +266,11 @@ class JobStart:
         )
         yield self._get_output("reseed", 0, "release"), HOME_GROUP_INDEX, self.layout.get_format("release")
         for _, _, kind, number in () if self.get_centers(HOME_GROUP_INDEX) else self.results:
-            if kind in ("sample", "order", "pack"):
+            if kind in ("sample", "compare", "order", "pack"):
                 yield self._get_output(kind, number, "sample"), HOME_GROUP_INDEX, self._get_sample_format(kind, number)
+            elif kind == "reseed" and number:
+                state_format = get_reseeding_format(group, self._sample.later_tasks.plan, number)
+                yield self._get_output(kind, number, "seeding"), HOME_GROUP_INDEX, state_format
             elif kind == "reseed" or (kind == "seed" and number):
                 plan, point_count = self._sample.later_tasks.plan, number or job.parameters.cluster_count
                 state_format = get_state_format(group, plan, point_count)
@@ -262,6 +281,8 @@ class JobStart:
 
     def _get_sample_format(self, kind: TaskKind, number: int) -> ObjectFormat:
         (tasks, later_tasks), feature_count = self._sample, self.job.parameters.feature_count
+        if kind == "compare":
+            return ObjectFormat(PRIME_FIELD, (1, len(later_tasks.compared_pairs[number][1])))
         if kind == "pack":
             return ObjectFormat(PRIME_FIELD, (feature_count + 1, len(later_tasks.pack_columns[number])))
         row_count = later_tasks.count_ordered_rows(number) if kind == "order" else len(tasks[number].row_indexes)

@@ -69,26 +69,30 @@ def _find_first_nonzero(fingerprints: Sequence[Sharing]) -> list[Sharing]:
     return _split_arrays(is_first[:, : words.shape[1]].swap_axes(0, 1).reshape(-1), fingerprints)
 
 
-def _subtract_upper_pairs(values: Array) -> Array:
-    return PRIME_FIELD.subtract(*(values[indexes] for indexes in np.triu_indices(len(values), 1)))
+def _subtract_upper_pairs(pairs: slice, values: Array) -> Array:
+    return PRIME_FIELD.subtract(*(values[indexes[pairs]] for indexes in np.triu_indices(len(values), 1)))
 
 
-def _select_pair_differences(selection: Array, blocks: Array) -> Array:
+def _select_pair_differences(pairs: slice, selection: Array, blocks: Array) -> Array:
     """Return each pair's difference in its selected block. The differences of all blocks would not fit the memory."""
-    pairs = zip(selection, itertools.combinations(blocks, 2), strict=True)
-    return np.concatenate([PRIME_FIELD.matmul(row[None], PRIME_FIELD.subtract(*pair)) for row, pair in pairs])
+    operands = zip(selection, list(itertools.combinations(blocks, 2))[pairs], strict=True)
+    return np.concatenate([PRIME_FIELD.matmul(row[None], PRIME_FIELD.subtract(*pair)) for row, pair in operands])
 
 
-def _find_first_differences(runs: Sequence[Sharing]) -> list[Sharing]:
-    """Return for each pair i < j of each run the first nonzero value of `run[i] - run[j]`, or 0."""
+def _find_first_differences(runs: Sequence[Sharing], pairs: slice) -> list[Sharing]:
+    """Return for these `pairs` i < j of each run the first nonzero value of `run[i] - run[j]`, or 0."""
     block_count = min(max(run.shape[1] for run in runs), FIRST_BLOCK_COUNT)
     blocks = [_cut_blocks(run, block_count) for run in runs]
+    subtract, select = (
+        functools.partial(_subtract_upper_pairs, pairs),
+        functools.partial(_select_pair_differences, pairs),
+    )
     fingerprints = [
-        compute(_subtract_upper_pairs, _compute_fingerprints(each), shape=(math.comb(len(each), 2), block_count))
+        compute(subtract, _compute_fingerprints(each), shape=(len(range(math.comb(len(each), 2))[pairs]), block_count))
         for each in blocks
     ]
     products = [
-        compute(_select_pair_differences, selection, each, shape=(len(selection), each.shape[2]), is_product=True)
+        compute(select, selection, each, shape=(len(selection), each.shape[2]), is_product=True)
         for selection, each in zip(_find_first_nonzero(fingerprints), blocks, strict=True)
     ]
     while (width := max(each.shape[1] for each in products)) > 1:
@@ -106,22 +110,38 @@ def _expand_order(upload_count: int, is_greater: Array) -> Array:
     return is_after
 
 
-def _compare_lexicographically(runs: Sequence[Sharing], parameters: JobParameters) -> list[Sharing]:
+def compare_pairs(runs: Sequence[Sharing], parameters: JobParameters, pairs: slice) -> list[Sharing]:
+    """Return is_greater[pair, 1] in lexicographic order, for these `pairs` i < j of each run."""
+    runs[0].program.stage = "order"
+    differences = _find_first_differences(runs, pairs)
+    return _split_arrays(find_positive(_join_arrays(differences), parameters.precision_bits), differences)
+
+
+def _compare_lexicographically(
+    runs: Sequence[Sharing], parameters: JobParameters, comparisons: Sharing | None
+) -> list[Sharing]:
     """Return is_after[upload, other upload] of each run."""
-    differences = _find_first_differences(runs)
-    is_greater = _split_arrays(find_positive(_join_arrays(differences), parameters.precision_bits), differences)
+    is_greater = compare_pairs(runs, parameters, slice(0 if comparisons is None else len(comparisons), None))
+    if comparisons is not None:
+        is_greater = [concatenate([comparisons, *is_greater])]
     return [
         compute(functools.partial(_expand_order, len(run)), each, shape=(len(run), len(run)))
         for run, each in zip(runs, is_greater, strict=True)
     ]
 
 
-def sort_samples(runs: Sequence[Sharing], parameters: JobParameters) -> Sharing:
-    """Sort the uploads of each of the runs[upload, row * feature]. Return the flat concatenation of the results."""
+def sort_samples(runs: Sequence[Sharing], parameters: JobParameters, comparisons: Sharing | None) -> Sharing:
+    """Sort the uploads of each of the runs[upload, row * feature]. Return the flat concatenation of the results.
+
+    `comparisons` are the results of `compare_pairs` for the first pairs of the only run.
+    """
     program, excesses = runs[0].program, []
     program.stage = "order"
-    compare_samples = _compare_keys if parameters.seeding_version == 1 else _compare_lexicographically
-    for is_after in compare_samples(runs, parameters):
+    if parameters.seeding_version == 1:
+        orders = _compare_keys(runs, parameters)
+    else:
+        orders = _compare_lexicographically(runs, parameters, comparisons)
+    for is_after in orders:
         limits = generate_constants(program, PRIME_FIELD, functools.partial(np.arange, len(is_after) + 1))
         excesses.append(is_after.sum(axis=1)[None] + 1 - limits[:, None])
     rank_bits = max(map(len, runs)).bit_length()

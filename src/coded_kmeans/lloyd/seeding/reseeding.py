@@ -7,12 +7,15 @@ The steps are the same whichever centers are empty, if any, and no comparison is
 """
 
 import functools
+from typing import NamedTuple
 
 import numpy as np
 
+from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.lloyd.layout import ObjectFormat
 from coded_kmeans.lloyd.seeding.comparison import decompose_values, find_positive, offset_differences
-from coded_kmeans.lloyd.seeding.plan import COMPARABLE_BITS, SeedingPlan
+from coded_kmeans.lloyd.seeding.plan import COMPARABLE_BITS, DRAW_BITS, SeedingPlan
 from coded_kmeans.lloyd.seeding.rounds import (
     SeedingState,
     accumulate_values,
@@ -20,11 +23,36 @@ from coded_kmeans.lloyd.seeding.rounds import (
     compute_fractions,
     derive_draws,
     encode_row_weights,
+    get_sample_format,
 )
 from coded_kmeans.lloyd.seeding.sample import drop_low_bits
 from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum
 from coded_kmeans.mpc.primitives.sources import encode_constant, generate_constants
 from coded_kmeans.mpc.runtime.program import Sharing, concatenate
+
+
+class ReseedingState(NamedTuple):
+    """Sharings of at most degree D after some steps: one per copied center, and then one per round."""
+
+    distances: Sharing
+    """Of each sampled row to the nearest of `points`, by column of the sample."""
+    points: Sharing
+    """By step and feature, without the dropped bits."""
+    row_values: Sharing
+    """By step and column: whether the center is the row's nearest, or how much the round lowered its distance."""
+
+    @classmethod
+    def split(cls, stored: Sharing, column_count: int, step_count: int) -> "ReseedingState":
+        steps = stored[column_count:].reshape(step_count, -1)
+        return cls(stored[:column_count], steps[:, :-column_count], steps[:, -column_count:])
+
+    def flatten_values(self) -> Sharing:
+        return concatenate([self.distances, concatenate([self.points, self.row_values], axis=1).reshape(-1)])
+
+
+def get_reseeding_format(group: GroupParameters, plan: SeedingPlan, step_count: int) -> ObjectFormat:
+    column_count = get_sample_format(group, plan).shape[1]
+    return ObjectFormat(PRIME_FIELD, (1, column_count + step_count * (plan.parameters.feature_count + column_count)))
 
 
 def _find_nearest(distances: Sharing, plan: SeedingPlan) -> tuple[Sharing, Sharing]:
@@ -53,33 +81,52 @@ def _select_first(is_empty: Sharing, round_count: int) -> Sharing:
     return exceeds[1:] - exceeds[:-1]
 
 
-def reseed_centers(
-    sample: Sharing, centers: Sharing, flags: Sharing, source_counts: Sharing, plan: SeedingPlan
-) -> tuple[Sharing, Sharing, SeedingState]:
-    """Return the degree-D centers[center, feature], their flags[center, 1], and the state that has them as seed points.
+def add_centers(sample: Sharing, state: ReseedingState | None, centers: Sharing, plan: SeedingPlan) -> ReseedingState:
+    """Run the steps of the next copied centers[center, feature]."""
+    points, sample.program.stage = drop_low_bits(centers, plan), "nearest"
+    distances = reshare((points * points).sum(axis=1)[:, None] + sample[-1] - points @ sample[:-1] * 2)
+    if state is None:
+        minima, is_nearest = _find_nearest(distances, plan)
+        return ReseedingState(minima, points, is_nearest)
+    minima, is_nearest = _find_nearest(concatenate([state.distances[None], distances]), plan)
+    is_nearest = concatenate([reshare(state.row_values * is_nearest[:1]), is_nearest[1:]])
+    return ReseedingState(minima, concatenate([state.points, points]), is_nearest)
 
-    source_counts[center] are those of the source's final update. A new center is a row, so it is flagged (leak).
-    """
-    program, rounds, coarse_centers = sample.program, plan.reseeding_rounds, drop_low_bits(centers, plan)
+
+def run_rounds(
+    sample: Sharing, state: ReseedingState, source_counts: Sharing, rounds: range, plan: SeedingPlan
+) -> tuple[ReseedingState, Sharing]:
+    """Return the state after `rounds`, and is_empty[center]. `source_counts` are of the source's final update."""
+    program, cluster_count = sample.program, len(source_counts)
     program.stage = "nearest"
-    norms = (coarse_centers * coarse_centers).sum(axis=1)[:, None]
-    distances, is_nearest = _find_nearest(reshare(norms + sample[-1] - coarse_centers @ sample[:-1] * 2), plan)
-    sums = reshare_slot_sum(concatenate([is_nearest, distances[None]]).sum(axis=1))
+    sums = reshare_slot_sum(concatenate([state.row_values[:cluster_count], state.distances[None]]).sum(axis=1))
     # One conversion yields both the signs of the counts and the bits of the potential.
     counts = offset_differences(sums[:-1] + source_counts, COMPARABLE_BITS)
     bits = decompose_values(concatenate([counts, sums[-1:]]), COMPARABLE_BITS + 1)
-    state = SeedingState(distances, compute_fractions(bits[:-1, -1:])[0], encode_constant(program, PRIME_FIELD, 0, 0))
-    draws = derive_draws(sample, plan, rounds)
-    gains = []
-    for index in rounds:
-        previous, state = state, choose_center(sample, state, draws[index], plan)
-        gains.append((previous.distances - state.distances)[None])
-    selection = _select_first(1 - bits[-1, :-1], len(rounds))
-    program.stage = "replace"
-    rows, is_replaced = selection @ state.centers.reshape(len(rounds), -1), selection.sum(axis=1)[:, None]
+    current = SeedingState(state.distances, compute_fractions(bits[:-1, -1:])[0], state.points.reshape(-1))
+    draws, row_values = derive_draws(sample, plan, rounds), [state.row_values]
+    for index in range(len(rounds)):
+        previous, current = current, choose_center(sample, current, draws[index], plan)
+        row_values.append((previous.distances - current.distances)[None])
+    points = current.centers.reshape(cluster_count + rounds.stop, -1)
+    return ReseedingState(current.distances, points, concatenate(row_values)), 1 - bits[-1, :-1]
+
+
+def reseed_centers(
+    state: ReseedingState, centers: Sharing, flags: Sharing, is_empty: Sharing, plan: SeedingPlan
+) -> tuple[Sharing, Sharing, SeedingState]:
+    """Return the degree-D centers[center, feature], their flags[center, 1], and the state that has them as seed points.
+
+    `state` must have all steps. A new center is a row, so it is flagged (leak).
+    """
+    program, cluster_count = centers.program, len(centers)
+    selection, program.stage = _select_first(is_empty, len(plan.reseeding_rounds)), "replace"
+    rows, is_replaced = selection @ state.points[cluster_count:], selection.sum(axis=1)[:, None]
     replacements = concatenate([rows, rows * (1 << plan.dropped_bits), is_replaced], axis=1)
-    result = reshare(replacements + concatenate([coarse_centers, centers, flags], axis=1) * (1 - is_replaced))
+    copies = concatenate([state.points[:cluster_count], centers, flags], axis=1)
+    result = reshare(replacements + copies * (1 - is_replaced))
     # A replaced center was the nearest of no row, so only the rounds whose rows are used change a distance.
-    distances -= reshare(selection.sum(axis=0)[None] @ concatenate(gains))[0]
-    state = state._replace(distances=distances, centers=result[:, : centers.shape[1]].reshape(-1))
-    return result[:, centers.shape[1] : -1], result[:, -1:], state
+    distances = state.distances + reshare((1 - selection.sum(axis=0))[None] @ state.row_values[cluster_count:])[0]
+    unused_fractions = encode_constant(program, PRIME_FIELD, 0, DRAW_BITS)
+    seeding_state = SeedingState(distances, unused_fractions, result[:, : centers.shape[1]].reshape(-1))
+    return result[:, centers.shape[1] : -1], result[:, -1:], seeding_state
