@@ -1,20 +1,21 @@
-"""Start tasks that are never split."""
+"""The smallest start tasks, and the cost of the perturbation in inertia."""
 
+import numpy as np
 import pytest
 
-from coded_kmeans.api.tasks import OrderTask, ReseedTask, SampledRows
+from coded_kmeans.api.tasks import PerturbTask
 from coded_kmeans.coding.group import GroupParameters
 from tests.planning.test_task_memory import check_task_size
+from tests.privacy.test_seed_leaks import measure_inertia_ratio
 from tests.starts.support import create_job
 
-PARAMETERS, ROW_COUNT = create_job(64, 64, 16).parameters, 2**15
-TASKS = {
-    "reseeding": ReseedTask(PARAMETERS, 2**12, (), "", "", None, False),
-    "order": OrderTask(PARAMETERS, SampledRows((), ROW_COUNT, ((0, ROW_COUNT),)), ((128, ROW_COUNT // 128),)),
-}
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a task compares one center with the whole sample")
+def test_smallest_perturbation_fits_512_mib_in_a_large_group_with_one_slot():
+    task = PerturbTask(create_job(64, 64, 16).parameters, 2**15, (), "", 0, 1, None, 10**6)
+    check_task_size(GroupParameters(27, 8, 8, 2), task, 512 << 20)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the size of these tasks ignores the memory budget")
-@pytest.mark.parametrize("name", TASKS)
-def test_smallest_start_task_fits_512_mib_in_a_group_with_one_slot(name):
-    check_task_size(GroupParameters(15, 4, 4, 2), TASKS[name], 512 << 20)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the offset of a small cell is about its radius")
+def test_inertia_with_seven_rows_per_cluster_is_within_three_percent_of_seeding_version_1():
+    assert measure_inertia_ratio(np.random.default_rng(0).normal(size=(200, 8)), 28, seed_count=20) < 1.03

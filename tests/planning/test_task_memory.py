@@ -48,7 +48,8 @@ def test_packing_and_perturbation_of_a_full_sample_with_dropped_bits(group, budg
     center_count = choose_perturbed_center_count(layout, tasks.plan, block_limit)
     assert tasks.plan.dropped_bits
     check_task_size(group, tasks.list_pack_tasks((), ())[0], budget_mib << 20)
-    check_task_size(group, PerturbTask(parameters, SAMPLE_ROW_COUNT, (), "", 0, center_count, None), budget_mib << 20)
+    task = PerturbTask(parameters, SAMPLE_ROW_COUNT, (), "", 0, center_count, None, 10**6)
+    check_task_size(group, task, budget_mib << 20)
 
 
 @pytest.mark.parametrize(

@@ -69,11 +69,12 @@ def run_sampling(runner, uploads, store_rows=None, is_reseeding=False):
     return history, (parameters, later_tasks.plan.row_count, packed)
 
 
-def run_perturbation(runner, history, sample, center_count):
+def run_perturbation(runner, history, sample, uploads, center_count):
     """Extend `history`, whose last task has stored the seed points."""
     cluster_count, release = runner.parameters.cluster_count, history[-1][1].get("release")
     for first in range(0, cluster_count, center_count) if runner.parameters.seeding_version > 1 else ():
-        task = PerturbTask(*sample, history[-1][1]["seeding"], first, min(first + center_count, cluster_count), release)
+        end, row_count = min(first + center_count, cluster_count), sum(map(len, uploads))
+        task = PerturbTask(*sample, history[-1][1]["seeding"], first, end, release, row_count)
         history.append((task, runner.run_task(task)))
     return history
 
@@ -86,7 +87,7 @@ def run_seeding(runner, uploads, round_count=2, store_rows=None, is_perturbed=Tr
         task = SeedTask(*sample, state, first, min(first + round_count, cluster_count))
         history.append((task, runner.run_task(task)))
         state = history[-1][1].get("seeding")
-    return run_perturbation(runner, history, sample, round_count + 1) if is_perturbed else history
+    return run_perturbation(runner, history, sample, uploads, round_count + 1) if is_perturbed else history
 
 
 def run_reseeding(runner, uploads, centers, counts, flags, call_encoder=operator.call, is_perturbed=True):
@@ -99,7 +100,7 @@ def run_reseeding(runner, uploads, centers, counts, flags, call_encoder=operator
     for first, end in itertools.pairwise([0, *list_reseeding_splits(runner.layout, SeedingPlan(*sample[:2]), 1), None]):
         task = ReseedTask(*sample, *names, False, first, end, history[-1][1].get("seeding"))
         history.append((task, runner.run_task(task)))
-    return run_perturbation(runner, history, sample, center_count=7) if is_perturbed else history
+    return run_perturbation(runner, history, sample, uploads, center_count=7) if is_perturbed else history
 
 
 def get_last_outputs(history):

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from coded_kmeans.errors import InvalidInputError
+from coded_kmeans.lloyd.reference import Reference
 from coded_kmeans.lloyd.seeding.plan import SAMPLE_ROW_COUNT
 from tests.cli.support import SMALL_CLUSTER, CommandRunner, wait_until
 from tests.cluster.test_exactness import pause_workers
@@ -19,9 +20,11 @@ from tests.starts.support import (
     create_reference,
     create_uploads,
     finish_job,
+    list_chunked_uploads,
     set_seeding_version,
     start_job,
 )
+from tests.starts.test_warm_start import run_source_with_an_empty_cluster
 
 GROUP_SIZE = 6
 OBJECT_HEADER_BYTES = 40
@@ -43,6 +46,20 @@ def test_sample_of_several_batches_in_both_groups_with_paused_workers(cluster):
     counts = Counter(task.group_index for task in cluster.admin.list_tasks(job_id) if task.kind == "sample")
     assert min(counts[0], counts[1]) > 1
     assert {"order", "pack", "trial"} <= {task.kind for task in cluster.admin.list_tasks(job_id)}
+
+
+def test_warm_start_whose_sort_and_reseeding_take_several_tasks(cluster):
+    source_id, source = run_source_with_an_empty_cluster(cluster)
+    job = create_job(3, iteration_count=1, initial_centers_from_job=source_id)
+    job_id, parts = cluster.admin.create_job(job), create_uploads(job.parameters, [70] * 33)
+    for index, rows in enumerate(parts):
+        cluster.clients["ab"[index % 2]].upload(job_id, rows, name=f"part-{index:02}")
+    cluster.admin.seal_job(job_id)
+    reference = Reference.create_from_state(job.parameters, source.quantized_centers, source.is_withheld, 2)
+    reference.reseed_centers(source.cluster_counts, list_chunked_uploads(parts))
+    compare_job(cluster, job_id, {"a": np.vstack(parts[::2]), "b": np.vstack(parts[1::2])}, reference)
+    counts = Counter(task.kind for task in cluster.admin.list_tasks(job_id))
+    assert counts["compare"] >= 1 and counts["reseed"] >= 2
 
 
 def test_holder_names_upload_names_and_arrival_order_do_not_matter(cluster):

@@ -43,6 +43,16 @@ def check_seeding(group, parameters, uploads, faults=NO_FAULTS, configure_networ
     return centers
 
 
+def check_perturbation(monkeypatch, parameters, sample, points, copy_count):
+    """Return the centers of a warm start from the flagged `points`, with `copy_count` copies of each sampled row."""
+    monkeypatch.setattr(plan, "SAMPLE_ROW_COUNT", len(sample))
+    runner, rows, ones = TaskRunner(PACKED_GROUP, parameters), sample.repeat(copy_count, 0), np.ones(len(points), int)
+    _, outputs = run_reseeding(runner, [rows], points, ones, ones)[-1]
+    centers = runner.layout.decode_centers(runner.objects[outputs["centers"]])
+    np.testing.assert_array_equal(centers, reference.perturb_points(parameters, sample, points, len(rows), True))
+    return centers
+
+
 @pytest.mark.parametrize("seeding_version", [1, 2])
 @settings(max_examples=20, deadline=None, derandomize=True)
 @given(
@@ -79,26 +89,21 @@ def test_corners_at_the_widest_distances(feature_count, precision_bits):
         (1, 32, [0, 1, 1, 1], False),
     ],
 )
-def test_thresholds_of_each_kind_of_cell(neighbor_count, widened_count, is_member, is_shrunk):
+def test_thresholds_of_each_kind_of_cell(monkeypatch, neighbor_count, widened_count, is_member, is_shrunk):
     """Of the distinct rows, two are seed points, one is slightly nearer to the first, and one is outside both balls."""
     parameters, counts = create_job(2).parameters, [20, neighbor_count, widened_count - neighbor_count - 1, 1]
     rows = np.repeat(points := np.array([[0, 0], [100, 0], [45, 70], [200, 200]]), counts, axis=0)
-    runner = TaskRunner(PACKED_GROUP, parameters)
-    _, outputs = run_reseeding(runner, [rows], points[:2], np.ones(2, int), np.ones(2, int))[-1]
-    centers = runner.layout.decode_centers(runner.objects[outputs["centers"]])
-    np.testing.assert_array_equal(centers, reference.perturb_points(parameters, rows, points[:2]))
+    check_perturbation(monkeypatch, parameters, rows, points[:2], copy_count=3)
     distances = np.square(rows - points[:2, None]).sum(axis=2)
-    cell = reference._choose_cell(distances[1], distances.min(axis=0), 100**2, is_reseeding=True)
+    cell = reference._choose_cell(distances[1], distances.min(axis=0), 100**2, minimum_shrunk_row_count=0)
     np.testing.assert_equal(cell, (np.repeat(is_member, counts), is_shrunk))
 
 
-def test_seed_point_without_rows_is_shrunk_only_in_a_reseeding():
-    parameters, rows = create_job(3).parameters, np.array([[50, 60], [70, 80]])
-    assert not check_seeding(PACKED_GROUP, parameters, [rows])[2].any()
-    runner, points = TaskRunner(PACKED_GROUP, parameters), np.vstack([rows, [200, 200]])
-    _, outputs = run_reseeding(runner, [rows], points, np.ones(3, int), np.ones(3, int))[-1]
-    centers = runner.layout.decode_centers(runner.objects[outputs["centers"]])
-    np.testing.assert_array_equal(centers, reference.perturb_points(parameters, rows, points, is_reseeding=True))
+def test_seed_point_without_rows_is_shrunk_only_in_a_reseeding_that_samples_less_than_half(monkeypatch):
+    parameters, points = create_job(3).parameters, np.array([[50, 60], [70, 80], [200, 200]])
+    unshrunk, shrunk = (check_perturbation(monkeypatch, parameters, points[:2], points, count) for count in (2, 3))
+    assert (unshrunk != shrunk).any(axis=1).all()
+    assert not check_seeding(PACKED_GROUP, parameters, [points[:2].repeat(3, axis=0)])[2].any()
 
 
 def test_flags_with_widened_cells():

@@ -197,6 +197,7 @@ class PerturbTask(Message, frozen=True, tag="perturb"):
     end_center: int
     release: str | None
     """In a warm start, that of its ReseedTask. A center without a flag is not perturbed."""
+    job_row_count: int
 
     @property
     def inputs(self) -> tuple[str, ...]:

@@ -81,7 +81,8 @@ class Reference:
         centers = np.zeros((parameters.cluster_count, parameters.feature_count), np.int64)
         reference = cls.create_from_state(parameters, centers, np.ones(len(centers), bool), holder_count)
         sample = draw_sample(parameters, uploads, reference._quantize_rows)
-        reference.quantized_centers = perturb_points(parameters, sample, choose_centers(parameters, sample))
+        row_count = sum(count for count, _ in uploads)
+        reference.quantized_centers = perturb_points(parameters, sample, choose_centers(parameters, sample), row_count)
         return reference
 
     def reseed_centers(self, source_counts: NDArray[np.int64] | None, uploads: Sequence[Upload]) -> None:
@@ -90,7 +91,8 @@ class Reference:
         if source_counts is not None:
             indexes, rows = choose_replacements(self._parameters, sample, self.quantized_centers, source_counts)
             self.quantized_centers[indexes], self.is_withheld[indexes] = rows, True
-        perturbed = perturb_points(self._parameters, sample, self.quantized_centers, is_reseeding=True)
+        row_count = sum(count for count, _ in uploads)
+        perturbed = perturb_points(self._parameters, sample, self.quantized_centers, row_count, is_reseeding=True)
         self.quantized_centers[self.is_withheld] = perturbed[self.is_withheld]
 
     @property

@@ -164,7 +164,7 @@ def _add_perturbation(program: Program, task: PerturbTask) -> dict[ObjectKind, S
     plan, cluster_count = SeedingPlan(parameters, task.sample_row_count), parameters.cluster_count
     sample = program.read_objects(task.sample, *get_sample_format(program.group, plan))
     state = _read_state(sample, task.state, plan, cluster_count + indexes.start)
-    perturbed = perturb_points(sample, state, indexes, plan, is_reseeding=task.release is not None)
+    perturbed = perturb_points(sample, state, indexes, plan, task.job_row_count, is_reseeding=task.release is not None)
     state = state._replace(centers=concatenate([state.centers, perturbed.reshape(-1)]))
     if indexes.stop < cluster_count:
         return {"seeding": concatenate(state)}

@@ -217,7 +217,7 @@ class JobStart:
         if not state:
             return self._create_seed_task(packed)
         end = min(first + choose_perturbed_center_count(self.layout, plan, job.batch_block_limit), cluster_count)
-        task = PerturbTask(job.parameters, plan.row_count, packed, state, first, end, release)
+        task = PerturbTask(job.parameters, plan.row_count, packed, state, first, end, release, job.row_count)
         return self._create_task("seed", cluster_count + end, task)
 
     def _list_first_pending(self, kind: TaskKind, tasks: Sequence[JobTask]) -> list[PlacedTask]:

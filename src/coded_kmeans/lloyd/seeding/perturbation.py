@@ -52,7 +52,7 @@ def _broadcast_values(values: Sharing, *shape: int) -> Sharing:
 
 
 def _choose_cell_kinds(
-    neighbor_counts: Sharing, widened_counts: Sharing, plan: SeedingPlan, is_reseeding: bool
+    neighbor_counts: Sharing, widened_counts: Sharing, plan: SeedingPlan, minimum_shrunk_count: int
 ) -> tuple[Sharing, Sharing]:
     """Return is_widened[point] and is_shrunk[point], of which at most one is 1."""
     program = widened_counts.program
@@ -61,16 +61,16 @@ def _choose_cell_kinds(
         widened_counts + 1 - (neighbor_counts + 1 - MINIMUM_NEIGHBOR_COUNT) * WIDENED_ROWS_PER_NEIGHBOR,
         MINIMUM_UNSHRUNK_NEIGHBOR_COUNT - neighbor_counts,
         widened_counts + 1 - MINIMUM_WIDENED_ROW_COUNT,
-        widened_counts + int(is_reseeding),
+        widened_counts + 1 - minimum_shrunk_count,
     ]
     is_positive, program.stage = find_positive(concatenate(margins), bit_count).reshape(len(margins), -1), "cells"
-    has_few_neighbors, can_widen, may_be_row = is_positive[:2], is_positive[2:3], is_positive[3:]
-    kinds = reshare(has_few_neighbors * concatenate([can_widen, may_be_row - can_widen]))
+    has_few_neighbors, can_widen, can_shrink = is_positive[:2], is_positive[2:3], is_positive[3:]
+    kinds = reshare(has_few_neighbors * concatenate([can_widen, can_shrink - can_widen]))
     return kinds[0], kinds[1]
 
 
 def _choose_cells(
-    sample: Sharing, distances: Sharing, points: Sharing, gaps: Sharing, plan: SeedingPlan, is_reseeding: bool
+    sample: Sharing, distances: Sharing, points: Sharing, gaps: Sharing, plan: SeedingPlan, minimum_shrunk_count: int
 ) -> tuple[Sharing, Sharing]:
     """Return is_member[point, column] for the cells of `points`, and is_shrunk[point]."""
     program, weights = sample.program, encode_row_weights(sample.program, plan)[None]
@@ -85,7 +85,7 @@ def _choose_cells(
     is_positive = find_positive(reshare(concatenate(margins)), plan.distance_bits + DISTANCE_RATIO.bit_length())
     is_positive, program.stage = is_positive.reshape(len(margins), len(points), -1), "cells"
     counts = reshare_slot_sum(is_positive[:2].sum(axis=2))
-    is_widened, is_shrunk = _choose_cell_kinds(counts[0], counts[1], plan, is_reseeding)
+    is_widened, is_shrunk = _choose_cell_kinds(counts[0], counts[1], plan, minimum_shrunk_count)
     is_in_widened_cell, is_in_ball = is_positive[1], is_positive[2]
     is_member = is_widened[:, None] * is_in_widened_cell + is_shrunk[:, None] * is_in_ball
     is_member += (1 - is_widened - is_shrunk)[:, None] * reshare(is_in_ball * is_positive[3])
@@ -171,7 +171,7 @@ def _divide_and_reflect(numerators: Sharing, counts: Sharing, plan: SeedingPlan)
 
 
 def perturb_points(
-    sample: Sharing, state: SeedingState, indexes: range, plan: SeedingPlan, is_reseeding: bool
+    sample: Sharing, state: SeedingState, indexes: range, plan: SeedingPlan, job_row_count: int, is_reseeding: bool
 ) -> Sharing:
     """Return the centers[point, feature], without the dropped bits, of the seed points with `indexes`.
 
@@ -181,7 +181,8 @@ def perturb_points(
     points = state.centers.reshape(-1, feature_count)[: plan.parameters.cluster_count]
     own_points, program.stage = points[indexes.start : indexes.stop], "cells"
     gaps = _compute_gaps(points, indexes, plan)
-    is_member, is_shrunk = _choose_cells(sample, state.distances, own_points, gaps, plan, is_reseeding)
+    minimum_shrunk_count = plan.get_minimum_shrunk_row_count(job_row_count, is_reseeding)
+    is_member, is_shrunk = _choose_cells(sample, state.distances, own_points, gaps, plan, minimum_shrunk_count)
     totals = _sum_cells(sample, state.distances, is_member, plan)
     sums, counts, errors = totals[:, :-2], totals[:, -2], totals[:, -1]
     if is_reseeding:

@@ -124,6 +124,16 @@ class SeedingPlan:
         """An offset is its amplitude times its factors over this, so its norm is about 0.4 times the amplitude."""
         return math.isqrt(self.parameters.feature_count << 2 * OFFSET_BITS)
 
+    def get_minimum_shrunk_row_count(self, job_row_count: int, is_reseeding: bool) -> int:
+        """Return the fewest rows in the widened cell of a shrunk seed point.
+
+        If half of all rows are sampled, none is shrunk: its center attracts too few rows to be estimated from them.
+        Otherwise, only the zeros that k-means++ chooses after the last distinct row are exempt.
+        """
+        if job_row_count <= 2 * self.row_count:
+            return MINIMUM_WIDENED_ROW_COUNT
+        return 0 if is_reseeding else 1
+
     def list_roots(self) -> NDArray[np.int64]:
         """Return the ascending integers of at most ROOT_BITS significant bits whose squares fit a potential."""
         roots = np.unique(np.arange(1 << ROOT_BITS)[:, None] << np.arange(self.potential_bits // 2 + 1))

@@ -134,7 +134,7 @@ def _compute_root(value: int) -> int:
 
 
 def _choose_cell(
-    own_distances: NDArray[np.int64], distances: NDArray[np.int64], gap: int, is_reseeding: bool
+    own_distances: NDArray[np.int64], distances: NDArray[np.int64], gap: int, minimum_shrunk_row_count: int
 ) -> tuple[NDArray[np.bool_], bool]:
     """Return which sampled rows are in a seed point's cell, and whether the seed point is shrunk towards their mean."""
     is_in_widened_cell, is_in_ball = own_distances <= DISTANCE_RATIO * distances, own_distances <= DISTANCE_RATIO * gap
@@ -142,13 +142,17 @@ def _choose_cell(
     if widened_count >= MINIMUM_WIDENED_ROW_COUNT:
         if neighbor_count < MINIMUM_NEIGHBOR_COUNT + widened_count // WIDENED_ROWS_PER_NEIGHBOR:
             return is_in_widened_cell, False
-    elif neighbor_count < MINIMUM_UNSHRUNK_NEIGHBOR_COUNT and (widened_count or is_reseeding):
+    elif neighbor_count < MINIMUM_UNSHRUNK_NEIGHBOR_COUNT and widened_count >= minimum_shrunk_row_count:
         return is_in_ball, True
     return is_in_ball & (own_distances == distances), False
 
 
 def perturb_points(
-    parameters: JobParameters, sample: NDArray[np.int64], points: NDArray[np.int64], is_reseeding: bool = False
+    parameters: JobParameters,
+    sample: NDArray[np.int64],
+    points: NDArray[np.int64],
+    job_row_count: int,
+    is_reseeding: bool = False,
 ) -> NDArray[np.int64]:
     """Return the quantized initial center of each of the quantized seed `points`."""
     if parameters.seeding_version == 1:
@@ -161,9 +165,10 @@ def perturb_points(
         return np.asarray(norms + point @ point - 2 * (rows @ point))
 
     distances = functools.reduce(np.minimum, map(compute_distances, points))
+    minimum_shrunk_row_count = plan.get_minimum_shrunk_row_count(job_row_count, is_reseeding)
     for index, point in enumerate(points):
         gap = int(np.delete(((points - point) ** 2).sum(axis=1), index).min(initial=plan.initial_distance))
-        is_member, is_shrunk = _choose_cell(compute_distances(point), distances, gap, is_reseeding)
+        is_member, is_shrunk = _choose_cell(compute_distances(point), distances, gap, minimum_shrunk_row_count)
         cell, error = rows[is_member], int(distances[is_member].sum())
         if is_reseeding and not len(cell):
             cell = point[None]
