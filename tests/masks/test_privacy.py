@@ -28,6 +28,7 @@ from coded_kmeans.mpc.runtime.program import Program
 from coded_kmeans.mpc.slices.follower import Follower
 from coded_kmeans.mpc.slices.primitives import open_and_translate, reshare
 from coded_kmeans.mpc.slices.program import SliceProgram
+from coded_kmeans.planning.programs import build_program
 from tests.masks import support
 from tests.masks.support import collect_objects
 from tests.privacy.slice_support import (
@@ -41,7 +42,7 @@ from tests.privacy.slice_support import (
 )
 from tests.support.audit import RankTest
 from tests.support.protocol import Input, Network, bind_function
-from tests.support.scenarios import build_single_computation, create_inputs
+from tests.support.scenarios import create_inputs
 
 GROUP, FORMAT = GroupParameters(4, 1, 1), MaskFormat(1, 1)
 SEEDED_GROUP, PAIR_GROUP = GroupParameters(3, 1, 0), GroupParameters(5, 2, 0)
@@ -56,10 +57,9 @@ def skip_circuits(monkeypatch):
 
 def prepare_objects(recorder, group, mask_format, mask_count):
     task = PrepareTask(mask_format, mask_format.count_objects(mask_count))
-    with patch_agreement(Script(list_runs(*[1] * task.object_count * mask_format.masks_per_object), (group.size - 1,))):
-        return collect_objects(
-            recorder.run_attempt(Network(group), functools.partial(build_single_computation, task=task))
-        )
+    slice_count = task.object_count * mask_format.masks_per_object * (1 if group.surplus_count else 2)
+    with patch_agreement(Script(list_runs(*[1] * slice_count), (group.size - 1,))):
+        return collect_objects(recorder.run_attempt(Network(group), functools.partial(build_program, task=task)))
 
 
 def run_public_opening(recorder, group, script, function, inputs, objects):

@@ -38,7 +38,8 @@ def measure_update_leak(group, workers, stops_after_opening=False, cluster_range
             recorder.record_download([release[position] for position in range(group.size)], group.size)
 
     assert group.slot_count == 2
-    with patch_agreement(Script(list_runs(workers[0]), workers)):
+    leaders = workers[:1] * (1 if group.surplus_count else 2)
+    with patch_agreement(Script(list_runs(*leaders), workers)):
         return RankTest(run_scenario, (*workers, group.size)).measure_field_leak(PRIME_FIELD)
 
 

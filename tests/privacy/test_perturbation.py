@@ -10,17 +10,16 @@ from coded_kmeans.circuits import simon
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.lloyd.layout import encode_centers
 from coded_kmeans.lloyd.seeding import perturbation, plan
-from coded_kmeans.mpc.primitives.opening import _broadcast
 from tests.privacy.test_distribution import find_distinguishable_stages
-from tests.privacy.test_seeding import SMALLEST_GROUP
+from tests.privacy.test_seeding import SMALLEST_GROUP, open_results
 from tests.starts.support import create_job
 from tests.support import scenarios
 from tests.support.audit import Recorder
 from tests.support.protocol import ALL_FAULTS, NO_FAULTS
 from tests.support.randomness import IdealRandomness
 
-DATA_SETS = [([0, 0], [0, 1], [[0, 0], [0, 1]]), ([1, 0], [1, 0], [[0, 1], [0, 0]])]
-"""The sampled rows, the seed points and the release of a warm start. Only the first has an empty cell."""
+DATA_SETS = [([0, 0], [0, 1], [[0, 0], [0, 1]]), ([1, 0], [1, 1], [[0, 1], [0, 0]])]
+"""The sampled rows, the seed points and the release of a warm start. Their gaps, cells and amplitudes differ."""
 
 
 @pytest.fixture(autouse=True)
@@ -41,7 +40,7 @@ def record_perturbation(data_set_index, key, group=SMALLEST_GROUP, faults=NO_FAU
         runner.store_shares(recorder.upload_shares(encode_centers, np.array(values), group))
         for values in ([rows, rows], [0] * (len(rows) + plan.DRAW_BITS) + points, release)
     )
-    outputs = runner.run_task(PerturbTask(runner.parameters, len(rows), (sample,), state, 0, 2, release))
+    outputs = runner.run_task(PerturbTask(runner.parameters, len(rows), (sample,), state, 0, 2, release, 100))
     recorder.record_shares(runner.objects[outputs["centers"]])
     return recorder, runner.networks
 
@@ -57,16 +56,9 @@ def test_only_more_than_t_workers_distinguish_two_runs():
     assert "stored" in find_distinguishable_stages(executions, (0, 1), SMALLEST_GROUP)
 
 
-def test_opened_cells_and_opened_factors_each_distinguish_two_runs(monkeypatch):
-    def compute_and_open(function, *arguments):
-        values = function(*arguments)
-        stage, values.program.stage = values.program.stage, function.__name__
-        _broadcast(values, lambda *_: None)
-        values.program.stage = stage
-        return values
-
-    for name in (names := {"_sum_cells", "_derive_factors"}):
-        monkeypatch.setattr(perturbation, name, functools.partial(compute_and_open, getattr(perturbation, name)))
+def test_opened_result_of_each_step_distinguishes_two_runs(monkeypatch):
+    names = {"_compute_gaps", "_choose_cells", "_sum_cells", "_compute_roots", "_derive_key", "_derive_factors"}
+    open_results(monkeypatch, perturbation, names)
     assert find_distinguishable_stages(record_samples(45), (0,), SMALLEST_GROUP) == names
 
 

@@ -147,9 +147,9 @@ def test_count_opening(group, coalition):
 
 
 def test_prime_messages_of_a_whole_iteration():
-    """The colluder leads the slice."""
+    """The colluder leads the slices of both computations."""
     scenario = scenarios.create_iteration_scenario(GroupParameters(3, 1, 0), (1,))
-    with patch_agreement(Script(list_runs(1), late_positions=(1,))):
+    with patch_agreement(Script(list_runs(1, 1), late_positions=(1,))):
         assert RankTest(scenario, (1,)).measure_field_leak(PRIME_FIELD) == 0
 
 

@@ -11,7 +11,6 @@ from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.mpc.primitives import opening
 from coded_kmeans.mpc.primitives.recomputation import PRODUCT_CHECK_STAGE, RecomputingProgram, compute_checked
 from coded_kmeans.mpc.runtime.session import ProtocolError
-from coded_kmeans.planning import programs
 from tests.privacy.test_distribution import record_iteration
 from tests.privacy.test_openings import use_masks_of_lower_degree, use_public_factors
 from tests.support import scenarios
@@ -19,11 +18,6 @@ from tests.support.audit import RankTest
 from tests.support.protocol import Network
 
 GROUP, COALITION = GroupParameters(3, 1, 0), (2,)
-
-
-@pytest.fixture(autouse=True)
-def use_production_programs(monkeypatch):
-    monkeypatch.setattr(scenarios, "build_single_computation", programs.build_program)
 
 
 def measure_product_leak(has_error=False):

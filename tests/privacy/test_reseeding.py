@@ -71,8 +71,8 @@ def test_traffic_and_the_coordinators_view_do_not_depend_on_the_empty_centers():
 
 
 def test_new_center_is_released_only_without_its_flag(monkeypatch):
-    def reseed_without_flags(sample, centers, flags, *arguments):
-        centers, _, state = reseeding.reseed_centers(sample, centers, flags, *arguments)
+    def reseed_without_flags(state, centers, flags, *arguments):
+        centers, _, state = reseeding.reseed_centers(state, centers, flags, *arguments)
         return centers, flags, state
 
     assert record_reseeding(1, 0)[2].tolist() == [[0], [-1]]

@@ -6,12 +6,13 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from coded_kmeans.api.tasks import CopyTask, SampleTask
+from coded_kmeans.api.tasks import CopyTask, OrderTask, PackTask, SampledRows, SampleTask
 from coded_kmeans.coding.group import LANE_COUNT, GroupParameters
 from coded_kmeans.fields.prime import PRIME_FIELD
-from coded_kmeans.lloyd.layout import encode_rows
+from coded_kmeans.lloyd.layout import encode_centers, encode_rows
 from coded_kmeans.lloyd.seeding import order, plan, rounds, sample
 from coded_kmeans.lloyd.seeding.reference import choose_centers
+from coded_kmeans.mpc.primitives import recomputation
 from coded_kmeans.mpc.primitives.opening import _broadcast
 from coded_kmeans.mpc.primitives.reshare import reshare
 from coded_kmeans.mpc.runtime.pads import ExtractedPadPool
@@ -26,6 +27,8 @@ from tests.support.randomness import IdealRandomness
 GROUP = GroupParameters(10, 2, 1, 2)
 """It has two slots. The colluders are anchors in some hops and not in others."""
 COALITION = (1, 8)
+RECOMPUTING_GROUP = GroupParameters(5, 1, 0)
+COALITIONS = {GROUP: COALITION, RECOMPUTING_GROUP: (1,)}
 SMALLEST_GROUP = GroupParameters(3, 1, 0)
 DATA_SETS = [([[0], [0]], [[1], [0]]), ([[1], [1]], [[0], [1]])]
 """Two uploads each. Their order after the sort differs, and so do the draws and the chosen rows."""
@@ -38,36 +41,52 @@ class LowDegreePadPool(ExtractedPadPool):
         super().__init__(code, code.group.degree - 1)
 
 
-def measure_task_leak(create_task, element_count, degree=GROUP.degree, group_count=1):
+each_group = pytest.mark.parametrize("group", COALITIONS, ids=["E2", "E0"])
+
+
+def measure_task_leak(group, create_task, element_count, excess_degree=0, group_count=1):
     """The whole stored polynomials are secret. T workers of each group collude."""
-    coalition = tuple(index * GROUP.size + position for index in range(group_count) for position in COALITION)
+    coalition = tuple(index * group.size + position for index in range(group_count) for position in COALITIONS[group])
 
     def run_scenario(recorder, variant):
-        runner = scenarios.create_task_runner(recorder, GROUP)
-        shares = scenarios.create_inputs(PRIME_FIELD, GROUP, coalition, degree, element_count, variant)
+        runner, degree = scenarios.create_task_runner(recorder, group), group.degree + excess_degree
+        shares = scenarios.create_inputs(PRIME_FIELD, group, coalition, degree, element_count, variant)
         assert runner.run_task(create_task(runner.store_shares(shares)), group_count)
 
     return RankTest(run_scenario, coalition).measure_leak(PRIME_FIELD)
 
 
+@each_group
 @pytest.mark.parametrize("receiver", [None, 1], ids=["home_group", "other_group"])
-def test_extraction_leaks_only_with_pads_of_a_lower_degree(monkeypatch, receiver):
+def test_extraction_leaks_only_with_pads_of_a_lower_degree(monkeypatch, receiver, group):
     def create_task(name):
         return SampleTask(scenarios.PARAMETERS, (name,), 1, (0, 3, 4), receiver)
 
-    measure_leak = functools.partial(measure_task_leak, create_task, 2 * LANE_COUNT, group_count=1 + bool(receiver))
+    measure_leak = functools.partial(measure_task_leak, group, create_task, 2 * LANE_COUNT, 0, 1 + bool(receiver))
     assert measure_leak() == 0
     monkeypatch.setattr(sample, "reshare_slot_sum", functools.partial(reshare, pool_type=LowDegreePadPool))
     assert measure_leak() > 0
+
+
+def test_recomputed_packing_leaks_only_if_the_copy_has_pads_of_a_lower_degree(monkeypatch):
+    def create_task(name):
+        return PackTask(scenarios.PARAMETERS, SampledRows((name,), 3, ((0, 3),)), 0, 2)
+
+    assert measure_task_leak(RECOMPUTING_GROUP, create_task, 3) == 0
+    monkeypatch.setattr(recomputation, "reshare", functools.partial(reshare, pool_type=LowDegreePadPool))
+    assert measure_task_leak(RECOMPUTING_GROUP, create_task, 3) > 0
 
 
 def test_copy_from_a_layout_of_a_higher_degree_leaks_only_with_pads_of_a_lower_degree(monkeypatch):
     def create_task(name):
         return CopyTask(scenarios.PARAMETERS, name, None)
 
-    assert measure_task_leak(create_task, 2, GROUP.degree + 1) == 0
+    def measure_leaks():
+        return [measure_task_leak(group, create_task, 2, bool(group.surplus_count)) for group in COALITIONS]
+
+    assert not any(measure_leaks())
     monkeypatch.setattr(seeding, "reshare", functools.partial(reshare, pool_type=LowDegreePadPool))
-    assert measure_task_leak(create_task, 2, GROUP.degree + 1) > 0
+    assert all(measure_leaks())
 
 
 def test_running_sum_over_slots_leaks_only_with_zeroed_pads():
@@ -89,8 +108,9 @@ def small_rounds(monkeypatch):
     monkeypatch.setattr(plan.SeedingPlan, "trial_count", 2)
     for module in (plan, rounds):
         monkeypatch.setattr(module, "DRAW_BITS", 3)
-    for module in (plan, order):
-        monkeypatch.setattr(module, "COMPARABLE_BITS", 6)
+    monkeypatch.setattr(plan, "COMPARABLE_BITS", 6)
+    # A shorter fingerprint is often zero by chance, and the two computations of a group with E = 0 then differ.
+    monkeypatch.setattr(order, "COMPARABLE_BITS", 24)
 
 
 def record_seeding(data_set_index, key, group=SMALLEST_GROUP, faults=NO_FAULTS, cluster_count=1):
@@ -130,6 +150,44 @@ def test_opened_comparisons_distinguish_two_runs(monkeypatch, small_rounds, modu
 
     monkeypatch.setattr(module, "find_positive", find_and_open)
     assert find_distinguishable_stages(record_samples(45), (0,), SMALLEST_GROUP) == {"opened"}
+
+
+def open_results(monkeypatch, module, names):
+    """A defect: each of the functions with `names` opens its first result, in a stage of that name."""
+
+    def compute_and_open(function, *arguments):
+        result = function(*arguments)
+        values = result[0] if isinstance(result, tuple | list) else result
+        stage, values.program.stage = values.program.stage, function.__name__
+        _broadcast(values, lambda *_: None)
+        values.program.stage = stage
+        return result
+
+    for name in names:
+        monkeypatch.setattr(module, name, functools.partial(compute_and_open, getattr(module, name)))
+
+
+def test_search_for_the_first_difference_leaks_only_if_its_results_are_opened(monkeypatch):
+    """The search takes two steps. The uploads are equal, or differ only in their last value."""
+
+    def record_ordering(last_value, key):
+        recorder = Recorder(IdealRandomness((last_value, key)))
+        runner = scenarios.create_task_runner(recorder, SMALLEST_GROUP, parameters=create_job(1, 1, 1).parameters)
+        name = runner.store_shares(recorder.upload_shares(encode_centers, np.eye(8)[-1] * last_value, runner.group))
+        outputs = runner.run_task(OrderTask(runner.parameters, SampledRows((name,), 8, ((0, 8),)), ((2, 4),)))
+        recorder.record_shares(runner.objects[outputs["sample"]])
+        return recorder
+
+    def find_stages():
+        executions = [record_ordering(last_value, key) for last_value in range(2) for key in range(40)]
+        return [find_distinguishable_stages(executions, (worker,), SMALLEST_GROUP) for worker in range(3)]
+
+    for name in ("FIRST_BLOCK_COUNT", "LATER_BLOCK_COUNT"):
+        monkeypatch.setattr(order, name, 2)
+    assert find_stages() == [set()] * 3
+    names = {"_compute_fingerprints", "_find_first_nonzero", "_find_first_differences"}
+    open_results(monkeypatch, order, names)
+    assert find_stages() == [names] * 3
 
 
 def test_traffic_and_the_coordinators_view_depend_on_neither_data_nor_randomness(small_rounds):

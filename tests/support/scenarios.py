@@ -21,9 +21,7 @@ from coded_kmeans.mpc.primitives.evaluator import reembed_slots
 from coded_kmeans.mpc.primitives.repair import repair_shares
 from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum, transfer
 from coded_kmeans.mpc.runtime.pads import ExtractedPadPool
-from coded_kmeans.mpc.runtime.program import Program
 from coded_kmeans.mpc.runtime.session import ProtocolError
-from coded_kmeans.planning import programs
 from tests.support.audit import Recorder
 from tests.support.protocol import NO_FAULTS, Input, Network, bind_coroutine, bind_function
 from tests.support.randomness import IdealRandomness
@@ -227,19 +225,9 @@ def create_count_scenario(group, coalition, is_reshared):
     return run_scenario
 
 
-def build_single_computation(group, task):
-    """Return the program that a group with surplus answers would run. Smaller groups are much faster to audit.
-
-    tests/privacy/test_recomputation.py audits what E = 0 adds to it.
-    """
-    with mock.patch.object(programs, "_create_program", lambda group, _: Program(group)):
-        return programs.build_program(group, task)
-
-
 def create_task_runner(recorder, group, faults=NO_FAULTS, parameters=PARAMETERS):
     runner = TaskRunner(group, parameters, faults=faults)
     runner.run_attempt = recorder.run_attempt
-    runner.build_program = build_single_computation
     return runner
 
 

@@ -29,7 +29,7 @@ class TaskRunner:
         self.layout = ShareLayout(group, parameters)
         self.objects, self.networks = {}, []
         self.configure_network = lambda network: None
-        self.run_attempt, self.build_program = Network.run, build_program
+        self.run_attempt = Network.run
         self._seeds, self._indexes = random.Random(seed), itertools.count()
 
     def store_shares(self, shares):
@@ -49,7 +49,7 @@ class TaskRunner:
         network.objects = self.objects
         self.networks.append(network)
         self.configure_network(network)
-        results = self.run_attempt(network, lambda group: self.build_program(group, task))
+        results = self.run_attempt(network, lambda group: build_program(group, task))
         names = {kind: f"{kind}-{index}" for outputs in results.values() for kind in outputs}
         for kind, name in names.items():
             self.objects[name] = {
