@@ -4,6 +4,7 @@
 
 [perturbed-start.md](perturbed-start.md) measured only continuous rows. The mean of the rows nearest to a seed point is shifted towards it, and a 0/1 feature
 needs only the sign of that shift. [Protocol](../docs/protocol.md#perturbation) defines the result.
+The measurements below precede [a further change](shrunk-seed-points.md).
 
 ## Options
 
@@ -23,7 +24,7 @@ Inertias are against version 1, after 15 or 20 iterations.
 | **The same, only if the widened cell has 32 rows** | Below | Below |
 
 No option hid the seed points when almost all nonzero sampled rows were seed points. In the sample, such rows look like rare, remote clusters, which need their own centers.
-The table omits that data, and that of [an open bug](bugs/perturbation-loses-sparse-clusters.md).
+The table omits that data, and that of [a later bug](bugs/perturbation-loses-sparse-clusters.md).
 
 ## Recovered rows
 

@@ -1,10 +1,11 @@
-"""The smallest start tasks, and the cost of the perturbation in inertia."""
+"""The smallest start tasks, and the limits of the perturbation."""
 
 import numpy as np
 import pytest
 
 from coded_kmeans.api.tasks import PerturbTask
 from coded_kmeans.coding.group import GroupParameters
+from experiments.perturbation_quality import DATA_SETS, measure_job
 from tests.planning.test_task_memory import check_task_size
 from tests.privacy.test_seed_leaks import measure_inertia_ratio
 from tests.starts.support import create_job
@@ -19,3 +20,12 @@ def test_smallest_perturbation_fits_512_mib_in_a_large_group_with_one_slot():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the offset of a small cell is about its radius")
 def test_inertia_with_seven_rows_per_cluster_is_within_three_percent_of_seeding_version_1():
     assert measure_inertia_ratio(np.random.default_rng(0).normal(size=(200, 8)), 28, seed_count=20) < 1.03
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a shrunk center keeps a small part of its seed point")
+def test_no_threshold_yields_a_shrunk_seed_row(monkeypatch):
+    draw_rows, cluster_count, sample_row_count = DATA_SETS["64_sampled_rows"]
+    monkeypatch.setattr("coded_kmeans.lloyd.seeding.plan.SAMPLE_ROW_COUNT", sample_row_count)
+    monkeypatch.setattr("experiments.perturbation_quality.ITERATIONS", (1,))
+    for seed in range(20):
+        assert measure_job(draw_rows(np.random.default_rng(seed)), cluster_count, 2)[1] == 0

@@ -23,6 +23,7 @@ DATA_SETS = [([[0], [1]], [[0], [1]], [1, 1]), ([[1], [1]], [[0], [0]], [2, 0])]
 def small_reseeding(request, monkeypatch):
     request.getfixturevalue("small_rounds")
     monkeypatch.setattr(plan, "RESEEDING_ROUND_COUNT", 1)
+    monkeypatch.setattr("tests.starts.support.list_reseeding_splits", lambda *_: [1])
     monkeypatch.setattr(reseeding, "COMPARABLE_BITS", plan.COMPARABLE_BITS)
 
 
