@@ -44,6 +44,9 @@ Leaks count the rare seed rows that any threshold yields from the exact `C_0`, w
 | 8 outliers, a third sampled | -2.4% | **+4.0%** | | |
 | 7 rows per cluster | +4.7% | **+5.0%** | | |
 
+Two jobs on 6 local workers equalled the reference: the dense rows, with an inertia of 4,295 against version 1's 4,296, and 600,000 rows of which 0.02% are nonzero,
+whose `C_0` yields 0 of 5 seed rows, and 4 without shrinking.
+
 That is evidence, not a proof. Partial recovery of a row, and estimates from labels with these data, were not measured.
 
 With very remote clusters that the sample mostly misses, the prototype had +8.6% without shrinking and +9.5% with it. Perturbing only the remote seed points gave -0.3%,
