@@ -11,7 +11,7 @@ shows the row with a total signal of about 3 standard deviations, for any d.
 
 ## Options
 
-From a floating-point prototype on 40 data sets with 8 seeds, and on the affected ones with 24. Inertias are against version 1 after 20 iterations.
+From a floating-point prototype on 41 data sets with 8 seeds, and on the affected ones with 24. Inertias are against version 1 after 20 iterations.
 Leaks count the rare seed rows that any threshold yields from the exact `C_0`, with 32 nonzero sampled rows unless stated.
 
 | Option | Result |
@@ -49,7 +49,9 @@ whose `C_0` yields 0 of 5 seed rows, and 4 without shrinking.
 
 That is evidence, not a proof. Partial recovery of a row, and estimates from labels with these data, were not measured.
 
-With very remote clusters that the sample mostly misses, the prototype had +8.6% without shrinking and +9.5% with it. Perturbing only the remote seed points gave -0.3%,
+The prototype of the final rule was within 3% on 38 of 41 data sets. The others have 7 rows per cluster, about 2 sampled rows per small cluster (+4.2%), or the following shape.
+
+With very remote clusters that the sample mostly misses, the prototype had +8.6% without shrinking and **+12.1%** with the final rule. Perturbing only the remote seed points gave -0.3%,
 and one plain Lloyd step on the sample, without any offset, already gave +4.9%. So that loss comes from replacing the common clusters' rows by means.
 With 7 rows per cluster, no variant was below +3.0%.
 
