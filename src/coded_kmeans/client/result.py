@@ -144,7 +144,7 @@ class Result:
             raise CodedKMeansError(f"cannot predict: every center of iteration {self.iteration} is withheld")
         if withheld_clusters:
             warnings.warn(f"clusters {withheld_clusters} are withheld, so no row is assigned to them", stacklevel=3)
-        sources = open_job_sources(data, self.parameters, self.column_digest)
+        sources = open_job_sources(data, self.parameters, self.column_digest, is_upload=False)
         return Scorer(self.parameters, self.quantized_centers).score_sources(sources, id_column)
 
     def save(self, output_directory: str | os.PathLike[str]) -> None:

@@ -49,13 +49,15 @@ UploadData: TypeAlias = SourceData | Sequence[str | os.PathLike[str]] | CsvFiles
 
 
 def open_job_sources(
-    data: UploadData, parameters: JobParameters, expected_column_digest: str | None = None
+    data: UploadData, parameters: JobParameters, expected_column_digest: str | None = None, is_upload: bool = True
 ) -> list[RowSource]:
     """Return sources with the job's columns and nullable features. They yield rows in input units."""
     nullable_indexes = find_nullable_indexes(parameters.transforms)
     bounds = invert_transforms(
         np.array([parameters.lower_bounds, parameters.upper_bounds], np.float64), parameters.transforms
     )
+    if parameters.clip and not (is_upload and parameters.maximum_clipped_fraction <= 0.5):
+        bounds = np.array(UNBOUNDED)  # A reading is valid even if most of its values are outside the bounds.
     return open_sources(data, parameters.feature_names, expected_column_digest, nullable_indexes, bounds)
 
 
