@@ -106,3 +106,13 @@ def test_stream_is_refused_after_a_partial_read():
         count_rows(reader)
     with pytest.raises(InvalidInputError, match="pass a new stream"):
         count_rows(reader)
+
+
+def test_concatenation_with_a_larger_last_part_is_refused(tmp_path):
+    values = np.random.default_rng(0).random(5000)
+    with (tmp_path / "rows.parquet").open("wb") as file:
+        for column in (np.where(values < 0.3, 0, values), values):
+            pq.write_table(pa.table({"x": column}), sink := pa.BufferOutputStream(), use_dictionary=False)
+            file.write(sink.getvalue())
+    with pytest.raises(InvalidInputError, match="concatenation of several files"):
+        count_rows(tmp_path)

@@ -134,3 +134,18 @@ with replace_files(pathlib.Path(sys.argv[1])) as files, files.create_file("score
         (directory / LOCK_FILE_NAME).chmod(0o644)
         subprocess.run([sys.executable, "-c", script, name], check=True)
         assert (directory / "scores").read_bytes() == b"1"
+
+
+def test_interrupt_during_the_renames_leaves_a_whole_result(tmp_path, monkeypatch):
+    def interrupt_and_rename(path, target):
+        monkeypatch.undo()
+        signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+        return path.replace(target)
+
+    (result := create_result([])).save(tmp_path)
+    previous_handler = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    monkeypatch.setattr(Path, "replace", interrupt_and_rename)
+    with pytest.raises(KeyboardInterrupt):
+        result.save(tmp_path)
+    signal.signal(signal.SIGUSR1, previous_handler)
+    np.testing.assert_array_equal(Result.load(tmp_path).labels_, result.labels_)

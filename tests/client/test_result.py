@@ -85,7 +85,7 @@ def test_distances_across_blocks_at_any_magnitude(monkeypatch, unit):
 
 
 def test_bounds_do_not_decide_the_decimal_separator_of_rows_that_may_all_be_clipped(tmp_path):
-    (path := tmp_path / "rows.csv").write_text('id,amount\n1,"25,000"\n2,98\n3,"48,750"\n4,"12,500"\n')
+    (path := tmp_path / "rows.csv").write_text('amount\n"25,000"\n98\n"48,750"\n"12,500"\n')
     result = create_result([])
     assert result.predict(path).tolist() == [0, 1, 0, 0]
     with pytest.raises(InvalidInputError, match="separator"):

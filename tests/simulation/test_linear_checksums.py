@@ -3,6 +3,7 @@
 import pytest
 
 from coded_kmeans.api.worker_requests import StoreShare
+from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
 from coded_kmeans.worker.requests import RequestHandler
 from coded_kmeans.worker.shares import ShareStore
 from tests.simulation.recovery import start_recovery_cluster
@@ -31,6 +32,18 @@ def test_repair_from_the_last_shares_does_not_spread_a_wrong_one(monkeypatch, ha
 def test_group_with_one_surplus_answer_repairs_a_wrong_copy_among_the_last_ones():
     with start_recovery_cluster(group_size=5) as cluster:
         cluster.finish_job(create_job_with_wrong_share(cluster, missing_indexes=[4], has_checksums=True), "a")
+
+
+def test_last_right_shares_with_checksums_are_not_lost_while_their_repair_waits(monkeypatch):
+    with start_recovery_cluster(group_size=5) as cluster:
+        monkeypatch.setattr(GroupRepairer, "_can_repair", lambda *_: False)
+        job_id = cluster.create_job()
+        with cluster.stop_machines(cluster.workers[:3]):
+            for disk in cluster.disks[:3]:  # One missed the upload, one lost its disk, and one discarded a wrong share.
+                disk.delete([name for name in disk.objects if "/rows-" in name])
+        cluster.advance_time(10)
+        monkeypatch.undo()
+        cluster.finish_job(job_id, "a")
 
 
 def test_job_survives_one_missing_and_one_wrong_row_share():

@@ -120,6 +120,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     warm_start: WarmStart | None = None
     column_digest: str | None = None
     """As `CreateJob.column_digest`."""
+    has_linear_checksums: bool = False
+    """Whether every validated share of the job has one. Those of a job of release 0.3.0 or earlier may lack it."""
     is_end_estimated: bool = False
     """`ended_at` is the time of a recovery, because an earlier release's last commit lacks it."""
 

@@ -6,11 +6,13 @@ A writer stages its files in a hidden subdirectory, and renames them while it ho
 import fcntl
 import os
 import shutil
+import signal
 import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import BinaryIO
 
@@ -87,7 +89,21 @@ def replace_files(
         yield files
         with _lock_output_directory(directory, cancellation):
             check_cancellation(cancellation)  # Under the lock, so a write that starts after a cancellation prevails.
-            _publish_files(files, directory, set(list_previous_names()) - set(files.names))
+            with _defer_signals():
+                _publish_files(files, directory, set(list_previous_names()) - set(files.names))
+
+
+@contextmanager
+def _defer_signals() -> Iterator[None]:
+    """Run Python's signal handlers only after the block. They can raise exceptions, but only in the main thread."""
+    is_main_thread = threading.current_thread() is threading.main_thread()
+    with ExitStack() as pending_signals, ExitStack() as handlers:
+        defer_call: Callable[..., object] = pending_signals.callback
+        for number in signal.valid_signals() if is_main_thread else ():
+            if callable(handler := signal.getsignal(number)):
+                handlers.callback(signal.signal, number, handler)
+                signal.signal(number, partial(defer_call, handler))
+        yield
 
 
 def _publish_files(files: StagedFiles, directory: Path, obsolete_names: set[str]) -> None:

@@ -22,7 +22,7 @@ class ThreadPool(ThreadPoolExecutor):
         try:
             return super().submit(function, *arguments, **options)
         except RuntimeError as error:
-            if "after interpreter shutdown" not in str(error):  # After other errors, `function` may be queued.
+            if "cannot schedule new futures" not in str(error):  # After other errors, `function` may be queued.
                 raise
         future: Future[T] = Future()
         complete_future(future, partial(function, *arguments, **options))

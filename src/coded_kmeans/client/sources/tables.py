@@ -197,20 +197,19 @@ def _list_row_groups(file: pq.ParquetFile) -> list[pq.RowGroupMetaData]:
     return [group for group in map(file.metadata.row_group, range(file.num_row_groups)) if group.num_rows]
 
 
-def _find_end_of_pages(file: pq.ParquetFile, names: Sequence[str]) -> int:
+def _find_last_column_offset(file: pq.ParquetFile, names: Sequence[str]) -> int:
     """The columns `names` must have been read: `RowGroupMetaData.column` aborts the process on damaged metadata."""
     name_set = set(names)
     indexes = [index for index, path in enumerate(file.reader.column_paths) if path[0] in name_set]
     columns = [group.column(index) for group in _list_row_groups(file)[-1:] for index in indexes]
-    ends = [(each.dictionary_page_offset or each.data_page_offset) + each.total_compressed_size for each in columns]
-    return int(max([0, *ends]))
+    return int(max((each.dictionary_page_offset or each.data_page_offset for each in columns), default=0))
 
 
-def _check_is_single_file(path: str, end_of_pages: int) -> None:
+def _check_is_single_file(path: str, start_offset: int) -> None:
     """The last footer of concatenated files addresses the pages of the first one."""
     with pa.OSFile(os.fsencode(path)) as file:
         footer_offset = file.size() - _read_footer_size(file)
-        for offset in range(end_of_pages, footer_offset, COLUMN_BUFFER_BYTES - len(FILE_BOUNDARY)):
+        for offset in range(start_offset, footer_offset, COLUMN_BUFFER_BYTES - len(FILE_BOUNDARY)):
             if FILE_BOUNDARY in file.read_at(min(COLUMN_BUFFER_BYTES, footer_offset - offset), offset):
                 raise ValueError("it is a concatenation of several files; pass them separately, or as a directory")
 
@@ -284,4 +283,4 @@ class ParquetSource(TypedTableSource):
                 yield batch.select(names)
                 row_count += batch.num_rows
             _check_row_count(file, row_count, "pages")
-            _check_is_single_file(self.name, _find_end_of_pages(file, names))
+            _check_is_single_file(self.name, _find_last_column_offset(file, names))

@@ -110,6 +110,7 @@ async def _build_record(context: Context, creator: Identity, request: CreateJob)
         minimum_holder_count=request.minimum_holder_count,
         window_seconds=request.window_seconds,
         surplus_count=layout.group.surplus_count,
+        has_linear_checksums=layout.group.has_linear_checksums,
     )
 
 

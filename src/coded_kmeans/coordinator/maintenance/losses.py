@@ -7,6 +7,7 @@ import asyncio
 import secrets
 from collections.abc import Mapping
 
+from coded_kmeans.api.objects import is_validated_share_name, parse_object_name
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.catalog import TaskResult
 from coded_kmeans.coordinator.state.progress import JobProgress, LiveObject
@@ -20,6 +21,14 @@ def _get_lacking_workers(context: Context, name: str, reporting_workers: int) ->
     return (reporting_workers | context.loss_reporters.get(name, 0)) & ~context.registry.location_masks.get(name, 0)
 
 
+def _count_required_shares(context: Context, name: str, live_object: LiveObject) -> int:
+    group = context.cluster.get_group(live_object.surplus_count)
+    progress = context.view.jobs.get(parse_object_name(name)[0]) if group.has_linear_checksums else None
+    if progress and progress.job.has_linear_checksums and is_validated_share_name(name):
+        return group.degree + 1
+    return group.minimum_sender_count
+
+
 def _list_lost_names(context: Context, objects: Mapping[str, LiveObject], reporting_workers: int) -> set[str]:
     """Return the `objects` that are lost according to the inventories of the workers in the mask."""
     cluster, masks = context.cluster, list(map(build_mask, context.view.placement.groups))
@@ -31,7 +40,7 @@ def _list_lost_names(context: Context, objects: Mapping[str, LiveObject], report
                 masks[each.group_index] & _get_lacking_workers(context, name, reporting_workers)
             ).bit_count()
         )
-        and cluster.group_size - missing_count < cluster.get_group(each.surplus_count).minimum_sender_count
+        and cluster.group_size - missing_count < _count_required_shares(context, name, each)
     }
 
 
@@ -73,7 +82,7 @@ async def find_unreachable_results(context: Context, progress: JobProgress) -> l
 
 
 async def find_lost_objects(context: Context, objects: Mapping[str, LiveObject]) -> set[str]:
-    """Return the `objects` of which fewer than `minimum_sender_count` shares can still exist."""
+    """Return the `objects` of which too few shares for a repair can still exist."""
     names = _list_lost_names(context, objects, context.registry.get_responsive_mask(list(context.registry.links)))
     if names <= context.lost_objects:
         return names
