@@ -79,5 +79,5 @@ other now updates `reported/<job>` by itself in that case.
 Deletions, revocations and replacements first needed S + 1 reports. A test then could not rebuild a group that had lost five of
 six workers after the coordinator's restart.
 
-Several tests had paused more than S workers to hold a task back, and then expected a confirmation. Two helpers had edited jobs
+Several tests had paused more than S workers to hold a task back, and then expected a confirmation. Two test functions had edited jobs
 in the store, which is now repaired as damage.

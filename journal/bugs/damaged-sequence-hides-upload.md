@@ -9,5 +9,5 @@ State: fixed. Harm: wrong answer.
 - **Fix:** The merge sets it only when it renumbers, the seal's digest covers every `sequence`, and the status lists one receipt per
   manifest. In an open job, the `sequence` of a renumbered or repeated upload is still not compared; it only orders the uploads.
 - **Cost:** None.
-- **Test:** The four cases of `tests/simulation/test_recovery.py::test_damaged_sequence_*` failed before the fix, and pass. A run on
+- **Test:** The four cases of `tests/simulation/test_recovery.py::test_damaged_sequence_of_a_recovered_manifest_is_restored` and the test after it failed before the fix, and pass. A run on
   real processes and its control pass.
