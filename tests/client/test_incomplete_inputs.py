@@ -69,6 +69,15 @@ def test_hidden_part_with_a_temporary_suffix_is_refused(tmp_path, name):
         count_rows(tmp_path)
 
 
+def test_hidden_part_that_is_still_being_written_is_refused(tmp_path):
+    (tmp_path / "a.parquet").write_bytes(create_parquet(5))
+    (tmp_path / ".a.parquet.sha256").write_text("0" * 64)
+    assert count_rows(tmp_path) == 5
+    (tmp_path / ".b.parquet.Xa12bC").write_bytes(create_parquet(100)[:400])
+    with pytest.raises(InvalidInputError, match="hidden name"):
+        count_rows(tmp_path)
+
+
 @pytest.mark.parametrize("name", ["region=north/data.csv", "000000_0"])
 def test_file_of_an_unfinished_write_is_refused(tmp_path, name):
     (path := tmp_path / name).parent.mkdir(exist_ok=True)

@@ -3,6 +3,7 @@
 import os
 import re
 from collections.abc import Iterator, Sequence, Set
+from contextlib import suppress
 from pathlib import Path
 
 from coded_kmeans.client.sources.row_source import COMPRESSION_BY_SUFFIX, DATA_SUFFIXES, open_file_source
@@ -13,6 +14,7 @@ _TOOL_PATTERN = re.compile(
     r"|\.(git|hg|svn|dvc|ipynb_checkpoints|snap|snapshots?|zfs|Trash.*)"
 )
 """The names under which tools keep summaries and copies of the visible files."""
+_MAGIC_BY_SUFFIX = {".npy": b"\x93NUMPY", ".parquet": b"PAR1"}
 
 
 def _iterate_candidates(path: Path) -> Iterator[Path]:
@@ -32,12 +34,19 @@ def _remove_temporary_suffixes(path: Path) -> Path:
     return final_path if final_path.suffix else path
 
 
+def _starts_with_magic(path: Path, magic: bytes | None) -> bool:
+    """A file that is only partly written does, although it cannot be opened."""
+    with suppress(PermissionError), path.open("rb") as file:
+        return magic is not None and file.read(len(magic)) == magic
+    return False
+
+
 def _has_rows(path: Path, column_names: Sequence[str]) -> bool:
     final_path = _remove_temporary_suffixes(path)
     try:
         source = open_file_source(path, final_path, column_names, frozenset(range(len(column_names))))
     except InvalidInputError:
-        return False
+        return final_path != path and _starts_with_magic(path, _MAGIC_BY_SUFFIX.get(final_path.suffix.lower()))
     has_data_suffix = path.suffix.lower() in DATA_SUFFIXES or final_path.suffix.lower() in (".npy", ".parquet")
     return bool(column_names) or getattr(source, "has_vector_column", False) or has_data_suffix
 
