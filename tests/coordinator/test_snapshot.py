@@ -56,7 +56,7 @@ def test_restore_is_marked_incomplete_until_its_last_transaction(store):
                 await restore_snapshot(InterruptedStore(store, transaction_count), "cluster", SNAPSHOT)
             assert (await catalog.read_generation())[0].state == "restoring"
         generation_id = await restore_snapshot(store, "cluster", SNAPSHOT)
-        assert (await catalog.read_generation())[0] == Generation(generation_id, "reconciling")
+        assert (await catalog.read_generation())[0] == Generation(generation_id, "reconciling", snapshot_number=0)
 
         await catalog.write({}, {GENERATION_KEY: Generation(generation_id, "active")})
         await catalog.write({}, {"lease/group/0": 0, "coordinator/0": 0}, await store.grant_lease(60))

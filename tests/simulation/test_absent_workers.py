@@ -1,10 +1,16 @@
 """Losses of the metadata while replaced workers, or the only holder of an unconfirmed record, are absent."""
 
 import asyncio
+import errno
+from unittest import mock
 
 import pytest
 
+from coded_kmeans.coordinator.recovery.reconciliation import Recovery
+from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, Generation
 from coded_kmeans.errors import UnavailableError
+from coded_kmeans.net.interface import Identity
+from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
 from coded_kmeans.worker.shares import ShareStore
 from tests.simulation.recovery import ROWS, start_recovery_cluster
 
@@ -71,3 +77,47 @@ def test_unconfirmed_change_that_waits_in_a_hung_disk_undoes_no_later_receipt(mo
         hung_stores.clear()
         cluster.advance_time(5)
         cluster.finish_job(job_id, "ab" if has_receipt else "b")
+
+
+@pytest.mark.parametrize("method", ["withdraw_upload", "cancel_job", "delete_job"])
+def test_unconfirmed_change_in_a_store_of_an_earlier_generation_undoes_no_later_receipt(method):
+    with start_recovery_cluster() as cluster:
+        job_id = cluster.create_job()
+        request = ("a", method, job_id, "rows") if method == "withdraw_upload" else ("admin", method, job_id)
+        with cluster.stop_machines(cluster.workers):
+            with pytest.raises(UnavailableError):
+                cluster.call(*request)
+            saved = cluster.save_store()
+            cluster.restart_coordinators(cluster.empty_store)
+        cluster.upload_rows(job_id, "a")
+        cluster.restart_coordinators(saved)
+        cluster.finish_job(job_id, "a")
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_unconfirmed_creation_does_not_return_beside_its_repetition(is_wiped):
+    options = {"name": "nightly", "initial_centers": "k-means++", "cluster_count": 2, "feature_count": 2}
+    with start_recovery_cluster() as cluster:
+        saved = cluster.empty_store if is_wiped else cluster.save_store()
+        with cluster.stop_machines(cluster.workers[1:]):
+            with pytest.raises(UnavailableError):
+                cluster.create_job("", **options)
+            cluster.workers[0].kill()
+            cluster.restart_coordinators(saved)
+        job_id = cluster.create_job("", **options)
+        cluster.workers[0].start()
+        cluster.advance_time(5)
+        assert [each.job_id for each in cluster.call("admin", "list_jobs")] == [job_id]
+
+
+def test_unverified_worker_gets_revocations_and_is_verified_without_a_deletion():
+    with start_recovery_cluster() as cluster:
+        cluster.disks[0].delete = mock.Mock(side_effect=OSError(errno.EROFS, "Read-only file system"))
+        with mock.patch.object(Recovery, "_verify_workers", mock.AsyncMock()):
+            with cluster.stop_machines(cluster.workers[:1]):
+                cluster.restart_coordinators(cluster.empty_store)
+                cluster.call("admin", "add_revocations", [compute_identity_revocation_id(Identity("holder", "c"))])
+            cluster.advance_time(3)
+            assert cluster.count_copies("revocation-") == 6
+        cluster.advance_time(2)
+        assert cluster.read_record(GENERATION_KEY, Generation).unverified_workers == ()

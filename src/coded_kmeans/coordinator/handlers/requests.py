@@ -107,9 +107,9 @@ class RequestHandler:
                     await self._confirmation.confirm_change(job_id)
             case _, ValidationPending():
                 pass
-            case (CreateJob() | ChangeJob(action="delete")) as change, _:
-                await self._confirmation.confirm_change(change.job_id)
-            case WithdrawUpload(job_id) | ChangeJob(job_id) | ExtendJob(job_id), _:
+            case ChangeJob(job_id, "delete"), _:
+                await self._confirmation.confirm_change(job_id)
+            case CreateJob(job_id) | WithdrawUpload(job_id) | ChangeJob(job_id) | ExtendJob(job_id), _:
                 await self._confirm_job_change(job_id)
             case AddRevocations(waits_for_copies=True) | ReplaceWorker() | ReadmitWorker(), _:
                 await self._confirmation.confirm_change(CLUSTER_SCOPE)

@@ -26,6 +26,7 @@ from coded_kmeans.coordinator.state.catalog import (
     PLACEMENT_KEY,
     RECONCILER_KEY,
     REPORTED_PREFIX,
+    TOMBSTONE_PREFIX,
     Generation,
     Placement,
     encode_records,
@@ -93,12 +94,14 @@ class Reconciler:
                 scope: {version: mask & trusted for version, mask in each.items() if mask & trusted}
                 for scope, each in masks.items()
             }
-            if (merged_jobs := await self._merge_records(votes, reporting, fence)) is not None:
+            stored_number = generation.number if generation.snapshot_number is None else generation.snapshot_number
+            is_outdated = 0 < stored_number < previous.number
+            if (merged_jobs := await self._merge_records(votes, reporting, fence, is_outdated)) is not None:
                 # An absent spare stays trusted: it may hold a replacement that the reporting workers have missed.
                 trusted |= build_mask(view.placement.spare_workers) & ~connected
                 trusted &= ~await self._find_outvoted_workers(merged_jobs)
                 await self._activate_generation(
-                    replace(generation, number=previous.number + 1, fence_count=0), trusted, fence
+                    replace(generation, number=previous.number + 1, fence_count=0, snapshot_number=None), trusted, fence
                 )
         finally:
             renewal.cancel()
@@ -116,7 +119,7 @@ class Reconciler:
             raise UnavailableError("the metadata changed during the reconciliation")
 
     async def _merge_records(
-        self, masks: Mapping[str, Mapping[RecordVersion, int]], reporting: int, fence: int
+        self, masks: Mapping[str, Mapping[RecordVersion, int]], reporting: int, fence: int, is_outdated: bool
     ) -> Writes | None:
         """Return the merged JobRecords by job id, or None if the quorums must be counted in a new placement."""
         context, table, view = self._context, self._table, self._context.view
@@ -131,6 +134,8 @@ class Reconciler:
         await view.refresh()
         if view.placement != placement:
             return None
+        if is_outdated:
+            await self._remove_unconfirmed_jobs(masks, fence)
         merged_jobs: Writes = {}
         for job_id in sorted(masks.keys() - {CLUSTER_SCOPE}):
             if table.is_divergent(job_id, masks[job_id].keys()):
@@ -139,6 +144,23 @@ class Reconciler:
                 merged_jobs[job_id] = writes[JOB_PREFIX + job_id]
                 logger.info("job %s: recovered from the workers' records", job_id)
         return merged_jobs
+
+    async def _remove_unconfirmed_jobs(self, masks: Mapping[str, Mapping[RecordVersion, int]], fence: int) -> None:
+        """Remove the jobs and tombstones that are ahead of every worker, so that the merge recovers those jobs.
+
+        The workers know a later generation than the store, in which a change may have been confirmed without them.
+        """
+        view, keys = self._context.view, []
+        for job_id in sorted(masks.keys() - {CLUSTER_SCOPE}):
+            votes, progress = Votes(masks[job_id], {}), view.stored_jobs.get(job_id)
+            state_versions = [int(suffix) for suffix, _ in votes.list_versions("job")]
+            is_recoverable = state_versions or "0" in votes.select_versions("commit")
+            if job_id in view.tombstones and is_recoverable and not votes.list_versions("tombstone"):
+                keys.append(TOMBSTONE_PREFIX + job_id)
+            elif progress and state_versions and progress.job.state_version > max(state_versions):
+                keys += [JOB_PREFIX + job_id] if progress.job.state != "succeeded" else []
+        await self._apply_writes(dict.fromkeys(keys), fence)
+        await view.refresh()
 
     async def _find_outvoted_workers(self, merged_jobs: Writes) -> int:
         """Return the holders of the records that the merge has rejected. Any other difference remains evidence."""

@@ -225,12 +225,17 @@ class Recovery:
         """Return by worker the digests of the outvoted records, and of those that a reconciliation has omitted."""
         context, table = self._context, self._table
         untrusted = ~table.get_trusted_workers(context.view.generation)
+        has_quorums = min(context.count_members(self._get_connected_workers())) >= context.cluster.group.quorum
         copies: dict[int, dict[str, str]] = {}
         for scope, masks in context.registry.record_masks.items():
             for version, difference in table.list_differences(scope).items():
                 kind = parse_object_name(version.name)[1]
-                is_republished = scope in context.view.jobs or kind in ("placement", "generation")
-                workers = -1 if difference == "outvoted" else untrusted if is_republished else 0
+                is_republished = scope in context.view.jobs or (
+                    kind in ("placement", "generation") and difference != "superseded"
+                )
+                # A creation that no trusted worker knows may have been repeated under the same name.
+                is_omitted = kind == "job" and len(masks) == 1 and has_quorums and not masks[version] & ~untrusted
+                workers = -1 if difference == "outvoted" else untrusted if is_republished or is_omitted else 0
                 for index in iterate_mask(masks[version] & workers):
                     copies.setdefault(index, {})[version.name] = version.digest
         return copies

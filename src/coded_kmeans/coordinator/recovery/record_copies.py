@@ -99,7 +99,8 @@ class RecordPublisher:
             name, record, payload = version.name, records[version], b""
             receivers = workers & ~self.table.get_holders(version)
             is_incomplete |= bool(receivers)
-            receivers &= ~build_mask(context.view.generation.unverified_workers) if receivers else 0
+            if receivers and parse_object_name(name)[1] != "revocation":
+                receivers &= ~build_mask(context.view.generation.unverified_workers)
             if receivers and isinstance(record, Commit):  # A commit must never lie beside another seal.
                 if seal_holders is None:
                     seal = next(each for each in records if isinstance(records[each], Seal))

@@ -40,6 +40,7 @@ _DIGEST_BYTES = 32
 class Snapshot(msgspec.Struct, frozen=True):
     cluster_id: str
     values: dict[str, bytes]
+    generation_number: int = 0
 
     @property
     def job_count(self) -> int:
@@ -54,9 +55,12 @@ def _is_snapshot_key(key: str) -> bool:
 async def create_snapshot(store: MetadataStore, cluster_id: str) -> Snapshot:
     """Read the store at one revision. Coordinators may be running."""
     values = {entry.key: entry.value for entry in await store.get_range("")}
-    if GENERATION_KEY not in values or decode_record(values[GENERATION_KEY], Generation).state != "active":
+    generation = decode_record(values[GENERATION_KEY], Generation) if GENERATION_KEY in values else Generation()
+    if generation.state != "active":
         raise RefusedError("the metadata store is empty or not reconciled with the workers; start the cluster first")
-    return Snapshot(cluster_id, {key: value for key, value in values.items() if _is_snapshot_key(key)})
+    return Snapshot(
+        cluster_id, {key: value for key, value in values.items() if _is_snapshot_key(key)}, generation.number
+    )
 
 
 async def _begin_restore(catalog: Catalog) -> tuple[Generation, int]:
@@ -93,7 +97,8 @@ async def restore_snapshot(
     keys = (entry.key for entry in await store.get_range("") if not entry.key.startswith(kept_prefixes))
     values = encode_records(audit_entry or {}) | dict.fromkeys(filter(_is_snapshot_key, keys))
     values |= snapshot.values
-    values |= encode_records({GENERATION_KEY: msgspec.structs.replace(generation, state="reconciling")})
+    generation = msgspec.structs.replace(generation, state="reconciling", snapshot_number=snapshot.generation_number)
+    values |= encode_records({GENERATION_KEY: generation})
     if not await catalog.write_in_chunks({GENERATION_KEY: revision}, values):
         raise UnavailableError("another restore has started, so this one was abandoned")
     return generation.generation_id

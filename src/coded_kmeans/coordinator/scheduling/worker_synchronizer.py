@@ -94,6 +94,8 @@ class WorkerSynchronizer:
     def _collect_garbage(self, workers: int) -> None:
         """Only a tombstone, a withdrawal or a job's success releases an object. Absence from the metadata does not."""
         view, registry = self._context.view, self._context.registry
+        if view.generation.state != "active" or CLUSTER_SCOPE in self._publisher.table.find_divergent_scopes():
+            return  # A store of an earlier generation may have a tombstone that was never confirmed.
         deleted_job_ids = tuple(sorted(view.tombstones.keys() & registry.job_objects.keys()))
         released = {name for job_id in deleted_job_ids for name in registry.job_objects[job_id]}
         for job_id, (discarded_names, superseded_names) in self._garbage.scan_jobs().items():

@@ -142,6 +142,8 @@ class Generation(msgspec.Struct, frozen=True):
     """The increases of `number` since the activation. Each has only added `unverified_workers`."""
     fence_id: str = ""
     """Distinguishes a fence from one with the same `number` that a rollback has removed."""
+    snapshot_number: int | None = None
+    """From a restore until the activation: the `number` at the backup, or 0 for an earlier release's snapshot."""
 
     @property
     def activation_number(self) -> int:
