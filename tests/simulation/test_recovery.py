@@ -496,3 +496,14 @@ def test_complete_upload_survives_a_restore_during_an_unconfirmed_seal(cluster):
         assert cluster.read_job(job_id).is_closed
         cluster.restart_coordinators(saved)
     cluster.finish_job(job_id, "ab")
+
+
+def test_withdrawal_that_is_rolled_back_before_the_next_read_is_not_confirmed(cluster):
+    job_id = cluster.create_job("ab")
+    cluster.advance_time(2)
+    saved, withdrawal = cluster.save_store(), cluster.start_call("b", "withdraw_upload", job_id, "rows")
+    cluster.run_until(lambda: cluster.read_job(job_id).withdrawals)
+    cluster.load_store(saved)
+    cluster.run_until(withdrawal.done)
+    withdrawal.result()
+    assert [each.holder for each in cluster.get_status(job_id).uploads] == ["a"]

@@ -187,6 +187,10 @@ class Catalog:
         self.fence_write: WriteFence | None = None
         """Applies to the transactions that have no condition on GENERATION_KEY."""
         self.written = ChangeSignal()
+        self.written_version = 0
+        """The highest revision that this process has given VERSION_KEY since the view last took it."""
+        self.written_audit_keys: list[str] = []
+        """Those that the view has yet to read. Each is unique, so later writes cannot hide its loss."""
 
     async def read(self, key: str, record_type: type[Record]) -> tuple[Record | None, int]:
         """Return the record and its revision, or None and 0."""
@@ -237,7 +241,11 @@ class Catalog:
     ) -> int | None:
         try:
             if lease is None:
-                return await self.store.transact(conditions, {**values, VERSION_KEY: b""}, None)
+                revision = await self.store.transact(conditions, {**values, VERSION_KEY: b""}, None)
+                self.written_version = max(self.written_version, revision or 0)
+                if revision:
+                    self.written_audit_keys += [key for key in values if key.startswith(AUDIT_PREFIX) and values[key]]
+                return revision
             # A lease applies to all keys of a transaction, and a missing VERSION_KEY means that the store was wiped.
             if revision := await self.store.transact(conditions, values, lease):
                 await self.store.transact({}, {VERSION_KEY: b""}, None)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import sys
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
@@ -127,9 +128,14 @@ class MetadataView:
 
     async def _read_changes(self) -> None:
         catalog = self._catalog
+        self._highest_version, catalog.written_version = max(self._highest_version, catalog.written_version), 0
+        for key in list(catalog.written_audit_keys):
+            if not await catalog.store.get(key):
+                self._highest_version = sys.maxsize  # The store has lost a write, whatever its version.
+            catalog.written_audit_keys.remove(key)
         entry = await catalog.store.get(VERSION_KEY)
         version = entry.revision if entry else 0
-        if version == self.version and not self._is_invalid:
+        if version == self.version == self._highest_version and not self._is_invalid:
             return
         self.version, self._is_invalid, invalid_job_ids = None, False, set(self._invalid_job_ids)
         # Read first: a reconciliation activates its generation after its other writes.
