@@ -8,11 +8,13 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from coded_kmeans.api.tasks import AssignTask
+from coded_kmeans.api.tasks import AssignTask, SeedTask, UpdateTask
 from coded_kmeans.coordinator.scheduling.batch_divider import BatchDivider
 from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
+from coded_kmeans.coordinator.state import start
 from coded_kmeans.worker.attempt import WorkerAttempt
 from tests.masks.test_simulation import create_scenario
+from tests.simulation.recovery import start_recovery_cluster
 from tests.simulation.runner import run_scenario
 from tests.simulation.scenario import Upload
 from tests.simulation.test_disk_faults import run_script
@@ -33,28 +35,63 @@ def single_segment_parts(monkeypatch):
     )
 
 
-def test_job_finishes_while_workers_restart_one_at_a_time(monkeypatch):
+def run_with_restarts(monkeypatch, task_type, get_seconds, **changes):
+    """Tasks of `task_type` take `get_seconds(task)` longer. The group has S = 2."""
+
     async def run_long_program(attempt):
-        task = attempt.plan.task
-        for _ in range(BLOCK_SECONDS * task.block_count if isinstance(task, AssignTask) else 0):
+        for _ in range(get_seconds(task) if isinstance(task := attempt.plan.task, task_type) else 0):
             attempt._record_local_progress()
             await asyncio.sleep(1)
         await run_program(attempt)
 
-    async def restart_workers(job):
-        await job.upload_rows()
-        await job.admin.seal_job(job.job_id)
-        for worker in itertools.islice(itertools.cycle(job.cluster.workers), 40):
+    async def restart_workers(job, is_finished):
+        for worker in itertools.cycle(job.cluster.workers):
             await asyncio.sleep(RESTART_PERIOD_SECONDS)
-            if job.read_job().state == "succeeded":
+            if is_finished(job.read_job()):
                 return
             worker.kill()
             worker.start()
-        raise AssertionError("the job has not finished")
+
+    async def run_job(job):
+        await job.create_job()
+        await restart_workers(job, lambda record: record.row_count)
+        await job.admin.seal_job(job.job_id)
+        await restart_workers(job, lambda record: record.state == "succeeded")
 
     run_program = WorkerAttempt._run_program
     monkeypatch.setattr(WorkerAttempt, "_run_program", run_long_program)
-    run_script(restart_workers, **ONE_BATCH)
+    run_script(run_job, **ONE_BATCH, **changes)
+
+
+def test_job_finishes_while_workers_restart_one_at_a_time(monkeypatch):
+    run_with_restarts(monkeypatch, AssignTask, lambda task: BLOCK_SECONDS * task.block_count)
+
+
+def test_update_finishes_while_workers_restart_one_at_a_time(monkeypatch):
+    def get_seconds(task):
+        return BLOCK_SECONDS * len(range(*task.cluster_range or (0, 4)))
+
+    run_with_restarts(monkeypatch, UpdateTask, get_seconds, initial_centers=np.linspace([0], [1], 4))
+
+
+def test_seeding_has_one_result_although_the_size_of_its_tasks_changes(monkeypatch):
+    def choose_part(_, ready):
+        return ready.select_part(next(fractions)) if isinstance(ready.task, SeedTask) else ready
+
+    def run_job():
+        job_id = cluster.create_job(initial_centers=None, cluster_count=4, feature_count=2)
+        cluster.call("admin", "seal_job", job_id)
+        cluster.call("admin", "wait_for_job", job_id)
+        kinds = {task.kind for task in cluster.call("admin", "list_tasks", job_id)}
+        return cluster.call("a", "download", job_id).quantized_centers.tolist(), "trial" in kinds
+
+    monkeypatch.setattr(start, "choose_round_count", lambda _, plan, block_limit: 8 if block_limit > 1 else 1)
+    monkeypatch.setattr(start, "choose_trial_count", lambda _, plan, limit: plan.trial_count if limit > 1 else 1)
+    fractions = iter([0, 0, 1, 1])
+    with start_recovery_cluster() as cluster:
+        expected_centers, has_trial_tasks = run_job()
+        monkeypatch.setattr(BatchDivider, "choose_part", choose_part)
+        assert not has_trial_tasks and run_job() == (expected_centers, True)
 
 
 @pytest.mark.usefixtures("single_segment_parts")

@@ -24,7 +24,7 @@ from coded_kmeans.coordinator.state.catalog import BatchCopy, TaskKey
 from coded_kmeans.coordinator.state.job_records import JobRecords
 from coded_kmeans.coordinator.state.live_objects import list_update_outputs
 from coded_kmeans.coordinator.state.ready_task import ReadyTask
-from coded_kmeans.coordinator.state.start import HOME_GROUP_INDEX, JobStart
+from coded_kmeans.coordinator.state.start import HOME_GROUP_INDEX, JobStart, PlacedTask, create_ready_task
 from coded_kmeans.lloyd.layout import CountRanges
 from coded_kmeans.planning.sizing import choose_updated_cluster_count
 
@@ -189,12 +189,11 @@ class JobIterations:
                 scatter = TransferTask(job.parameters, parts, group_index)
                 yield create_task("scatter", group_index, HOME_GROUP_INDEX, scatter)
         if (inputs := _require_all(home_totals)) and (centers := self._get_centers(pass_index, HOME_GROUP_INDEX)):
-            update = self._plan_update(inputs, centers)
-            remaining_count = job.parameters.cluster_count - update.cluster_range[1] if update.cluster_range else 0
+            select_part = functools.partial(self._plan_update, inputs, centers)
             if not self._list_update_parts():
-                yield create_task("update", remaining_count, HOME_GROUP_INDEX, update)
+                yield create_ready_task(self._records.layout.group, select_part(1)._replace(select_part=select_part))
 
-    def _plan_update(self, totals: tuple[str, ...], centers: str) -> UpdateTask:
+    def _plan_update(self, totals: tuple[str, ...], centers: str, fraction: float) -> PlacedTask:
         """Return the whole update, or its next part. That reads the centers and flags of the previous part."""
         records, job, pass_index = self._records, self._job, self._job.committed_iteration
         rule, commits, cluster_count = (
@@ -208,12 +207,13 @@ class JobIterations:
             start, flags_all = cluster_count - min(keys).number, False
             centers, release = list_update_outputs(records.results[min(keys)])
         count = choose_updated_cluster_count(records.layout, job.row_count, rule, records.cluster.batch_budget_bytes)
-        end = min(start + count, cluster_count)
+        end = min(start + max(int(fraction * count), 1), cluster_count)
         stores_counts = records.stores_counts(pass_index) and end == cluster_count
         cluster_range = (start, end) if end - start < cluster_count else None
-        return UpdateTask(
+        task = UpdateTask(
             job.parameters, job.row_count, totals, centers, release, rule, flags_all, stores_counts, cluster_range
         )
+        return PlacedTask(TaskKey(job.job_id, pass_index, "update", cluster_count - end), HOME_GROUP_INDEX, task)
 
 
 def _require_all(names: list[str | None]) -> tuple[str, ...]:

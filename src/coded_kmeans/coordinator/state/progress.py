@@ -16,7 +16,7 @@ from coded_kmeans.coordinator.state.iterations import JobIterations
 from coded_kmeans.coordinator.state.job_records import JobRecords
 from coded_kmeans.coordinator.state.live_objects import LiveObject, describe_segment, list_live_objects
 from coded_kmeans.coordinator.state.ready_task import ReadyTask
-from coded_kmeans.coordinator.state.start import JobStart
+from coded_kmeans.coordinator.state.start import JobStart, create_ready_task
 from coded_kmeans.coordinator.state.uploads.staging import Staging
 from coded_kmeans.coordinator.state.uploads.validation_tasks import (
     ValidationTasks,
@@ -54,7 +54,7 @@ class JobProgress(JobRecords):
     @functools.cached_property
     def ready_tasks(self) -> list[ReadyTask]:
         """The tasks that have no result and whose inputs exist."""
-        tasks = [ReadyTask(key, index, self.layout.group, task) for key, index, task in self.start.iterate_tasks()]
+        tasks = [create_ready_task(self.layout.group, each) for each in self.start.iterate_tasks()]
         if self.job.state != "running":
             return [*tasks, *iterate_ready_validations(self, self.validation_tasks)]
         tasks += JobIterations(self, self.start).iterate_tasks()

@@ -25,7 +25,7 @@ class ReadyTask:
     result_key: TaskKey | None = None
     """Where the result is stored, if not under `key`."""
     select_part: "Callable[[float], ReadyTask] | None" = field(default=None, compare=False)
-    """Returns the task of a batch's next segments, which have at most that fraction of a full batch, or of one."""
+    """Returns the task's first part: at most that fraction of a full task of its kind, or else the smallest part."""
 
     @property
     def lacks_centers(self) -> bool:

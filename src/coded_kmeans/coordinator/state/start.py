@@ -13,7 +13,7 @@ number. In seeding version 1, the seed points are the centers.
 """
 
 import functools
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -33,7 +33,9 @@ from coded_kmeans.api.tasks import (
     TransferPart,
     TransferTask,
 )
+from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.state.catalog import TaskKey, TaskResult
+from coded_kmeans.coordinator.state.ready_task import ReadyTask
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.layout import ObjectFormat, ShareKind, ShareLayout
 from coded_kmeans.lloyd.release import keeps_source_flags
@@ -55,6 +57,23 @@ class PlacedTask(NamedTuple):
     key: TaskKey
     group_index: int
     task: JobTask
+    select_part: "Callable[[float], PlacedTask] | None" = None
+    """Returns the next task of the same chain, with at most that fraction of the usual size."""
+
+
+def create_ready_task(group: GroupParameters, placed: PlacedTask, fraction: float = 1.0) -> ReadyTask:
+    """A part runs under the key of the whole task, and its result has its own."""
+    part = placed.select_part(fraction) if placed.select_part and fraction < 1 else placed
+    select_part = functools.partial(create_ready_task, group, placed) if placed.select_part else None
+    return ReadyTask(
+        placed.key,
+        part.group_index,
+        group,
+        part.task,
+        slot_fraction=fraction,
+        result_key=part.key,
+        select_part=select_part,
+    )
 
 
 class _Sample(NamedTuple):
@@ -180,14 +199,15 @@ class JobStart:
         names = [self._get_output(kind, number, "sample") for number in numbers]
         return tuple(filter(None, names)) if all(names) else None
 
-    def _create_seed_task(self, packed: tuple[str, ...]) -> PlacedTask:
+    def _create_seed_task(self, packed: tuple[str, ...], block_limit: int) -> PlacedTask:
         job, plan, first = self.job, self._sample.later_tasks.plan, self._count_chosen_centers()
-        end = min(first + choose_round_count(self.layout, plan, job.batch_block_limit), job.parameters.cluster_count)
+        end = min(first + choose_round_count(self.layout, plan, block_limit), job.parameters.cluster_count)
         state = self._get_output("seed", first, "seeding") if first else None
         number = max(self._list_trial_numbers(), default=0)
         first_trial, incumbent = number % plan.trial_count, self._get_output("trial", number, "seeding")
+        end = first + 1 if first_trial else end
         task = SeedTask(job.parameters, plan.row_count, packed, state, first, end, first_trial, None, incumbent)
-        end_trial = first_trial + choose_trial_count(self.layout, plan, job.batch_block_limit)
+        end_trial = first_trial + choose_trial_count(self.layout, plan, block_limit)
         if end_trial < plan.trial_count:
             return self._create_task("trial", first * plan.trial_count + end_trial, replace(task, end_trial=end_trial))
         return self._create_task("seed", end, task)
@@ -197,10 +217,10 @@ class JobStart:
         numbers, index = [key.number for key in self.results if key.kind == "trial"], self._count_chosen_centers()
         return [number for number in numbers if number // self._sample.later_tasks.plan.trial_count == index]
 
-    def _create_reseed_task(self, packed: tuple[str, ...]) -> PlacedTask:
+    def _create_reseed_task(self, packed: tuple[str, ...], block_limit: int) -> PlacedTask:
         copies, plan = self._list_copies(), self._sample.later_tasks.plan
         flags, first = (copies.get("release"), self._flags_all_centers()), self._count_reseeding_steps()
-        splits = list_reseeding_splits(self.layout, plan, self.job.batch_block_limit)
+        splits = list_reseeding_splits(self.layout, plan, block_limit)
         end, state = next((step for step in splits if step > first), None), self._get_output("reseed", first, "seeding")
         arguments = plan.parameters, plan.row_count, packed, copies["centers"], copies.get("counts")
         return self._create_task("reseed", end or 0, ReseedTask(*arguments, *flags, first, end, state))
@@ -208,17 +228,20 @@ class JobStart:
     def _count_reseeding_steps(self) -> int:
         return max((key.number for key in self.results if key.kind == "reseed"), default=0)
 
-    def _create_next_task(self, packed: tuple[str, ...]) -> PlacedTask:
+    def _create_next_task(self, packed: tuple[str, ...], block_limit: int) -> PlacedTask:
         job, plan, cluster_count = self.job, self._sample.later_tasks.plan, self.job.parameters.cluster_count
         release, first = self._get_output("reseed", 0, "release"), max(self._count_chosen_centers() - cluster_count, 0)
         if self._is_reseeding and not release:
-            return self._create_reseed_task(packed)
+            return self._create_reseed_task(packed, block_limit)
         state = self._get_output("seed", cluster_count + first, "seeding") or self._get_output("reseed", 0, "seeding")
         if not state:
-            return self._create_seed_task(packed)
-        end = min(first + choose_perturbed_center_count(self.layout, plan, job.batch_block_limit), cluster_count)
+            return self._create_seed_task(packed, block_limit)
+        end = min(first + choose_perturbed_center_count(self.layout, plan, block_limit), cluster_count)
         task = PerturbTask(job.parameters, plan.row_count, packed, state, first, end, release, job.row_count)
         return self._create_task("seed", cluster_count + end, task)
+
+    def _select_part(self, packed: tuple[str, ...], fraction: float) -> PlacedTask:
+        return self._create_next_task(packed, max(int(fraction * self.job.batch_block_limit), 1))
 
     def _list_first_pending(self, kind: TaskKind, tasks: Sequence[JobTask]) -> list[PlacedTask]:
         """These tasks run one at a time, because lockstep tasks reserve no memory."""
@@ -228,7 +251,8 @@ class JobStart:
     def _iterate_seeding_tasks(self) -> Iterator[PlacedTask]:
         tasks, later_tasks = self._sample
         if packed := self._list_outputs("pack", range(len(later_tasks.pack_columns))):
-            yield self._create_next_task(packed)
+            select_part = functools.partial(self._select_part, packed)
+            yield select_part(1)._replace(select_part=select_part)
             return
         for index, task in tasks.items():
             yield self._create_task("sample", index, task, self.batches[index].group_index)
