@@ -8,4 +8,4 @@ from tests.simulation.test_rolling_restarts import BLOCK_SECONDS, run_with_resta
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a validation is not divided when its attempts are lost")
 def test_validation_finishes_while_workers_restart_one_at_a_time(monkeypatch):
-    run_with_restarts(monkeypatch, ValidateTask, lambda task: 2 * BLOCK_SECONDS * len(task.inputs))
+    run_with_restarts(monkeypatch, ValidateTask, lambda task: 4 * BLOCK_SECONDS * len(task.inputs))
