@@ -4,5 +4,4 @@ Model-run tests and reviews of the fixes in 0.4.0 left these. [bugs.md](bugs.md)
 
 | Lead | Evidence |
 |---|---|
-| Without surplus answers, a copy above 64 MiB per message skips its fresh sharing. No corruption was injected there. | Read |
-| A worker wrote a line that is not JSON to its log. | Seen twice |
+| With S broken links, attempts may stall a second time. | `test_s_broken_links_stall_only_the_first_attempts` fails on 03c6280, and passes on 6395812 after unrelated changes. |
