@@ -30,7 +30,8 @@ def _check_jobs_are_known(context: Context) -> None:
     record_scopes = {parse_object_name(name)[0] for name in filter(is_record_name, context.registry.location_masks)}
     job_ids = sorted(record_scopes.difference(view.stored_jobs, view.tombstones, [CLUSTER_SCOPE]))
     if job_ids or view.generation.state != "active":
-        remedy = f", or delete jobs {', '.join(job_ids[:LISTED_JOB_COUNT])}" if job_ids else ""
+        suggests_deletion = job_ids and not context.registry.awaits_first_connections
+        remedy = f", or delete jobs {', '.join(job_ids[:LISTED_JOB_COUNT])}" if suggests_deletion else ""
         raise UnavailableError(f"too few workers have reported their records for a replacement; start them{remedy}")
 
 

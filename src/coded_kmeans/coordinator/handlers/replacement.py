@@ -1,5 +1,6 @@
 """Replacement of a group member by a spare, and readmission of an excluded one."""
 
+import contextlib
 import secrets
 from collections import Counter
 from collections.abc import Sequence
@@ -14,6 +15,8 @@ from coded_kmeans.coordinator.state.cluster.suspects import format_suspect_key
 from coded_kmeans.coordinator.state.request_fences import format_worker_fence_key, read_request_fence
 from coded_kmeans.errors import InvalidInputError, RefusedError, UnavailableError
 from coded_kmeans.net.interface import Identity
+
+STARTUP_POLL_SECONDS = 0.25
 
 
 def assign_spare(
@@ -84,8 +87,19 @@ async def readmit_worker(
 async def replace_worker(
     context: Context, actor: Identity, worker_index: int, request_revision: Revision | None
 ) -> None:
-    """A replaced worker never becomes a spare: it may still hold the shares of its position."""
+    """After the coordinator's start, a refusal waits for the workers that are about to connect."""
     _check_worker_index(context, worker_index)
+    while context.registry.awaits_first_connections:
+        with contextlib.suppress(RefusedError):
+            return await _write_replacement(context, actor, worker_index, request_revision)
+        await context.registry.link_added.wait(STARTUP_POLL_SECONDS)
+    await _write_replacement(context, actor, worker_index, request_revision)
+
+
+async def _write_replacement(
+    context: Context, actor: Identity, worker_index: int, request_revision: Revision | None
+) -> None:
+    """A replaced worker never becomes a spare: it may still hold the shares of its position."""
     while True:
         fence = await read_request_fence(context, format_worker_fence_key(worker_index), request_revision)
         placement, revision = await context.catalog.read_placement(context.cluster)

@@ -83,12 +83,9 @@ class RequestHandler:
         return response, b""
 
     async def _check_reports(self, request: CoordinatorRequest) -> None:
-        try:
-            await self._recovery.check_reports(_count_required_reports(self._context, request))
-        except UnavailableError as error:
-            if isinstance(request, ReplaceWorker) and (job_ids := ", ".join(self._context.view.stored_jobs)):
-                raise UnavailableError(f"{error}; if the others are lost for good, delete jobs {job_ids}") from None
-            raise
+        job_ids = ", ".join(self._context.view.stored_jobs) if isinstance(request, ReplaceWorker) else ""
+        remedy = f"delete jobs {job_ids}" if job_ids else ""
+        await self._recovery.check_reports(_count_required_reports(self._context, request), remedy=remedy)
 
     async def _check_same_store(self, request: CoordinatorRequest, reset_count: int) -> None:
         """A reconciliation that begins after this check finds the copies that preceded it."""

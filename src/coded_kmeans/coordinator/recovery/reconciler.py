@@ -99,7 +99,7 @@ class Reconciler:
             if (merged_jobs := await self._merge_records(votes, reporting, fence, is_outdated)) is not None:
                 # An absent spare stays trusted: it may hold a replacement that the reporting workers have missed.
                 trusted |= build_mask(view.placement.spare_workers) & ~connected
-                trusted &= ~await self._find_outvoted_workers(merged_jobs)
+                trusted &= ~await self._find_outvoted_workers(merged_jobs, votes.get(CLUSTER_SCOPE, {}))
                 await self._activate_generation(
                     replace(generation, number=previous.number + 1, fence_count=0, snapshot_number=None), trusted, fence
                 )
@@ -126,7 +126,7 @@ class Reconciler:
         view.invalidate(view.stored_jobs)
         await view.refresh()
         placement, votes = view.placement, Votes(masks.get(CLUSTER_SCOPE, {}), table.get_records(CLUSTER_SCOPE))
-        writes = await merge_cluster(context, votes, self._reader)
+        writes = await merge_cluster(context, votes, self._reader, is_outdated)
         merged_placement = cast(Placement, writes.get(PLACEMENT_KEY, placement))
         if not (self._has_quorums(reporting) or self._has_quorums(reporting, merged_placement)):
             raise UnavailableError("too few members of the latest trusted placement have reported")
@@ -162,7 +162,7 @@ class Reconciler:
         await self._apply_writes(dict.fromkeys(keys), fence)
         await view.refresh()
 
-    async def _find_outvoted_workers(self, merged_jobs: Writes) -> int:
+    async def _find_outvoted_workers(self, merged_jobs: Writes, cluster_votes: Mapping[RecordVersion, int]) -> int:
         """Return the holders of the records that the merge has rejected. Any other difference remains evidence."""
         view, workers = self._context.view, 0
         view.invalidate(merged_jobs)
@@ -171,7 +171,8 @@ class Reconciler:
             if (progress := view.stored_jobs.get(job_id)) and progress.job == merged_jobs.get(job_id):
                 workers |= holders
         for version, difference in self._table.list_differences(CLUSTER_SCOPE).items():
-            if difference == "conflicting" and parse_object_name(version.name)[1] == "placement":
+            is_rejected = difference == "conflicting" or (difference == "missing" and version in cluster_votes)
+            if is_rejected and parse_object_name(version.name)[1] == "placement":
                 workers |= self._table.get_holders(version)
         return workers
 

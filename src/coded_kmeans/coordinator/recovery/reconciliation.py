@@ -28,6 +28,10 @@ SCAN_SECONDS = 1.0
 REPORT_WAIT_SECONDS = 0.5
 """How long a request waits for the necessary reports, and a reconciliation for those beyond a quorum."""
 REPORT_POLL_SECONDS = 0.01
+EMPTY_WORKER_REMEDY = (
+    "start as many of them as are needed on other hosts, each with an empty data directory "
+    '(see "Replace a worker" in docs/operator-guide.md)'
+)
 
 logger = logging.getLogger(__name__)
 
@@ -133,8 +137,11 @@ class Recovery:
         """Raise UnavailableError unless requests about jobs can be answered."""
         await self.check_reports(self._context.read_quorum)
 
-    async def check_reports(self, report_count: int, needs_every_group: bool = False) -> None:
-        """Raise UnavailableError unless the store agrees with `report_count` workers per group, and at least one."""
+    async def check_reports(self, report_count: int, needs_every_group: bool = False, remedy: str = "") -> None:
+        """Raise UnavailableError unless the store agrees with `report_count` workers per group, and at least one.
+
+        The error suggests `remedy` if no reconciliation is pending, and fewer than that many workers are responsive.
+        """
         context, deadline = self._context, self._loop.time() + REPORT_WAIT_SECONDS
         while True:
             await self._compare_records()
@@ -148,8 +155,17 @@ class Recovery:
                 reason = reason or self._describe_missing_reports(self._collect_reports(), count) or "in progress"
                 raise UnavailableError(
                     f"the coordinator is reconciling the metadata with the workers' records: {reason}"
+                    + self._describe_remedy(count, remedy if state == "active" else EMPTY_WORKER_REMEDY)
                 )
             await asyncio.sleep(REPORT_POLL_SECONDS)
+
+    def _describe_remedy(self, required_count: int, remedy: str) -> str:
+        """Empty workers hide no confirmed record while S + 1 members of each group have kept their disks."""
+        context, registry = self._context, self._context.registry
+        count = min(context.count_members(registry.get_responsive_mask(list(registry.links))))
+        minimum_count = context.cluster.fault_threshold + 1 if remedy == EMPTY_WORKER_REMEDY else 0
+        is_applicable = remedy and minimum_count <= count < required_count and not registry.awaits_first_connections
+        return f"; if the others are lost for good, {remedy}" if is_applicable else ""
 
     async def fence_write(self, values: Mapping[str, bytes | None]) -> dict[str, int]:
         """Return the further conditions of a transaction, or raise UnavailableError if it may not change jobs now."""

@@ -3,6 +3,7 @@
 Of two records that contradict each other, the one on more workers wins. The store's own version only decides a tie.
 """
 
+from collections import Counter
 from collections.abc import Mapping
 from typing import TypeAlias
 
@@ -19,6 +20,7 @@ from coded_kmeans.api.record_versions import (
 )
 from coded_kmeans.api.records import Commit, JobRecord, Manifest, Seal, Withdrawal, decode_record
 from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.recovery.placement_merge import select_placement
 from coded_kmeans.coordinator.recovery.record_reader import RecordReader
 from coded_kmeans.coordinator.recovery.record_table import ExpectedRecords
 from coded_kmeans.coordinator.state.catalog import (
@@ -56,15 +58,26 @@ class Votes:
         versions.sort(key=lambda each: ((self.masks[each[1]] & workers).bit_count(), each[1] in self._expected))
         return dict(versions)
 
+    def get_latest_masks(self, kind: str) -> dict[RecordVersion, int]:
+        """Return the workers whose latest record of `kind` each version is, starting with the latest version."""
+        masks, seen, sign = {}, 0, 1 if kind == "placement" else -1  # A placement's suffix is its spare count.
+        for _, version in sorted(self.list_versions(kind), key=lambda each: sign * int(each[0])):
+            if mask := self.masks[version] & ~seen:
+                masks[version], seen = mask, seen | mask
+        return masks
 
-async def merge_cluster(context: Context, votes: Votes, reader: RecordReader) -> Writes:
+
+async def merge_cluster(context: Context, votes: Votes, reader: RecordReader, is_outdated: bool) -> Writes:
     writes: Writes = {REVOCATION_PREFIX + each: True for each in votes.select_versions("revocation")}
     for each in sorted(votes.select_versions("readmission").keys() - set(context.view.readmission_ids)):
         writes |= {format_suspect_key(int(each.partition("-")[0])): None, READMISSION_PREFIX + each: True}
-    placements = {int(spare_count): each for spare_count, each in votes.select_versions("placement").items()}
-    if placements and min(placements) <= len(context.view.placement.spare_workers):
-        version = placements[min(placements)]
-        writes[PLACEMENT_KEY] = decode_record(await reader.fetch_record(version, votes.masks[version]), Placement)
+    masks = votes.get_latest_masks("placement")
+    placements: Counter[Placement] = Counter()
+    for data, mask in zip(await reader.fetch_records(list(masks), votes.masks), masks.values(), strict=True):
+        placements[decode_record(data, Placement)] |= mask
+    placement = select_placement(context, placements, list(votes.get_latest_masks("generation").values()), is_outdated)
+    if placement != context.view.placement:
+        writes[PLACEMENT_KEY] = placement
     return writes
 
 
@@ -146,11 +159,7 @@ class JobMerge:
 
     async def _select_job(self) -> tuple[JobRecord | None, int]:
         """Return the latest record of the job, and the workers whose latest records it is or extends."""
-        votes, seen = self._votes, 0
-        latest_masks: dict[RecordVersion, int] = {}
-        for _, version in sorted(votes.list_versions("job"), key=lambda each: -int(each[0])):
-            if mask := votes.masks[version] & ~seen:
-                latest_masks[version], seen = mask, seen | mask
+        votes, latest_masks = self._votes, self._votes.get_latest_masks("job")
         records = await self._reader.fetch_records(list(latest_masks), votes.masks)
         candidates = [
             (decode_record(data, JobRecord), mask) for data, mask in zip(records, latest_masks.values(), strict=True)

@@ -33,6 +33,8 @@ from coded_kmeans.mpc.runtime.messages import build_mask
 from coded_kmeans.net.interface import Buffer, Connection
 
 RESPONSIVE_SECONDS = 3.0
+STARTUP_SECONDS = 4.0
+"""After a coordinator's start, every running worker connects within this time."""
 MAXIMUM_CLOCK_DRIFT = 0.001
 """The relative difference of the rates of two monotonic clocks."""
 MAXIMUM_BACKLOG_BYTES = 8 * 2**20
@@ -105,6 +107,7 @@ class WorkerRegistry:
     def __init__(self, worker_count: int) -> None:
         self._worker_count = worker_count
         self._loop = asyncio.get_running_loop()
+        self._started_at = self._loop.time()
         self.links: dict[int, WorkerLink] = {}
         """The workers whose inventory is complete."""
         self.location_masks: dict[str, int] = {}
@@ -139,6 +142,12 @@ class WorkerRegistry:
             return
         link = WorkerLink(int(name), connection, accepted_at=self._loop.time())
         connection.start(functools.partial(self._handle_message, link), functools.partial(self._remove_link, link))
+
+    @property
+    def awaits_first_connections(self) -> bool:
+        """Whether a worker may be absent only because the coordinator has just started."""
+        is_starting = self._loop.time() < self._started_at + STARTUP_SECONDS
+        return is_starting and len(self.heartbeat_delays) < self._worker_count
 
     def get_responsive_workers(self, workers: Sequence[int], timeout_seconds: float = RESPONSIVE_SECONDS) -> list[int]:
         oldest = self._loop.time() - timeout_seconds

@@ -1,0 +1,99 @@
+"""Replacements around a restart of the coordinator, and an outage or a loss of its store."""
+
+import pytest
+
+from coded_kmeans.api.records import encode_record
+from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, Generation
+from coded_kmeans.errors import RefusedError, UnavailableError
+from tests.simulation.recovery import start_recovery_cluster
+
+
+@pytest.mark.parametrize("replaced_index", [None, 0, 5])
+@pytest.mark.parametrize("source", ["spares", "store"])
+def test_unconfirmed_replacements_do_not_outrank_a_later_confirmed_placement(source, replaced_index):
+    with start_recovery_cluster(spare_count=3) as cluster:
+        absent_workers = cluster.workers[6:8]
+        with cluster.stop_machines(cluster.workers[:6] + cluster.workers[8:]):
+            for index in range(2):
+                with pytest.raises(UnavailableError, match="outcome is unknown"):
+                    cluster.call("admin", "replace_worker", index)
+            saved = cluster.save_store()
+            for machine in absent_workers:
+                machine.kill()
+            cluster.restart_coordinators(cluster.empty_store)
+        job_id = cluster.create_job()
+        cluster.advance_time(3)
+        if replaced_index is not None:
+            cluster.call("admin", "replace_worker", replaced_index)
+        groups = cluster.call("admin", "get_cluster_status").groups
+        if source == "store":
+            for disk in cluster.disks[6:8]:
+                disk.wipe()
+            cluster.restart_coordinators(saved)
+        for machine in absent_workers:
+            machine.start()
+        cluster.advance_time(8)
+        assert cluster.call("admin", "get_cluster_status").groups == groups
+        assert cluster.read_record(GENERATION_KEY, Generation).unverified_workers == ()
+        assert cluster.count_copies("placement-1") == 0
+        cluster.finish_job(job_id, "a")
+
+
+@pytest.mark.parametrize("late_indexes", [[6], [1, 2, 3]])
+def test_replacement_after_a_restart_waits_for_the_workers_to_reconnect(late_indexes):
+    with start_recovery_cluster(spare_count=1) as cluster:
+        cluster.create_job()
+        with cluster.stop_machines([cluster.workers[index] for index in late_indexes]):
+            cluster.restart_coordinators(cluster.save_store())
+            replacement = cluster.start_call("admin", "replace_worker", 0)
+            cluster.advance_time(3)
+        cluster.run_until(replacement.done)
+        assert replacement.result().groups == ((6, 1, 2, 3, 4, 5),)
+
+
+def test_replacement_is_refused_if_no_spare_connects_after_a_restart():
+    with start_recovery_cluster(spare_count=1) as cluster:
+        cluster.workers[6].kill()
+        cluster.restart_coordinators(cluster.save_store())
+        with pytest.raises(RefusedError, match="no spare worker is responsive"):
+            cluster.call("admin", "replace_worker", 0)
+
+
+@pytest.mark.parametrize("fault", ["store_outage", "restore", "lost_hosts"])
+def test_replacement_suggests_a_deletion_only_if_that_would_allow_it(monkeypatch, fault):
+    async def fail_refresh():
+        raise UnavailableError("the metadata store is unavailable")
+
+    with start_recovery_cluster(spare_count=1) as cluster:
+        job_id = cluster.create_job("")
+        if fault == "store_outage":
+            monkeypatch.setattr(cluster.coordinators[0].service._context.view, "refresh", fail_refresh)
+        else:
+            for machine in cluster.workers[:5]:
+                machine.kill()
+            saved = cluster.save_store()
+            if fault == "restore":
+                entry = saved["entries"][GENERATION_KEY]
+                saved["entries"][GENERATION_KEY] = entry._replace(value=encode_record(Generation()))
+            cluster.restart_coordinators(saved)
+        with pytest.raises(UnavailableError) as error:
+            cluster.call("admin", "replace_worker", 0)
+        assert (f"delete jobs {job_id}" in str(error.value)) == (fault == "lost_hosts")
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_empty_worker_in_place_of_a_lost_host_completes_a_reconciliation(is_wiped):
+    with start_recovery_cluster(spare_count=2) as cluster:
+        job_id = cluster.create_job()
+        saved = cluster.empty_store if is_wiped else cluster.save_store()
+        cluster.finish_job(job_id, "a")
+        cluster.advance_time(3)
+        for machine in cluster.workers[:2]:
+            machine.kill()
+        cluster.restart_coordinators(saved)
+        with pytest.raises(UnavailableError, match=r"5 are needed.*empty data directory"):
+            cluster.call("admin", "replace_worker", 1)
+        cluster.disks[0].wipe()
+        cluster.workers[0].start()
+        assert cluster.call("admin", "replace_worker", 1).groups == ((0, 6, 2, 3, 4, 5),)
+        cluster.assert_result(job_id, "a")
