@@ -16,6 +16,9 @@ HEARTBEAT_SECONDS = 0.5
 
 # From a coordinator.
 
+HUNG_MESSAGE = "Disk does not respond"
+"""The `write_error` of a heartbeat whose worker may be unable to read too."""
+
 
 class Plan(Message, frozen=True, kw_only=True):
     """Starts an attempt. Its outputs are named `<job>/<kind>-<attempt_id>`."""

@@ -59,7 +59,13 @@ def wait_for_workers(
             expected_workers -= {workers_by_key[each] for each in status.revocation_ids if each in workers_by_key}
             if not (pending_workers := sorted(expected_workers.difference(status.ready_workers))):
                 return status
-            cause = f"workers {pending_workers} are not connected"
+            if absent_workers := sorted(expected_workers.difference(status.responsive_workers)):
+                cause = f"workers {absent_workers} are not connected"
+            else:
+                cause = (
+                    f"workers {pending_workers} are responsive, but lack a connection to a peer, or the coordinator "
+                    "has not compared their records with the metadata; check their links and disks"
+                )
         if time.monotonic() > deadline:
             raise UnavailableError(f"the cluster is not ready after {timeout_seconds:.0f} s: {cause}")
         time.sleep(POLL_SECONDS)

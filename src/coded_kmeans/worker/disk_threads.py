@@ -7,12 +7,13 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
+from coded_kmeans.api.control import HUNG_MESSAGE
+
 DISK_THREAD_COUNT = 8
 HUNG_SECONDS = 20.0
 """The disk is hung if writes, or other operations, have been pending for this long and none of them has ended."""
 MAXIMUM_POLL_GAP_SECONDS = 1.0
 """A longer gap means that the process was paused, which says nothing about its disk."""
-HUNG_MESSAGE = "Disk does not respond"
 
 Result = TypeVar("Result")
 

@@ -8,7 +8,7 @@ import weakref
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator, Sequence
 from typing import Any, TypeVar
 
-from coded_kmeans.api.control import InventoryChange
+from coded_kmeans.api.control import HUNG_MESSAGE, InventoryChange
 from coded_kmeans.api.objects import is_mask_name, is_staged_name, is_validated_share_name, parse_object_name
 from coded_kmeans.api.records import is_record_name
 from coded_kmeans.coding.linear_checksum import contradicts_trailer
@@ -16,7 +16,7 @@ from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.net.interface import Buffer
 from coded_kmeans.storage.objects import ObjectStore
 from coded_kmeans.storage.reserve import is_disk_full
-from coded_kmeans.worker.disk_threads import HUNG_MESSAGE, DiskThreads
+from coded_kmeans.worker.disk_threads import DiskThreads
 
 SCAN_SECONDS = 5.0
 SCRUB_BYTES_PER_SCAN = 8 * 2**20

@@ -122,9 +122,11 @@ class JobQueries:
             return None
         others = [record for index, record in context.view.coordinators.items() if index != context.index]
         for group_index in range(context.cluster.group_count):
-            if not context.has_quorum(group_index) and not any(group_index in each.reachable_groups for each in others):
+            connected = [each for each in others if group_index in each.reachable_groups]
+            if not context.has_quorum(group_index) and not connected:
                 return context.describe_missing_quorum(group_index)
-            if reason := context.describe_write_errors(group_index):
+            is_writable_elsewhere = any(group_index not in each.unwritable_groups for each in connected)
+            if not is_writable_elsewhere and (reason := context.describe_write_errors(group_index)):
                 return reason
         stalls = [record.stalls[job_id] for record in context.view.coordinators.values() if job_id in record.stalls]
         return stalls[0] if stalls else None

@@ -91,7 +91,8 @@ async def replace_worker(
     _check_worker_index(context, worker_index)
     while context.registry.awaits_first_connections:
         with contextlib.suppress(RefusedError):
-            return await _write_replacement(context, actor, worker_index, request_revision)
+            await _write_replacement(context, actor, worker_index, request_revision)
+            return
         await context.registry.link_added.wait(STARTUP_POLL_SECONDS)
     await _write_replacement(context, actor, worker_index, request_revision)
 

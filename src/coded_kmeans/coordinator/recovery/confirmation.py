@@ -128,7 +128,10 @@ class Confirmation:
                 job = replace(job, reason=job.reason or str(self._create_error(job_id, count)))
                 commits = latest.commits[: job.committed_iteration]
                 results = latest.results if len(commits) == len(latest.commits) and job.sealed_at else {}
-                return JobProgress(context.cluster, job, 0, manifests, commits, results, latest.stagings)
+                count = latest.completed_row_passes if job.sealed_at else 0
+                return JobProgress(
+                    context.cluster, job, 0, manifests, commits, results, latest.stagings, latest_row_pass_count=count
+                )
         raise self._create_error(job_id, count)
 
     async def _read_report(self, job_id: str) -> tuple[JobRecord | bool | None, int]:

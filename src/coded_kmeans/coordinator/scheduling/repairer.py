@@ -15,6 +15,7 @@ from typing import cast
 
 from msgspec.structs import replace
 
+from coded_kmeans.api.control import HUNG_MESSAGE
 from coded_kmeans.api.objects import is_validated_share_name, parse_object_name
 from coded_kmeans.api.tasks import RepairTask, ValidateTask
 from coded_kmeans.coding.group import GroupParameters
@@ -193,16 +194,20 @@ class GroupRepairer:
         return RepairTask(first.format.field is BINARY_FIELD, element_counts, targets, first.surplus_count)
 
     def _find_senders(self, task: RepairTask, group: GroupParameters) -> tuple[set[int], set[int]]:
-        """Return the usable workers that hold every object, divided into senders and suspects that can be spared."""
+        """Return the usable workers that hold every object, divided into senders and the hung or suspect others."""
         context = self._context
         senders = {
             index
             for index in context.list_usable_workers(self._group_index)
             if context.registry.links[index].objects.issuperset(task.element_counts)
         }
-        suspects = senders & context.suspects.suspect_workers
-        others = senders - suspects
-        return (others, suspects) if len(others) >= group.checked_sender_count else (senders, set())
+        hung = {index for index in senders if context.registry.links[index].heartbeat.write_error == HUNG_MESSAGE}
+        if not all(self._can_repair(name, group, len(senders - hung)) for name in task.element_counts):
+            hung.clear()
+        ignored = hung | (senders & context.suspects.suspect_workers)
+        if len(senders - ignored) < group.checked_sender_count:
+            ignored = hung
+        return senders - ignored, ignored
 
     def _list_awaited_senders(self, task: RepairTask, group: GroupParameters, senders: set[int]) -> tuple[int, ...]:
         """Return the positions of `senders`, without those that have missed a heartbeat if the others suffice."""

@@ -32,6 +32,8 @@ class JobRecords:
     """Of a prefix of `manifests`."""
     copies: dict[int, BatchCopy] = field(default_factory=dict)
     """By batch index."""
+    latest_row_pass_count: int = 0
+    """If these are the records of an earlier state, the `completed_row_passes` of the latest one."""
 
     @functools.cached_property
     def index(self) -> ManifestIndex:
@@ -150,4 +152,5 @@ class JobRecords:
         committed = self.job.committed_iteration
         if self.job.state == "succeeded":
             return (committed + 1) * self.job.row_count
-        return committed * self.job.row_count + sum(result.row_count for result in self.results.values())
+        count = committed * self.job.row_count + sum(result.row_count for result in self.results.values())
+        return max(count, self.latest_row_pass_count)
