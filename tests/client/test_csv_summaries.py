@@ -196,3 +196,15 @@ def test_single_file_of_list_prices_is_read(tmp_path):
     quantities = np.append([1, 1, 2, 1, 1, 1, 3, 2, 2, 4], np.random.default_rng(0).integers(1, 5, 200))
     rows = quantities[:, np.newaxis] * 9.99 * np.array([1, 1.0837, 161.23])
     assert count_rows(tmp_path, [format_rows(rows, "T{}")], "id,x,y,z") == 210
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+def test_running_totals_are_no_extremes(tmp_path, sign):
+    rows = 10**7 + sign * np.vstack([ROWS.reshape(-1, 4), [0.05, 0.12, 0.01, 0.3]]).cumsum(axis=0)
+    assert count_rows(tmp_path, [format_rows(rows, "T{}")], "id,w,x,y,z") == 31
+
+
+def test_rounded_maxima_are_refused(tmp_path):
+    rows = LONG_ROWS[:400].reshape(-1, 4)
+    with pytest.raises(InvalidInputError, match=r"row 200 .*extremes"):
+        count_rows(tmp_path, [format_rows([*rows, rows.max(axis=0).round(1)])], "id,w,x,y,z")

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from coded_kmeans.client.sources.csv_sums import RELATIVE_TOLERANCE, Match, SumSearch, Values
+from coded_kmeans.client.sources.csv_sums import RELATIVE_TOLERANCE, Match, SumSearch, Values, is_rounded_copy
 
 FOOTER_ROW_COUNT = 4
 OUTLIER_RATIO = 4
@@ -67,6 +67,8 @@ class FileStatistics:
             variances = squared_errors / np.array([counts, counts - 1])
             statistics = [*variances, *np.sqrt(variances)]
             if not row_sums[:index].min() <= row_sums[index] <= row_sums[:index].max():
-                statistics += [np.fmin.reduce(rows[:index]), np.fmax.reduce(rows[:index])]
+                # An extreme is copied, not computed. With a tolerance, each running total would match the preceding one.
+                extremes = np.fmin.reduce(rows[:index]), np.fmax.reduce(rows[:index])
+                statistics += [each for each in extremes if is_rounded_copy(rows[index], each, rows[:index])]
             matches += search.match_statistics(index, np.array(statistics), counts)
         return matches

@@ -28,6 +28,8 @@ RELATIVE_TOLERANCE = 1e-4
 AVERAGE_TOLERANCE = 0.25
 """The deviation of a weighted mean from the mean, as a fraction of the feature's mean absolute deviation."""
 MAXIMUM_ROUNDING_FRACTION = 0.02
+ROUNDING_ERROR_UNITS = 0.51
+"""Half a unit of the last decimal, with a margin for the binary representation."""
 SIGNIFICANT_DIGIT_COUNT = 12
 MINIMUM_INDEPENDENT_FRACTION = 0.05
 CLOSE_PROBABILITY = 1e-3
@@ -70,6 +72,12 @@ def _find_resolutions(rows: Values) -> tuple[Values, Values]:
     scales = 10 ** (SIGNIFICANT_DIGIT_COUNT - np.ceil(np.log10(rows.max(axis=0, initial=1e-200))))
     divisors = np.gcd.reduce(np.rint(rows * scales).astype(np.int64), axis=0)
     return np.maximum(divisors, 1) / scales, np.minimum(np.gcd(divisors, 10**SIGNIFICANT_DIGIT_COUNT) / scales, 1)
+
+
+def is_rounded_copy(row: Values, values: Values, sample: Values) -> bool:
+    """Return whether `row` has `values`, up to its last decimal or that of `sample`. A null equals any value."""
+    units = np.maximum(_find_resolutions(sample)[1], _find_resolutions(row[np.newaxis])[1])
+    return not (abs(row - values) > ROUNDING_ERROR_UNITS * units).any()
 
 
 def _compute_means(rows: Values) -> Values:
