@@ -208,3 +208,38 @@ def test_rounded_maxima_are_refused(tmp_path):
     rows = LONG_ROWS[:400].reshape(-1, 4)
     with pytest.raises(InvalidInputError, match=r"row 200 .*extremes"):
         count_rows(tmp_path, [format_rows([*rows, rows.max(axis=0).round(1)])], "id,w,x,y,z")
+
+
+@pytest.mark.parametrize(("section_count", "section_row_count"), [(50, 8), (100, 3)])
+def test_labelled_subtotals_of_one_feature_among_many_are_refused(tmp_path, section_count, section_row_count):
+    content = "".join(
+        format_rows(rows, "Aldi") + format_rows([rows[:, 0].sum(), *[0] * 31], "Summe")
+        for rows in np.resize(LONG_ROWS, (section_count, section_row_count, 32))
+    )
+    with pytest.raises(InvalidInputError, match="label of a line of totals"):
+        count_rows(tmp_path, [content], ",".join(["merchant", *(f"f{index}" for index in range(32))]))
+
+
+def test_record_with_the_row_count_among_many_other_values_is_no_trailer(tmp_path):
+    rows = LONG_ROWS[:60].reshape(20, 6)
+    content = format_rows(rows[:-1], "ALDI") + format_rows([19, *rows[-1, 1:]], "Shell 24")
+    assert count_rows(tmp_path, [content], "merchant,u,v,w,x,y,z") == 20
+
+
+def test_count_that_equals_the_sum_of_a_few_ones_is_read(tmp_path):
+    counts = [0, 1, 0, 0] * 4 + [4, 0, 1, 0]
+    assert count_rows(tmp_path, [format_rows(np.column_stack([ROWS[:20], counts]), "T{}")], "id,x,y,z") == 20
+
+
+def test_rounded_multiple_of_a_repeated_list_price_is_read(tmp_path):
+    quantities = np.array([3, 4, 2, 2, 2, 1, 3, 3, 3, 1, 1, 2, 2, 3, 2, 2, 3, 1, 2, 1])
+    content = format_rows(np.outer(quantities * 9.99, [1, 1.0837, 161.23]), "T{}")
+    assert count_rows(tmp_path, [content], "id,x,y,z") == 20
+
+
+def test_loose_sums_in_most_parts_are_totals_only_at_one_position(tmp_path):
+    parts = [[2, 4, 3, 3, 2], [1, 2, 3, 4, 4], [3, 3, 4, 1, 2], [4, 3, 3, 1, 3], [1, 1, 2, 4, 3]]
+    contents = [format_rows(np.outer(part, [9.99, 10.8262]), "T{}") for part in parts]
+    assert count_rows(tmp_path, contents) == 25
+    with pytest.raises(InvalidInputError, match="sum of other rows"):
+        count_rows(tmp_path, [*contents[:2], *contents[-1:] * 3])

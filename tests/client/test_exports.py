@@ -3,6 +3,7 @@
 import bz2
 import json
 import uuid
+from datetime import date, datetime
 
 import numpy as np
 import pandas as pd
@@ -205,3 +206,24 @@ def test_hidden_file_with_a_vector_column_is_refused(tmp_path):
 def test_index_does_not_replace_a_column(tmp_path, column_name):
     frame = pd.DataFrame(FEATURES | {column_name: [7, 8]}, pd.RangeIndex(2, name="id"))
     assert save_ids(frame, tmp_path) == [7, 8]
+
+
+def create_object_frame(library, columns):
+    if library is pd:
+        return pd.DataFrame({name: pd.Series(values, dtype=object) for name, values in columns.items()})
+    return pl.DataFrame([pl.Series(name, values, pl.Object) for name, values in columns.items()])
+
+
+@pytest.mark.parametrize("library", [pd, pl])
+@pytest.mark.parametrize("float_type", [np.float16, np.longdouble])
+def test_float_objects_beside_integers_keep_their_fractions(library, float_type):
+    frame = create_object_frame(library, {"x": [3, float_type(1.5)], "y": [0, 1]})
+    (source,) = open_job_sources(frame, create_parameters())
+    assert next(source.read_chunks(2)).tolist() == [[3, 0], [1.5, 1]]
+
+
+@pytest.mark.parametrize("library", [pd, pl])
+@pytest.mark.parametrize("other_id", [datetime(2027, 1, 2, 3, 4), 7])
+def test_id_objects_beside_dates_become_text(tmp_path, library, other_id):
+    frame = create_object_frame(library, {"id": [date(2027, 1, 2), other_id], **FEATURES})
+    assert save_ids(frame, tmp_path) == ["2027-01-02", str(other_id)]

@@ -67,7 +67,7 @@ class FileStatistics:
             variances = squared_errors / np.array([counts, counts - 1])
             statistics = [*variances, *np.sqrt(variances)]
             if not row_sums[:index].min() <= row_sums[index] <= row_sums[:index].max():
-                # An extreme is copied, not computed. With a tolerance, each running total would match the preceding one.
+                # An extreme is copied, not computed. With a tolerance, a running total would match the previous one.
                 extremes = np.fmin.reduce(rows[:index]), np.fmax.reduce(rows[:index])
                 statistics += [each for each in extremes if is_rounded_copy(rows[index], each, rows[:index])]
             matches += search.match_statistics(index, np.array(statistics), counts)

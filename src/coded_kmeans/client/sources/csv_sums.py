@@ -34,6 +34,8 @@ SIGNIFICANT_DIGIT_COUNT = 12
 MINIMUM_INDEPENDENT_FRACTION = 0.05
 CLOSE_PROBABILITY = 1e-3
 """Sufficient together with a label or an unusual shape."""
+MAXIMUM_CONTROL_VALUE_COUNT = 3
+"""The nonzero values of a trailer that are neither the row count nor their column's sum, such as a checksum."""
 PROBE_FEATURE_COUNT = 4
 """Inside a file, candidates are ranked by this many features, those with the largest spread."""
 
@@ -64,6 +66,8 @@ class Match(NamedTuple):
     """Whether a feature is a nonzero sum."""
     is_majority: bool
     """Whether more features are evidence of a summary than of a record, or two independent ones are close sums."""
+    sum_probabilities: Values
+    """By feature, the estimate for that feature alone. It is 1 for a value that is no sum."""
 
 
 def _find_resolutions(rows: Values) -> tuple[Values, Values]:
@@ -103,7 +107,9 @@ def _estimate_grid_steps(rows: Values) -> Values:
     ordered = np.sort(np.where(rows == 0, np.nan, rows), axis=0)
     is_repetition = ordered[1:] == ordered[:-1]
     repeated_counts = is_repetition.sum(axis=0) - (is_repetition[1:] & is_repetition[:-1]).sum(axis=0)
-    return np.asarray(_compute_spreads(rows) * (4 * repeated_counts + 2) / np.isfinite(ordered).sum(axis=0) ** 2)
+    steps = _compute_spreads(rows) * (4 * repeated_counts + 2) / np.isfinite(ordered).sum(axis=0) ** 2
+    is_constant = np.fmin.reduce(rows, initial=np.inf) == (maxima := np.fmax.reduce(rows, initial=-np.inf))
+    return np.asarray(np.where(is_constant & (maxima != 0), abs(maxima), steps))
 
 
 def _combine_probabilities(probabilities: Values, sample: Values, mismatch_count: int) -> tuple[float, int]:
@@ -145,7 +151,8 @@ def _evaluate_candidate(candidate: Candidates, sample: Values, other_rows: Value
     on_grid = np.maximum(on_grid, copy_counts / (len(reference_rows) + len(other_rows)))
     mismatch_count = int(np.count_nonzero(~(is_sum | is_mean | np.isnan(row))))
     terms = np.where(np.isfinite(sample), sample, means) - np.where(is_sum, 0, means)
-    _, close_sum_count = _combine_probabilities(np.where(is_sum, on_grid, 1), terms, mismatch_count)
+    sum_probabilities = np.where(is_sum, on_grid, 1)
+    _, close_sum_count = _combine_probabilities(sum_probabilities, terms, mismatch_count)
     return Match(
         row_index=int(row_index),
         probability=min(1.0, _combine_probabilities(on_grid, terms, mismatch_count)[0] * int(trial_count)),
@@ -153,6 +160,7 @@ def _evaluate_candidate(candidate: Candidates, sample: Values, other_rows: Value
         is_complete=not mismatch_count,
         has_sum=bool((is_sum & (row != 0)).any()),
         is_majority=bool(is_evidence.sum() > mismatch_count or close_sum_count > 1),
+        sum_probabilities=sum_probabilities,
     )
 
 
@@ -241,6 +249,8 @@ class SumSearch:
         self._totals_at_label, self._label_end = self.totals, 0
         self.label_matches: list[Match] = []
         """Those of the first labelled rows that match the rows since the preceding labelled row in any feature."""
+        self.label_sum_counts = np.zeros(feature_count)
+        """By feature, the number of labelled rows that have the sum of those rows."""
 
     @np.errstate(all="ignore")
     def add_rows(
@@ -259,6 +269,7 @@ class SumSearch:
         is_labelled_sum = (is_sum | np.isnan(labelled.rows)).all(axis=1) & (is_sum & (labelled.rows != 0)).any(axis=1)
         section_starts = np.append(self._label_end - self.row_count, label_indexes + 1)
         has_match = ((is_sum | is_mean) & (labelled.rows != 0) & (counts > 1)).any(axis=1)
+        self.label_sum_counts += (is_sum & (labelled.rows != 0) & (counts > 1)).sum(axis=0)
         for position in np.flatnonzero(has_match)[: EDGE_ROW_COUNT - len(self.label_matches)].tolist():
             index = int(label_indexes[position])
             terms = self._select_terms(rows[:index], index - section_starts[position])
@@ -362,7 +373,9 @@ class SumSearch:
             is_counter = (abs(np.diff(rows, axis=0)) == 1).all(axis=0)
             is_count = np.isin(self.row_count - rows[0], [-1, 0, 1, 2] if is_large else [1]) & ~is_counter
             if is_count.any() and self.row_count > 2:
-                others = rows[0, ~is_count & ~np.isnan(rows[0])].round(6)
-                if is_large or not len(others) or np.isin(others, (self.totals[0] - rows[0]).round(6)).any():
+                is_other, sums = ~is_count & ~np.isnan(rows[0]), (self.totals[0, 0] - rows[0]).round(6)
+                others = rows[0, is_other].round(6)
+                has_few_values = np.count_nonzero(others[others != sums[is_other]]) <= MAXIMUM_CONTROL_VALUE_COUNT
+                if has_few_values and (is_large or not len(others) or np.isin(others, sums).any()):
                     row_indexes.append(row_index)
         return row_indexes

@@ -4,6 +4,7 @@ Values that match more closely than chance allows are sufficient. Weaker evidenc
 often the upload's other rows have it.
 """
 
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from functools import cached_property
@@ -43,6 +44,8 @@ LABEL_PROBABILITY = 1e-4
 """The limit for the values, and that for the positions, of all labelled rows of an upload together."""
 LOOSE_PROBABILITY = 1e-2
 """The limit on `digit_probability` for a complete match that counts together with other evidence."""
+SMALL_COUNTS = 1, 2, 3
+"""As a feature's largest value, they count as one more: a record of 4 among zeros and ones is no outlier."""
 UPLOAD_EDGE_ROW_COUNT = 3
 """This many rows at each end of a file are also compared with the rows of all files."""
 _SUM_CAUSE = "equals the mean or the sum of other rows, like a line of totals"
@@ -93,10 +96,11 @@ class FileEvidence(NamedTuple):
     suspects: list[_Suspect]
     label_count: int
     has_match: bool
-    sum_row_index: int | None
-    """That of a complete sum at an edge."""
+    sum_row_indexes: set[int]
+    """Those of complete sums at an edge, each also as a negative index."""
     outliers: Outliers
     label_matches: list[Match]
+    label_sum_counts: Values
 
 
 class UploadTotals:
@@ -136,6 +140,7 @@ class UploadTotals:
             self._find_unusual_lines(),
             self._find_outlying_sums(),
             self._find_labelled_matches(),
+            self._find_labelled_feature_sums(),
         )
         return next(messages, None)
 
@@ -148,15 +153,19 @@ class UploadTotals:
                 self.check_matches(name, find_matches(candidates, self.sample))
 
     def _find_common_sums(self) -> Iterator[str]:
-        files = self.files.values()
-        if sum(file.row_count * (-1 if file.sum_row_index is None else 1) for file in files) >= 0:
-            for name, file in self.files.items():
-                if file.sum_row_index is not None:
-                    yield _format_message(name, file.sum_row_index, _SUM_CAUSE)
+        """An export has its totals at the same position in each file, unlike sums by chance."""
+        row_counts: Counter[int] = Counter()
+        for file in self.files.values():
+            row_counts.update(dict.fromkeys(file.sum_row_indexes, file.row_count))
+        common_indexes = {index for index, row_count in row_counts.items() if 2 * row_count >= self._count_rows()}
+        for name, file in self.files.items():
+            if indexes := file.sum_row_indexes & common_indexes:
+                yield _format_message(name, max(index % file.row_count for index in indexes), _SUM_CAUSE)
 
     def _find_outlying_sums(self) -> Iterator[str]:
         """A sum by chance is as large as other records, at least those of other files."""
-        limits = OUTLIER_RATIO * np.max([file.outliers.record_magnitudes for file in self.files.values()], axis=0)
+        magnitudes = np.max([file.outliers.record_magnitudes for file in self.files.values()], axis=0)
+        limits = OUTLIER_RATIO * (magnitudes + np.isin(magnitudes, SMALL_COUNTS))
         for name, file in self.files.items():
             for row_index, sums in file.outliers.sums_by_row_index.items():
                 if ((sums > 0) & (sums >= limits)).any():
@@ -179,6 +188,19 @@ class UploadTotals:
         label_count = self._count_labels()
         if prod(min(1, probability * label_count) for probability, _, _ in matches) <= LABEL_PROBABILITY:
             yield _format_message(*matches[0][1:], _LABEL_CAUSE)
+
+    def _find_labelled_feature_sums(self) -> Iterator[str]:
+        """Sums in the same feature need one choice of a feature, and few trials if most labelled rows have them."""
+        matches = [(name, match) for name, file in self.files.items() for match in file.label_matches]
+        if len(matches) > 1:
+            label_count = self._count_labels()
+            sum_counts = np.sum([file.label_sum_counts for file in self.files.values()], axis=0)
+            trial_counts = label_count / np.maximum(1, sum_counts / np.e)  # comb(n, k) <= (e * n / k) ** k
+            factors = np.fmin(np.array([match.sum_probabilities for _, match in matches]) * trial_counts, 1)
+            probabilities = factors.prod(axis=0) * len(sum_counts) ** 2
+            if probabilities.min() <= DECISIVE_PROBABILITY:
+                name, match = matches[factors[:, probabilities.argmin()].argmin()]
+                yield _format_message(name, match.row_index, _LABEL_CAUSE)
 
     def _has_labels_only_at_edges(self) -> bool:
         """Return whether every labelled row is at an end of its file, and the files are too long for that by chance."""
@@ -307,7 +329,7 @@ class TotalsCheck:
     def finish_file(self) -> None:
         if self._pending_blocks:
             self._search_pending_blocks()
-        search, rows, sum_row_index = self._search, self._edge_rows, None
+        search, rows, sum_row_indexes = self._search, self._edge_rows, set()
         self._upload.check_matches(self._source_name, matches := search.find_edge_matches())
         self._upload.check_matches(self._source_name, self._statistics.find_matches(search), _STATISTIC_CAUSE)
         label_matches = {match.row_index: match for match in search.label_matches}
@@ -324,7 +346,7 @@ class TotalsCheck:
                 and match.has_sum
                 and (search.head.shape[1] > 1 or match.digit_probability <= CLOSE_PROBABILITY)
             ):
-                sum_row_index = match.row_index
+                sum_row_indexes |= {match.row_index, match.row_index - search.row_count}
         for row_index in search.find_control_records():
             rows[row_index].has_match = True
         edges = search.list_edge_candidates()
@@ -352,8 +374,9 @@ class TotalsCheck:
             suspects,
             self._label_count,
             has_match,
-            sum_row_index,
+            sum_row_indexes,
             self._statistics.find_outliers(search),
             list(label_matches.values()),
+            search.label_sum_counts,
         )
         self._upload.add_file(self._source_name, evidence, self._shapes, search.reference_rows)

@@ -6,6 +6,7 @@ from typing import Any
 from weakref import WeakValueDictionary
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 
 from coded_kmeans.errors import InvalidInputError
@@ -52,9 +53,28 @@ def _convert_pandas_frame(frame: Any) -> pa.Table:
     return pa.table(list(map(_convert_pandas_column, columns)), names + index_names, metadata=metadata)
 
 
+def _convert_objects(values: Any, from_pandas: bool) -> pa.Array:
+    """pyarrow truncates some objects to the type of the others: a float16 to an integer, or a datetime to a date."""
+    array = pa.array(values, from_pandas=from_pandas)
+    if pa.types.is_integer(array.type.value_type if pa.types.is_list(array.type) else array.type):
+        return pa.array(list(map(_convert_numpy_floats, values)), from_pandas=from_pandas)
+    if pa.types.is_temporal(array.type) and any(
+        converted is not None and converted != value for converted, value in zip(array.to_pylist(), values, strict=True)
+    ):
+        raise ValueError(f"{array.type} cannot represent every value")
+    return array
+
+
+def _convert_numpy_floats(value: object) -> object:
+    if isinstance(value, (list, tuple)):
+        return list(map(_convert_numpy_floats, value))
+    return float(value) if isinstance(value, np.floating) else value
+
+
 def _convert_pandas_column(column: Any) -> pa.Array:
     try:
-        return pa.array(column.sparse.to_dense() if hasattr(column, "sparse") else column)
+        values = column.sparse.to_dense() if hasattr(column, "sparse") else column
+        return _convert_objects(values, from_pandas=True) if values.dtype == object else pa.array(values)
     except _CONVERSION_ERRORS:
         return pa.array(column.astype("string"))
 
@@ -66,6 +86,6 @@ def _convert_polars_column(column: Any) -> pa.Array:
             return pa.chunked_array(column)
     values = column.to_list()
     try:
-        return pa.array(values)
+        return _convert_objects(values, from_pandas=False)
     except _CONVERSION_ERRORS:
         return pa.array([None if value is None else str(value) for value in values])
