@@ -85,17 +85,20 @@ def test_trials_of_one_task_fit_512_mib(group):
     check_task_size(group, SeedTask(plan.parameters, plan.row_count, (), None, 0, 1, 0, trial_count), 512 << 20)
 
 
-def test_reseeding_and_sort_fit_512_mib_in_a_group_with_one_slot():
+@pytest.mark.parametrize("projects_centers", [False, True])
+def test_reseeding_and_sort_fit_512_mib_in_a_group_with_one_slot(projects_centers):
     group, parameters = GroupParameters(15, 4, 4, 2), create_job(64, 64, 16).parameters
     block_limit = choose_batch_block_limit(SimpleNamespace(group=group, batch_budget_bytes=512 << 20), parameters)
     layout, upload_ranges = ShareLayout(group, parameters), itertools.pairwise(range(0, SAMPLE_ROW_COUNT + 1, 256))
     sample_tasks = SampleTasks(layout, [256] * 128, [[each] for each in upload_ranges], block_limit)
     compare_tasks = sample_tasks.list_compare_tasks(())
     tasks = compare_tasks[:1] + sample_tasks.list_order_tasks((), ("",) * len(compare_tasks))
-    splits = list_reseeding_splits(layout, SeedingPlan(parameters, RESEEDING_ROW_COUNT), block_limit)
+    splits = list_reseeding_splits(layout, SeedingPlan(parameters, RESEEDING_ROW_COUNT), block_limit, projects_centers)
     for first, end in itertools.pairwise([0, *splits, None]):
         state = "" if first else None
-        tasks.append(ReseedTask(parameters, RESEEDING_ROW_COUNT, (), "", "", None, False, first, end, state))
+        tasks.append(
+            ReseedTask(parameters, RESEEDING_ROW_COUNT, (), "", "", None, False, first, end, state, projects_centers)
+        )
     for task in tasks:
         check_task_size(group, task, 512 << 20)
 

@@ -3,12 +3,14 @@
 import numpy as np
 import pytest
 
+from coded_kmeans.api.tasks import ReseedTask
 from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.lloyd.layout import encode_centers
 from coded_kmeans.lloyd.seeding import plan, reseeding
 from coded_kmeans.mpc.primitives.opening import _broadcast
 from coded_kmeans.planning import seeding
 from tests.privacy.test_distribution import find_distinguishable_stages
-from tests.privacy.test_seeding import SMALLEST_GROUP, small_rounds  # noqa: F401
+from tests.privacy.test_seeding import SMALLEST_GROUP, open_results, small_rounds  # noqa: F401
 from tests.starts.support import create_job, run_reseeding
 from tests.support import scenarios
 from tests.support.audit import Recorder
@@ -60,6 +62,27 @@ def test_opening_the_number_of_empty_centers_is_a_leak(monkeypatch):
 
     monkeypatch.setattr(reseeding, "_select_first", open_and_select)
     assert find_distinguishable_stages(record_samples(45), (0,), SMALLEST_GROUP) == {"opened"}
+
+
+def record_projection(data_set_index, key):
+    """The data sets differ in the flag, and in the index and the value of the nearest row."""
+    recorder = Recorder(IdealRandomness((data_set_index, key)))
+    runner = scenarios.create_task_runner(recorder, SMALLEST_GROUP, NO_FAULTS, create_job(1, 1, 1).parameters)
+    sample, centers, release = (
+        runner.store_shares(recorder.upload_shares(encode_centers, np.array(values), SMALLEST_GROUP))
+        for values in ([[0, 1], [0, 1]], [[data_set_index]], [[0, data_set_index]])
+    )
+    task = ReseedTask(runner.parameters, 2, (sample,), centers, None, release, False, 0, 1, projects_centers=True)
+    recorder.record_shares(runner.objects[runner.run_task(task)["seeding"]])
+    return recorder
+
+
+@pytest.mark.parametrize("opened_names", [set(), {"_project_points"}])
+def test_nearest_row_of_a_projection_leaks_only_if_it_is_opened(monkeypatch, opened_names):
+    open_results(monkeypatch, reseeding, opened_names)
+    executions = [record_projection(index, key) for index in range(2) for key in range(45)]
+    for worker in range(SMALLEST_GROUP.size):
+        assert find_distinguishable_stages(executions, (worker,), SMALLEST_GROUP) == opened_names
 
 
 def test_traffic_and_the_coordinators_view_do_not_depend_on_the_empty_centers():

@@ -96,7 +96,7 @@ def test_offsets_are_triangular_among_samples_with_one_seed_and_one_sum():
     rows, generator = np.full((50, 2), 1000), np.random.default_rng(0)
     plan = SeedingPlan(create_parameters(2, 2, 1), len(rows))
     samples = (rows + generator.permutation(np.arange(rows.size) < 3).reshape(rows.shape) for _ in range(800))
-    factors = np.array([derive_factors(plan, sample)[0, 0] for sample in samples])
+    factors = np.array([derive_factors(plan, sample, sample[:0])[0, 0] for sample in samples])
     assert kstest(factors / 2**OFFSET_BITS, triang(0.5, -1, 2).cdf).pvalue > 1e-3
 
 

@@ -10,7 +10,7 @@ from coded_kmeans import JobSpec
 from coded_kmeans.api.tasks import PerturbTask, ReseedTask, SampleTask, SeedTask
 from coded_kmeans.lloyd.layout import encode_centers, encode_rows
 from coded_kmeans.lloyd.reference import Reference
-from coded_kmeans.lloyd.seeding.plan import SeedingPlan, choose_sampled_rows
+from coded_kmeans.lloyd.seeding.plan import SeedingPlan, choose_sampled_rows, count_sampled_rows
 from coded_kmeans.planning.sample_tasks import SampleTasks
 from coded_kmeans.planning.seeding import list_reseeding_splits
 from tests.support.lloyd_cases import iterate_reference
@@ -49,9 +49,9 @@ def run_sampling(runner, uploads, store_rows=None, is_reseeding=False):
     """
     parameters, uploads, history = runner.parameters, sorted(uploads, key=len), []
     row_counts = tuple(map(len, uploads))
-    for rows in uploads:
+    for rows, sampled_count in zip(uploads, count_sampled_rows(parameters, row_counts, is_reseeding), strict=True):
         shares = store_rows(rows) if store_rows else encode_rows(rows, runner.group)
-        indexes = tuple(choose_sampled_rows(parameters, len(rows), sum(row_counts), is_reseeding).tolist())
+        indexes = tuple(choose_sampled_rows(parameters, len(rows), sampled_count).tolist())
         task = SampleTask(
             parameters, (runner.store_shares(shares),), runner.layout.count_blocks(len(rows)), indexes, None
         )
@@ -90,15 +90,18 @@ def run_seeding(runner, uploads, round_count=2, store_rows=None, is_perturbed=Tr
     return run_perturbation(runner, history, sample, uploads, round_count + 1) if is_perturbed else history
 
 
-def run_reseeding(runner, uploads, centers, counts, flags, call_encoder=operator.call, is_perturbed=True):
+def run_reseeding(
+    runner, uploads, centers, counts, flags, call_encoder=operator.call, is_perturbed=True, projects_centers=False
+):
     """As `run_seeding`, for a warm start from a source with these quantized `centers`, `counts` and `flags`."""
     history, sample = run_sampling(runner, uploads, lambda rows: call_encoder(encode_rows, rows, runner.group), True)
     release = np.column_stack([centers * (1 - flags[:, None]), flags])
     names = [
         runner.store_shares(call_encoder(encode_centers, each, runner.group)) for each in (centers, counts, release)
     ]
-    for first, end in itertools.pairwise([0, *list_reseeding_splits(runner.layout, SeedingPlan(*sample[:2]), 1), None]):
-        task = ReseedTask(*sample, *names, False, first, end, history[-1][1].get("seeding"))
+    splits = list_reseeding_splits(runner.layout, SeedingPlan(*sample[:2]), 1, projects_centers)
+    for first, end in itertools.pairwise([0, *splits, None]):
+        task = ReseedTask(*sample, *names, False, first, end, history[-1][1].get("seeding"), projects_centers)
         history.append((task, runner.run_task(task)))
     return run_perturbation(runner, history, sample, uploads, center_count=7) if is_perturbed else history
 

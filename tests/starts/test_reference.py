@@ -10,7 +10,7 @@ from scipy.stats import chisquare
 from sklearn.cluster import KMeans
 
 from coded_kmeans.errors import InvalidInputError
-from coded_kmeans.lloyd.seeding.plan import SAMPLE_ROW_COUNT, SeedingPlan, choose_sampled_rows
+from coded_kmeans.lloyd.seeding.plan import SAMPLE_ROW_COUNT, SeedingPlan, choose_sampled_rows, count_sampled_rows
 from coded_kmeans.lloyd.seeding.reference import choose_centers, encrypt_blocks
 from experiments.seeding_quality import create_holder_rows, measure_inertia
 from tests.starts.support import create_job, create_reference, create_uploads, set_seeding_version
@@ -43,10 +43,20 @@ def test_centers_depend_on_the_seed_and_not_on_the_order_of_the_uploads():
     assert (other.quantized_centers != reference.quantized_centers).any()
 
 
+@pytest.mark.parametrize(
+    ("seeding_version", "small_row_counts", "expected"),
+    [(1, [40, 400, 800], [5, 50, 100]), (2, [40, 400, 800], [40, 64, 100]), (2, [40] * 256, [8] * 256)],
+)
+def test_small_uploads_give_more_than_their_proportional_part(seeding_version, small_row_counts, expected):
+    parameters = msgspec.structs.replace(create_job().parameters, seeding_version=seeding_version)
+    large_row_count = 8 * SAMPLE_ROW_COUNT - sum(small_row_counts)
+    assert count_sampled_rows(parameters, [*small_row_counts, large_row_count]) == [*expected, large_row_count // 8]
+
+
 def test_every_row_is_equally_likely_to_be_sampled():
     counts = np.zeros(40, int)
     for seed in range(500):
-        indexes = choose_sampled_rows(create_job(seed=seed).parameters, len(counts), 8 * SAMPLE_ROW_COUNT)
+        indexes = choose_sampled_rows(create_job(seed=seed).parameters, len(counts), 5)
         assert len(indexes) == 5 and (np.diff(indexes) > 0).all()
         counts[indexes] += 1
     assert chisquare(counts).pvalue > 1e-3

@@ -6,6 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from coded_kmeans.api.tasks import ReseedTask, SeedTask
+from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.lloyd.reference import Reference
 from coded_kmeans.lloyd.seeding import plan
 from coded_kmeans.planning.programs import build_program
@@ -22,14 +23,14 @@ from tests.support.protocol import ALL_FAULTS, NO_FAULTS
 from tests.support.tasks import TaskRunner
 
 
-def check_reseeding(parameters, uploads, centers, counts, flags=None, group=PACKED_GROUP, faults=NO_FAULTS):
+def check_reseeding(parameters, uploads, centers, counts, flags=None, group=PACKED_GROUP, faults=NO_FAULTS, **options):
     """Return the reference, whose centers and release the programs have reproduced."""
     centers, counts = np.array(centers), np.array(counts)
     flags = np.zeros(len(centers), bool) if flags is None else flags
     reference = Reference.create_from_state(parameters, centers, flags, 2)
-    reference.reseed_centers(counts, list_chunked_uploads(uploads))
+    reference.reseed_centers(counts, list_chunked_uploads(uploads), **options)
     runner = TaskRunner(group, parameters, faults=faults)
-    outputs = get_last_outputs(run_reseeding(runner, uploads, centers, counts, flags))
+    outputs = get_last_outputs(run_reseeding(runner, uploads, centers, counts, flags, **options))
     centers, release = (runner.objects[outputs[kind]] for kind in ("centers", "release"))
     np.testing.assert_array_equal(runner.layout.decode_centers(centers), reference.quantized_centers)
     np.testing.assert_array_equal(runner.layout.decode_release(release), reference.released_quantized_centers)
@@ -64,6 +65,30 @@ def test_reseeding_in_one_task_per_step(monkeypatch, seeding_version, precision_
     assert np.flatnonzero(reference.is_withheld).tolist() == [0, 2]
 
 
+@pytest.mark.parametrize(
+    ("group", "precision_bits", "row_count", "is_split"),
+    [(PACKED_GROUP, 2, 5, False), (GroupParameters(9, 1, 1, 1), 27, 19, True), (GroupParameters(4, 1, 1), 8, 1, False)],
+)
+def test_projection_of_flagged_centers(monkeypatch, group, precision_bits, row_count, is_split):
+    """Center 0 is nearest to the zeros that pad the sample."""
+    if is_split:
+        monkeypatch.setattr("tests.starts.support.list_reseeding_splits", lambda *_: [2])
+    parameters = create_job(4, 2, precision_bits).parameters
+    centers, rows = create_uploads(parameters, [4, row_count])
+    centers[0], flags = 0, np.array([True, False, True, True])
+    check_reseeding(parameters, [rows | 1], centers, [1, 1, 1, 0], flags, group, projects_centers=True)
+
+
+@pytest.mark.parametrize("rows", [[90, 110], [110, 100, 90, 100]])
+def test_projection_takes_the_first_of_two_equally_near_rows(rows):
+    """Of four rows, every second one is a candidate."""
+    runner, ones = TaskRunner(PACKED_GROUP, create_job(1, 1).parameters), np.ones(1, int)
+    arguments = runner, [np.array(rows)[:, None]], np.array([[100]]), ones, ones
+    _, outputs = run_reseeding(*arguments, is_perturbed=False, projects_centers=True)[-1]
+    seed_point = {position: share[-8:] for position, share in runner.objects[outputs["seeding"]].items()}
+    assert runner.layout.decode_centers(seed_point).item() == next(row for row in rows if row in (90, 110))
+
+
 def test_center_is_replaced_only_if_it_is_empty_in_both_the_source_and_the_sample():
     """Center 2 loses the tie with center 1. Center 0 would attract the zeros that pad the sample."""
     rows, centers = np.array([[100], [100], [140]]), [[0], [100], [100], [250], [255]]
@@ -85,7 +110,7 @@ def test_first_four_empty_centers_take_distinct_rows_under_faults(monkeypatch):
 @pytest.mark.parametrize("cluster_count", [64, 1024])
 def test_cost_at_the_consortiums_size_is_below_that_of_a_task_of_k_means_plus_plus(cluster_count):
     parameters = create_job(cluster_count, 32, 16).parameters
-    row_count = 40 * plan.count_sampled_rows(parameters, 15_000_000, 600_000_000, is_reseeding=True)
+    row_count = sum(plan.count_sampled_rows(parameters, [15_000_000] * 40, is_reseeding=True))
     tasks = ReseedTask(parameters, row_count, (), "", "", None, False), SeedTask(parameters, 32800, (), None, 0, 8)
     reseeding, seeding = (build_program(CONSORTIUM_GROUP, task).predict_cost() for task in tasks)
     assert reseeding.hop_count < seeding.hop_count and reseeding.sent_bytes < seeding.sent_bytes / 3

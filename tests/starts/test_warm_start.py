@@ -40,11 +40,11 @@ def run_source(cluster, uploads=SOURCE_ROWS, **options):
     return job_id, finish_job(cluster, job_id, uploads, create_reference(job.parameters, uploads.values()))
 
 
-def continue_reference(job, source, uploads, flags_all_centers=False):
+def continue_reference(job, source, uploads, flags_all_centers=False, projects_centers=False):
     is_withheld = source.is_withheld | flags_all_centers
     reference = Reference.create_from_state(job.parameters, source.quantized_centers, is_withheld, len(uploads))
     counts = source.cluster_counts if source.cluster_counts.any() else None  # A source of an earlier release has none.
-    reference.reseed_centers(counts, list_chunked_uploads(uploads.values()))
+    reference.reseed_centers(counts, list_chunked_uploads(uploads.values()), projects_centers)
     return reference
 
 
@@ -67,7 +67,7 @@ def test_flags_are_inherited_and_a_higher_threshold_flags_all(cluster, source, r
 
 def test_withheld_center_continues_its_cluster(cluster, source):
     job, uploads = create_job(3, initial_centers_from_job=source[0]), {"b": np.array([[240, 240], [255, 230], [0, 0]])}
-    expected = continue_reference(job, source[1], uploads)
+    expected = continue_reference(job, source[1], uploads, projects_centers=True)
     finish_job(cluster, cluster.admin.create_job(job), uploads, expected)
     assert expected.released_quantized_centers[source[1].is_withheld].tolist() == [[248, 235]]
 
@@ -76,7 +76,7 @@ def test_new_holder_does_not_receive_the_records_that_a_sole_holder_could_downlo
     source_id, source = run_source(cluster, {"a": np.array([[0, 0], [100, 100], [250, 240]])})
     assert not source.is_withheld.any()
     job, uploads = create_job(3, initial_centers_from_job=source_id), {"b": NEXT_ROWS["b"]}
-    expected = continue_reference(job, source, uploads, flags_all_centers=True)
+    expected = continue_reference(job, source, uploads, flags_all_centers=True, projects_centers=True)
     assert finish_job(cluster, cluster.admin.create_job(job), uploads, expected).is_withheld.sum() == 2
 
 

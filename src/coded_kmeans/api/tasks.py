@@ -180,6 +180,8 @@ class ReseedTask(Message, frozen=True, tag="reseed"):
     """Set if later tasks run the remaining steps. The task then stores only a `ReseedingState`."""
     state: str | None = None
     """That of the steps before `first_step`."""
+    projects_centers: bool = False
+    """Whether the seed point of a flagged center is a sampled row near it."""
 
     @property
     def inputs(self) -> tuple[str, ...]:

@@ -12,7 +12,7 @@ from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import check_same_coordinates
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.reference import Reference
-from coded_kmeans.lloyd.release import keeps_source_flags
+from coded_kmeans.lloyd.release import keeps_source_flags, projects_flagged_centers
 from coded_kmeans.lloyd.seeding.reference import Upload
 from coded_kmeans.storage.files import write_private_file
 
@@ -65,5 +65,6 @@ def load_state(
     sizes = parameters.get_release_size(len(holders)), source_size
     is_withheld = np.array(state.is_withheld) | (not keeps_source_flags(*sizes, holders, state.holders))
     reference = Reference.create_from_state(parameters, np.array(state.quantized_centers), is_withheld, len(holders))
-    reference.reseed_centers(None if state.cluster_counts is None else np.array(state.cluster_counts), uploads)
+    source_counts = None if state.cluster_counts is None else np.array(state.cluster_counts)
+    reference.reseed_centers(source_counts, uploads, projects_flagged_centers(parameters, holders, state.holders))
     return reference, column_digest or state.column_digest

@@ -24,6 +24,7 @@ from coded_kmeans.lloyd.seeding.reference import (
     choose_replacements,
     draw_sample,
     perturb_points,
+    project_centers,
 )
 
 MAX_THREAD_COUNT = 8
@@ -85,9 +86,14 @@ class Reference:
         reference.quantized_centers = perturb_points(parameters, sample, choose_centers(parameters, sample), row_count)
         return reference
 
-    def reseed_centers(self, source_counts: NDArray[np.int64] | None, uploads: Sequence[Upload]) -> None:
+    def reseed_centers(
+        self, source_counts: NDArray[np.int64] | None, uploads: Sequence[Upload], projects_centers: bool = False
+    ) -> None:
         """Replace empty centers and perturb withheld ones, as a warm start from a job with these `cluster_counts`."""
         sample = draw_sample(self._parameters, uploads, self._quantize_rows, is_reseeding=True)
+        if projects_centers:
+            withheld_centers = self.quantized_centers[self.is_withheld]
+            self.quantized_centers[self.is_withheld] = project_centers(self._parameters, sample, withheld_centers)
         if source_counts is not None:
             indexes, rows = choose_replacements(self._parameters, sample, self.quantized_centers, source_counts)
             self.quantized_centers[indexes], self.is_withheld[indexes] = rows, True

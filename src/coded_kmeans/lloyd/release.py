@@ -45,6 +45,15 @@ def keeps_source_flags(
     return release_size <= source_release_size and set(holders) <= set(source_holders)
 
 
+def projects_flagged_centers(parameters: JobParameters, holders: Iterable[str], source_holders: Iterable[str]) -> bool:
+    """Return whether a warm start takes a nearby sampled row as the seed point of each flagged center.
+
+    An only holder knows the whole sample, so it could simulate the perturbation for each guess of a foreign row (leak).
+    """
+    names = set(holders)
+    return parameters.seeding_version > 1 and len(names) == 1 and names != set(source_holders)
+
+
 def count_dominant_holders(counts: Sharing, holder_counts: Sharing, row_count: int) -> Sharing:
     """Return, as a degree-D [center, 1], how many holders own all but one or two rows of each cluster.
 

@@ -100,11 +100,15 @@ def choose_pair_count(layout: ShareLayout, sampled_row_count: int, batch_block_l
     return _count_task_scores(layout, batch_block_limit) // score_count
 
 
-def list_reseeding_splits(layout: ShareLayout, plan: SeedingPlan, batch_block_limit: int) -> list[int]:
+def list_reseeding_splits(
+    layout: ShareLayout, plan: SeedingPlan, batch_block_limit: int, projects_centers: bool = False
+) -> list[int]:
     """Return the `end_step` of each ReseedTask but the last. It runs alone, and may take two batches' memory."""
     parameters, column_count = plan.parameters, get_sample_format(layout.group, plan).shape[1]
     dropping_score_count = parameters.feature_count * parameters.precision_bits * 2 if plan.dropped_bits else 0
-    step_score_counts = [SCORES_PER_TRIAL_ROW // 2 * column_count + dropping_score_count] * parameters.cluster_count
+    projection_count = column_count + layout.group.slot_count + parameters.feature_count if projects_centers else 0
+    center_score_count = SCORES_PER_TRIAL_ROW // 2 * (column_count + projection_count) + dropping_score_count
+    step_score_counts = [center_score_count] * parameters.cluster_count
     step_score_counts += [SCORES_PER_TRIAL_ROW * plan.trial_count * column_count] * len(plan.reseeding_rounds)
     splits, score_count, limit = [], 0, 2 * _count_task_scores(layout, batch_block_limit)
     for step, step_score_count in enumerate(step_score_counts):
@@ -193,7 +197,8 @@ def _add_reseeding(program: Program, task: ReseedTask) -> dict[ObjectKind, Shari
         stored = program.read_objects([task.state], *get_reseeding_format(program.group, plan, steps.start))
         state = ReseedingState.split(stored[0], sample.shape[1], steps.start)
     if state is None or steps.start < len(centers):
-        state = add_centers(sample, state, centers[steps.start : steps.stop], plan)
+        is_projected = read_flags(program, task)[steps.start : steps.stop] if task.projects_centers else None
+        state = add_centers(sample, state, centers[steps.start : steps.stop], is_projected, plan)
     if not (rounds := range(len(state.points) - len(centers), steps.stop - len(centers))):
         return {"seeding": state.flatten_values()}
     if task.counts is None:

@@ -106,8 +106,7 @@ class Workload:
         return list(map(self._predict_cost, tasks))
 
     def _count_sampled_rows(self, is_reseeding: bool) -> int:
-        counts, row_count = self.holder_row_counts, sum(self.holder_row_counts)
-        return sum(count_sampled_rows(self.parameters, each, row_count, is_reseeding) for each in counts)
+        return sum(count_sampled_rows(self.parameters, self.holder_row_counts, is_reseeding))
 
     def _predict_perturbation(self, plan: SeedingPlan, release: str | None) -> tuple[Cost, float]:
         center_count = choose_perturbed_center_count(self.layout, plan, self._block_limit)

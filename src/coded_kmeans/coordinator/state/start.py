@@ -38,8 +38,8 @@ from coded_kmeans.coordinator.state.catalog import TaskKey, TaskResult
 from coded_kmeans.coordinator.state.ready_task import ReadyTask
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.layout import ObjectFormat, ShareKind, ShareLayout
-from coded_kmeans.lloyd.release import keeps_source_flags
-from coded_kmeans.lloyd.seeding.plan import choose_sampled_rows
+from coded_kmeans.lloyd.release import keeps_source_flags, projects_flagged_centers
+from coded_kmeans.lloyd.seeding.plan import choose_sampled_rows, count_sampled_rows
 from coded_kmeans.lloyd.seeding.reseeding import get_reseeding_format
 from coded_kmeans.lloyd.seeding.rounds import get_state_format
 from coded_kmeans.planning.sample_tasks import SampleTasks
@@ -143,6 +143,10 @@ class JobStart:
         holders = (manifest.holder for manifest in self.manifests)
         return not keeps_source_flags(self.release_size, source.release_size, holders, source.holders)
 
+    def _projects_centers(self) -> bool:
+        source, holders = self.job.warm_start, (manifest.holder for manifest in self.manifests)
+        return source is not None and projects_flagged_centers(self.job.parameters, holders, source.holders)
+
     def _count_chosen_centers(self) -> int:
         return max((key.number for key in self.results if key.kind == "seed"), default=0)
 
@@ -162,9 +166,10 @@ class JobStart:
 
     @functools.cached_property
     def _sample(self) -> _Sample:
-        job, segment_rows = self.job, {}
-        for upload in self._uploads:
-            indexes = choose_sampled_rows(job.parameters, upload.row_count, job.row_count, self._is_reseeding)
+        job, segment_rows, row_counts = self.job, {}, [upload.row_count for upload in self._uploads]
+        sampled_counts = count_sampled_rows(job.parameters, row_counts, self._is_reseeding)
+        for upload, sampled_count in zip(self._uploads, sampled_counts, strict=True):
+            indexes = choose_sampled_rows(job.parameters, upload.row_count, sampled_count)
             starts = np.cumsum([0, *(segment.row_count for segment in upload.segments)])
             parts = np.split(indexes, np.searchsorted(indexes, starts[1:-1]))
             for segment, start, part in zip(upload.segments, starts, parts, strict=False):
@@ -186,7 +191,6 @@ class JobStart:
             [ranges[each.object_name] for each in upload.segments if each.object_name in ranges]
             for upload in self._uploads
         ]
-        row_counts = [upload.row_count for upload in self._uploads]
         return _Sample(tasks, SampleTasks(self.layout, row_counts, upload_ranges, job.batch_block_limit))
 
     def _create_task(
@@ -220,10 +224,11 @@ class JobStart:
     def _create_reseed_task(self, packed: tuple[str, ...], block_limit: int) -> PlacedTask:
         copies, plan = self._list_copies(), self._sample.later_tasks.plan
         flags, first = (copies.get("release"), self._flags_all_centers()), self._count_reseeding_steps()
-        splits = list_reseeding_splits(self.layout, plan, block_limit)
+        splits = list_reseeding_splits(self.layout, plan, block_limit, self._projects_centers())
         end, state = next((step for step in splits if step > first), None), self._get_output("reseed", first, "seeding")
         arguments = plan.parameters, plan.row_count, packed, copies["centers"], copies.get("counts")
-        return self._create_task("reseed", end or 0, ReseedTask(*arguments, *flags, first, end, state))
+        task = ReseedTask(*arguments, *flags, first, end, state, self._projects_centers())
+        return self._create_task("reseed", end or 0, task)
 
     def _count_reseeding_steps(self) -> int:
         return max((key.number for key in self.results if key.kind == "reseed"), default=0)

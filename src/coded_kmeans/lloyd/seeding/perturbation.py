@@ -118,12 +118,21 @@ def _compute_roots(values: Sharing, plan: SeedingPlan) -> Sharing:
     return (find_positive(values[:, None] - limits, plan.potential_bits) @ steps)[:, 0]
 
 
-def _derive_key(sample: Sharing, plan: SeedingPlan) -> Sharing:
-    """Return the cipher's embedded key[word, bit, 1], which is equal in all lanes."""
+def _derive_key(sample: Sharing, key_points: Sharing | None, plan: SeedingPlan) -> Sharing:
+    """Return the cipher's embedded key[word, bit, 1], which is equal in all lanes.
+
+    `key_points` are the seed points of a warm start. Unlike those of k-means++, they can be secret from holders who
+    know the whole sample (leak).
+    """
     program, rows, feature_count = sample.program, sample[:-1], plan.parameters.feature_count
-    by_feature = generate_constants(program, PRIME_FIELD, lambda: plan.generate_key_coefficients()[:, :feature_count])
-    by_row = encode_row_values(program, plan, plan.generate_key_coefficients()[:, feature_count:])
+    generate = functools.partial(plan.generate_key_coefficients, 0 if key_points is None else len(key_points))
+    sum_count = feature_count + plan.row_count
+    by_feature = generate_constants(program, PRIME_FIELD, lambda: generate()[:, :feature_count])
+    by_row = encode_row_values(program, plan, generate()[:, feature_count:sum_count])
     words = reshare_slot_sum((by_feature @ rows + by_row * rows.sum(axis=0)).sum(axis=1))
+    if key_points is not None:
+        by_point = generate_constants(program, PRIME_FIELD, lambda: generate()[:, sum_count:])
+        words += (by_point @ key_points.reshape(-1, 1))[:, 0]
     bits = decompose_words(_broadcast_values(words[:, None], KEY_WORD_COUNT, LANE_COUNT), COMPARABLE_BITS)
     high_count = COMPARABLE_BITS - WORD_BITS
     return concatenate([bits[:, :high_count] + bits[:, WORD_BITS:], bits[:, high_count:WORD_BITS]], axis=1)
@@ -136,13 +145,13 @@ def _embed_counters(start: int, unit_count: int) -> Array:
     return BINARY_FIELD.apply_linear_map(EMBED, (bits @ (1 << np.arange(LANE_COUNT))).astype(np.uint8))
 
 
-def _derive_factors(sample: Sharing, indexes: range, plan: SeedingPlan) -> Sharing:
+def _derive_factors(sample: Sharing, key_points: Sharing | None, indexes: range, plan: SeedingPlan) -> Sharing:
     """Return the offsets' secret, signed factors[point, feature].
 
     A linear expansion of the key would let a holder derive them from the offsets of its own rows (leak).
     """
     program, feature_count = sample.program, plan.parameters.feature_count
-    value_count, key = len(indexes) * feature_count, _derive_key(sample, plan)
+    value_count, key = len(indexes) * feature_count, _derive_key(sample, key_points, plan)
     unit_count, program.stage = -(-value_count // LANE_COUNT), "offsets"
     generate = functools.partial(_embed_counters, indexes.start * feature_count, unit_count)
     key_bits = _broadcast_values(key.reshape(-1, 1), key.size, unit_count)
@@ -194,5 +203,6 @@ def perturb_points(
     terms = reshare(concatenate([*products, own_points * counts[:, None] - sums], axis=1))
     amplitudes = reshare((1 - is_shrunk) * terms[:, 0] + is_shrunk * terms[:, 1])
     shifts = is_shrunk[:, None] * terms[:, 2:] * (1 << OFFSET_BITS)
-    offsets = reshare(shifts + amplitudes[:, None] * _derive_factors(sample, indexes, plan))
+    factors = _derive_factors(sample, points if is_reseeding else None, indexes, plan)
+    offsets = reshare(shifts + amplitudes[:, None] * factors)
     return _divide_and_reflect(sums * plan.offset_divisor + offsets, counts[:, None], plan)

@@ -14,6 +14,8 @@ from coded_kmeans.lloyd.parameters import JobParameters
 SAMPLE_ROW_COUNT = 2**15
 SAMPLE_VALUE_COUNT = 2**21
 """Limits the sample of a job with many features. It still has 32 rows per cluster."""
+MINIMUM_SAMPLED_ROW_COUNT, SAMPLED_ROWS_PER_ADDED_ROW = 64, 16
+"""The rows that a small upload gives, while that adds at most one row per so many rows of the sample."""
 RESEEDING_ROW_COUNT = 2**12
 RESEEDING_DISTANCE_COUNT = 2**19
 """Limits the sample of a reseeding with many clusters, because one task compares all its distances."""
@@ -45,22 +47,27 @@ def _expand_seed(seed: int, label: str, number: int, count: int) -> NDArray[np.u
 
 
 def count_sampled_rows(
-    parameters: JobParameters, upload_row_count: int, row_count: int, is_reseeding: bool = False
-) -> int:
-    """Return an upload's proportional part of the sample, rounded up, in a job of `row_count` rows."""
+    parameters: JobParameters, upload_row_counts: Sequence[int], is_reseeding: bool = False
+) -> list[int]:
+    """Return each upload's part of the sample: the proportional one, rounded up, or more for a small upload.
+
+    The holder of all other rows could enumerate a few sampled rows, and recognize them by the offsets (leak).
+    """
+    row_count = sum(upload_row_counts)
     limit = min(SAMPLE_ROW_COUNT, SAMPLE_VALUE_COUNT // parameters.feature_count, row_count)
     if is_reseeding:
         limit = min(limit, RESEEDING_ROW_COUNT, RESEEDING_DISTANCE_COUNT // parameters.cluster_count)
-    return -(-upload_row_count * limit // row_count)
+    counts = [-(-each * limit // row_count) for each in upload_row_counts]
+    if parameters.seeding_version == 1 or not (small_count := sum(each < MINIMUM_SAMPLED_ROW_COUNT for each in counts)):
+        return counts
+    minimum = min(MINIMUM_SAMPLED_ROW_COUNT, limit // (SAMPLED_ROWS_PER_ADDED_ROW * small_count))
+    return [max(count, min(each, minimum)) for count, each in zip(counts, upload_row_counts, strict=True)]
 
 
-def choose_sampled_rows(
-    parameters: JobParameters, upload_row_count: int, row_count: int, is_reseeding: bool = False
-) -> NDArray[np.int64]:
+def choose_sampled_rows(parameters: JobParameters, upload_row_count: int, sampled_row_count: int) -> NDArray[np.int64]:
     """Return the ascending indexes of an upload's sampled rows: one from each of equally long intervals."""
-    count = count_sampled_rows(parameters, upload_row_count, row_count, is_reseeding)
-    starts = np.arange(count + 1) * upload_row_count // count
-    words = _expand_seed(parameters.seed, "rows", upload_row_count, count)
+    starts = np.arange(sampled_row_count + 1) * upload_row_count // sampled_row_count
+    words = _expand_seed(parameters.seed, "rows", upload_row_count, sampled_row_count)
     return starts[:-1] + (words >> np.uint64(1)).astype(np.int64) % np.diff(starts)
 
 
@@ -94,6 +101,14 @@ class SeedingPlan:
     @property
     def reseeding_rounds(self) -> range:
         return range(min(RESEEDING_ROUND_COUNT, self.parameters.cluster_count))
+
+    @property
+    def projection_stride(self) -> int:
+        """A center is projected onto the sampled rows whose indexes are multiples of this: at most `2 d` per cluster.
+
+        With few features, the nearest of all sampled rows would be a close estimate of the center (leak).
+        """
+        return -(-self.row_count // (2 * self.parameters.cluster_count * self.parameters.feature_count))
 
     @property
     def dropped_bits(self) -> int:
@@ -139,14 +154,16 @@ class SeedingPlan:
         roots = np.unique(np.arange(1 << ROOT_BITS)[:, None] << np.arange(self.potential_bits // 2 + 1))
         return roots[roots**2 < 1 << self.potential_bits]
 
-    def generate_key_coefficients(self) -> NDArray[np.uint64]:
-        """Return coefficients[word, feature + row] of the sample's sums by feature and by row, for the offsets' key.
+    def generate_key_coefficients(self, point_count: int) -> NDArray[np.uint64]:
+        """Return the offsets' key coefficients[word, :]: of the sample's sums by feature and by row, then of points.
 
         The sum of all values, which selects the draws, has few enough candidates to enumerate (leak).
         """
         feature_count = self.parameters.feature_count
-        bit_count = COMPARABLE_BITS - 1 - self.coordinate_bits - (self.row_count * feature_count).bit_length()
-        words = _expand_seed(self.parameters.seed, "key", 0, KEY_WORD_COUNT * (feature_count + self.row_count))
+        value_count = (self.row_count + point_count) * feature_count
+        bit_count = COMPARABLE_BITS - 1 - self.coordinate_bits - value_count.bit_length()
+        term_count = feature_count + self.row_count + point_count * feature_count
+        words = _expand_seed(self.parameters.seed, "key", 0, KEY_WORD_COUNT * term_count)
         return words.reshape(KEY_WORD_COUNT, -1) >> np.uint64(64 - bit_count)
 
     def generate_draw_matrix(self, rounds: range) -> NDArray[np.uint8]:

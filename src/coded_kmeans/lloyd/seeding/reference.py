@@ -20,6 +20,7 @@ from coded_kmeans.lloyd.seeding.plan import (
     WIDENED_ROWS_PER_NEIGHBOR,
     SeedingPlan,
     choose_sampled_rows,
+    count_sampled_rows,
     generate_sort_coefficients,
     list_tied_uploads,
 )
@@ -46,7 +47,8 @@ def draw_sample(
     """Return the quantized sample[row, feature], with the uploads ordered by row count and then by content."""
     uploads = sorted(uploads, key=lambda upload: upload[0])
     row_counts = [row_count for row_count, _ in uploads]
-    indexes = [choose_sampled_rows(parameters, count, sum(row_counts), is_reseeding) for count in row_counts]
+    sampled_counts = count_sampled_rows(parameters, row_counts, is_reseeding)
+    indexes = [choose_sampled_rows(parameters, *counts) for counts in zip(row_counts, sampled_counts, strict=True)]
     samples = [
         quantize(_select_rows(chunks, each)).astype(np.int64)
         for (_, chunks), each in zip(uploads, indexes, strict=True)
@@ -88,6 +90,15 @@ def choose_centers(parameters: JobParameters, sample: NDArray[np.int64]) -> NDAr
     return _run_rounds(plan, sample, np.full(len(sample), plan.initial_distance), parameters.cluster_count)
 
 
+def project_centers(
+    parameters: JobParameters, sample: NDArray[np.int64], centers: NDArray[np.int64]
+) -> NDArray[np.int64]:
+    """Return the first nearest of the rows `sample[::projection_stride]` to each of the quantized `centers`."""
+    plan = SeedingPlan(parameters, len(sample))
+    rows, points = sample[:: plan.projection_stride] >> plan.dropped_bits, centers >> plan.dropped_bits
+    return rows[[int(((rows - point) ** 2).sum(axis=1).argmin()) for point in points]] << plan.dropped_bits
+
+
 def choose_replacements(
     parameters: JobParameters, sample: NDArray[np.int64], centers: NDArray[np.int64], source_counts: NDArray[np.int64]
 ) -> tuple[NDArray[np.intp], NDArray[np.int64]]:
@@ -119,9 +130,10 @@ def encrypt_blocks(key: Words, left: Words, right: Words) -> tuple[Words, Words]
     return left, right
 
 
-def derive_factors(plan: SeedingPlan, rows: NDArray[np.int64]) -> NDArray[np.int64]:
-    """Return the offsets' factors[center, feature] for the sampled `rows`, which lack the dropped bits."""
-    words = plan.generate_key_coefficients().astype(np.int64) @ np.append(rows.sum(axis=0), rows.sum(axis=1))
+def derive_factors(plan: SeedingPlan, rows: NDArray[np.int64], key_points: NDArray[np.int64]) -> NDArray[np.int64]:
+    """Return the offsets' factors[center, feature] for the sampled `rows` and `key_points`, without dropped bits."""
+    terms = np.concatenate([rows.sum(axis=0), rows.sum(axis=1), key_points.ravel()])
+    words = plan.generate_key_coefficients(len(key_points)).astype(np.int64) @ terms
     counters = np.arange(plan.parameters.cluster_count * rows.shape[1], dtype=np.uint32).reshape(-1, rows.shape[1])
     bits = encrypt_blocks((words ^ words >> 32).astype(np.uint32), counters, np.zeros_like(counters))[0]
     high_bits, low_bits = np.divmod(bits.astype(np.int64), 1 << OFFSET_BITS)
@@ -159,7 +171,8 @@ def perturb_points(
         return points
     plan = SeedingPlan(parameters, len(sample))
     rows, points, limit = sample >> plan.dropped_bits, points >> plan.dropped_bits, 1 << plan.coordinate_bits
-    norms, factors, centers = (rows**2).sum(axis=1), derive_factors(plan, rows), np.zeros_like(points)
+    norms, centers = (rows**2).sum(axis=1), np.zeros_like(points)
+    factors = derive_factors(plan, rows, points if is_reseeding else points[:0])
 
     def compute_distances(point: NDArray[np.int64]) -> NDArray[np.int64]:
         return np.asarray(norms + point @ point - 2 * (rows @ point))

@@ -22,10 +22,11 @@ from coded_kmeans.lloyd.seeding.rounds import (
     choose_center,
     compute_fractions,
     derive_draws,
+    encode_row_values,
     encode_row_weights,
     get_sample_format,
 )
-from coded_kmeans.lloyd.seeding.sample import drop_low_bits
+from coded_kmeans.lloyd.seeding.sample import drop_low_bits, encode_slot_indicators
 from coded_kmeans.mpc.primitives.reshare import reshare, reshare_slot_sum
 from coded_kmeans.mpc.primitives.sources import encode_constant, generate_constants
 from coded_kmeans.mpc.runtime.program import Sharing, concatenate
@@ -55,20 +56,19 @@ def get_reseeding_format(group: GroupParameters, plan: SeedingPlan, step_count: 
     return ObjectFormat(PRIME_FIELD, (1, column_count + step_count * (plan.parameters.feature_count + column_count)))
 
 
-def _find_nearest(distances: Sharing, plan: SeedingPlan) -> tuple[Sharing, Sharing]:
-    """Return the minima[column] of distances[center, column], and is_nearest[center, column]. Padding rows have zeros.
+def _find_nearest(distances: Sharing, weights: Sharing, plan: SeedingPlan) -> tuple[Sharing, Sharing]:
+    """Return the minima[column] of distances[center, column], and is_nearest[center, column], times weights[column].
 
     Adjacent centers meet in a tournament, so ties go to the lowest index.
     """
     program, end = distances.program, len(distances) // 2 * 2
     if not end:
-        weights = encode_row_weights(program, plan)
         return reshare(distances[0] * weights), weights[None]
     gains = distances[0:end:2] - distances[1:end:2]
     is_second = find_positive(gains, plan.distance_bits)
     program.stage = "nearest"
     winners = concatenate([distances[0:end:2] - reshare(is_second * gains), distances[end:]])
-    minima, is_nearest = _find_nearest(winners, plan)
+    minima, is_nearest = _find_nearest(winners, weights, plan)
     seconds = reshare(is_nearest[: end // 2] * is_second)
     pairs = concatenate([is_nearest[: end // 2] - seconds, seconds], axis=1)
     return minima, concatenate([pairs.reshape(end, -1), is_nearest[end // 2 :]])
@@ -81,14 +81,41 @@ def _select_first(is_empty: Sharing, round_count: int) -> Sharing:
     return exceeds[1:] - exceeds[:-1]
 
 
-def add_centers(sample: Sharing, state: ReseedingState | None, centers: Sharing, plan: SeedingPlan) -> ReseedingState:
-    """Run the steps of the next copied centers[center, feature]."""
+def _compute_distances(sample: Sharing, points: Sharing) -> Sharing:
+    return reshare((points * points).sum(axis=1)[:, None] + sample[-1] - points @ sample[:-1] * 2)
+
+
+def _project_points(sample: Sharing, points: Sharing, plan: SeedingPlan) -> Sharing:
+    """Return the first nearest of the rows `sample[::projection_stride]` to each of points[point, feature].
+
+    One tournament finds the nearest column of each slot, and a second one the nearest slot.
+    """
+    program, is_candidate = sample.program, np.arange(plan.row_count) % plan.projection_stride == 0
+    weights = encode_row_values(program, plan, is_candidate[None].astype(np.uint64))
+    ones, indicators = encode_constant(program, PRIME_FIELD, 1, len(points)), encode_slot_indicators(program)[:, None]
+    distances = reshare(_compute_distances(sample, points) * weights + (1 - weights) * plan.initial_distance)
+    minima, is_nearest_column = _find_nearest(distances.swap_axes(0, 1), ones, plan)
+    _, is_nearest_slot = _find_nearest(reshare_slot_sum(indicators * minima), ones, plan)
+    rows = reshare(sample[:-1] @ is_nearest_column) * reshare((indicators * is_nearest_slot).sum(axis=0))
+    return reshare_slot_sum(rows).swap_axes(0, 1)
+
+
+def add_centers(
+    sample: Sharing, state: ReseedingState | None, centers: Sharing, is_projected: Sharing | None, plan: SeedingPlan
+) -> ReseedingState:
+    """Run the steps of the next copied centers[center, feature].
+
+    The seed point of a center with is_projected[center, 1] is a sampled row near it.
+    """
     points, sample.program.stage = drop_low_bits(centers, plan), "nearest"
-    distances = reshare((points * points).sum(axis=1)[:, None] + sample[-1] - points @ sample[:-1] * 2)
+    if is_projected is not None:
+        points += reshare(is_projected * (_project_points(sample, points, plan) - points))
+    weights = encode_row_weights(sample.program, plan)
+    distances = _compute_distances(sample, points)
     if state is None:
-        minima, is_nearest = _find_nearest(distances, plan)
+        minima, is_nearest = _find_nearest(distances, weights, plan)
         return ReseedingState(minima, points, is_nearest)
-    minima, is_nearest = _find_nearest(concatenate([state.distances[None], distances]), plan)
+    minima, is_nearest = _find_nearest(concatenate([state.distances[None], distances]), weights, plan)
     is_nearest = concatenate([reshare(state.row_values * is_nearest[:1]), is_nearest[1:]])
     return ReseedingState(minima, concatenate([state.points, points]), is_nearest)
 

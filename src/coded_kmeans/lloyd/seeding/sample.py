@@ -19,7 +19,7 @@ from coded_kmeans.mpc.primitives.sources import encode_public
 from coded_kmeans.mpc.runtime.program import Program, Sharing, concatenate, pad_rows, rearrange
 
 
-def _encode_slot_indicators(program: Program) -> Sharing:
+def encode_slot_indicators(program: Program) -> Sharing:
     return encode_public(program, PRIME_FIELD, np.eye(program.group.slot_count, dtype=np.uint64))
 
 
@@ -28,7 +28,7 @@ def extract_rows(rows: Sharing, indexes: Sequence[int]) -> Sharing:
     program, slot_count = rows.program, rows.program.group.slot_count
     program.stage = "sample"
     columns = rearrange(lambda shares: shares[:-1, np.array(indexes) // slot_count], rows)
-    indicators = rearrange(lambda shares: shares[np.array(indexes) % slot_count], _encode_slot_indicators(program))
+    indicators = rearrange(lambda shares: shares[np.array(indexes) % slot_count], encode_slot_indicators(program))
     return reshare_slot_sum(columns * indicators)
 
 
@@ -54,7 +54,7 @@ def pack_sample(slots: Sharing, plan: SeedingPlan) -> Sharing:
     """Return the degree-D sample[feature + squared norm, column] of `select_columns`, without the dropped bits."""
     program, feature_count = slots.program, plan.parameters.feature_count
     program.stage = "pack"
-    sample = reshare(_encode_slot_indicators(program)[None, : len(slots)] @ slots)
+    sample = reshare(encode_slot_indicators(program)[None, : len(slots)] @ slots)
     sample = drop_low_bits(sample.reshape(-1, feature_count).swap_axes(0, 1), plan)
     program.stage = "pack"
     return concatenate([sample, reshare((sample * sample).sum(axis=0))[None]])
