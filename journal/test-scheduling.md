@@ -51,3 +51,11 @@ reviewed it, and accepted it as a mitigation. That [an overload stops jobs](bugs
 
 Four more histories were added when CI took 27.6 of its 30 minutes. `tests/conftest.py` now starts the scenarios with the most jobs first, and those
 with one job last, so that the last pytest worker ends sooner. The order follows the scenarios' stages, not measured durations, and its gain was not measured.
+
+## The privacy audits start first
+
+A sampling profile of one rank test and one distribution test found no waste worth removing. Over 99% of their time is in executions of the protocol, and the
+elimination and the statistics take under 1%. Within the executions, the ideal randomness takes about 7%, the recording 2 to 3%, and each worker's
+`build_program` 11 to 14%. No function takes more than 8% by itself.
+
+The tests outside `tests/faults` took 949 s with 16 pytest workers, and audits of 44 to 150 s were the last to end. They now start first. The gain was not measured.
