@@ -46,17 +46,25 @@ def list_estimates(centers, feature_means):
 
 
 def measure_recovery(data_set, seeding_version, seed, row_count, iterations, cluster_count=32):
-    """Return for each of the `iterations` the recovered rare seed rows, job rows and holdout rows, and the inertia."""
+    """Return for each of the `iterations` the recovered rare seed rows, job rows and holdout rows.
+
+    Two more columns follow: the rare seed rows that their own centers yield, and the inertia.
+    """
     holder_rows, holdout_rows, population = draw_rows(data_set, seed, row_count)
     rows, results = np.vstack(holder_rows), []
     parameters = create_parameters(seeding_version, rows.shape[1], cluster_count, lower_bounds=0, upper_bounds=1)
-    common_rows, *targets = map(pack_rows, (population, find_seed_rows(parameters, holder_rows), rows, holdout_rows))
+    seed_rows, feature_means = find_seed_rows(parameters, holder_rows), holder_rows[0].mean(axis=0)
+    common_rows, *targets = map(pack_rows, (population, seed_rows, rows, holdout_rows))
     reference = Reference.create_from_uploads(parameters, list_uploads(holder_rows), len(holder_rows))
     for iteration in range(max(iterations) + 1):
         if iteration in iterations:
-            estimates = list_estimates(reference.centers, holder_rows[0].mean(axis=0)) - common_rows
+            estimates = list_estimates(reference.centers, feature_means) - common_rows
+            own_center_count = sum(
+                len(list_estimates(center[None], feature_means) & pack_rows(row[None]) - common_rows)
+                for center, row in zip(reference.centers, seed_rows, strict=True)
+            )
             inertia = np.square(rows - reference.centers[reference.assign(rows)]).sum()
-            results.append([*(len(estimates & target) for target in targets), inertia])
+            results.append([*(len(estimates & target) for target in targets), own_center_count, inertia])
         reference.run_iteration(*([each] for each in holder_rows))
     return np.array(results)
 
@@ -69,7 +77,7 @@ def compare_versions(row_count, seed_count, data_sets, iterations=(0, 1, 5, 20))
         )
         for iteration, before, after in zip(iterations, old, new, strict=True):
             counts = f"seed, job and holdout rows {before[:3].astype(int)} -> {after[:3].astype(int)}"
-            print(f"{name}, iteration {iteration}: {counts}, inertia {after[3] / before[3] - 1:+.1%}", flush=True)
+            print(f"{name}, iteration {iteration}: {counts}, inertia {after[-1] / before[-1] - 1:+.1%}", flush=True)
 
 
 if __name__ == "__main__":

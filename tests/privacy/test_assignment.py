@@ -97,12 +97,8 @@ def provide_centers(name, network):
 
 
 def measure_pass_leak(monkeypatch, has_masks=True, is_early=False):
-    """The colluder leads all slices, and each computation's last is padded. Slice 0 also has another leader.
-
-    With stored masks a computation has one slice, because its preparation takes two more.
-    """
-    group, coalition, slices_per_copy = GroupParameters(3, 1, 0), (1,), 1 if has_masks else 2
-    block_count = 2 * slices_per_copy - 1
+    """The colluder leads all slices, and each computation's last is padded. Slice 0 also has another leader."""
+    group, coalition, slices_per_copy, block_count = GroupParameters(3, 1, 0), (1,), 2, 3
     mask_format = MaskFormat(scenarios.PARAMETERS.score_bits, 4, label_unit_count=2, masks_per_object=2)
     monkeypatch.setattr(assignment, "_plan_copy", lambda *_: Slicing(mask_format, slices_per_copy, 2, 1))
 
@@ -114,8 +110,8 @@ def measure_pass_leak(monkeypatch, has_masks=True, is_early=False):
         rows, centers = map(runner.store_shares, scenarios.create_pass_inputs(group, coalition, variant, block_count))
         task = AssignTask(runner.parameters, (rows,), block_count, None if is_early else centers, True, True)
         if has_masks:
-            with patch_runs(4):
-                masks = tuple(runner.run_task(PrepareTask(mask_format, 1)).values())
+            with patch_runs(8):
+                masks = tuple(runner.run_task(PrepareTask(mask_format, 2)).values())
             task = replace(task, masks=masks, mask_format=mask_format)
         if is_early:
             runner.configure_network = partial(provide_centers, centers)

@@ -94,8 +94,8 @@ def test_center_is_replaced_only_if_it_is_empty_in_both_the_source_and_the_sampl
     rows, centers = np.array([[100], [100], [140]]), [[0], [100], [100], [250], [255]]
     reference = check_reseeding(create_job(5, 1).parameters, [rows], centers, [0, 0, 0, 1, 7])
     assert reference.released_quantized_centers[:, 0].tolist() == [-1, 100, -1, 250, 255]
-    errors = abs(reference.quantized_centers[[0, 2], 0] - [140, 0]) / [40, 100]
-    assert ((errors > 0) & (errors <= 1)).all()
+    # An independent implementation of docs/protocol.md gives these centers for the seed points 140 and 0.
+    assert reference.quantized_centers[[0, 2], 0].tolist() == [153, 51]
 
 
 def test_first_four_empty_centers_take_distinct_rows_under_faults(monkeypatch):
