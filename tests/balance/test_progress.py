@@ -155,9 +155,10 @@ def test_transfers_of_a_copy_fit_the_frame_limit_and_the_reserved_memory(cluster
     segments = tuple(Segment(name, 1, block_count * cluster.group.block_row_count) for name in names)
     progress = replace(
         progress,
-        job=structs.replace(progress.job, parameters=parameters, batch_sizes=((), (len(names),))),
-        manifests=(structs.replace(progress.manifests[0], segments=segments),),
+        job=structs.replace(progress.job, parameters=parameters, batch_sizes=((), (len(names),) * 6)),
+        manifests=(structs.replace(progress.manifests[0], segments=segments * 6),),
     )
+    assert list(list_useful_moves(progress, 1))
     parts = list_transfer_parts(progress, progress.batches[0])
     assert sum((part.inputs for part in parts), ()) == names
     for part in parts:

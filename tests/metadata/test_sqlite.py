@@ -154,10 +154,12 @@ async def list_keys(store):
     return [entry.key for entry in await store.get_range("")]
 
 
-def test_process_that_is_paused_inside_a_write_blocks_no_other(tmp_path, paused_writer):
+@pytest.mark.parametrize("is_read", [False, True])
+def test_process_that_is_paused_inside_a_write_blocks_no_other(tmp_path, paused_writer, is_read):
     async def check_store(store):
+        await asyncio.sleep(1.1 * is_read)  # A read needs the lock once a lease has expired.
         with pytest.raises(UnavailableError):
-            await store.transact({}, {"blocked": b""})
+            await (store.get("leased") if is_read else store.transact({}, {"blocked": b""}))
         assert await store.transact({}, {"other": b""})
         assert await list_keys(store) == ["confirmed", "other"]
         paused_writer.send_signal(signal.SIGCONT)

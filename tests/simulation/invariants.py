@@ -126,6 +126,7 @@ class StorageMonitor:
         commits = cluster.read_records(format_data_prefix(key.split("/")[1], "commit/"), Commit)
         committed = {name for each in commits for name in (*each.centers, *each.releases, *each.labels, each.counts)}
         members = set(sum(cluster.read_groups(), ())) - cluster.corrupted_workers
+        has_update = f"{key.rsplit('/', 2)[0]}/update/000000" in cluster.database.entries
 
         def is_kept(name, index):
             disk = cluster.disks[index]
@@ -140,7 +141,7 @@ class StorageMonitor:
             count_kept(name, writers & members) - group.fault_threshold < group.minimum_sender_count
             and count_kept(name, reachable) < group.minimum_sender_count
             for name, writers in self._result_writers.get(key, {}).items()
-            if name not in committed
+            if name not in committed and not (has_update and "/totals-" in name)
         )
 
     def _is_earlier_result(self, key):

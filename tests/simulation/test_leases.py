@@ -93,3 +93,22 @@ def test_lease_moves_to_the_coordinator_that_reaches_a_writable_quorum():
         cluster.disks[0].full_count += 1
         with cluster.block_links([cluster.workers[2]], [cluster.coordinators[owner_index]]):
             cluster.finish_job(job_id, "a")
+
+
+def test_delayed_write_does_not_restore_an_earlier_coordinator_record(monkeypatch):
+    async def record_write(conditions, records, *arguments):
+        if "coordinator/0" in records:
+            writes.append((conditions, records, *arguments))
+        return await write(conditions, records, *arguments)
+
+    with start_recovery_cluster() as cluster:
+        context, writes = cluster.coordinators[0].service._context, []
+        write = context.catalog.write
+        monkeypatch.setattr(context.catalog, "write", record_write)
+        with cluster.stop_machines(cluster.workers[:1]):
+            cluster.advance_time(5)
+        cluster.advance_time(5)
+        assert writes[0][1]["coordinator/0"].disconnected_workers == (0,)
+        cluster.coordinators[0].loop.create_task(write(*writes[0]))
+        cluster.advance_time(5)
+        assert context.view.coordinators[0].disconnected_workers == ()

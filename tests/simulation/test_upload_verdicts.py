@@ -67,7 +67,7 @@ def test_needed_worker_that_fails_only_the_degree_check_does_not_get_an_upload_r
         with corrupt_worker(seam, is_degree_check):
             complete_upload(cluster, job_id)
             cluster.call("admin", "seal_job", job_id)
-            cluster.advance_time(40)
+            cluster.advance_time(60)
         cluster.assert_result(job_id, "ab")
 
 

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.control import ConnectPeers, Decided, Failed, Plan
 from coded_kmeans.api.objects import format_object_name
+from coded_kmeans.coding.linear_checksum import contradicts_trailer, remove_trailer
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Success
 from coded_kmeans.coordinator.state.cluster.registry import WorkerRegistry
@@ -196,6 +197,8 @@ class RecordedCluster(SimulatedCluster):
     def _observe_write(self, worker_index, name, data):
         kind, attempt_id = name.partition("/")[2].split("-")
         if kind != "mask":
+            assert not contradicts_trailer(name, memoryview(data))
+            data = bytes(remove_trailer(memoryview(data)))
             self.history.attempts[bytes.fromhex(attempt_id)].outputs.setdefault(worker_index, {})[kind] = data
 
     def _record_send(self, attempt, tag, messages, stage):

@@ -1,6 +1,7 @@
 """Runs the tasks of one group while this coordinator holds the group's lease."""
 
 import asyncio
+import itertools
 import logging
 from typing import cast
 
@@ -153,6 +154,11 @@ class GroupDriver:
         ready = await self._wait_for_centers(ready)
         await self._wait_for_quorum(ready)
         assert isinstance(ready.task, AssignTask) and ready.task.centers
+        members = itertools.compress(attempt.plan.workers, attempt.plan.incarnations)
+        if not self._avoid_broken_links(ready)[0].isdisjoint(members) and (task := self._running.get(ready.key)):
+            logger.info("%s: early batch cancelled, because it includes both ends of a failed link", ready.key)
+            task.cancel()
+            return
         attempt.provide_centers(ready.task.centers)
         with self._repairer.prioritize([ready.task.centers], is_blocking=False):
             await asyncio.Event().wait()

@@ -78,8 +78,9 @@ class LeaseKeeper:
         stalls = {
             key.job_id: context.stalls[key].reason for key in sorted(context.stalls, key=context.stalls.__getitem__)
         }
+        key = f"{COORDINATOR_PREFIX}{context.index}"
         records: dict[str, object | None] = {
-            f"{COORDINATOR_PREFIX}{context.index}": CoordinatorRecord(
+            key: CoordinatorRecord(
                 reachable_groups,
                 stalls,
                 context.view.shows_jobs,
@@ -97,7 +98,8 @@ class LeaseKeeper:
         }
         if (records, context.view.reset_count) != self._published:  # A rollback may keep the lease and an old record.
             self._published = None
-            if await context.catalog.write({}, records, self._lease):
+            entry = await context.catalog.store.get(key)  # A write that times out must not apply after a later one.
+            if await context.catalog.write({key: entry.revision if entry else 0}, records, self._lease):
                 self._published = records, context.view.reset_count
 
     def _exclude_partitioned(self, live: list[int]) -> list[int]:
