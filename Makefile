@@ -2,6 +2,9 @@
 PYTHON ?= python3
 # One pytest worker per 2 cores, because the cluster tests start many processes each. A fault scenario needs 4 cores.
 TEST_WORKER_COUNT ?= $(shell cores=$$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN); echo $$((cores < 2 ? 1 : cores / 2)))
+# These start no cluster, so each needs one core.
+SINGLE_PROCESS_TESTS := $(addprefix tests/,circuits coding corruption fields lloyd masks/test_privacy.py mpc planning simulation slices) \
+	$(filter-out %/test_plaintext.py,$(wildcard tests/privacy/test_*.py))
 PYTEST_ARGUMENTS ?=
 
 BIN := .venv/bin
@@ -23,8 +26,10 @@ test: install
 	$(BIN)/python -m compileall -q src
 	scripts/install-etcd
 	scripts/install-promtool
-	$(PYTEST) --numprocesses $(TEST_WORKER_COUNT) --ignore tests/faults; first_status=$$?; \
-	$(PYTEST) --numprocesses $$((($(TEST_WORKER_COUNT) + 1) / 2)) tests/faults && exit $$first_status
+	status=0; \
+	$(PYTEST) --numprocesses $$((2 * $(TEST_WORKER_COUNT))) $(SINGLE_PROCESS_TESTS) || status=1; \
+	$(PYTEST) --numprocesses $(TEST_WORKER_COUNT) $(addprefix --ignore=,$(SINGLE_PROCESS_TESTS) tests/faults) || status=1; \
+	$(PYTEST) --numprocesses $$((($(TEST_WORKER_COUNT) + 1) / 2)) tests/faults && exit $$status
 
 lint: install
 	$(BIN)/ruff check .

@@ -4,4 +4,5 @@ Model-run tests and reviews of the fixes in 0.4.0 left these. [bugs.md](bugs.md)
 
 | Lead | Evidence |
 |---|---|
-| With S broken links, attempts may stall a second time. | `test_s_broken_links_stall_only_the_first_attempts` fails on 03c6280, and passes on 6395812 after unrelated changes. |
+| With five etcd members, two of which keep crashing, a new store took 99 s once and over 120 s once, on an overloaded machine. | Seen; 16 to 32 s in nine other runs |
+| `metadata backup` as root, during another process's paused write, may leave a SQLite file that belongs to root. | Read |

@@ -45,7 +45,7 @@ jobs that needed about the 300 s for which those tests wait, and they had taken 
 
 `make test` now runs `tests/faults` after the other tests, with half as many pytest workers. That restores each scenario's share of the CPU relative to its
 work. No limit, workload or seed of a test has changed, but more CPU makes the time limits easier to meet. A model that had not written the change
-reviewed it, and accepted it as a mitigation. That [an overload stops jobs](bugs/overload-expires-leases.md) remains a known issue.
+reviewed it, and accepted it as a mitigation.
 
 ## Scenarios with several jobs start first
 
@@ -59,3 +59,8 @@ elimination and the statistics take under 1%. Within the executions, the ideal r
 `build_program` 11 to 14%. No function takes more than 8% by itself.
 
 The tests outside `tests/faults` took 949 s with 16 pytest workers, and audits of 44 to 150 s were the last to end. They now start first. The gain was not measured.
+
+## Tests without a cluster get one core each
+
+At d629bec, CI took 29.3 minutes: 949 s for the 5,270 tests outside `tests/faults`, and 103 fault tests. In a sample during the first part, 41% of the CPU time was idle,
+because the audits and the simulation use one process each. Those directories now run first, with one pytest worker per core. Tests with clusters keep their share.

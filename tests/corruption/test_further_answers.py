@@ -8,8 +8,11 @@ from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.mpc.primitives.reshare import reshare
+from coded_kmeans.mpc.primitives.stripes import StripeExchange
 from coded_kmeans.mpc.runtime.codeword import receive_codeword
 from coded_kmeans.mpc.runtime.session import ProtocolError
+from tests.corruption.campaign import MESSAGE_ROLE
+from tests.corruption.necessity import Injections, generate_records, is_wrong
 from tests.corruption.planted_bugs import plant_bug
 from tests.support.protocol import Faults, Input, Network, bind_function
 from tests.support.sharing import share_secrets
@@ -45,3 +48,10 @@ def test_wrong_answer_of_a_reshare_needs_the_check_of_further_answers():
     assert "wrong" not in set(map(run_with_wrong_answer, range(40)))
     with plant_bug(receive_codeword, {"if len(answers) > len(codeword.answers):": "if False:"}):
         assert "wrong" in map(run_with_wrong_answer, range(40))
+
+
+def test_wrong_and_much_delayed_messages_of_a_release_give_no_wrong_result(monkeypatch):
+    monkeypatch.setattr(StripeExchange, "_verify_stripes", lambda *_: None)
+    injections = Injections("update", MESSAGE_ROLE, stage="release", group=GROUP, down_count=0, max_delay_ticks=100)
+    records = list(generate_records(injections, 40))
+    assert any(record.outcome != "harmless" for record in records) and not any(map(is_wrong, records))
