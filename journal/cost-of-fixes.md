@@ -2,7 +2,7 @@
 
 ## Method
 
-The comparison is of 94723cb (0.3.0) and ad4fb49, which has most of the fixes in 0.4.0. Later commits were not measured, and nothing was tuned.
+The comparison is of 94723cb (0.3.0) and ad4fb49, which has most of the fixes in 0.4.0. [A later commit](#a-later-commit) follows. Nothing was tuned.
 
 Both were built with `make install`. They alternated three times, 94723cb first, without a warm-up. The virtual machine had 32 AMD EPYC cores with AVX2,
 without GFNI or IFMA, 126 GiB and Python 3.11.7. It ran nothing else, but its host had other tenants. Each run executed these commands in order,
@@ -65,6 +65,24 @@ The slowest run also waited longest for the host.
 Such a group now [computes everything twice](checks-without-surplus.md). **Its rate fell by 42%**, with 2.1 times the traffic and the CPU time.
 The update and the last pass took more than twice as long, which was not investigated.
 The first two runs of 94723cb each sent 292 kB for repairs after the seal. No other job sent any.
+
+## A later commit
+
+The same commands compared 94723cb with d629bec, which adds the linear checksums, the second degree check and the fence for absent workers. The seeds were
+84201 to 84203. **All 12 jobs matched centralized Lloyd.** The host was busier: the runs waited 126, 12 and 1 core-seconds for it with 94723cb, and 34, 4 and 3 with d629bec.
+
+| | 94723cb | d629bec | Ratio of medians |
+|---|---|---|--:|
+| 48 workers: row-passes/s | 47,297; 52,443; 60,674 | 52,965; 58,275; 55,744 | 1.06 |
+| kB per row-pass | 34.9; 34.9; 34.9 | 35.0; 34.9; 34.9 | 1.00 |
+| Coordinators' core-seconds | 9.89; 9.29; 7.61 | 10.35; 9.39; 9.93 | 1.07 |
+| Upload and validation, s | 28.6; 25.4; 22.1 | 26.8; 25.1; 24.7 | 0.99 |
+| Download, s | 6.84; 7.14; 6.19 | 7.46; 7.42; 7.57 | 1.09 |
+| 7 workers: row-passes/s | 7,250; 6,622; 7,987 | 3,836; 4,643; 4,141 | 0.57 |
+| kB per row-pass | 70.8; 70.3; 70.2 | 142.3; 142.7; 144.6 | 2.03 |
+| Upload and validation, s | 4.29; 4.9; 3.85 | 6.06; 4.75; 5.39 | 1.26 |
+
+With 48 workers, the rate lies within the old range, and the download is slower in every run. The small group's rate is as in the first comparison.
 
 ## Not measured
 
