@@ -72,11 +72,13 @@ def test_withheld_center_continues_its_cluster(cluster, source):
     assert expected.released_quantized_centers[source[1].is_withheld].tolist() == [[248, 235]]
 
 
-def test_new_holder_does_not_receive_the_records_that_a_sole_holder_could_download(cluster):
+@pytest.mark.parametrize("uploads", [NEXT_ROWS, {"b": NEXT_ROWS["b"][::2]}], ids=["two_holders", "one_holder"])
+def test_new_holder_does_not_receive_the_records_that_a_sole_holder_could_download(cluster, uploads):
+    """The only holder's rows are equal, so that two of the projected centers are never recomputed."""
     source_id, source = run_source(cluster, {"a": np.array([[0, 0], [100, 100], [250, 240]])})
     assert not source.is_withheld.any()
-    job, uploads = create_job(3, initial_centers_from_job=source_id), {"b": NEXT_ROWS["b"]}
-    expected = continue_reference(job, source, uploads, flags_all_centers=True, projects_centers=True)
+    job = create_job(3, initial_centers_from_job=source_id, minimum_release_size=1)
+    expected = continue_reference(job, source, uploads, flags_all_centers=True, projects_centers=len(uploads) == 1)
     assert finish_job(cluster, cluster.admin.create_job(job), uploads, expected).is_withheld.sum() == 2
 
 
