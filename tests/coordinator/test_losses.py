@@ -5,6 +5,7 @@ import shutil
 import numpy as np
 import pytest
 
+from coded_kmeans.api.upload_requests import WithdrawUpload
 from coded_kmeans.errors import CodedKMeansError, RefusedError
 from tests.cli.support import wait_until
 from tests.coordinator.support import ROWS, TIMEOUT_SECONDS, start_cluster
@@ -61,6 +62,21 @@ def test_upload_that_is_stored_again_keeps_its_order(job_with_lost_upload):
     holder.upload(job_id, ROWS["a"], name="rows")
     assert [upload.name for upload in holder.list_uploads(job_id)] == ["rows", "second"]
     cluster.finish_job(job_id, {"a": np.concatenate([ROWS["a"], ROWS["b"]])})
+
+
+def test_withdrawal_includes_an_upload_that_is_stored_again_meanwhile(job_with_lost_upload, monkeypatch):
+    _, holder, job_id = job_with_lost_upload
+    pool, lost_id = holder._client._coordinators, holder.list_uploads(job_id)[0].upload_id
+    call_in_order = pool.call_in_order
+
+    async def upload_before_withdrawal(request, *arguments, **options):
+        if isinstance(request, WithdrawUpload) and request.upload_id == lost_id:
+            await holder._client.upload(job_id, ROWS["a"], name="rows")
+        return await call_in_order(request, *arguments, **options)
+
+    monkeypatch.setattr(pool, "call_in_order", upload_before_withdrawal)
+    holder.withdraw_upload(job_id, "rows")
+    assert holder.list_uploads(job_id) == []
 
 
 def test_lost_upload_gets_no_receipt_after_the_cutoff(job_with_lost_upload):

@@ -45,3 +45,24 @@ def test_timeout_ends_participate_while_a_read_blocks(profile_and_job, tmp_path)
     options = "--output-directory", tmp_path / "result", "--timeout", "3", "--profile"
     process = run_python("-m", "coded_kmeans", "participate", *options, *profile_and_job, path)
     assert process.returncode == 1 and "timed out after 3 seconds" in process.stderr
+
+
+BLOCKED_STAT_SCRIPT = """
+import os, time
+from coded_kmeans.cli.main import main
+from coded_kmeans.client import sync_client
+
+def block_mount(function):
+    return lambda path, **options: time.sleep(600) if "hung-mount" in str(path) else function(path, **options)
+
+os.stat, os.lstat = block_mount(os.stat), block_mount(os.lstat)
+sync_client.BLOCKED_READ_TIMEOUT_SECONDS = 0
+main()
+"""
+
+
+def test_timeout_ends_participate_while_stat_blocks(profile_and_job, tmp_path):
+    options = "--output-directory", tmp_path / "hung-mount/result", "--timeout", "1", "--profile"
+    path = tmp_path / "hung-mount/a.npy"
+    process = run_python("-c", BLOCKED_STAT_SCRIPT, "participate", *options, *profile_and_job, path)
+    assert process.returncode == 1 and "timed out after 1 seconds" in process.stderr

@@ -1,13 +1,11 @@
-"""The entry point: the command tree, signal handling and exit statuses.
+"""The entry point: the command tree and exit statuses.
 
 Command modules import their dependencies inside the commands, so each command loads only what it uses.
 """
 
 import contextlib
 import os
-import signal
 import sys
-from types import FrameType
 from typing import Annotated, NoReturn
 
 import typer
@@ -26,11 +24,11 @@ from coded_kmeans.cli.commands import (
     score,
     synthetic,
 )
+from coded_kmeans.cli.interrupts import InterruptHandler
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError, MissedCutoffError
 from coded_kmeans.service.standard_streams import reserve_standard_descriptors
 
 PROGRAM_NAME = "coded-kmeans"
-INTERRUPT_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 TYPER_INTERRUPT_STATUS = 130
 """What typer returns after a KeyboardInterrupt."""
 
@@ -82,11 +80,10 @@ def main() -> NoReturn:
     _open_closed_streams()
     # By default, each OpenBLAS thread busy-waits for 2**28 cycles after numpy's import and after every call.
     os.environ.setdefault("OPENBLAS_THREAD_TIMEOUT", "4")
-    for signal_number in INTERRUPT_SIGNALS:
-        if signal_number != signal.SIGHUP or signal.getsignal(signal_number) != signal.SIG_IGN:  # Preserves nohup.
-            signal.signal(signal_number, _raise_interrupt)
     try:
-        exit_status = typer.main.get_command(app).main(prog_name=PROGRAM_NAME, standalone_mode=False)
+        # A worker has its own handlers, and an early thread would give it a second malloc arena.
+        with InterruptHandler(has_watchdog=sys.argv[1:2] != ["worker"]):
+            exit_status = typer.main.get_command(app).main(prog_name=PROGRAM_NAME, standalone_mode=False)
     except typer.TyperException as error:
         command_path = context.command_path if (context := getattr(error, "ctx", None)) else PROGRAM_NAME
         _exit_with_error(f"{error.format_message()} (see `{command_path} --help`)", error.exit_code)
@@ -113,13 +110,6 @@ def _open_closed_streams() -> None:
     for descriptor, name in enumerate(("stdin", "stdout", "stderr")):
         if getattr(sys, name) is None:
             setattr(sys, name, os.fdopen(descriptor, "w" if descriptor else "r", errors="replace", closefd=False))
-
-
-def _raise_interrupt(_signal_number: int, _frame: FrameType | None) -> NoReturn:
-    """Raise KeyboardInterrupt once. Later signals are discarded, so that they cannot abort the cleanup."""
-    for signal_number in INTERRUPT_SIGNALS:
-        signal.signal(signal_number, lambda *_: None)
-    raise KeyboardInterrupt
 
 
 def _exit_with_error(message: str, exit_status: int) -> NoReturn:

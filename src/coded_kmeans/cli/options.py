@@ -21,10 +21,15 @@ JobId = Annotated[
 ]
 DataPaths = Annotated[
     list[Path],
-    typer.Argument(metavar="PATH...", help=".npy, .parquet, .csv, .tsv or .txt files, or directories of them."),
+    typer.Argument(
+        metavar="PATH...", parser=Path, help=".npy, .parquet, .csv, .tsv or .txt files, or directories of them."
+    ),
 ]
+"""Without `parser`, typer calls `stat`, which may block before the command's timeout starts."""
 Profile = Annotated[Path, typer.Option("--profile", help="A client profile, such as DIR/profiles/admin.toml.")]
-OutputDirectory = Annotated[Path, typer.Option("--output-directory", help="The directory for the result files.")]
+OutputDirectory = Annotated[
+    Path, typer.Option("--output-directory", metavar="DIR", parser=Path, help="The directory for the result files.")
+]
 UploadName = Annotated[
     str | None, typer.Option("--name", help="Identifies the upload among this holder's. Default: the file name.")
 ]

@@ -41,10 +41,9 @@ from coded_kmeans.client.connections.session import ProgressCallback, Session
 from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.client.fingerprint_key import load_fingerprint_key
 from coded_kmeans.client.job_file import JobSpec, load_job
-from coded_kmeans.client.output_directory import check_outside_inputs
 from coded_kmeans.client.report.summary import Report, create_report
 from coded_kmeans.client.required_holders import check_required_holders
-from coded_kmeans.client.result import Result
+from coded_kmeans.client.result import Result, check_result_directory
 from coded_kmeans.client.sources.row_check import RowCheck, check_sources
 from coded_kmeans.client.sources.source_files import UploadData, open_job_sources
 from coded_kmeans.client.transfer.download import download_result
@@ -313,12 +312,20 @@ class AsyncClient:
     async def withdraw_upload(self, job_id: str, name: str) -> None:
         """Remove this holder's upload, even an unfinished one, from an open job. `name` can then be used again."""
         job_id = await self._resolve_job(job_id, "withdraw")
-        listing = await self._coordinators.call(ListUploads(job_id), UploadList)
-        upload_ids = {upload.name: upload.upload_id for upload in listing.unfinished}
-        upload_ids |= {upload.name: upload.upload_id for upload in listing.uploads}
-        if name not in upload_ids:
-            raise NotFoundError(f"job {job_id} has no upload named {name!r}; this holder's are {list(upload_ids)}")
-        await self._coordinators.call_in_order(WithdrawUpload(job_id, upload_ids[name]), Done, fail_fast=False)
+        previous_id = None
+        while True:
+            listing = await self._coordinators.call(ListUploads(job_id), UploadList)
+            upload_ids = {upload.name: upload.upload_id for upload in listing.unfinished}
+            upload_ids |= {upload.name: upload.upload_id for upload in listing.uploads}
+            if (upload_id := upload_ids.get(name)) is None:
+                raise NotFoundError(f"job {job_id} has no upload named {name!r}; this holder's are {list(upload_ids)}")
+            try:
+                await self._coordinators.call_in_order(WithdrawUpload(job_id, upload_id), Done, fail_fast=False)
+                return
+            except NotFoundError:  # A lost upload gets a new id when it has been stored again.
+                if upload_id == previous_id:
+                    raise
+                previous_id = upload_id
 
     async def verify_result(
         self,
@@ -332,7 +339,7 @@ class AsyncClient:
 
         With `output_directory`, then save `result` with labels.parquet, which includes `id_column` of `data`.
         """
-        check_outside_inputs(output_directory, data)
+        await asyncio.to_thread(check_result_directory, output_directory, data)
         verification = await self._prepare_verification(result, data, id_column)
         return await verification.run_in_thread(lambda: verification.run(output_directory))
 

@@ -189,13 +189,18 @@ def load_job(path: str | os.PathLike[str]) -> JobSpec:
     """Read and validate a job.toml. Its `initial_centers` path is relative to the directory of `path`."""
     with open_job_file(Path(path)) as job_file:
         arguments = msgspec.structs.asdict(job_file)
-        if job_file.initial_centers is None or job_file.initial_centers == K_MEANS_PLUS_PLUS:
+        if (centers_path := get_centers_path(Path(path), job_file)) is None:
             return JobSpec.create(**arguments)
-        centers_path = Path(path).parent / job_file.initial_centers
         arguments["initial_centers"], column_digest = _read_centers(centers_path, job_file)
         if centers_path.is_dir():
             column_digest = _check_download(centers_path, job_file, feature_count=arguments["initial_centers"].shape[1])
         return replace(JobSpec.create(**arguments), column_digest=column_digest)
+
+
+def get_centers_path(job_path: Path, job_file: JobFile) -> Path | None:
+    if job_file.initial_centers is None or job_file.initial_centers == K_MEANS_PLUS_PLUS:
+        return None
+    return job_path.parent / job_file.initial_centers
 
 
 @contextmanager

@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import errno
 import logging
+import os
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
@@ -23,8 +24,8 @@ from coded_kmeans.api.upload_requests import ListUploads, StoredUpload, UploadLi
 from coded_kmeans.client.callbacks import run_callback
 from coded_kmeans.client.connections.peers import generate_backoff_delays
 from coded_kmeans.client.connections.session import ProgressCallback
-from coded_kmeans.client.output_directory import check_output_directory, check_outside_inputs
-from coded_kmeans.client.result import Result
+from coded_kmeans.client.output_directory import check_output_directory
+from coded_kmeans.client.result import Result, check_result_directory
 from coded_kmeans.client.scoring import read_blocks
 from coded_kmeans.client.sources.frames import convert_frame
 from coded_kmeans.client.sources.row_source import RowSource
@@ -50,6 +51,7 @@ if TYPE_CHECKING:
 
 MAXIMUM_POLL_INTERVAL_SECONDS = 2.0
 MAXIMUM_RETRY_INTERVAL_SECONDS = 30.0
+ENDED_STATES = "succeeded", "failed", "cancelled"
 PATH_ERRORS = FileNotFoundError, IsADirectoryError, NotADirectoryError, PermissionError
 """They indicate a wrong path, unless that path has been read before."""
 
@@ -77,21 +79,20 @@ class Participation:
     """Once selected, it stays through every outage."""
     _upload: ScannedUpload | None = None
     _receipt: UploadReceipt | None = None
-    _activity: str = ""
+    _activity: str = "checking the paths"
     """Completes the message of a timeout."""
     _scans: dict[JobParameters, ScannedRows] = field(default_factory=dict)
 
     async def run(self, timeout_seconds: float | None) -> Result:
         check_id_column(self.id_column, self.output_directory)
-        check_outside_inputs(self.output_directory, self.data)
         select_upload_name(self.data, self.name)
-        if missing_paths := [str(path) for path in list_paths(self.data) if not path.exists()]:
-            raise InvalidInputError(f"{', '.join(missing_paths)}: no such file or directory")
         if hasattr(self.data, "__arrow_c_stream__") and not isinstance(self.data, RowSource):
             self.data = await asyncio.to_thread(convert_frame, self.data)  # A stream can be read only once.
         delays = generate_backoff_delays(MAXIMUM_RETRY_INTERVAL_SECONDS)
         try:
             async with asyncio.timeout(timeout_seconds) as timeout:
+                if list_paths(self.data):
+                    await asyncio.to_thread(self._check_paths)
                 while True:
                     try:
                         return await self._run_remaining_steps()
@@ -110,6 +111,13 @@ class Participation:
             raise UnavailableError(
                 f"timed out after {timeout_seconds:g} seconds while {self._activity}; a repetition resumes"
             ) from None
+
+    def _check_paths(self) -> None:
+        check_result_directory(self.output_directory, paths := list_paths(self.data))
+        if missing_paths := [str(path) for path in paths if not path.exists()]:
+            raise InvalidInputError(f"{', '.join(missing_paths)}: no such file or directory")
+        if unreadable_paths := [str(path) for path in paths if not os.access(path, os.R_OK, effective_ids=True)]:
+            raise InvalidInputError(f"{', '.join(unreadable_paths)}: the path is not readable")
 
     def _is_input_at_fault(self, error: InvalidInputError) -> bool:
         """Return False if the selected job was deleted or the storage failed, because a repetition may then succeed."""
@@ -245,6 +253,9 @@ class Participation:
                 if (job is previous_job or job is latest_job) and (
                     upload := await self._find_equal_upload(job.job_id, await self.client.list_uploads(job.job_id))
                 ):
+                    if await self._wait_for_replacement(job, status):
+                        await self._check_rows_are_new(status, rows, is_resumed)
+                        return
                     cause = f"the rows equal those of upload {upload.name!r} to"
                 elif (
                     job.name == status.name
@@ -263,6 +274,22 @@ class Participation:
                     f"{format_source_names(rows.sources)}: {cause} {describe_job(job)}; export the current rows, "
                     "or pass --allow-unchanged (allow_unchanged=True)"
                 )
+
+    async def _wait_for_replacement(self, job: JobStatus, current: JobStatus) -> bool:
+        """Return whether `job`, if it is of the same night and has not ended, fails or is cancelled.
+
+        An operator may create the replacement `current` first.
+        """
+        start_time = job.sealed_at or job.cutoff
+        if job.state in ENDED_STATES or start_time is None or abs(current.created_at - start_time) >= NIGHT_SECONDS:
+            return False
+        logger.warning("%s has these rows; waiting for its end, since a newer job may replace it", describe_job(job))
+        activity, self._activity = self._activity, f"waiting for the end of job {job.job_id}, which has these rows"
+        delays = generate_backoff_delays(MAXIMUM_POLL_INTERVAL_SECONDS, POLL_BACKOFF_FACTOR)
+        while (job := await self.client.get_status(job.job_id)).state not in ENDED_STATES:
+            await asyncio.sleep(next(delays))
+        self._activity = activity
+        return job.state != "succeeded"
 
     async def _store_upload(self, upload: ScannedUpload) -> UploadReceipt:
         """A closed job still answers for an upload that it has, or that it is validating."""

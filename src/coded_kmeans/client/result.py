@@ -4,7 +4,7 @@ import json
 import os
 import threading
 import warnings
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -22,7 +22,7 @@ from coded_kmeans.client.job_file import JobSpec, load_job
 from coded_kmeans.client.output_directory import StagedFiles, check_outside_inputs, replace_files, report_write_errors
 from coded_kmeans.client.saved_result import JOB_TIME_KEYS, RESULT_FORMAT_VERSION, read_saved_result, read_summary
 from coded_kmeans.client.scoring import ScoredBlock, Scorer
-from coded_kmeans.client.sources.source_files import UploadData, open_job_sources
+from coded_kmeans.client.sources.source_files import UploadData, list_paths, open_job_sources
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 from coded_kmeans.lloyd.layout import WITHHELD
 from coded_kmeans.lloyd.parameters import JobParameters
@@ -38,6 +38,8 @@ LABELS_NAME = "labels.npy"
 LABEL_DIRECTORY_NAME = "labels"
 LABEL_TABLE_NAME = "labels.parquet"
 INPUT_UNIT_CENTERS_NAME = "centers_in_input_units.npy"
+CENTER_NAMES = "centers.npy", "quantized_centers.npy", INPUT_UNIT_CENTERS_NAME
+DOWNLOAD_NAMES = *CENTER_NAMES, LABELS_NAME, LABEL_TABLE_NAME
 
 
 @dataclass(frozen=True, eq=False, kw_only=True)
@@ -195,6 +197,20 @@ def describe_duplicate_clusters(duplicate_clusters: list[list[int]]) -> str:
         f"Clusters {' and '.join(map(str, duplicate_clusters))} have duplicate centers. "
         "In each set, only the lowest index gets rows."
     )
+
+
+def check_result_directory(directory: str | os.PathLike[str] | None, data: UploadData) -> None:
+    if directory is not None:
+        check_outside_inputs(directory, data)
+        check_inputs_are_kept(Path(directory), DOWNLOAD_NAMES, list_paths(data))
+
+
+def check_inputs_are_kept(directory: Path, output_names: Iterable[str], input_paths: Iterable[Path]) -> None:
+    """An output replaces a symbolic link, not its target."""
+    output_paths = {Path(os.path.realpath(directory), name) for name in output_names}
+    for path in input_paths:
+        if output_paths & {Path(os.path.realpath(path)), Path(os.path.realpath(path.parent), path.name)}:
+            raise InvalidInputError(f"{path} is an input and would be overwritten; change the output directory")
 
 
 @contextmanager

@@ -2,15 +2,22 @@
 
 import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, BinaryIO
 
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
-from coded_kmeans.client.job_file import JobSpec, load_job
-from coded_kmeans.client.result import LABEL_DIRECTORY_NAME, escape_file_name, replace_result_files
+from coded_kmeans.client.job_file import JobSpec, get_centers_path, load_job, open_job_file
+from coded_kmeans.client.result import (
+    CENTER_NAMES,
+    LABEL_DIRECTORY_NAME,
+    check_inputs_are_kept,
+    escape_file_name,
+    replace_result_files,
+)
 from coded_kmeans.client.sources.chunking import rechunk_rows
 from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sources.scanned_rows import count_upload_rows
@@ -31,9 +38,17 @@ class HolderInput:
     sources: Sequence[RowSource]
     row_count: int
     labels_path: Path
+    _digest: bytes | None = field(default=None, repr=False)
 
     def read_chunks(self, row_count: int) -> Iterator[NDArray[Any]]:
-        return rechunk_rows((chunk for source in self.sources for chunk in source.read_chunks(row_count)), row_count)
+        """Raise InvalidInputError at the end of a pass whose values differ from those of the first one."""
+        hasher = xxhash.xxh3_128()
+        for rows in rechunk_rows((chunk for each in self.sources for chunk in each.read_chunks(row_count)), row_count):
+            hasher.update(np.ascontiguousarray(rows, np.float64).data)
+            yield rows
+        self._digest = self._digest or hasher.digest()
+        if hasher.digest() != self._digest:
+            raise InvalidInputError(f"{self.name}: the values or the row count changed while the file was being read")
 
 
 def load_inputs(
@@ -45,6 +60,9 @@ def load_inputs(
 ) -> tuple[JobSpec, list[HolderInput]]:
     """Validate the job, and each path as its holder's upload would."""
     job = load_job(job_file)
+    with open_job_file(job_file) as keys:
+        centers_path = get_centers_path(job_file, keys)
+    check_inputs_are_kept(output_directory, CENTER_NAMES, filter(None, [centers_path, *data_paths]))
     data_paths_by_labels_path: dict[Path, Path] = {}
     for path in data_paths:
         stem = Path(os.path.abspath(path)).name if path.is_dir() else path.stem

@@ -3,6 +3,7 @@
 import os
 import sys
 import time
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
@@ -133,19 +134,18 @@ def start_cluster(
         if not was_running:
             cluster.stop()
         raise
-    try:
-        state = "listening" if is_bundle else "ready"
-        print(f"Cluster {format_value(directory)} is {state}" + ("" if detach else "; Ctrl-C stops it"), flush=True)
-        while restart:
-            time.sleep(RESTART_DELAY_SECONDS)
-            _restart_stopped_processes(cluster)
-        while not detach and _has_live_process(cluster):
-            time.sleep(FOREGROUND_POLL_SECONDS)
-    except KeyboardInterrupt:
-        pass
-    finally:
-        if not detach:
-            cluster.stop()
+    with suppress(KeyboardInterrupt):
+        try:
+            state = "listening" if is_bundle else "ready"
+            print(f"Cluster {format_value(directory)} is {state}" + ("" if detach else "; Ctrl-C stops it"), flush=True)
+            while restart:
+                time.sleep(RESTART_DELAY_SECONDS)
+                _restart_stopped_processes(cluster)
+            while not detach and _has_live_process(cluster):
+                time.sleep(FOREGROUND_POLL_SECONDS)
+        finally:
+            if not detach:
+                cluster.stop()
 
 
 @app.command("down")
