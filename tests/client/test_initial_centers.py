@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from coded_kmeans import InvalidInputError, JobSpec, fit_initial_centers, load_job
-from coded_kmeans.client.row_partition import partition_rows
+from coded_kmeans.client.row_partition import _Splitter, partition_rows
 from coded_kmeans.lloyd.quantization import dequantize_centers, quantize_rows
 from coded_kmeans.lloyd.reference import Reference
 from tests.cli.support import CommandRunner
@@ -184,3 +184,9 @@ def test_scarce_rows_yield_disjoint_sets_without_a_dominant_row(density):
     for each in sets:
         errors = np.square(each - each.mean(axis=0)).sum(axis=1)
         assert len(each) >= 20 and 0 < errors.max() <= 0.75 * errors.sum()
+
+
+def test_random_splits_omit_surplus_copies_of_the_most_common_row():
+    rows = np.vstack([np.zeros((5000, 8)), np.random.default_rng(0).normal(size=(60, 8))])
+    parts = _Splitter(rows, 4, 20).split_randomly(rows)
+    assert len(parts) == 2 and sum(map(len, parts)) <= 60 + 4 * 20

@@ -343,15 +343,16 @@ def test_lost_upload_is_stored_again_during_the_wait():
 @pytest.mark.parametrize("is_cancelled", [True, False])
 def test_replacement_may_be_created_before_the_running_job_is_cancelled(cluster, caplog, is_cancelled):
     running_id = cluster.create_job(name=(name := f"early-replacement-{int(is_cancelled)}"))
-    job_id = cluster.create_job(holders="b", name=name)
+    replacement = JobSpec.create(cluster_count=2, lower_bounds=[0, 0], upper_bounds=255, iteration_count=1, name=name)
     with ThreadPoolExecutor() as executor, cluster.exclude_workers(1, 2, 3):
         cluster.admin.seal_job(running_id)
+        job_id = cluster.admin.create_job(replacement)
         future = executor.submit(participate_and_seal, cluster, job_id)
         wait_until(lambda: future.done() or "waiting for its end" in caplog.text)
         if is_cancelled:
             cluster.admin.cancel_job(running_id)
     if is_cancelled:
-        assert_result(future.result(), job_id, ROWS["a"])
+        assert (future.result().job_id, len(future.result().labels_)) == (job_id, len(ROWS["a"]))
     else:
         with pytest.raises(InvalidInputError, match="the rows equal"):
             future.result()

@@ -25,7 +25,7 @@ Indexes = NDArray[np.intp]
 
 def partition_rows(sample: Rows, set_count: int, minimum_row_count: int) -> list[Rows]:
     """Return up to `set_count` sets of at least `minimum_row_count` rows that are not all equal."""
-    splitter = _Splitter(sample, minimum_row_count)
+    splitter = _Splitter(sample, set_count, minimum_row_count)
     rows = splitter.drop_dominant_rows(sample)
     if not splitter.is_valid_set(rows):
         return []
@@ -115,7 +115,8 @@ def _list_remote_groups(rows: Rows, minimum_row_count: int, default_spread: floa
 
 
 class _Splitter:
-    def __init__(self, sample: Rows, minimum_row_count: int) -> None:
+    def __init__(self, sample: Rows, set_count: int, minimum_row_count: int) -> None:
+        self._required_row_count = set_count * minimum_row_count
         self._minimum_row_count, self._generator = minimum_row_count, np.random.default_rng(0)
         self._default_spread = _compute_default_spread(sample, minimum_row_count)
         self._distinct_rows, self._copy_counts = np.unique(sample, axis=0, return_counts=True)
@@ -152,8 +153,14 @@ class _Splitter:
             rows = remaining_rows
         return []
 
+    def _drop_surplus_copies(self, rows: Rows) -> Rows:
+        """More copies of the most common row than all sets need hide no record, and slow down every attempt."""
+        indexes = np.flatnonzero((rows == self._distinct_rows[self._copy_counts.argmax()]).all(axis=1))
+        return np.delete(rows, indexes[self._required_row_count :], axis=0)
+
     def split_randomly(self, rows: Rows) -> list[Rows]:
         """Return two parts with unequal means, or no parts. Increasing noise mixes them until no rows dominate."""
+        rows = self._drop_surplus_copies(rows)
         if (capacity := len(rows) // self._minimum_row_count) < 2:
             return []
         projections = _project_rows(rows)
