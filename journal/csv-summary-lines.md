@@ -68,6 +68,27 @@ Ordinary nights had the same kinds of features, and a quarter were sorted. Two t
 12,000 nights of one file, 1,500 of 10 files and 300 of 200 files, after the fix for [list prices](bugs/list-prices-look-like-subtotals.md). That bounds the rate of this mixture by 2.2e-4 (95%).
 Estimates below 10,000, 1,000, 100 and 10 times the limit occurred in 109, 23, 4 and 1 nights, which predicts about 1.5e-5 for values, and 2e-4 for the nights of 200 files alone, from few cases.
 
+## Small uploads
+
+Refusals of ordinary uploads, without parsing, before and after [four changes](bugs/small-uploads-look-like-totals.md). Their merchants had four shapes.
+
+| Features | 500 of 5 rows | 600 of 20 rows | 80 of 20 parts with 5 rows |
+|---|---|---|---|
+| 32 mixed | 81, 0 | 8, 1 | 0, 0 |
+| 16 counts | 90, 1 | 3, 0 | 0, 0 |
+| Three counts | 14, 14 | 0, 0 | 0, 0 |
+| One count | 9, 9 | 2, 2 | 0, 0 |
+| An amount and a count | 0, 0 | 0, 0 | 0, 0 |
+| One amount | 3, 3 | 2, 2 | 0, 0 |
+| Four amounts | 0, 0 | 1, 1 | 0, 0 |
+| Four list prices in three currencies | 234, 223 | 6, 0 | 27, 0 |
+
+Afterwards, none of 1,492 nights of 200 parts was refused. They had these kinds of features, 5 or 3 to 20 rows per part, and an average of 0, 1, 3 or 30 merchants named like totals.
+That bounds the rate only by 2e-3 (95%). Estimates below 100,000, 10,000, 1,000 and 100 times the limit occurred in 222, 26, 3 and 0 nights. A factor of 8.6 per decade
+predicts 3e-6 for values. That is an extrapolation, and does not cover the rules for texts. A measured bound of 1e-4 needs 30,000 nights.
+
+Subset simulation failed as a shortcut: it gave about 1e-8 per file for estimates like those that plain sampling reached within 2,000 files.
+
 ## Same bytes, two meanings
 
 | Bytes | Meanings | Verdict |

@@ -57,3 +57,8 @@ def test_unlabelled_row_of_medians_is_refused(tmp_path):
 def test_weighted_mean_with_the_name_of_a_merchant_is_refused(tmp_path):
     with pytest.raises(InvalidInputError):
         count_rows(tmp_path, [format_rows(ROWS) + format_rows(np.average(ROWS, 0, np.arange(60)), "Total")])
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="a trailer with the row count has the same bytes")
+def test_last_count_that_equals_the_row_count_of_a_small_upload_is_read(tmp_path):
+    assert count_rows(tmp_path, ["ALDI,3\nLIDL,0\nREWE,9\nALDI,1\nShell 24,4\n"], "merchant,x") == 5
