@@ -86,6 +86,8 @@ class DeleteObjects(Message, frozen=True):
     """The jobs that have a tombstone. A worker keeps the committed results of any other."""
     is_for_repair: bool = False
     """The shares may be wrong, and enough other workers hold theirs. Committed results are then deleted too."""
+    generation_number: int | None = None
+    """Set if records release the objects. A worker that knows a later generation refuses the message."""
 
 
 class DeleteRecords(Message, frozen=True):

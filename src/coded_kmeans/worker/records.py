@@ -86,7 +86,8 @@ class RecordStore:
         return data
 
     def _check_generation(self, generation_number: int) -> None:
-        if generation_number < (latest := max(self._generation_numbers, default=0)):
+        pending_numbers = map(int, list_suffixes(self._pending_names, CLUSTER_SCOPE, "generation"))
+        if generation_number < (latest := max((*self._generation_numbers, *pending_numbers), default=0)):
             raise RefusedError(f"a coordinator uses generation {generation_number}, and the worker knows {latest}")
 
     async def store_record(self, message: StoreRecord, data: Buffer) -> None:
@@ -96,7 +97,7 @@ class RecordStore:
         self._pending_names[name] = asyncio.Event()
         try:
             async with self._locks.setdefault(name if job_id == CLUSTER_SCOPE else job_id, asyncio.Lock()):
-                if kind not in ("tombstone", "revocation"):
+                if kind != "revocation":
                     self._check_generation(message.generation_number)
                 if await self._has_contradiction(name, bytes(data)):
                     raise RefusedError(f"record {name} contradicts the records that the worker holds")
@@ -141,6 +142,8 @@ class RecordStore:
 
     async def delete_objects(self, message: DeleteObjects) -> None:
         """Keep the results that the worker's own commit records name, except for a tombstone or a repair."""
+        if message.generation_number is not None:
+            self._check_generation(message.generation_number)
         job_ids = {job_id for job_id, kind, _ in map(parse_object_name, message.names) if kind in RESULT_KINDS}
         kept_names: set[str | None] = set()
         for job_id in () if message.is_for_repair else sorted(job_ids.difference(message.deleted_job_ids)):

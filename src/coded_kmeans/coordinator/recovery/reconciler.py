@@ -43,6 +43,8 @@ class Reconciler:
         self._context, self._table = context, table
         self._reader = RecordReader(context.registry)
         self._placements: dict[RecordVersion, Placement] = {}
+        self.activation_epoch: object = None
+        """The view's epoch in which this coordinator last activated a generation."""
 
     def _has_quorums(self, workers: int, placement: Placement | None = None) -> bool:
         return min(self._context.count_members(workers, placement)) >= self._context.cluster.group.quorum
@@ -84,18 +86,21 @@ class Reconciler:
                 return
             if not (fence := await catalog.write({GENERATION_KEY: revision}, {GENERATION_KEY: generation})):
                 return
-            previous = generation
+            previous, current_workers = generation, -1
             if generations:
                 number, version, holders = max(generations, key=lambda each: (each[0], each[2].bit_count()))
                 if number >= generation.number:
                     previous = decode_record(await self._reader.fetch_record(version, holders & reporting), Generation)
-            trusted = reporting & self._table.get_trusted_workers(previous)
+                    if self._has_quorums(holders & reporting):  # Another member's volume may predate that generation.
+                        current_workers = holders | build_mask(view.placement.spare_workers)
+            trusted = reporting & current_workers & self._table.get_trusted_workers(previous)
             votes = {
                 scope: {version: mask & trusted for version, mask in each.items() if mask & trusted}
                 for scope, each in masks.items()
             }
             stored_number = generation.number if generation.snapshot_number is None else generation.snapshot_number
-            is_outdated = 0 < stored_number < previous.number
+            has_other_fence = stored_number == previous.number and generation.fence_id != previous.fence_id
+            is_outdated = stored_number > 0 and (stored_number < previous.number or has_other_fence)
             if (merged_jobs := await self._merge_records(votes, reporting, fence, is_outdated)) is not None:
                 # An absent spare stays trusted: it may hold a replacement that the reporting workers have missed.
                 trusted |= build_mask(view.placement.spare_workers) & ~connected
@@ -150,15 +155,21 @@ class Reconciler:
 
         The workers know a later generation than the store, in which a change may have been confirmed without them.
         """
-        view, keys = self._context.view, []
+        view = self._context.view
+        keys = [
+            JOB_PREFIX + job_id
+            for job_id, each in view.stored_jobs.items()
+            if not (each.manifests or masks.get(job_id))
+        ]
         for job_id in sorted(masks.keys() - {CLUSTER_SCOPE}):
             votes, progress = Votes(masks[job_id], {}), view.stored_jobs.get(job_id)
             state_versions = [int(suffix) for suffix, _ in votes.list_versions("job")]
-            is_recoverable = state_versions or "0" in votes.select_versions("commit")
-            if job_id in view.tombstones and is_recoverable and not votes.list_versions("tombstone"):
+            has_seal = "0" in votes.select_versions("commit")
+            if job_id in view.tombstones and (state_versions or has_seal) and not votes.list_versions("tombstone"):
                 keys.append(TOMBSTONE_PREFIX + job_id)
-            elif progress and state_versions and progress.job.state_version > max(state_versions):
-                keys += [JOB_PREFIX + job_id] if progress.job.state != "succeeded" else []
+            elif progress and state_versions and (job := progress.job).state != "succeeded":
+                is_ahead = job.state_version > max(state_versions) or (job.sealed_at is not None and not has_seal)
+                keys += [JOB_PREFIX + job_id] if is_ahead else []
         await self._apply_writes(dict.fromkeys(keys), fence)
         await view.refresh()
 
@@ -177,7 +188,7 @@ class Reconciler:
         return workers
 
     async def _activate_generation(self, generation: Generation, trusted: int, fence: int) -> None:
-        context = self._context
+        context, epoch = self._context, self._context.view.epoch
         unverified = tuple(index for index in range(len(context.cluster.worker_addresses)) if not trusted >> index & 1)
         writes: Writes = dict.fromkeys(each.key for each in await context.catalog.store.get_range(REPORTED_PREFIX))
         await self._apply_writes(writes, fence)
@@ -185,4 +196,5 @@ class Reconciler:
         cluster_id = context.cluster.cluster_id
         generation = replace(generation, state="active", unverified_workers=unverified, cluster_id=cluster_id)
         await self._apply_writes({GENERATION_KEY: generation, **entry}, fence)
+        self.activation_epoch = epoch
         logger.info("cluster generation %s is active", generation.generation_id)

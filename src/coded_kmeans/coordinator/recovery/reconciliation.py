@@ -176,9 +176,10 @@ class Recovery:
         return {GENERATION_KEY: self._context.view.generation_revision}
 
     async def fence_absent_workers(self) -> None:
-        """Once per epoch, mark the workers that have not reported in it as unverified, under a new generation number.
+        """Once per epoch, increase the generation number, and mark the workers that have not reported as unverified.
 
-        No quorum reveals a rollback of unconfirmed changes. An absent worker's copy must not undo a later change.
+        No quorum reveals a rollback of unconfirmed changes. Their copies on an absent worker, in the network or in a
+        snapshot must not undo a later change.
         """
         context, view = self._context, self._context.view
         async with self._fence_lock:
@@ -188,7 +189,8 @@ class Recovery:
                 await self.check_reports(context.cluster.group.quorum, needs_every_group=True)
                 generation, placement = view.generation, view.placement
                 workers = {index for _, index in placement.former_members} - set(generation.unverified_workers)
-                if absent := workers.union(*placement.groups).difference(iterate_mask(self._compared_workers)):
+                absent = workers.union(*placement.groups).difference(iterate_mask(self._compared_workers))
+                if needs_fence := bool(absent) or self._reconciler.activation_epoch != epoch:
                     generation = replace(
                         generation,
                         number=generation.number + 1,
@@ -197,7 +199,7 @@ class Recovery:
                         unverified_workers=tuple(sorted(absent.union(generation.unverified_workers))),
                     )
                 conditions = {GENERATION_KEY: view.generation_revision}
-                if not absent or await context.catalog.write(conditions, {GENERATION_KEY: generation}):
+                if not needs_fence or await context.catalog.write(conditions, {GENERATION_KEY: generation}):
                     self._fenced_epoch = epoch
 
     @property
@@ -238,7 +240,10 @@ class Recovery:
                 await self._compare_records()
 
     def _list_unconfirmed_copies(self) -> dict[int, dict[str, str]]:
-        """Return by worker the digests of the outvoted records, and of those that a reconciliation has omitted."""
+        """Return by worker the digests of the outvoted records, and of those that a reconciliation has omitted.
+
+        A worker has an empty entry if only a quorum's reports can decide that.
+        """
         context, table = self._context, self._table
         untrusted = ~table.get_trusted_workers(context.view.generation)
         has_quorums = min(context.count_members(self._get_connected_workers())) >= context.cluster.group.quorum
@@ -250,10 +255,12 @@ class Recovery:
                     kind in ("placement", "generation") and difference != "superseded"
                 )
                 # A creation that no trusted worker knows may have been repeated under the same name.
-                is_omitted = kind == "job" and len(masks) == 1 and has_quorums and not masks[version] & ~untrusted
+                is_omitted = kind == "job" and len(masks) == 1 and not masks[version] & ~untrusted
                 workers = -1 if difference == "outvoted" else untrusted if is_republished or is_omitted else 0
                 for index in iterate_mask(masks[version] & workers):
-                    copies.setdefault(index, {})[version.name] = version.digest
+                    digests = copies.setdefault(index, {})
+                    if has_quorums or is_republished or not is_omitted:
+                        digests[version.name] = version.digest
         return copies
 
     async def _verify_workers(self) -> None:
@@ -266,7 +273,7 @@ class Recovery:
         responsive = set(context.registry.get_responsive_workers(list(context.registry.links)))
         if copies and self._loop.time() >= self._next_deletion_time:
             self._next_deletion_time = self._loop.time() + SCAN_SECONDS / 2
-            for index in sorted(responsive.intersection(copies)):
+            for index in filter(copies.get, sorted(responsive)):
                 context.registry.links[index].send(DeleteRecords(copies[index], generation.number))
         verified = responsive.difference(copies).intersection(iterate_mask(self._collect_reports()))
         remaining = tuple(index for index in generation.unverified_workers if index not in verified)

@@ -11,6 +11,7 @@ from coded_kmeans.api.record_versions import RecordVersion
 from coded_kmeans.api.records import CLUSTER_SCOPE, Commit, Manifest, Seal, encode_record
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery.record_table import ExpectedRecords, RecordTable
+from coded_kmeans.coordinator.state.catalog import Generation
 from coded_kmeans.coordinator.state.cluster.registry import WorkerLink
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
 
@@ -101,6 +102,9 @@ class RecordPublisher:
             is_incomplete |= bool(receivers)
             if receivers and parse_object_name(name)[1] != "revocation":
                 receivers &= ~build_mask(context.view.generation.unverified_workers)
+            if receivers and isinstance(record, Generation):  # It makes a reconciliation trust the other copies.
+                for holders in self.table.find_divergent_scopes().values():
+                    receivers &= ~holders
             if receivers and isinstance(record, Commit):  # A commit must never lie beside another seal.
                 if seal_holders is None:
                     seal = next(each for each in records if isinstance(records[each], Seal))

@@ -41,6 +41,7 @@ class Snapshot(msgspec.Struct, frozen=True):
     cluster_id: str
     values: dict[str, bytes]
     generation_number: int = 0
+    fence_id: str = ""
 
     @property
     def job_count(self) -> int:
@@ -58,9 +59,8 @@ async def create_snapshot(store: MetadataStore, cluster_id: str) -> Snapshot:
     generation = decode_record(values[GENERATION_KEY], Generation) if GENERATION_KEY in values else Generation()
     if generation.state != "active":
         raise RefusedError("the metadata store is empty or not reconciled with the workers; start the cluster first")
-    return Snapshot(
-        cluster_id, {key: value for key, value in values.items() if _is_snapshot_key(key)}, generation.number
-    )
+    values = {key: value for key, value in values.items() if _is_snapshot_key(key)}
+    return Snapshot(cluster_id, values, generation.number, generation.fence_id)
 
 
 async def _begin_restore(catalog: Catalog) -> tuple[Generation, int]:
@@ -97,7 +97,9 @@ async def restore_snapshot(
     keys = (entry.key for entry in await store.get_range("") if not entry.key.startswith(kept_prefixes))
     values = encode_records(audit_entry or {}) | dict.fromkeys(filter(_is_snapshot_key, keys))
     values |= snapshot.values
-    generation = msgspec.structs.replace(generation, state="reconciling", snapshot_number=snapshot.generation_number)
+    generation = msgspec.structs.replace(
+        generation, state="reconciling", snapshot_number=snapshot.generation_number, fence_id=snapshot.fence_id
+    )
     values |= encode_records({GENERATION_KEY: generation})
     if not await catalog.write_in_chunks({GENERATION_KEY: revision}, values):
         raise UnavailableError("another restore has started, so this one was abandoned")

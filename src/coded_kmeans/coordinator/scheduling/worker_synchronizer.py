@@ -103,4 +103,4 @@ class WorkerSynchronizer:
             if superseded_names and self._is_durable(view.jobs[job_id]):
                 released.update(superseded_names)
         for index in iterate_mask(workers if released else 0):
-            registry.links[index].delete_objects("released", released, deleted_job_ids)
+            registry.links[index].delete_objects("released", released, deleted_job_ids, view.generation.number)

@@ -78,13 +78,19 @@ class WorkerLink:
         self.largest_record_bytes = max(self.largest_record_bytes, len(payload))
         self.send(message, payload)
 
-    def delete_objects(self, category: str, names: set[str], deleted_job_ids: tuple[str, ...] = ()) -> None:
+    def delete_objects(
+        self,
+        category: str,
+        names: set[str],
+        deleted_job_ids: tuple[str, ...] = (),
+        generation_number: int | None = None,
+    ) -> None:
         """Each request continues after the previous one of `category`, so undeletable files block no others."""
         if held_names := sorted(names & self.objects):
             start = bisect.bisect(held_names, self.deletion_cursors.get(category, ""))
             selected = (held_names[start:] + held_names[:start])[:MAXIMUM_DELETIONS]
             self.deletion_cursors[category] = selected[-1]
-            self.send(DeleteObjects(sorted(selected), deleted_job_ids))
+            self.send(DeleteObjects(sorted(selected), deleted_job_ids, generation_number=generation_number))
 
     def _request_record(self, name: str) -> asyncio.Future[bytes]:
         future = self.record_reads[name] = asyncio.get_running_loop().create_future()
