@@ -97,3 +97,13 @@ def test_empty_worker_in_place_of_a_lost_host_completes_a_reconciliation(is_wipe
         cluster.workers[0].start()
         assert cluster.call("admin", "replace_worker", 1).groups == ((0, 6, 2, 3, 4, 5),)
         cluster.assert_result(job_id, "a")
+
+
+def test_idle_lease_moves_to_the_coordinator_that_can_repair_every_member():
+    with start_recovery_cluster(spare_count=1, coordinator_count=2) as cluster:
+        cluster.create_job()
+        cluster.advance_time(3)
+        with cluster.block_links(cluster.workers[6:], cluster.coordinators[:1]):
+            cluster.advance_time(4)
+            cluster.call("admin", "replace_worker", 0)
+            cluster.run_until(lambda: any("/rows-" in name for name in cluster.disks[6].objects))

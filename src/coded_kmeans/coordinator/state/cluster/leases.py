@@ -35,10 +35,15 @@ def format_group_resource(group_index: int) -> str:
     return f"group/{group_index}"
 
 
-def _reaches_less(record: CoordinatorRecord, other: CoordinatorRecord) -> bool:
-    """A transfer needs both of its groups, and only the owner of a group's lease repairs its workers."""
+def _reaches_less(record: CoordinatorRecord, other: CoordinatorRecord, is_busy: bool) -> bool:
+    """A transfer needs both of its groups, and only the owner of a group's lease repairs its workers.
+
+    With `is_busy`, a move would cancel attempts, so a silent worker counts only once its connection has closed.
+    """
     if record.reachable_groups != other.reachable_groups:
         return set(record.reachable_groups) < set(other.reachable_groups)
+    if not is_busy and set(record.unresponsive_workers) > set(other.unresponsive_workers):
+        return True
     disconnected = set(record.disconnected_workers)
     return disconnected > set(other.disconnected_workers) and not disconnected <= set(other.unresponsive_workers)
 
@@ -102,10 +107,12 @@ class LeaseKeeper:
             if await context.catalog.write({key: entry.revision if entry else 0}, records, self._lease):
                 self._published = records, context.view.reset_count
 
-    def _exclude_partitioned(self, live: list[int]) -> list[int]:
+    def _exclude_partitioned(self, live: list[int], is_busy: bool) -> list[int]:
         """Drop the coordinators that have reached less than another one for PARTITION_SECONDS."""
         now, records = self._loop.time(), self._context.view.coordinators
-        partitioned = [index for index in live if any(_reaches_less(records[index], records[each]) for each in live)]
+        partitioned = [
+            index for index in live if any(_reaches_less(records[index], records[each], is_busy) for each in live)
+        ]
         self._partition_times = {index: self._partition_times.get(index, now) for index in partitioned}
         return [index for index in live if now - self._partition_times.get(index, now) < PARTITION_SECONDS]
 
@@ -115,7 +122,7 @@ class LeaseKeeper:
         live = sorted(index for index, record in view.coordinators.items() if record.is_reconciled)
         active_jobs = [job_id for job_id, progress in view.jobs.items() if progress.job.state == "running"]
         is_busy = active_jobs or any(each.ready_tasks or each.active_stagings for each in view.jobs.values())
-        connected = self._exclude_partitioned(live)  # A commit needs the workers' clocks.
+        connected = self._exclude_partitioned(live, bool(is_busy))  # A commit needs the workers' clocks.
         candidates = {f"job/{job_id}": (int(job_id, 16), connected) for job_id in active_jobs}
         for group_index in range(self._context.cluster.group_count):
             capable = [index for index in connected if group_index in view.coordinators[index].reachable_groups]
