@@ -155,3 +155,58 @@ def test_unconfirmed_change_on_a_returning_volume_undoes_no_later_receipt(is_wip
             cluster.disks[0].objects.update(objects)
         cluster.advance_time(5)
         cluster.finish_job(job_id, "a")
+
+
+def create_job_and_restart(cluster):
+    job_id = cluster.create_job()
+    with cluster.stop_machines(cluster.coordinators):
+        cluster.advance_time(6)
+    cluster.advance_time(4)
+    return job_id, cluster.save_store()
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_delayed_record_under_an_unconfirmed_fence_undoes_no_later_receipt(is_wiped):
+    with start_recovery_cluster(coordinator_count=2) as cluster:
+        (job_id, saved), (first, second) = create_job_and_restart(cluster), cluster.coordinators
+        second.kill()
+        with cluster.block_links([first], cluster.workers):
+            with pytest.raises(UnavailableError):
+                cluster.call(*create_request("withdraw_upload", job_id))
+            cluster.load_store(cluster.empty_store if is_wiped else saved)
+            second.start()
+            cluster.advance_time(3)
+            cluster.upload_rows(job_id, "a")
+        cluster.advance_time(5)
+        cluster.finish_job(job_id, "a")
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_absent_worker_with_two_unconfirmed_fences_undoes_no_later_receipt(is_wiped):
+    with start_recovery_cluster(coordinator_count=2) as cluster:
+        job_id, saved = create_job_and_restart(cluster)
+        with cluster.stop_machines(cluster.workers[1:]):
+            with pytest.raises(UnavailableError):
+                cluster.call(*create_request("withdraw_upload", job_id))
+            cluster.workers[0].kill()
+            cluster.restart_coordinators(cluster.empty_store if is_wiped else saved)
+        cluster.advance_time(4)
+        cluster.upload_rows(job_id, "a")
+        cluster.workers[0].start()
+        cluster.advance_time(5)
+        cluster.finish_job(job_id, "a")
+
+
+def test_snapshot_with_two_unconfirmed_fences_undoes_no_later_receipt():
+    with start_recovery_cluster(coordinator_count=2) as cluster:
+        job_id, saved = create_job_and_restart(cluster)
+        with cluster.stop_machines(cluster.workers[1:]):
+            with pytest.raises(UnavailableError):
+                cluster.call(*create_request("withdraw_upload", job_id))
+            snapshot = back_up_metadata(cluster)
+            cluster.workers[0].kill()
+            cluster.restart_coordinators(saved)
+        cluster.advance_time(4)
+        cluster.upload_rows(job_id, "a")
+        restore_metadata(cluster, snapshot)
+        cluster.finish_job(job_id, "a")

@@ -113,7 +113,7 @@ class RequestHandler:
 
     async def _confirm_job_change(self, job_id: str) -> None:
         """Confirm a change that an earlier, unconfirmed one could undo."""
-        await self._recovery.fence_absent_workers()
+        await self._recovery.fence_absent_workers(self._confirmation.confirm_generation)
         await self._confirmation.confirm_change(job_id)
         await self._confirmation.confirm_generation()
 

@@ -9,7 +9,7 @@ import asyncio
 import logging
 import secrets
 import weakref
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 
 from msgspec.structs import replace
 
@@ -175,11 +175,12 @@ class Recovery:
         await self.check_reports(0 if is_deletion else self._context.cluster.group.quorum, needs_every_group=True)
         return {GENERATION_KEY: self._context.view.generation_revision}
 
-    async def fence_absent_workers(self) -> None:
+    async def fence_absent_workers(self, confirm_generation: Callable[[], Awaitable[None]]) -> None:
         """Once per epoch, increase the generation number, and mark the workers that have not reported as unverified.
 
         No quorum reveals a rollback of unconfirmed changes. Their copies on an absent worker, in the network or in a
-        snapshot must not undo a later change.
+        snapshot must not undo a later change. A fence follows only a generation that `confirm_generation` has found on
+        a quorum, so no number that a rollback removes exceeds the next one.
         """
         context, view = self._context, self._context.view
         async with self._fence_lock:
@@ -187,6 +188,10 @@ class Recovery:
                 await self._wait_for_reports()
                 await self._compare_records(counts_all_reports=True)
                 await self.check_reports(context.cluster.group.quorum, needs_every_group=True)
+                revision = view.generation_revision
+                await confirm_generation()
+                if (view.epoch, view.generation_revision) != (epoch, revision):
+                    continue
                 generation, placement = view.generation, view.placement
                 workers = {index for _, index in placement.former_members} - set(generation.unverified_workers)
                 absent = workers.union(*placement.groups).difference(iterate_mask(self._compared_workers))

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 
 from coded_kmeans.api.control import StoreRecord
 from coded_kmeans.api.objects import parse_object_name
-from coded_kmeans.api.record_versions import RecordVersion
+from coded_kmeans.api.record_versions import RecordVersion, get_record_scope
 from coded_kmeans.api.records import CLUSTER_SCOPE, Commit, Manifest, Seal, encode_record
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery.record_table import ExpectedRecords, RecordTable
@@ -51,9 +51,13 @@ class RecordPublisher:
 
     def _get_counted_workers(self) -> int:
         """A reconciliation finds and trusts a worker's copy through the latest placement and generation."""
-        workers = ~build_mask(self._context.view.generation.unverified_workers)
+        workers = self._get_cluster_record_holders("placement", "generation")
+        return workers & ~build_mask(self._context.view.generation.unverified_workers)
+
+    def _get_cluster_record_holders(self, *kinds: str) -> int:
+        workers = -1
         for version in self.table.get_records(CLUSTER_SCOPE):
-            if parse_object_name(version.name)[1] in ("placement", "generation"):
+            if parse_object_name(version.name)[1] in kinds:
                 workers &= self.table.get_holders(version)
         return workers
 
@@ -96,12 +100,15 @@ class RecordPublisher:
         """Send the `versions` that the workers in the mask lack. Return whether any worker lacks one."""
         context, now, is_incomplete = self._context, self._loop.time(), False
         seal_holders: int | None = None
+        generation_holders = self._get_cluster_record_holders("generation")
         for version in versions:
             name, record, payload = version.name, records[version], b""
             receivers = workers & ~self.table.get_holders(version)
             is_incomplete |= bool(receivers)
             if receivers and parse_object_name(name)[1] != "revocation":
                 receivers &= ~build_mask(context.view.generation.unverified_workers)
+            if receivers and get_record_scope(name) != CLUSTER_SCOPE:
+                receivers &= generation_holders  # After a rollback, a number that no worker holds is used again.
             if receivers and isinstance(record, Generation):  # It makes a reconciliation trust the other copies.
                 for holders in self.table.find_divergent_scopes().values():
                     receivers &= ~holders

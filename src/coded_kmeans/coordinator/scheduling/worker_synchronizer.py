@@ -102,5 +102,8 @@ class WorkerSynchronizer:
             released.update(discarded_names)
             if superseded_names and self._is_durable(view.jobs[job_id]):
                 released.update(superseded_names)
+        generations = list(self._publisher.table.iterate_generations())
         for index in iterate_mask(workers if released else 0):
-            registry.links[index].delete_objects("released", released, deleted_job_ids, view.generation.number)
+            link = registry.links[index]  # After a rollback, a number that the worker lacks may be used again.
+            number = max((each for each, _, holders in generations if holders >> index & 1), default=0)
+            link.delete_objects("released", released, deleted_job_ids, min(number, view.generation.number))
