@@ -41,7 +41,8 @@ A rollback that removes only unconfirmed writes looks like no rollback to Q work
 | Reconcile whenever a worker misses a comparison | Every stall with a worker down would cancel all attempts. |
 | A fence: a generation record with the absent workers, under the same id | Chosen. It is written only before a change is confirmed. Attempts keep the number of the activation as their rank. |
 
-The first version still trusted the absent worker, because a generation's digest was only its id.
+The first version still trusted the absent worker, because a generation's digest was only its id. The second wrote no fence if
+nobody was absent, which [missed copies in the network and in snapshots](bugs/unconfirmed-change-crosses-fence.md).
 
 ## Cost
 

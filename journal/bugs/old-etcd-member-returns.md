@@ -1,6 +1,6 @@
 # An old etcd member joined a new store, and stopped or split it
 
-State: fixed. Harm: lost data.
+State: partly fixed. Harm: lost data.
 
 - **Found by:** an independent, model-run test of the operator's tools.
 - **Symptom:** Requests timed out, or audit entries vanished.
@@ -12,3 +12,4 @@ State: fixed. Harm: lost data.
   member that started before the others stays isolated until its next `cluster up`.
 - **Test:** `tests/cluster/test_etcd_members.py::test_members_of_a_replaced_store_that_start_first_do_not_disturb_the_new_one` fails
   with a constant token, and passes. Both variants of the reproduction script and their controls pass, with etcd 3.4.23.
+  `tests/known_issues/test_upgrade.py::test_stores_with_the_constant_token_of_earlier_releases_have_different_member_ids` is expected to fail.

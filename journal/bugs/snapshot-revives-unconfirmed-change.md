@@ -1,6 +1,6 @@
 # A snapshot's unconfirmed change undid changes that were confirmed after a recovery
 
-State: fixed. Harm: lost data.
+State: partly fixed. Harm: lost data.
 
 - **Found by:** an independent, model-run test of [the fence](unconfirmed-change-returns.md).
 - **Symptom:** A backup contained a timed-out withdrawal or deletion. The cluster recovered without it and confirmed uploads. A later
@@ -13,3 +13,4 @@ State: fixed. Harm: lost data.
 - **Test:**
   `tests/simulation/test_absent_workers.py::test_unconfirmed_change_in_a_store_of_an_earlier_generation_undoes_no_later_receipt` failed
   before the fix, and passes. The reproduction script and its control pass.
+  `tests/known_issues/test_upgrade.py::test_snapshot_without_a_generation_number_undoes_no_later_receipt` is expected to fail.

@@ -1,0 +1,11 @@
+# A group was not repaired while a member was silent to its lease's owner
+
+State: fixed. Harm: hang or crash.
+
+- **Found by:** the simulation of combined faults, seed 2.
+- **Symptom:** A replacement waited for a repair that never began, although the other coordinator reached every worker.
+- **Cause:** A lease moved only once the connection had closed.
+- **Fix:** An idle lease also moves after 5 s of silence.
+- **Cost:** None measured.
+- **Test:** `tests/simulation/test_replacements.py::test_idle_lease_moves_to_the_coordinator_that_can_repair_every_member`. Seen to fail without the
+  fix. Not repeated on real processes.

@@ -1,0 +1,54 @@
+"""Stores, snapshots and disks that releases before 0.4.0 have left without an identity, a number or a reserve."""
+
+import pytest
+from msgspec.structs import replace
+
+from coded_kmeans.cluster import launcher
+from coded_kmeans.errors import UnavailableError
+from tests.cluster.test_etcd_members import FiveHosts
+from tests.simulation.recovery import ROWS, start_recovery_cluster
+from tests.simulation.test_unconfirmed_changes import back_up_metadata, restore_metadata
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the change may have been confirmed without copies")
+def test_snapshot_without_a_generation_number_undoes_no_later_receipt():
+    with start_recovery_cluster() as cluster:
+        job_id = cluster.create_job()
+        with cluster.stop_machines(cluster.workers):
+            with pytest.raises(UnavailableError):
+                cluster.call("a", "withdraw_upload", job_id, "rows")
+            snapshot = replace(back_up_metadata(cluster), generation_number=0, fence_id="")
+            cluster.restart_coordinators(cluster.empty_store)
+        cluster.upload_rows(job_id, "a")
+        restore_metadata(cluster, snapshot)
+        assert [each.holder for each in cluster.get_status(job_id).uploads] == ["a"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd derives its ids once, from the bootstrap's token")
+def test_stores_with_the_constant_token_of_earlier_releases_have_different_member_ids(tmp_path, monkeypatch):
+    monkeypatch.setattr(launcher, "find_bootstrap_token", lambda *_: "etcd-cluster")
+    hosts = FiveHosts(tmp_path / "cluster")
+    try:
+        hosts.save_value_and_wipe_members()
+        hosts.replace_store()
+        assert hosts.etcd.get_member_id(0) not in hosts.old_ids
+    finally:
+        for each in hosts.launchers:
+            each.stop()
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="no worker has space for a record")
+@pytest.mark.parametrize("method", ["withdraw_upload", "download"])
+def test_request_succeeds_on_disks_that_were_full_before_they_had_a_reserve(method):
+    with start_recovery_cluster() as cluster:
+        job_id = cluster.create_job()
+        if method == "download":
+            cluster.finish_job(job_id, "a")
+        for disk in cluster.disks:  # A simulated disk has no reserve.
+            disk.full_count += 1
+        if method == "download":
+            restore_metadata(cluster, back_up_metadata(cluster))
+            assert len(cluster.call("a", method, job_id).labels_) == len(ROWS["a"])
+        else:
+            cluster.call("a", method, job_id, "rows")
+            assert not cluster.get_status(job_id).uploads
