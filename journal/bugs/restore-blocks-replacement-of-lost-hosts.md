@@ -10,3 +10,4 @@ State: fixed. Harm: false refusal.
 - **Cost:** The operator needs a host with the lost worker's address.
 - **Test:** `tests/simulation/test_replacements.py::test_empty_worker_in_place_of_a_lost_host_completes_a_reconciliation`. Its check of the error
   failed before.
+  On real processes, the replacement and a download then succeed.
