@@ -7,7 +7,7 @@ import pytest
 from coded_kmeans.coordinator.recovery.snapshot import create_snapshot, restore_snapshot
 from coded_kmeans.errors import UnavailableError
 from tests.simulation.metadata import MemoryStore
-from tests.simulation.recovery import ROWS, start_recovery_cluster
+from tests.simulation.recovery import start_recovery_cluster
 
 OPTIONS = {"name": "nightly", "initial_centers": "k-means++", "cluster_count": 2, "feature_count": 2}
 
