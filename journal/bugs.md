@@ -6,6 +6,8 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 
 | State | Bug |
 |---|---|
+| partly fixed | [An old etcd member joined a new store, and stopped or split it](bugs/old-etcd-member-returns.md) |
+| partly fixed | [A snapshot's unconfirmed change undid changes that were confirmed after a recovery](bugs/snapshot-revives-unconfirmed-change.md) |
 | fixed | [Seal, cancel and retry is refused if an upload was validating](bugs/cancel-after-seal-is-final.md) |
 | fixed | [A result that was recorded just after a cancellation got no repair](bugs/cancelled-result-never-repaired.md) |
 | fixed | [In a group of 3 S + 2, D + 1 right shares with checksums counted as lost](bugs/checksummed-shares-count-as-lost.md) |
@@ -27,7 +29,6 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [Repeating a lost upload returned its receipt while a worker that lacked it was down](bugs/lost-upload-gets-receipt.md) |
 | fixed | [The repetition of a lost upload got a receipt after the cutoff](bugs/lost-upload-reported-saved-at-cutoff.md) |
 | fixed | [A loss of the metadata removed an upload that was complete before the seal](bugs/metadata-loss-refuses-complete-upload.md) |
-| fixed | [An old etcd member joined a new store, and stopped or split it](bugs/old-etcd-member-returns.md) |
 | fixed | [A damaged part with rows was omitted as empty](bugs/part-with-rows-counts-as-empty.md) |
 | fixed | [A partition of an unfinished write was read unless its files were named `part-*`](bugs/partition-of-unfinished-write-is-read.md) |
 | fixed | [A coordinator without the lease discards an upload](bugs/partitioned-coordinator-expires-upload.md) |
@@ -38,6 +39,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [After S + 1 replacements, a lost store was never recovered](bugs/replacements-block-reconciliation.md) |
 | fixed | [A restore, or one flipped bit in the store, made all workers delete a committed iteration](bugs/restore-deletes-committed-iteration.md) |
 | fixed | [A restore excluded a readmitted worker again](bugs/restore-undoes-readmission.md) |
+| fixed | [`reference` and `simulate` overwrote the job's initial centers](bugs/result-overwrites-initial-centers.md) |
 | fixed | [A running worker ignored a volume that returned](bugs/returned-disk-ignored.md) |
 | fixed | [A change that was rolled back at once was confirmed](bugs/rollback-after-own-write.md) |
 | fixed | [A succeeded job was sealed again after a rollback, and every coordinator then crashed](bugs/rollback-reseals-succeeded-job.md) |
@@ -45,11 +47,12 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A rolled-back store was trusted on one worker's report](bugs/rolled-back-store-drops-upload.md) |
 | fixed | [After a second wipe of the store, a divergent worker's records were trusted](bugs/second-wipe-trusts-divergent-worker.md) |
 | fixed | [A worker stored shares below the mount point of an absent volume](bugs/shares-below-mount-point.md) |
-| fixed | [A snapshot's unconfirmed change undid changes that were confirmed after a recovery](bugs/snapshot-revives-unconfirmed-change.md) |
 | fixed | [A complete upload was dropped if the store was lost before its manifest had a copy](bugs/staged-shares-deleted-before-manifest-copy.md) |
 | fixed | [An old `BeginUpload` discards the corrected upload](bugs/stale-begin-discards-upload.md) |
 | fixed | [A coordinator accepted the store of another cluster](bugs/store-of-another-cluster.md) |
+| fixed | [An unconfirmed change returned from the network, a snapshot or a volume](bugs/unconfirmed-change-crosses-fence.md) |
 | fixed | [An unconfirmed change on an absent worker undid later confirmed ones](bugs/unconfirmed-change-returns.md) |
+| fixed | [Two unconfirmed replacements undid a confirmed one](bugs/unconfirmed-replacements-outrank-confirmed.md) |
 | fixed | [An unreadable object counted as held](bugs/unreadable-object-never-repaired.md) |
 | fixed | [A zero-filled range of a CSV file removed rows](bugs/zero-filled-block-drops-csv-rows.md) |
 
@@ -93,6 +96,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [Outputs inside an input directory were uploaded as rows](bugs/output-inside-input-directory.md) |
 | fixed | [A hidden part that was only partly written was still skipped](bugs/partial-hidden-part-is-skipped.md) |
 | fixed | [`participate` counted a corrected export beside an unfinished one](bugs/participate-counts-export-twice.md) |
+| fixed | [A partitioned coordinator reported a pause and decreasing progress](bugs/partitioned-coordinator-reports-pause.md) |
 | fixed | [A short pause let a repair spread a wrong share that it had just detected](bugs/pause-spreads-detected-wrong-share.md) |
 | fixed | [The third header line of a pandas pivot table became a record](bugs/pivot-header-becomes-a-record.md) |
 | fixed | [A pivot table's last row of weighted means was read as a record](bugs/pivot-margin-is-read.md) |
@@ -100,6 +104,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A named index replaces a column that differs in case](bugs/range-index-replaces-column.md) |
 | fixed | [A recovery made an earlier release's last job current again](bugs/recovery-makes-old-night-current.md) |
 | fixed | [A recovery reset a succeeded job's `ended_at`](bugs/recovery-resets-end-time.md) |
+| fixed | [`reference` missed values that changed between its iterations](bugs/reference-misses-changed-values.md) |
 | fixed | [A restore undid the extension and the excused holders of a succeeded job](bugs/restore-reverts-extension.md) |
 | fixed | [Storing a lost upload again changed the order of `labels.npy`](bugs/restored-upload-reorders-labels.md) |
 | fixed | [A resumed `participate` counts the old export beside its correction](bugs/resumed-participate-counts-twice.md) |
@@ -132,13 +137,13 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | open | [A record that occurs 10 times is released as a center](bugs/repeated-row-released-as-center.md) |
 | open | [Two jobs over nearly the same rows reveal the rows in which they differ](bugs/two-jobs-reveal-differing-rows.md) |
 | partly fixed | [The centers of iteration 1 determine the rows that k-means++ chose](bugs/first-iteration-reveals-seed-rows.md) |
+| partly fixed | [`fit-centers` wrote a multiple of a record with 4 to 19 copies or near-copies](bugs/fit-centers-reveals-repeated-row.md) |
 | partly fixed | [Holders who know nearly the whole sample enumerate the remaining rows](bugs/offset-key-can-be-enumerated.md) |
 | partly fixed | [With 0/1 features, thresholds on the centers yield the rows that k-means++ chose](bugs/rounded-centers-reveal-seed-rows.md) |
 | fixed | [The administrator's client keeps using a coordinator that it has revoked](bugs/administrator-uses-revoked-coordinator.md) |
 | fixed | [One memory error in a lockstep decoding could give T colluders a further share](bugs/decoded-share-becomes-wrong-factor.md) |
 | fixed | [The administrator's first key cannot be revoked after its replacement](bugs/first-admin-key-not-revocable.md) |
 | fixed | [`fit-centers` reveals outliers that come in pairs or small groups](bugs/fit-centers-reveals-outlier-pair.md) |
-| fixed | [`fit-centers` wrote a multiple of a record with 4 to 19 copies or near-copies](bugs/fit-centers-reveals-repeated-row.md) |
 | fixed | [A killed download left a hidden file with ids](bugs/killed-download-leaves-ids.md) |
 | fixed | [A holder's labels determine rows that `minimum_cluster_size` keeps as centers](bugs/minimum-cluster-size-reveals-seed-rows.md) |
 | fixed | [A repeated `certificate request --new-key` reuses the pending key](bugs/new-key-reuses-pending-key.md) |
@@ -179,11 +184,13 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [Occasional late heartbeats abandoned an advancing attempt](bugs/degraded-time-never-resets.md) |
 | fixed | [A coordinator's stored record stayed outdated](bugs/delayed-write-restores-coordinator-record.md) |
 | fixed | [`job delete` was unavailable where `replace-worker` demanded it](bugs/delete-command-needs-read-quorum.md) |
+| fixed | [After a discarded interrupt, a command ignored all signals](bugs/discarded-interrupt-disables-signals.md) |
 | fixed | [An upgraded coordinator ended a coordinator of the earlier release](bugs/earlier-release-shares-store.md) |
 | fixed | [An early batch stalled on links that were already known to fail](bugs/early-batch-stalls-on-known-link.md) |
 | fixed | [A worker that could not connect to its group's coordinator got no repair](bugs/expired-coordinator-keeps-lease.md) |
 | fixed | [`cluster up --restart` skips all later processes while one cannot start](bugs/failed-restart-blocks-others.md) |
 | fixed | [One etcd member that kept crashing blocked a new store](bugs/failing-proposer-blocks-etcd-bootstrap.md) |
+| fixed | [`fit-centers` stalled on rows that are nearly all zero](bugs/fit-centers-stalls-on-sparse-rows.md) |
 | fixed | [A child that was forked after a `Client` had connected crashed at exit](bugs/forked-child-crashes-at-exit.md) |
 | fixed | [One full disk caused endless repair traffic](bugs/full-disk-repair-loop.md) |
 | fixed | [A partition between two groups was reported as a running job](bugs/group-partition-reports-running.md) |
@@ -192,6 +199,8 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [One hung disk kept a stalled attempt from timing out](bugs/hung-disk-attempt-never-ends.md) |
 | fixed | [One hung disk kept the memory of a finished mask preparation reserved](bugs/hung-disk-blocks-admission.md) |
 | fixed | [One hung disk stopped all repairs of its group](bugs/hung-disk-blocks-repair.md) |
+| fixed | [A mount that hangs defeated `--timeout` and SIGTERM](bugs/hung-mount-defeats-timeout.md) |
+| fixed | [A group was not repaired while a member was silent to its lease's owner](bugs/idle-lease-stays-with-silent-link.md) |
 | fixed | [Under rotating pauses, an inconsistent upload delayed the seal of a small group](bugs/inconsistent-upload-delays-seal.md) |
 | fixed | [An interrupt during the renames left no result](bugs/interrupt-removes-earlier-result.md) |
 | fixed | [A coordinator without the metadata store deleted the masks of newer jobs](bugs/isolated-coordinator-deletes-masks.md) |
@@ -207,6 +216,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A job stopped while an overload kept expiring the leases](bugs/overload-expires-leases.md) |
 | fixed | [`participate` raised `KeyError` after a correction under another name](bugs/participate-key-error-after-correction.md) |
 | fixed | [One paused worker blocked the reconciliation, and a hung disk delayed it by 5 s per record](bugs/paused-worker-blocks-reconciliation.md) |
+| fixed | [After a failed check, a hung disk stopped a repair](bugs/repair-counts-hung-sender.md) |
 | fixed | [A replaced SQLite file was corrupted by its predecessor's log](bugs/replaced-file-keeps-old-log.md) |
 | fixed | [A disk without free inodes stored no record](bugs/reserve-lacks-inodes.md) |
 | fixed | [After a coordinator's restart, `replace-worker` demands the deletion of repairable jobs](bugs/restart-demands-deletion-for-replacement.md) |
@@ -236,15 +246,18 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 
 | State | Bug |
 |---|---|
+| open | [After an upgrade on full disks, no record can be stored](bugs/upgrade-on-full-disks.md) |
 | given up | [A feature with only values such as `1` and `1.085` is refused](bugs/exchange-rate-is-refused.md) |
 | given up | [A last CSV record with a word below numeric ids can be refused](bugs/last-word-id-is-refused.md) |
 | partly fixed | [Repayments that equal the preceding purchases were refused as subtotals](bugs/card-repayment-is-refused.md) |
 | partly fixed | [Memory grows with categorical ids](bugs/categorical-ids-grow-memory.md) |
+| partly fixed | [Small CSV uploads are refused as having totals](bugs/small-uploads-look-like-totals.md) |
 | fixed | [A quoted field that ended in a backslash turned permitted nulls into errors](bugs/backslash-and-null-are-refused.md) |
 | fixed | [A `Client` failed once the main thread had returned](bugs/client-fails-after-main-thread-returns.md) |
 | fixed | [After a restart, a job past its cutoff had no status while S + 1 workers were down](bugs/cutoff-hides-paused-status.md) |
 | fixed | [After a restart, one group's outage blocked downloads from the other](bugs/decodable-result-unavailable.md) |
 | fixed | [The default name of four Spark parts was too long](bugs/default-name-is-too-long.md) |
+| fixed | [`participate` refused a replacement job that preceded the cancellation](bugs/early-replacement-job-is-refused.md) |
 | fixed | [`fit-centers` refuses zero rows with a few rows near them](bugs/fit-centers-refuses-dormant-accounts.md) |
 | fixed | [`fit-centers` refuses sparse 0/1 features](bugs/fit-centers-refuses-sparse-flags.md) |
 | fixed | [Ids are checked only at the start of the first file](bugs/id-column-fails-after-the-job.md) |
@@ -261,8 +274,10 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [An unrelated file makes an export look like a table](bugs/plain-directory-looks-like-a-table.md) |
 | fixed | [Four files of one row were refused as having a total](bugs/repeated-record-looks-like-total.md) |
 | fixed | [A replacement job refused rows that were uploaded again after their withdrawal](bugs/repeated-rows-count-as-withdrawn.md) |
+| fixed | [`replace-worker` suggested deletions, or refused, for a passing reason](bugs/replacement-advice-after-restart.md) |
 | fixed | [`replace-worker` failed a running upload whose group had a quorum](bugs/replacement-fails-running-upload.md) |
 | fixed | [A coordinator that was cut off from the only spare refused a replacement](bugs/replacement-refused-without-spare-link.md) |
+| fixed | [With more than S hosts lost, a restore blocked their replacement](bugs/restore-blocks-replacement-of-lost-hosts.md) |
 | fixed | [A restore during an unconfirmed seal dropped a complete upload](bugs/restore-during-seal-drops-upload.md) |
 | fixed | [CSV rows whose features all increase were refused as a line of maxima](bugs/running-totals-are-refused-as-maxima.md) |
 | fixed | [A single-use stream fails after the job](bugs/single-use-stream-fails-after-the-job.md) |
@@ -278,4 +293,5 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [An upload by name was refused while its job's creation was unconfirmed](bugs/upload-by-name-during-creation.md) |
 | fixed | [A client that had been used still failed after the main thread returned](bugs/used-client-fails-after-main-thread.md) |
 | fixed | [`job wait NAME` ignored its timeout and did not poll through an outage](bugs/wait-by-name-ignores-timeout.md) |
+| fixed | [`withdraw` missed a lost upload that was being stored again](bugs/withdrawal-misses-restored-upload.md) |
 | fixed | [One missing and one wrong staged share got a valid upload refused](bugs/wrong-staged-share-refuses-upload.md) |

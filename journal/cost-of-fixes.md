@@ -87,3 +87,15 @@ With 48 workers, the rate lies within the old range, and the download is slower 
 ## Not measured
 
 Separate machines, several groups, stored masks, k-means++, rotating pauses, and the traffic of uploads.
+
+## 300 local workers
+
+One run on a 32-core machine, with the coordinator and workers of 7f44548, **matched centralized Lloyd**, and no worker restarted:
+
+```sh
+coded-kmeans benchmark --workers 300 --privacy-threshold 15 --fault-threshold 15 --rows 200000 --holders 4 \
+    --iterations 2 --paused-workers 15 --pause-seconds 5 --worker-memory 512 --json
+```
+
+The upload took 51 s, the job 181 s from the seal to the last download, and a worker at most 222 MiB. Other tests ran beside it.
+The default start, the default release rule and 20 iterations have not run at this size.

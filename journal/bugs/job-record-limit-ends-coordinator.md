@@ -11,4 +11,4 @@ State: fixed. Harm: hang or crash.
 - **Cost:** A limit of 50,000 batches.
 - **Test:** `tests/coordinator/test_record_limits.py::test_largest_job_record_fits_one_value`. It and
   `test_upload_beyond_the_batches_of_one_commit_is_refused` failed before the fix, and pass.
-  **The reproduction script has no verdict:** two runs on an overloaded machine were stopped during its 2,650 uploads.
+  The reproduction script passes on 60cf8fa. Its control was not run.
