@@ -94,9 +94,20 @@ def skip_cross_check(monkeypatch):
     return ["corrupt_dealer"]
 
 
+def advance_minority_of_clocks(monkeypatch):
+    """Only a clock that is ahead can pass a deadline early. The random skews include one only by chance."""
+    monkeypatch.setattr("tests.simulation.corruption.CLOCK_SKEWS_SECONDS", (400 * 86400,))
+    return ["skew_minority_of_clocks"]
+
+
+@pytest.mark.parametrize("seed", [seed for seed in SEEDS if draw_scenario(seed).has_cutoff])
+def test_minority_of_clocks_that_are_ahead_passes_no_deadline(monkeypatch, seed):
+    assert not run_with_faults(seed, *advance_minority_of_clocks(monkeypatch))[0]
+
+
 def trust_local_clock(monkeypatch):
     monkeypatch.setattr(ClusterClock, "has_time_passed", lambda clock, timestamp: clock.get_local_time() >= timestamp)
-    return ["skew_minority_of_clocks"]
+    return advance_minority_of_clocks(monkeypatch)
 
 
 @pytest.mark.parametrize(

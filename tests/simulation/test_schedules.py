@@ -157,7 +157,7 @@ def hide_pauses(monkeypatch):
 
 
 def keep_leases_of_partitioned_coordinator(monkeypatch):
-    monkeypatch.setattr(LeaseKeeper, "_exclude_partitioned", lambda _, live: live)
+    monkeypatch.setattr(LeaseKeeper, "_exclude_partitioned", lambda _, live, is_busy: live)
 
 
 def ignore_withdrawals(monkeypatch):
