@@ -6,4 +6,10 @@ Model-run tests and reviews of the fixes in 0.4.0 left these. [bugs.md](bugs.md)
 |---|---|
 | With five etcd members, two of which keep crashing, a new store took 99 s once and over 120 s once, on an overloaded machine. | Seen; 16 to 32 s in nine other runs |
 | `metadata backup` as root, during another process's paused write, may leave a SQLite file that belongs to root. | Read |
-| A closed job of release 0.2.0 with a `validating` upload waited after the upgrade for the one worker that was down, although every worker had 37 staged files. By reading, 0.3.0 renamed staged objects when it added commitments, so they count as lost. No fix was tried. | Seen twice on real processes |
+| A returning disk may still be trusted if fewer than Q holders of the latest generation report. | Read |
+| A delayed record may arrive between a worker's report and its fence. | Read |
+| Four or more unconfirmed replacements that return late, or a store that is rolled back and forward between replacements, may select the wrong placement. | Read |
+| With five etcd hosts, one down and the link between members 0 and 1 cut, the election of a token may stay at 2:2. | Read |
+| Receipts, replacements and blocked validations still require `minimum_sender_count` shares, although D + 1 with linear checksums are no loss. | Read |
+| Under restarts 0.9 s apart, a reseeding took about as long as the restarts lasted. Its tasks probably had their smallest size. | Seen twice, without a control |
+| One history logged 21 timeouts of attempts on an overloaded machine. | Seen once |
