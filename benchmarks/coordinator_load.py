@@ -145,7 +145,7 @@ class MockCluster:
     def __init__(self, directory: Path, config: ClusterConfig, data: SyntheticData, run_seconds: float) -> None:
         self._directory, self.config, self._data, self._run_seconds = directory, config, data, run_seconds
         self._layout = ShareLayout(config.group, data.create_job(1).parameters)
-        self._encoding = Encoding("0" * 32, encode_mask((1 << config.group_size) - 1))
+        self._encoding = Encoding("0" * 44, encode_mask((1 << config.group_size) - 1))
         self._job_id = secrets.token_hex(8)
         self.attempts: dict[bytes, MockAttempt] = {}
         configs = [load_config(path, WorkerConfig) for path in directory.glob("workers/*/config.toml")]

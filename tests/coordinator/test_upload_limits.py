@@ -126,7 +126,7 @@ def test_worker_keeps_half_of_its_disk_from_one_holder_across_a_restart():
 
     async def count_stored_shares(holder, first_key):
         handler = RequestHandler(CLUSTER, ShareStore(disk, lambda _: None), {}, int)
-        requests = [StoreShare("0" * 16, "upload", f"{first_key + index:032x}", "0" * 32) for index in range(30)]
+        requests = [StoreShare("0" * 16, "upload", f"{first_key + index:032x}", "0" * 44) for index in range(30)]
         calls = [handler.handle_request(holder, request, payload) for request in requests]
         outcomes = await asyncio.gather(*calls, return_exceptions=True)
         errors = [each for each in outcomes if isinstance(each, Exception)]

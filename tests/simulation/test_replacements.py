@@ -1,8 +1,11 @@
 """Replacements around a restart of the coordinator, and an outage or a loss of its store."""
 
+from unittest import mock
+
 import pytest
 
 from coded_kmeans.api.records import encode_record
+from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
 from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, Generation
 from coded_kmeans.errors import RefusedError, UnavailableError
 from tests.simulation.recovery import start_recovery_cluster
@@ -107,3 +110,30 @@ def test_idle_lease_moves_to_the_coordinator_that_can_repair_every_member():
             cluster.advance_time(4)
             cluster.call("admin", "replace_worker", 0)
             cluster.run_until(lambda: any("/rows-" in name for name in cluster.disks[6].objects))
+
+
+def test_last_shares_that_linear_checksums_can_repair_are_not_replaced():
+    with start_recovery_cluster(group_size=5, spare_count=1) as cluster:
+        job_id = cluster.create_job()
+        with mock.patch.object(GroupRepairer, "_choose_task", return_value=None):
+            with cluster.stop_machines(cluster.workers[:3]):
+                for disk in cluster.disks[:3]:
+                    disk.wipe()
+            cluster.advance_time(8)
+            with pytest.raises(RefusedError, match="are repaired"):
+                cluster.call("admin", "replace_worker", 4)
+        cluster.finish_job(job_id, "a")
+
+
+def test_lost_hosts_are_replaced_if_linear_checksums_can_repair_their_shares():
+    with start_recovery_cluster(group_size=5, spare_count=3) as cluster:
+        job_id = cluster.create_job()
+        cluster.run_until(lambda: cluster.count_copies("/rows-") == 5)
+        for machine in cluster.workers[:3]:
+            machine.kill()
+        cluster.advance_time(8)
+        with pytest.raises(UnavailableError, match="outcome is unknown"):
+            cluster.call("admin", "replace_worker", 0)
+        for index in (1, 2):
+            cluster.call("admin", "replace_worker", index)
+        cluster.finish_job(job_id, "a")

@@ -118,7 +118,7 @@ def build_request_matrix(cluster, job_id):
         (COORDINATOR, ListTasks(job_id), admin),
         (COORDINATOR, ReplaceWorker(99), admin),
         (COORDINATOR, AddRevocations((TOKEN,)), admin),
-        (WORKER, StoreShare(UNKNOWN_JOB, "upload", TOKEN, TOKEN), holder),
+        (WORKER, StoreShare(UNKNOWN_JOB, "upload", TOKEN, "0" * 44), holder),
         (WORKER, StoreShare(UNKNOWN_JOB, "centers", TOKEN, TOKEN), admin),
         (WORKER, ReadCenters(job_id, 1), holder),
         (WORKER, ReadLabels(job_id, 1, list_segment_names(cluster, HOLDER_A, job_id)), holder),
@@ -290,7 +290,7 @@ def test_coordinator_reads_and_writes_only_records():
 def test_invalid_field_values_are_refused(cluster):
     job_id = cluster.create_job()
     parameters, encodings = cluster.admin.get_status(job_id).parameters, (Encoding(TOKEN, b"\xff"),)
-    upload, share = BeginUpload(job_id, "other", 1, TOKEN), StoreShare(job_id, "upload", TOKEN, TOKEN)
+    upload, share = BeginUpload(job_id, "other", 1, TOKEN), StoreShare(job_id, "upload", TOKEN, "0" * 44)
     invalid_parameters = [
         *(
             replace(parameters, **{field: value})

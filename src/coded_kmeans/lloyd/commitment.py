@@ -22,15 +22,22 @@ DIGEST_SIZE = 4
 """The field elements of a digest, and of a salt."""
 ENCODING_ID_LENGTH = 44
 """Hexadecimal digits, as many as an object name has room for. A collision costs 2**88 hashes."""
+RANDOM_ID_LENGTH = 32
 
 
 def count_commitment_elements(group: GroupParameters) -> int:
     return (1 + group.size) * DIGEST_SIZE
 
 
-def get_staged_format(layout: ShareLayout, row_count: int) -> ObjectFormat:
+def has_commitment(encoding_id: str) -> bool:
+    """Return False for the random ids of release 0.2.0. Workers store no new share under one, which fixes its rows."""
+    return len(encoding_id) != RANDOM_ID_LENGTH
+
+
+def get_staged_format(layout: ShareLayout, row_count: int, encoding_id: str = "") -> ObjectFormat:
     rows_format = layout.get_format("rows", layout.count_blocks(row_count))
-    return ObjectFormat(PRIME_FIELD, (1, rows_format.element_count + count_commitment_elements(layout.group)))
+    commitment_count = count_commitment_elements(layout.group) if has_commitment(encoding_id) else 0
+    return ObjectFormat(PRIME_FIELD, (1, rows_format.element_count + commitment_count))
 
 
 def _compute_digest(share: Array, salt: Array) -> Array:
@@ -55,6 +62,8 @@ def open_commitment(
     encoding_id: str, staged_share: memoryview, group: GroupParameters, position: int
 ) -> memoryview | None:
     """Return the share of the rows in `staged_share`, or None unless `encoding_id` commits to it at `position`."""
+    if not has_commitment(encoding_id):
+        return staged_share
     elements, count = np.frombuffer(staged_share, PRIME_FIELD.dtype), count_commitment_elements(group)
     share, salt, digests = np.split(elements, [-count, DIGEST_SIZE - count])
     is_committed = _compute_encoding_id(digests) == encoding_id and np.array_equal(

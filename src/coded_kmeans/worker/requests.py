@@ -43,6 +43,7 @@ from coded_kmeans.coding.linear_checksum import TRAILER_BYTES, contradicts_trail
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError, PermissionDeniedError, UnavailableError
 from coded_kmeans.fields.field import Array
 from coded_kmeans.fields.prime import PRIME, PRIME_FIELD
+from coded_kmeans.lloyd.commitment import has_commitment
 from coded_kmeans.net.interface import Buffer, Identity
 from coded_kmeans.worker.shares import ShareStore
 
@@ -101,6 +102,8 @@ class RequestHandler:
         if not payload or len(payload) % 8 or np.frombuffer(payload, PRIME_FIELD.dtype).max() >= PRIME:
             raise InvalidInputError(f"the payload of {len(payload)} bytes is not an array of 8-byte field elements")
         if request.kind == "upload":
+            if not has_commitment(request.encoding_id):
+                raise InvalidInputError("the encoding_id of a segment must be a commitment to its shares")
             name = format_staged_name(request.job_id, owner.name, len(payload), request.key, request.encoding_id)
             self._check_quota(owner.name, name, len(payload))
         else:

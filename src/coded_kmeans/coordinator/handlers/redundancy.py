@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.records import CLUSTER_SCOPE, is_record_name
 from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.maintenance.losses import count_required_shares
 from coded_kmeans.coordinator.state.catalog import CREATION_KEY, JOB_PREFIX, TRANSACTION_SIZE, VERSION_KEY, Placement
 from coded_kmeans.errors import RefusedError, UnavailableError
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
@@ -15,12 +16,12 @@ LISTED_JOB_COUNT = 20
 def _iterate_confirmed_objects(context: Context, group_index: int) -> Iterator[tuple[str, int, int]]:
     """Yield the job id, the location mask and the share count for a repair, of each input and committed result."""
     for job_id, progress in context.view.stored_jobs.items():
-        needed_count = progress.layout.group.minimum_sender_count
         names: set[str | None] = set(progress.list_irreplaceable_inputs())
         for commit in progress.commits:
             names.update(commit.centers, commit.releases, commit.labels, [commit.counts])
         for name, live_object in progress.live_objects.items():
             if name in names and live_object.group_index == group_index:
+                needed_count = count_required_shares(context, name, live_object)
                 yield job_id, context.registry.location_masks.get(name, 0), needed_count
 
 

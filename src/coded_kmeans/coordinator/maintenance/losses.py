@@ -21,9 +21,9 @@ def _get_lacking_workers(context: Context, name: str, reporting_workers: int) ->
     return (reporting_workers | context.loss_reporters.get(name, 0)) & ~context.registry.location_masks.get(name, 0)
 
 
-def _count_required_shares(context: Context, name: str, live_object: LiveObject) -> int:
+def count_required_shares(context: Context, name: str, live_object: LiveObject) -> int:
     group = context.cluster.get_group(live_object.surplus_count)
-    progress = context.view.jobs.get(parse_object_name(name)[0]) if group.has_linear_checksums else None
+    progress = context.view.stored_jobs.get(parse_object_name(name)[0]) if group.has_linear_checksums else None
     if progress and progress.job.has_linear_checksums and is_validated_share_name(name):
         return group.degree + 1
     return group.minimum_sender_count
@@ -40,7 +40,7 @@ def _list_lost_names(context: Context, objects: Mapping[str, LiveObject], report
                 masks[each.group_index] & _get_lacking_workers(context, name, reporting_workers)
             ).bit_count()
         )
-        and cluster.group_size - missing_count < _count_required_shares(context, name, each)
+        and cluster.group_size - missing_count < count_required_shares(context, name, each)
     }
 
 

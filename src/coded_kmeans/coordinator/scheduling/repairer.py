@@ -31,8 +31,8 @@ from coded_kmeans.coordinator.state.catalog import TaskKey
 from coded_kmeans.coordinator.state.inventory_cache import InventoryCache, list_incomplete_objects
 from coded_kmeans.coordinator.state.progress import JobProgress, LiveObject, ReadyTask
 from coded_kmeans.coordinator.state.results import get_writable_mask, list_objects_without_quorum
+from coded_kmeans.coordinator.state.uploads.missing_shares import describe_staged_objects
 from coded_kmeans.fields.binary import BINARY_FIELD
-from coded_kmeans.lloyd.commitment import get_staged_format
 from coded_kmeans.mpc.runtime.messages import build_mask
 
 NEEDED_SCAN_SECONDS = 0.05
@@ -358,10 +358,7 @@ class GroupRepairer:
         return not has_input_quorum(self._context, validation.group_index, cast(ValidateTask, validation.task))
 
     def _get_staged_objects(self, progress: JobProgress, validation: ReadyTask) -> dict[str, LiveObject]:
-        task = cast(ValidateTask, validation.task)
-        formats = [get_staged_format(progress.layout, row_count) for row_count in task.row_counts]
-        objects = [LiveObject(self._group_index, each, validation.group.surplus_count) for each in formats]
-        return dict(zip(task.inputs, objects, strict=True))
+        return describe_staged_objects(progress.layout, self._group_index, cast(ValidateTask, validation.task))
 
     async def repair_staged_forever(self) -> None:
         """Each repair serves one validation, so that a failure is attributed to one upload."""

@@ -1,10 +1,21 @@
 """The shares that a complete upload needs for its acknowledgement, and that its group cannot repair now."""
 
+from coded_kmeans.api.objects import parse_encoding_id
+from coded_kmeans.api.tasks import ValidateTask
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.progress import JobProgress, LiveObject
 from coded_kmeans.coordinator.state.uploads.staging import Staging
 from coded_kmeans.lloyd.commitment import get_staged_format
+from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.mpc.runtime.messages import build_mask
+
+
+def describe_staged_objects(layout: ShareLayout, group_index: int, task: ValidateTask) -> dict[str, LiveObject]:
+    surplus_count = layout.group.surplus_count
+    return {
+        name: LiveObject(group_index, get_staged_format(layout, row_count, parse_encoding_id(name)), surplus_count)
+        for name, row_count in zip(task.inputs, task.row_counts, strict=True)
+    }
 
 
 def list_unrepairable_objects(context: Context, progress: JobProgress, staging: Staging) -> dict[str, LiveObject]:
@@ -16,10 +27,7 @@ def list_unrepairable_objects(context: Context, progress: JobProgress, staging: 
         if validation.number in progress.finished_validations:
             objects |= {name: progress.live_objects[name] for name in task.outputs}
         else:
-            objects |= {
-                name: LiveObject(group_index, get_staged_format(progress.layout, row_count), group.surplus_count)
-                for name, row_count in zip(task.inputs, task.row_counts, strict=True)
-            }
+            objects |= describe_staged_objects(progress.layout, group_index, task)
     usable = [build_mask(context.list_usable_workers(index)) for index in range(context.cluster.group_count)]
     return {
         name: each

@@ -69,7 +69,7 @@ class Staging(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         return f"{self.staging_id}{index:016x}"
 
     def format_staged_name(self, layout: ShareLayout, index: int, encoding_id: str) -> str:
-        byte_count = get_staged_format(layout, self.segments[index][1]).byte_count
+        byte_count = get_staged_format(layout, self.segments[index][1], encoding_id).byte_count
         key = self.format_segment_key(index)
         return format_staged_name(self.upload.job_id, self.holder, byte_count, key, encoding_id)
 
