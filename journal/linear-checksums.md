@@ -28,8 +28,8 @@ Before, a flip between their receipt and their write gave a wrong share under a 
 
 ## What it cannot do
 
-- Shares of earlier releases have no checksum, and for them the two states with the same bytes remain. They are repaired as before. The coordinator remembers
-  only in memory that one of their repairs has failed.
+- Shares of earlier releases have no checksum, and for them the two states with the same bytes remain. They are repaired as before, unless the metadata
+  records that one of their repairs has failed.
 - Whoever changes a share and recomputes its linear checksum too is not detected by D + 1 senders. That is a deliberate deviation. A MAC under a shared secret key would
   detect it, at the price of a product in every task.
 - With S shares of Q lost and one more wrong, D right shares remain. The object is then reported as lost.

@@ -7,4 +7,4 @@ State: fixed. Harm: lost data.
 - **Cause:** Release 0.3.0 added commitments, which changed the size in the names of staged shares, so earlier ones counted as lost. Its upgrade step is to repeat unfinished uploads, which a closed job refuses.
 - **Fix:** An encoding id of 32 digits names a share without a commitment, which is validated and repaired as such. Workers store no new segment under such an id, so a holder can neither avoid the commitment nor change those rows after the cutoff.
 - **Cost:** None.
-- **Test:** `tests/upgrade/test_validating_upload.py` failed before the fix, with and without a repair. A real upgrade from 27bf4e7 with a closed, validating job and one worker down gives the exact result.
+- **Test:** `tests/upgrade/test_validating_upload.py` failed before the fix, with and without a repair. A real upgrade from 27bf4e7 with a closed, validating job and one worker down gives the exact result, and timed out before.

@@ -125,7 +125,8 @@ def test_job_finishes_if_a_conversion_runs_out_of_pivot_owners(monkeypatch, is_p
     assert stopped_owners
 
 
-def test_shares_that_failed_one_repair_are_not_repaired_from_too_few_to_check_them():
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_shares_that_failed_one_repair_are_not_repaired_from_too_few_to_check_them(has_failover):
     with start_recovery_cluster(group_size=4) as cluster:
         with cluster.stop_machines([cluster.workers[3]]):
             cluster.create_job()
@@ -134,6 +135,8 @@ def test_shares_that_failed_one_repair_are_not_repaired_from_too_few_to_check_th
         counts = cluster.coordinators[0].service._context.suspects.inconsistency_counts
         cluster.run_until(lambda: counts[0])
         cluster.workers[0].kill()
+        if has_failover:
+            cluster.restart_coordinators(cluster.save_store())
         cluster.advance_time(20)
         assert cluster.count_copies("/rows-") == 3
 

@@ -28,10 +28,12 @@ from coded_kmeans.coordinator.scheduling.fault_handler import FaultHandler
 from coded_kmeans.coordinator.scheduling.repair_runner import Repair, RepairRunner
 from coded_kmeans.coordinator.scheduling.retry_policy import FULL_SWEEP_COUNT, GiveUp, RetryPolicy, Slack
 from coded_kmeans.coordinator.state.catalog import TaskKey
+from coded_kmeans.coordinator.state.inconsistent_objects import read_inconsistent_names, write_inconsistent_names
 from coded_kmeans.coordinator.state.inventory_cache import InventoryCache, list_incomplete_objects
 from coded_kmeans.coordinator.state.progress import JobProgress, LiveObject, ReadyTask
 from coded_kmeans.coordinator.state.results import get_writable_mask, list_objects_without_quorum
 from coded_kmeans.coordinator.state.uploads.missing_shares import describe_staged_objects
+from coded_kmeans.errors import UnavailableError
 from coded_kmeans.fields.binary import BINARY_FIELD
 from coded_kmeans.mpc.runtime.messages import build_mask
 
@@ -79,7 +81,6 @@ class GroupRepairer:
         self._target_failures: dict[int, tuple[float, float]] = {}
         """By worker index: the time of the latest failure, and the delay of background repairs."""
         self._inconsistent_names: set[str] = set()
-        """The objects of a repair that had enough senders to detect a wrong share, and failed a check."""
         self._stalled_validations: set[TaskKey] = set()
         self._failure_times: dict[str, float] = {}
         """When each object's repair last failed its checks with no remedy left, for example on a faulty target."""
@@ -230,6 +231,20 @@ class GroupRepairer:
             context.list_dispensable_workers(group_index),
         )
 
+    async def _requires_stored_checksums(self, task: RepairTask, group: GroupParameters) -> bool:
+        if group.minimum_sender_count <= len(task.senders) < group.checked_sender_count:
+            try:
+                names = await read_inconsistent_names(self._context.catalog, task.element_counts)
+            except UnavailableError:
+                return True
+            self._inconsistent_names |= names
+        return any(len(task.senders) < self._count_needed_senders(name, group) for name in task.element_counts)
+
+    async def _store_consistency(self, task: RepairTask, group: GroupParameters, is_inconsistent: bool) -> None:
+        if group.minimum_sender_count < group.checked_sender_count:
+            names = sorted(self._inconsistent_names.intersection(task.element_counts))
+            await write_inconsistent_names(self._context.catalog, names, is_inconsistent)
+
     async def _start_task(self, runner: RepairRunner, task: RepairTask, validation: ReadyTask | None = None) -> None:
         targets = build_mask(map(self._context.get_members(self._group_index).__getitem__, task.targets))
         await runner.run_repair(
@@ -257,9 +272,7 @@ class GroupRepairer:
         if has_checksums or task.checks_degree or group.minimum_sender_count < group.decoding_count:
             task = replace(task, senders=self._list_awaited_senders(task, group, senders - omitted))
         if has_checksums:
-            is_unchecked = any(
-                len(task.senders) < self._count_needed_senders(name, group) for name in task.element_counts
-            )
+            is_unchecked = await self._requires_stored_checksums(task, group)
             task = replace(task, has_checksums=True, requires_stored_checksums=is_unchecked)
         repair.attempt = attempt = Attempt(
             context.registry,
@@ -285,6 +298,7 @@ class GroupRepairer:
         if isinstance(outcome, Success) or outcome.kind != "inconsistent":
             self._record_target_outcomes(attempt, task)
         if isinstance(outcome, Success):
+            await self._store_consistency(task, group, is_inconsistent=False)
             for name in task.element_counts:
                 self._failure_times.pop(name, None)
                 self._inconsistent_names.discard(name)
@@ -295,6 +309,7 @@ class GroupRepairer:
             self._inconsistent_names = set(
                 filter(self._get_live_object, {*self._inconsistent_names, *task.element_counts})
             )
+            await self._store_consistency(task, group, is_inconsistent=True)
         logger.warning("repair abandoned: %s", outcome.reason)
         if outcome.kind == "stalled":
             self._links.start_avoidance()
