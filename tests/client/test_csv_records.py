@@ -135,6 +135,16 @@ def test_tsv_that_is_truncated_inside_quotes_is_refused(read_records, lines):
         read_records("x\ty\tid\n" + lines)
 
 
+@pytest.mark.parametrize(
+    "lines",
+    ['"T1"\t1\t2\t"ALDI"\n"T2"\t3\t5\t"5" disk"\n', 'T1\t1\t2\t"Best" Pizza\n"T""2"\t3\t5\tALDI\n'],
+    ids=["quoted texts", "later escaped quote"],
+)
+def test_malformed_quote_in_a_tsv_with_quoting_is_refused(read_records, lines):
+    with pytest.raises(InvalidInputError, match="malformed quoting"):
+        read_records("id\tx\ty\tnote\n" + lines)
+
+
 @pytest.mark.parametrize("field", ['"Best" Pizza', '"Best Pizza\n', '"Best Pizza\r'])
 def test_unquoted_tsv_with_a_quote_in_its_last_line_is_read(read_records, field):
     assert read_records(f"x\ty\tid\n1\t2\t{field}") == [(field.strip(), 1, 2)]

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from coded_kmeans import InvalidInputError
+from coded_kmeans.client.sources import csv_footers
 from coded_kmeans.client.sources.source_files import open_sources
 
 ROWS = np.random.default_rng(5).lognormal(3, 1, (60, 2)).round(2)
@@ -242,4 +243,58 @@ def test_loose_sums_in_most_parts_are_totals_only_at_one_position(tmp_path):
     contents = [format_rows(np.outer(part, [9.99, 10.8262]), "T{}") for part in parts]
     assert count_rows(tmp_path, contents) == 25
     with pytest.raises(InvalidInputError, match="sum of other rows"):
-        count_rows(tmp_path, [*contents[:2], *contents[-1:] * 3])
+        count_rows(tmp_path, [*contents[:2], *[format_rows(np.outer([1, 1, 2, 3, 7], [9.99, 10.8262]), "T{}")] * 3])
+
+
+@pytest.mark.parametrize("quantities", [[1, 2, 3, 4, 4], [3, 3, 4, 1, 3], [1, 3, 4, 2, 2]])
+def test_small_upload_of_list_prices_is_read(tmp_path, quantities):
+    content = format_rows(np.outer(np.array(quantities) * 9.99, [1, 1.0837, 161.23]), "T{}")
+    assert count_rows(tmp_path, [content], "id,x,y,z") == 5
+
+
+def compute_weighted_means(rows):
+    return np.average(rows, 0, np.arange(len(rows)))
+
+
+@pytest.mark.parametrize(
+    ("sections", "summarize"),
+    [
+        ([LONG_ROWS[:600]], compute_weighted_means),
+        (np.split(COUNTS[:18], 3), compute_weighted_means),
+        ([ROWS], lambda rows: 1.2 * rows.sum(axis=0)),
+    ],
+    ids=["near the means", "more decimals", "above all records"],
+)
+def test_last_label_with_values_that_cannot_be_recomputed_is_refused(tmp_path, sections, summarize):
+    content = "".join(format_rows(rows) + format_rows(summarize(rows), "Total") for rows in sections)
+    with pytest.raises(InvalidInputError, match="label of a line of totals"):
+        count_rows(tmp_path, [content])
+
+
+@pytest.mark.parametrize("rows", [ROWS, LONG_ROWS[:301], LONG_ROWS.reshape(-1, 6)], ids=["even", "odd", "sampled"])
+def test_unlabelled_row_of_medians_is_refused(tmp_path, monkeypatch, rows):
+    monkeypatch.setattr(csv_footers, "MAXIMUM_SAMPLE_VALUE_COUNT", 5000)
+    header, medians = ",".join(["id", *"uvwxyz"[: rows.shape[1]]]), np.median(rows, axis=0)
+    with pytest.raises(InvalidInputError, match=rf"row {len(rows)} .*medians"):
+        count_rows(tmp_path, [format_rows([*rows, medians])], header)
+    assert count_rows(tmp_path, [format_rows([*rows[:-9], medians, *rows[-9:], medians])], header) == len(rows) + 2
+
+
+@pytest.mark.parametrize("function", [np.median, np.min, np.max, np.std, partial(np.var, ddof=1)])
+def test_other_statistics_of_sections_are_refused(tmp_path, function):
+    with pytest.raises(InvalidInputError, match=r"row 122 .*standard deviations"):
+        count_rows(tmp_path, [format_sections(LONG_ROWS[:240].reshape(3, 40, 4), function)], "id,w,x,y,z")
+
+
+@pytest.mark.parametrize("line", ["7-ELEVEN,\n", "TOTAL,60.00\n", "7-ELEVEN,60.00\n"])
+def test_rare_merchant_with_nulls_or_a_mean_in_one_of_many_parts_is_read(tmp_path, line):
+    contents = [format_rows(rows, "ALDI") for rows in LONG_ROWS[:300, :1].reshape(60, 5, 1)]
+    contents[:2] = "LIDL,20.05\nALDI,99.95\nALDI,41.27\nALDI,78.73\n" + line, "LIDL,3.17\nALDI,\nALDI,8.41\n"
+    assert count_rows(tmp_path, contents, "merchant,x") == 298
+    with pytest.raises(InvalidInputError, match="row 4 "):
+        count_rows(tmp_path, contents[:1] * 30, "merchant,x")
+
+
+def test_label_that_names_no_merchant_is_refused_with_an_id_at_the_end(tmp_path):
+    with pytest.raises(InvalidInputError, match=r"row 60 .*label"):
+        count_rows(tmp_path, [format_rows(ROWS, "{},ALDI") + "60,Grand Total,9.5,3\n"], "id,merchant,x,y")

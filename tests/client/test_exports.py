@@ -145,12 +145,17 @@ def test_ids_of_a_polars_frame_are_saved(tmp_path, ids, expected):
     assert save_ids(pl.DataFrame(FEATURES | {"id": ids}), tmp_path) == expected
 
 
-def test_128_bit_column_of_a_parquet_file_is_refused_only_as_the_id(tmp_path):
-    path = tmp_path / "a.parquet"
-    pl.DataFrame(FEATURES | {"id": ["a", "b"], "large": pl.Series([1, 2], dtype=pl.Int128)}).write_parquet(path)
-    assert save_ids(path, tmp_path) == ["a", "b"]
-    with pytest.raises(InvalidInputError, match="id column 'large'"):
-        save_ids(path, tmp_path, "large")
+@pytest.mark.parametrize(
+    ("values", "dtype"),
+    [([-(2**127), 74123456789012345678901], pl.Int128), ([0, 2**128 - 2], pl.UInt128), ([None, -1], pl.Int128)],
+)
+def test_128_bit_ids_of_a_parquet_file_are_saved_as_text(tmp_path, values, dtype):
+    paths = [tmp_path / "a.parquet", tmp_path / "b.parquet"]
+    columns = FEATURES | {"id": ["a", "b"], "nested": [{"p": 1, "q": 2}] * 2}
+    pl.DataFrame(columns | {"Large": pl.Series(values, dtype=dtype)}).write_parquet(paths[0])
+    pl.DataFrame(columns | {"large": [7, -8]}).write_parquet(paths[1])
+    assert save_ids(paths[0], tmp_path) == ["a", "b"]
+    assert save_ids(paths, tmp_path, "large") == [None if each is None else str(each) for each in [*values, 7, -8]]
 
 
 @pytest.mark.parametrize(

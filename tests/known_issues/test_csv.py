@@ -48,15 +48,16 @@ def test_last_record_with_a_word_as_its_id_is_read(tmp_path):
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/partial-summaries-are-read.md")
-def test_unlabelled_row_of_medians_is_refused(tmp_path):
+def test_subtotal_with_an_id_and_one_sum_is_refused(tmp_path):
     with pytest.raises(InvalidInputError):
-        count_rows(tmp_path, [format_rows([*ROWS, np.median(ROWS, axis=0)])])
+        count_rows(tmp_path, [format_rows([*ROWS[:30], [ROWS[:30, 0].sum(), 12.5], *ROWS[30:]], "T{}")])
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/totals-of-0-3-0-are-read.md")
-def test_weighted_mean_with_the_name_of_a_merchant_is_refused(tmp_path):
+def test_weighted_mean_with_an_id_and_the_name_of_a_merchant_is_refused(tmp_path):
+    content = format_rows(ROWS, "{},ALDI") + format_rows(np.average(ROWS, 0, np.arange(60)), "60,TOTAL")
     with pytest.raises(InvalidInputError):
-        count_rows(tmp_path, [format_rows(ROWS) + format_rows(np.average(ROWS, 0, np.arange(60)), "Total")])
+        count_rows(tmp_path, [content], "id,merchant,x,y")
 
 
 @pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="a trailer with the row count has the same bytes")

@@ -7,6 +7,7 @@ therefore receives only blocks in which every quoted field is closed directly be
 import re
 import sys
 from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager
 from typing import BinaryIO, NamedTuple
 
 import numpy as np
@@ -20,7 +21,8 @@ ZERO_RANGE_CAUSE = "has a range of NUL bytes, so the file is damaged or incomple
 # Repeated groups are atomic, not possessive: Python 3.11.2 keeps the text of a failed last repetition of the latter.
 _DOUBLED_CONTENT = rb'[^"]*+(?>(?:""[^"]*+)*)'
 _BACKSLASH_CONTENT = rb'[^"\\]*+(?>(?:\\[\s\S][^"\\]*+)*)'
-_ESCAPED_TSV_FIELD = re.compile(rb'"(?<![^\t\r\n]")[^"\t\r\n]*+(?>(?:""[^"\t\r\n]*+)+)"[\t\r\n]')
+_ESCAPED_TSV_FIELD = re.compile(rb'"(?<![^\t\r\n]")[^"\t\r\n]*+(?>(?:""[^"\t\r\n]*+)+)"(?![^\t\r\n])')
+_QUOTED_TSV_FIELD = re.compile(rb'"(?<![^\t\r\n]")[^"\t\r\n]*+"(?![^\t\r\n])')
 
 BitMask = NDArray[np.uint64]
 """Bit i % 64 of word i // 64 describes byte i."""
@@ -174,14 +176,20 @@ class RecordSplitter:
         return Block(lines[:byte_count], bool((line_ends & is_quoted).any()))
 
 
-def is_unquoted_tsv(file: BinaryIO) -> bool:
-    """Return whether a malformed quote, which truncation does not explain, precedes every field with escaped quotes."""
-    for block in RecordSplitter("\t").read_blocks(file):
-        if isinstance(block, RecordError):
-            return not isinstance(block, TruncatedRecordError)
-        if _ESCAPED_TSV_FIELD.search(block.data):
-            break
-    return False
+def is_unquoted_tsv(open_file: Callable[[], AbstractContextManager[BinaryIO]]) -> bool:
+    """Return whether the file has a malformed quote that truncation does not explain, and no evidence of quoting."""
+    with open_file() as file:
+        error = next((each for each in RecordSplitter("\t").read_blocks(file) if isinstance(each, RecordError)), None)
+    if error is None or isinstance(error, TruncatedRecordError):
+        return False
+    line_count = quoted_field_count = 0
+    with open_file() as file:
+        while data := file.read(BLOCK_BYTES) + file.readline(MAXIMUM_RECORD_BYTES):
+            if _ESCAPED_TSV_FIELD.search(data):
+                return False
+            line_count += len(data.splitlines())
+            quoted_field_count += len(_QUOTED_TSV_FIELD.findall(data))
+    return 2 * quoted_field_count <= line_count
 
 
 def _find_bytes(values: NDArray[np.uint8], targets: bytes) -> BitMask:

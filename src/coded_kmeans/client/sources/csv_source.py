@@ -69,8 +69,7 @@ class CsvSource(TableSource):
         """Databases write tab-separated text without quoting. That is decided for the whole file."""
         if self._header.delimiter != "\t" or b'"' in self._header_bytes:
             return False
-        with self._open_file() as file:
-            return is_unquoted_tsv(file)
+        return is_unquoted_tsv(self._open_file)
 
     @contextmanager
     def _open_file(self) -> Iterator[BinaryIO]:

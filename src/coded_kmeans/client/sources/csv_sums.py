@@ -27,9 +27,14 @@ EVALUATED_CANDIDATE_COUNT = 3
 RELATIVE_TOLERANCE = 1e-4
 AVERAGE_TOLERANCE = 0.25
 """The deviation of a weighted mean from the mean, as a fraction of the feature's mean absolute deviation."""
+AVERAGE_QUANTILE = 0.25
+"""At most this fraction of the records is as near to the means as a weighted mean."""
 MAXIMUM_ROUNDING_FRACTION = 0.02
 ROUNDING_ERROR_UNITS = 0.51
 """Half a unit of the last decimal, with a margin for the binary representation."""
+MINIMUM_UNIT_FRACTION = 0.005
+"""A value that is this far from a multiple of a decimal unit has further decimals."""
+MAXIMUM_MULTIPLE = 20
 SIGNIFICANT_DIGIT_COUNT = 12
 MINIMUM_INDEPENDENT_FRACTION = 0.05
 CLOSE_PROBABILITY = 1e-3
@@ -78,6 +83,10 @@ def _find_resolutions(rows: Values) -> tuple[Values, Values]:
     return np.maximum(divisors, 1) / scales, np.minimum(np.gcd(divisors, 10**SIGNIFICANT_DIGIT_COUNT) / scales, 1)
 
 
+def find_decimal_units(rows: Values) -> Values:
+    return _find_resolutions(rows)[1]
+
+
 def is_rounded_copy(row: Values, values: Values, sample: Values) -> bool:
     """Return whether `row` has `values`, up to its last decimal or that of `sample`. A null equals any value."""
     units = np.maximum(_find_resolutions(sample)[1], _find_resolutions(row[np.newaxis])[1])
@@ -87,6 +96,10 @@ def is_rounded_copy(row: Values, values: Values, sample: Values) -> bool:
 def _compute_means(rows: Values) -> Values:
     is_finite = np.isfinite(rows)
     return np.asarray(rows.sum(axis=0, where=is_finite) / np.maximum(is_finite.sum(axis=0), 1))
+
+
+def _compute_medians(rows: Values) -> Values:
+    return np.asarray(np.nanmedian(np.where(np.isnan(rows).all(axis=0), 0, rows), axis=0))
 
 
 def _compute_spreads(rows: Values) -> Values:
@@ -112,6 +125,16 @@ def _estimate_grid_steps(rows: Values) -> Values:
     return np.asarray(np.where(is_constant & (maxima != 0), abs(maxima), steps))
 
 
+def _find_rounded_steps(rows: Values, units: Values) -> Values:
+    """Return the step of each feature whose values are its small multiples rounded to `units`, and otherwise 0."""
+    ordered = np.sort(np.where(np.isfinite(rows), abs(rows), 0), axis=0)
+    gaps = np.diff(ordered, axis=0, prepend=0)
+    multiples = np.rint(ordered / gaps.min(axis=0, where=gaps * MINIMUM_UNIT_FRACTION > units, initial=np.inf))
+    steps = ordered[-1] / multiples[-1]
+    is_on_grid = (abs(ordered - multiples * steps) <= units).all(axis=0)
+    return np.asarray(np.where(is_on_grid & (multiples[-1] <= MAXIMUM_MULTIPLE), steps, 0))
+
+
 def _combine_probabilities(probabilities: Values, sample: Values, mismatch_count: int) -> tuple[float, int]:
     """Return the probability that any set of features matches as closely, and the number of independent close matches.
 
@@ -125,6 +148,44 @@ def _combine_probabilities(probabilities: Values, sample: Values, mismatch_count
     factors = np.where(residuals > MINIMUM_INDEPENDENT_FRACTION, np.fmin(probabilities[indexes] / residuals, 1), 1)
     products = np.cumprod(factors * (1 + mismatch_count / np.arange(1, len(indexes) + 1)) ** 2)
     return float(products.min()), int(np.count_nonzero(factors <= CLOSE_PROBABILITY))
+
+
+def _is_imputed(row: Values, records: Values, value_probabilities: Values) -> NDArray[np.bool_]:
+    """Return which values of `row` occur in `records` far more often than their probabilities explain."""
+    return np.asarray(~(np.count_nonzero(records == row, axis=0) <= 2 + 10 * len(records) * value_probabilities))
+
+
+def estimate_match_probability(row: Values, statistics: Values, records: Values, spreads: Values) -> float:
+    """Return the probability that a record is as close to `statistics` as `row` is, in every feature.
+
+    Dependence is measured on ranks, because a monotonic function of a median or an extreme is one too.
+    """
+    deviations, divisors = abs(row - statistics), _find_resolutions(records[-KEPT_ROW_COUNT:])[0]
+    widths = np.max([2 * deviations, divisors, _estimate_grid_steps(records)], axis=0)
+    frequencies = (np.sum(abs(records - statistics) <= deviations, axis=0) - 1) / np.isfinite(records).sum(axis=0)
+    is_evidence = (row != 0) & ~_is_imputed(row, np.vstack([records, row]), divisors / (2 * spreads))
+    probabilities = np.where(is_evidence, np.fmin(np.maximum(widths / (2 * spreads), frequencies), 1), 1)
+    columns = records[-REFERENCE_ROW_COUNT:].T
+    ranks = np.column_stack([np.searchsorted(np.sort(column), column) for column in columns])
+    return _combine_probabilities(probabilities, ranks - ranks.mean(axis=0), 0)[0]
+
+
+def _find_approximate_summaries(candidates: Candidates, records: Values) -> NDArray[np.bool_]:
+    """Return which rows may have statistics that cannot be recomputed, such as weighted means.
+
+    They are near the means or the medians, have more decimals than `records`, or exceed them in most features.
+    """
+    _, rows, sums, counts, _ = candidates
+    spreads, units = _compute_spreads(records), find_decimal_units(records)
+    is_average, medians = np.zeros(len(rows), bool), _compute_medians(records)
+    for row_averages, record_averages in ((sums / counts, _compute_means(records)), (medians, medians)):
+        limit = np.quantile(_compute_means((abs(records - record_averages) / spreads).T), AVERAGE_QUANTILE)
+        is_average |= _compute_means((abs(rows - row_averages) / spreads).T) < min(limit, AVERAGE_TOLERANCE)
+    magnitudes = np.fmax.reduce(abs(records))
+    is_rounded = (magnitudes > 0) & (magnitudes < units * 10 ** (SIGNIFICANT_DIGIT_COUNT - 2))
+    has_more_decimals = (is_rounded & (abs(rows / units - np.rint(rows / units)) > MINIMUM_UNIT_FRACTION)).any(axis=1)
+    is_largest = 2 * np.sum(abs(rows) > magnitudes, axis=1) > np.isfinite(rows).sum(axis=1)
+    return np.asarray(is_average | has_more_decimals | is_largest)
 
 
 def _evaluate_candidate(candidate: Candidates, sample: Values, other_rows: Values, reference_rows: Values) -> Match:
@@ -143,8 +204,10 @@ def _evaluate_candidate(candidate: Candidates, sample: Values, other_rows: Value
     densities = (1 + ((row - means) / spreads) ** 2) ** -1.5 / (2 * spreads)  # Student's t, 2 degrees of freedom.
     widths = np.maximum(2 * abs(row - sums / denominators), divisors)
     grid_widths = np.maximum(widths, _estimate_grid_steps(all_rows) / denominators)
+    if trial_count > 1:  # Inside a file, a multiple of a converted list price is often a sum.
+        widths = np.maximum(widths, _find_rounded_steps(np.vstack([sample, row]), units))
     repetition_counts = np.count_nonzero(reference_rows == row, axis=0)
-    is_evidence &= is_sum | (repetition_counts <= 2 + 10 * len(reference_rows) * divisors * densities)
+    is_evidence &= is_sum | ~_is_imputed(row, reference_rows, divisors * densities)
     by_digits, on_grid = np.where(is_evidence, np.fmin(np.array([widths, grid_widths]) * densities, 1), 1)
     # A common value matches as often as it occurs. The candidate does not count, nor does one copy of a total.
     copy_counts = repetition_counts + np.count_nonzero(other_rows == row, axis=0) - 2
@@ -251,6 +314,8 @@ class SumSearch:
         """Those of the first labelled rows that match the rows since the preceding labelled row in any feature."""
         self.label_sum_counts = np.zeros(feature_count)
         """By feature, the number of labelled rows that have the sum of those rows."""
+        self.approximate_summary_count = 0
+        """The number of labelled rows whose values are plausible for a summary line."""
 
     @np.errstate(all="ignore")
     def add_rows(
@@ -270,6 +335,10 @@ class SumSearch:
         section_starts = np.append(self._label_end - self.row_count, label_indexes + 1)
         has_match = ((is_sum | is_mean) & (labelled.rows != 0) & (counts > 1)).any(axis=1)
         self.label_sum_counts += (is_sum & (labelled.rows != 0) & (counts > 1)).sum(axis=0)
+        if 0 < len(label_indexes) < len(rows) + len(self._tail) - 1:
+            records = np.delete(rows, label_indexes, axis=0)[-REFERENCE_ROW_COUNT:]
+            records = records if len(records) >= KEPT_ROW_COUNT else np.concatenate([self._tail, records])
+            self.approximate_summary_count += int(_find_approximate_summaries(labelled, records).sum())
         for position in np.flatnonzero(has_match)[: EDGE_ROW_COUNT - len(self.label_matches)].tolist():
             index = int(label_indexes[position])
             terms = self._select_terms(rows[:index], index - section_starts[position])
@@ -358,7 +427,7 @@ class SumSearch:
     def ends_near_averages(self) -> bool:
         """Return whether the last row may have weighted means or medians, which cannot be recomputed."""
         (sums, counts), row = self.totals, self._tail[-1]
-        medians = np.nanmedian(np.where(np.isnan(self.reference_rows).all(axis=0), 0, self.reference_rows), axis=0)
+        medians = _compute_medians(self.reference_rows)
         tolerances = AVERAGE_TOLERANCE * _compute_spreads(self.reference_rows) + RELATIVE_TOLERANCE * abs(row)
         return any(not (abs(row - averages) > tolerances).any() for averages in (sums / counts, medians))
 

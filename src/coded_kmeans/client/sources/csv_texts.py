@@ -49,6 +49,8 @@ class Texts(NamedTuple):
     has_reserved_label: Mask
     ends_in_margin: bool = False
     ends_in_index_label: bool = False
+    ends_in_whole_label: bool = False
+    """Whether a field of the last row is a label without other words."""
 
 
 def describe_texts(table: pa.Table, text_indexes: list[int]) -> Texts:
@@ -69,13 +71,11 @@ def describe_texts(table: pa.Table, text_indexes: list[int]) -> Texts:
                 texts.has_label[has_label] = True
                 texts.has_reserved_label[match_fields(column, _RESERVED_LABEL_PATTERN)] = True
     columns = [table[index].cast(pa.binary()) for index in text_indexes if texts.has_label[-1]]
+    label_columns = [column for column in columns if match_fields(column[-1:], _INDEX_LABEL_PATTERN)[0]]
     return texts._replace(
         ends_in_margin=any(match_fields(column[-1:], _MARGIN_PATTERN)[0] for column in columns),
-        ends_in_index_label=any(
-            match_fields(column[-1:], _INDEX_LABEL_PATTERN)[0]
-            and len(column.unique()) == len(column) >= MINIMUM_INDEX_ROW_COUNT
-            for column in columns
-        ),
+        ends_in_index_label=any(len(each.unique()) == len(each) >= MINIMUM_INDEX_ROW_COUNT for each in label_columns),
+        ends_in_whole_label=bool(label_columns),
     )
 
 

@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from coded_kmeans.client.sources.csv_footers import FooterSearch
 from coded_kmeans.client.sources.csv_records import RecordError
 from coded_kmeans.client.sources.csv_statistics import OUTLIER_RATIO, FileStatistics, Outliers
 from coded_kmeans.client.sources.csv_sums import (
@@ -42,6 +43,10 @@ DECISIVE_PROBABILITY = 1e-6
 """For an upload. It is divided among the files."""
 LABEL_PROBABILITY = 1e-4
 """The limit for the values, and that for the positions, of all labelled rows of an upload together."""
+ISOLATED_FILE_RATIO = 50
+"""Suspects are isolated if the upload has this many files for each. An exporter writes summary lines to most files."""
+ISOLATED_PROBABILITY = 1e-5
+"""The limit for isolated suspects whose texts may be the names of merchants."""
 LOOSE_PROBABILITY = 1e-2
 """The limit on `digit_probability` for a complete match that counts together with other evidence."""
 SMALL_COUNTS = 1, 2, 3
@@ -49,7 +54,7 @@ SMALL_COUNTS = 1, 2, 3
 UPLOAD_EDGE_ROW_COUNT = 3
 """This many rows at each end of a file are also compared with the rows of all files."""
 _SUM_CAUSE = "equals the mean or the sum of other rows, like a line of totals"
-_STATISTIC_CAUSE = "has the extremes, variances or standard deviations of the preceding rows, like a summary line"
+_STATISTIC_CAUSE = "has the medians, extremes, variances or standard deviations of preceding rows, like a summary line"
 _LABEL_CAUSE = "has the label of a line of totals and also its values or its missing fields"
 _SHAPE_CAUSE = "has a count, a sum or a mean of other rows and a text unlike theirs, like a trailer or a line of totals"
 _CAPTION_CAUSE = "has a word in place of an id or a date and no other text, like a line of totals"
@@ -78,9 +83,14 @@ class _Suspect:
     is_margin: bool = False
     has_index_label: bool = False
     has_match: bool = False
-    has_close_match: bool = False
+    probability: float = 1.0
+    """That of its closest match."""
     row_count: int = 1
     """It stands for this many rows of its shape."""
+
+    @property
+    def has_close_match(self) -> bool:
+        return self.probability <= CLOSE_PROBABILITY
 
     def has_evidence(self) -> bool:
         return self.has_label or self.is_null or self.is_caption or self.has_match
@@ -101,6 +111,9 @@ class FileEvidence(NamedTuple):
     outliers: Outliers
     label_matches: list[Match]
     label_sum_counts: Values
+    null_row_count: int
+    ends_in_approximate_summary: bool
+    """Whether the last row has a whole label, and most labelled rows have plausible values for a summary line."""
 
 
 class UploadTotals:
@@ -141,6 +154,7 @@ class UploadTotals:
             self._find_outlying_sums(),
             self._find_labelled_matches(),
             self._find_labelled_feature_sums(),
+            self._find_approximate_summaries(),
         )
         return next(messages, None)
 
@@ -186,7 +200,8 @@ class UploadTotals:
             if match.has_sum or match.is_majority
         )
         label_count = self._count_labels()
-        if prod(min(1, probability * label_count) for probability, _, _ in matches) <= LABEL_PROBABILITY:
+        limit = ISOLATED_PROBABILITY if len(self.files) >= ISOLATED_FILE_RATIO else LABEL_PROBABILITY
+        if prod(min(1, probability * label_count) for probability, _, _ in matches) <= limit:
             yield _format_message(*matches[0][1:], _LABEL_CAUSE)
 
     def _find_labelled_feature_sums(self) -> Iterator[str]:
@@ -201,6 +216,20 @@ class UploadTotals:
             if probabilities.min() <= DECISIVE_PROBABILITY:
                 name, match = matches[factors[:, probabilities.argmin()].argmin()]
                 yield _format_message(name, match.row_index, _LABEL_CAUSE)
+
+    def _find_approximate_summaries(self) -> Iterator[str]:
+        """Every file with a label must end in one. A line with an id or a date needs further evidence."""
+        files = [file for file in self.files.values() if file.label_count]
+        if (
+            all(file.ends_in_approximate_summary for file in files)
+            and ISOLATED_FILE_RATIO * len(files) > len(self.files)
+            and 2 * self._count_labels() <= self._count_rows()
+        ):
+            ends_most_files = len(files) > max(2, len(self.files) / 2)
+            for file in files:
+                last_row = max(file.suspects, key=lambda each: each.row_index)
+                if ends_most_files or not self._has_usual_keys(last_row):
+                    yield last_row.format_message(_LABEL_CAUSE)
 
     def _has_labels_only_at_edges(self) -> bool:
         """Return whether every labelled row is at an end of its file, and the files are too long for that by chance."""
@@ -217,8 +246,27 @@ class UploadTotals:
     def _has_usual_keys(self, suspect: _Suspect) -> bool:
         return bool(keys := self._shapes.select_keys(suspect.shape)) and not self._shapes.has_new_classes(keys)
 
+    def _may_name_merchant(self, suspect: _Suspect) -> bool:
+        shapes, shape = self._shapes, suspect.shape
+        has_unusual_keys = shapes.has_new_classes(shapes.select_keys(shape))
+        return not (has_unusual_keys or shapes.has_only_one_text(shape) or shapes.has_other_record_type(shape))
+
+    def _are_isolated_records(self, suspects: list[_Suspect]) -> bool:
+        """Among hundreds of files, a rare merchant at an end of one has nulls or a loose match by chance."""
+        if ISOLATED_FILE_RATIO * len(suspects) > len(self.files) or not all(map(self._may_name_merchant, suspects)):
+            return False
+        row_count, last_name = self._count_rows(), self._context.source_names[-1]
+        null_fraction = (sum(file.null_row_count for file in self.files.values()) - len(suspects)) / row_count
+        probability = prod(max(0, null_fraction) if each.is_null else each.probability for each in suspects)
+        last_position = last_name, self.files[last_name].row_count - 1
+        if any((each.source_name, each.row_index) == last_position for each in suspects):
+            probability /= row_count
+        return probability > ISOLATED_PROBABILITY
+
     def _exceed_chance(self, suspects: list[_Suspect]) -> bool:
         """Loose matches are no evidence in an upload in which many files have one, as with small counts."""
+        if self._are_isolated_records(suspects):
+            return False
         matching_file_count = sum(file.has_match for file in self.files.values())
         return any(each.has_close_match for each in suspects) or 2 * len(suspects) >= matching_file_count
 
@@ -234,6 +282,7 @@ class UploadTotals:
             is_margin |= (each.is_at_edge and has_only_edge_labels) or (each.has_reserved_label and has_few_labels)
             if (
                 has_missing_texts
+                or (each.has_reserved_label and has_few_labels and each.is_at_edge)
                 or (is_margin and not self._has_usual_keys(each))
                 or self._shapes.lacks_keys(each.shape)
             ):
@@ -252,10 +301,13 @@ class UploadTotals:
 
     def _find_null_lines(self) -> Iterator[str]:
         shapes, advice = self._shapes, _ADVICE if self._context.has_options else _CENTERS_ADVICE
+        footers = []
         for each in (each for each in self._list_suspects() if each.is_at_edge and each.is_null):
             is_unusual = shapes.has_other_record_type(each.shape) or shapes.has_new_classes(each.shape)
             if shapes.has_new_classes(keys) if (keys := self._select_filled_keys(each)) else is_unusual:
-                yield _format_message(each.source_name, each.row_index, _NULL_CAUSE, advice)
+                footers.append(each)
+        if footers and not self._are_isolated_records(footers):
+            yield _format_message(footers[0].source_name, footers[0].row_index, _NULL_CAUSE, advice)
 
     def _find_unusual_lines(self) -> Iterator[str]:
         shapes, matching = self._shapes, []
@@ -277,9 +329,9 @@ class TotalsCheck:
     def __init__(self, source_name: str, text_names: list[str], feature_count: int, upload: UploadTotals) -> None:
         self._source_name, self._text_names, self._upload = source_name, text_names, upload
         self._search, self._shapes = SumSearch(feature_count, upload.sample), RecordShapes()
-        self._statistics = FileStatistics(feature_count)
-        self._label_count, self._has_match = 0, False
-        self._ends_in_margin = self._ends_in_index_label = False
+        self._statistics, self._footers = FileStatistics(feature_count), FooterSearch(feature_count)
+        self._label_count, self._null_row_count, self._has_match = 0, 0, False
+        self._ends_in_margin = self._ends_in_index_label = self._ends_in_whole_label = False
         self._pending_blocks: list[tuple[Values, Texts]] = []
         self._pending_row_count = 0
         self._edge_rows: dict[int, _Suspect] = {}
@@ -300,6 +352,7 @@ class TotalsCheck:
         rows, shapes, has_label, is_reserved = (np.concatenate(each) if len(each) > 1 else each[0] for each in columns)
         _, last_texts = self._pending_blocks[-1]
         self._ends_in_margin, self._ends_in_index_label = last_texts.ends_in_margin, last_texts.ends_in_index_label
+        self._ends_in_whole_label = last_texts.ends_in_whole_label
         self._pending_blocks, self._pending_row_count, offset = [], 0, self._search.row_count
 
         def describe_row(index: int) -> _Suspect:
@@ -311,6 +364,8 @@ class TotalsCheck:
         matches, is_sum = self._search.add_rows(rows, label_indexes := np.flatnonzero(has_label), sums_need_majority)
         self._upload.check_matches(self._source_name, matches)
         self._statistics.add_rows(rows)
+        self._footers.add_rows(rows)
+        self._null_row_count += int(np.isnan(rows[np.isnan(rows[:, 0])]).all(axis=1).sum())
         self._has_match |= any(match.is_complete for match in matches)
         self._shapes.add_rows(self._text_names, shapes[~has_label])
         self._label_count += len(label_indexes)
@@ -331,14 +386,15 @@ class TotalsCheck:
             self._search_pending_blocks()
         search, rows, sum_row_indexes = self._search, self._edge_rows, set()
         self._upload.check_matches(self._source_name, matches := search.find_edge_matches())
-        self._upload.check_matches(self._source_name, self._statistics.find_matches(search), _STATISTIC_CAUSE)
+        statistic_matches = self._statistics.find_matches(search) + self._footers.find_matches()
+        self._upload.check_matches(self._source_name, statistic_matches, _STATISTIC_CAUSE)
         label_matches = {match.row_index: match for match in search.label_matches}
         for match in matches:
             row = rows[match.row_index]
             if row.has_label:
                 label_matches.setdefault(match.row_index, match)
             is_loose_match = match.is_complete and match.digit_probability <= LOOSE_PROBABILITY
-            row.has_close_match |= match.probability <= CLOSE_PROBABILITY
+            row.probability = min(row.probability, match.probability)
             row.has_match |= row.has_close_match or is_loose_match
             row.has_match |= row.has_label and match.is_complete and (match.has_sum or match.digit_probability < 1)
             if (
@@ -378,5 +434,7 @@ class TotalsCheck:
             self._statistics.find_outliers(search),
             list(label_matches.values()),
             search.label_sum_counts,
+            self._null_row_count,
+            self._ends_in_whole_label and 2 * search.approximate_summary_count > self._label_count,
         )
         self._upload.add_file(self._source_name, evidence, self._shapes, search.reference_rows)

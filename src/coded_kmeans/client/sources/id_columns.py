@@ -28,10 +28,14 @@ def _has_floats(data_type: pa.DataType) -> bool:
 
 def find_id_type(sources: Sequence[RowSource], id_column: str) -> pa.DataType:
     schema = pa.schema([])
+    has_wide_integers = any(isinstance(each, TableSource) and each.has_wide_integers(id_column) for each in sources)
     for source in sources:
         if not isinstance(source, TableSource):
             raise InvalidInputError(f"{source.name}: an array has no id column {id_column!r}")
-        source_schema = pa.schema({"id": _get_plain_type(source.get_id_type(id_column))})
+        id_type = _get_plain_type(source.get_id_type(id_column))
+        if has_wide_integers and pa.types.is_integer(id_type):
+            id_type = pa.string()
+        source_schema = pa.schema({"id": id_type})
         has_floats = any(map(_has_floats, schema.types + source_schema.types))  # A conversion could round them.
         try:
             schema = pa.unify_schemas(

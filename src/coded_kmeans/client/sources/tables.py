@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from coded_kmeans.client.sources.chunking import rechunk_rows
 from coded_kmeans.client.sources.frames import FRAME_NAME, convert_frame
+from coded_kmeans.client.sources.wide_integers import find_wide_integers, format_wide_integers
 from coded_kmeans.client.thread_pool import ThreadPool
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
 
@@ -26,6 +27,7 @@ NUMERIC_TYPE_PREDICATES = (pa.types.is_floating, pa.types.is_integer, pa.types.i
 LIST_TYPE_PREDICATES = (pa.types.is_list, pa.types.is_large_list, pa.types.is_fixed_size_list)
 VECTOR_BATCH_ROW_COUNT = 2**12
 FILE_BOUNDARY = b"PAR1PAR1"
+UNUSED_SCHEMA_KEY = b"ARROW:unused"
 
 RowBlock: TypeAlias = tuple[NDArray[np.float64], pa.Array | None]
 
@@ -60,6 +62,10 @@ class TableSource(ABC):
         """Return the type of the ids that `read_blocks` yields. Those of a table without a schema are text."""
         self._match_names([id_column])
         return pa.string()
+
+    def has_wide_integers(self, id_column: str) -> bool:
+        """Return whether the ids are 128-bit integers, which `read_blocks` yields as text."""
+        return False
 
     @abstractmethod
     def _read_blocks(self, id_names: list[str], is_parallel: bool) -> Iterator[RowBlock]:
@@ -217,23 +223,31 @@ def _check_is_single_file(path: str, start_offset: int) -> None:
 def _read_plain_metadata(file: pa.OSFile) -> pq.FileMetaData:
     byte_count = _read_footer_size(file)
     footer = file.read_at(byte_count, file.size() - byte_count)
-    return pq.read_metadata(pa.BufferReader(footer.replace(b"ARROW:schema", b"ARROW:unused")))
+    return pq.read_metadata(pa.BufferReader(footer.replace(b"ARROW:schema", UNUSED_SCHEMA_KEY)))
 
 
 class ParquetSource(TypedTableSource):
     def __init__(self, path: Path, feature_names: Sequence[str], nullable_indexes: Set[int]) -> None:
         self.name, self._nullable_indexes = str(path), nullable_indexes
-        self._has_unknown_types = False
+        self._is_signed_by_wide_column: dict[str, bool] = {}
         with self._open_file() as file:
             _check_row_count(file, sum(group.num_rows for group in _list_row_groups(file)), "row groups")
             if not file.metadata.num_rows:
                 _check_is_single_file(self.name, 0)
             self._select_columns(file.schema_arrow, file.metadata.num_rows, feature_names)
+            if stored_schema := (file.metadata.metadata or {}).get(UNUSED_SCHEMA_KEY):
+                self._is_signed_by_wide_column = find_wide_integers(stored_schema, self._schema)
+
+    def has_wide_integers(self, id_column: str) -> bool:
+        return self._match_names([id_column])[0] in self._is_signed_by_wide_column
 
     def get_id_type(self, id_column: str) -> pa.DataType:
-        if pa.types.is_fixed_size_binary(id_type := super().get_id_type(id_column)) and self._has_unknown_types:
-            raise InvalidInputError(f"{self.name}: id column {id_column!r} may have 128-bit integers; save it as text")
-        return id_type
+        return pa.string() if self.has_wide_integers(id_column) else super().get_id_type(id_column)
+
+    def _read_blocks(self, id_names: list[str], is_parallel: bool) -> Iterator[RowBlock]:
+        is_signed = self._is_signed_by_wide_column.get(id_names[0]) if id_names else None
+        for rows, ids in super()._read_blocks(id_names, is_parallel):
+            yield rows, ids if is_signed is None else format_wide_integers(ids, is_signed)
 
     def _read_metadata(self, file: pa.OSFile, names: Sequence[str]) -> pq.FileMetaData:
         """Omit the Arrow schema that the writer stored, if pyarrow lacks one of its types, or would read one of `names`
@@ -242,7 +256,7 @@ class ParquetSource(TypedTableSource):
         try:
             metadata = pq.read_metadata(file)
         except pa.ArrowNotImplementedError:
-            self._has_unknown_types, metadata = True, _read_plain_metadata(file)
+            metadata = _read_plain_metadata(file)
         if names and pq.ParquetFile(file, metadata=metadata).schema_arrow != self._schema:
             raise InvalidInputError(f"{self.name}: the schema changed while the file was being read")
         return _read_plain_metadata(file) if self._has_dictionary(names) else metadata

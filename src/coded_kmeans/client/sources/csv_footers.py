@@ -1,0 +1,120 @@
+"""Comparison of a CSV file's last rows with its medians, and with the statistics of its last section.
+
+A file whose sections each end in a summary line also ends in one, so only the length of that section is unknown.
+"""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from coded_kmeans.client.sources.csv_statistics import FOOTER_ROW_COUNT
+from coded_kmeans.client.sources.csv_sums import (
+    RELATIVE_TOLERANCE,
+    ROUNDING_ERROR_UNITS,
+    SECTION_SEARCH_ROW_COUNT,
+    Match,
+    Values,
+    estimate_match_probability,
+    find_decimal_units,
+)
+
+MAXIMUM_SAMPLE_VALUE_COUNT = 2**19
+MAXIMUM_TAIL_VALUE_COUNT = 2**17
+MINIMUM_TERM_COUNT = 10
+"""Among fewer rows, a record that repeats their values has the medians or the extremes too often."""
+MAXIMUM_RANK_DEVIATION = 4
+"""In standard deviations, for the rank that a file's median has in a sample."""
+
+
+def _list_section_statistics(row: Values, preceding_rows: Values) -> Iterator[tuple[Values, int]]:
+    """Yield statistics of the last `preceding_rows` that round to `row`, each with the smallest such row count."""
+    tolerances = ROUNDING_ERROR_UNITS * find_decimal_units(row[np.newaxis])
+    differences = preceding_rows[::-1] - row
+    counts, above_counts, below_counts = (
+        each.cumsum(axis=0) for each in (~np.isnan(differences), differences > tolerances, differences < -tolerances)
+    )
+    has_value = above_counts + below_counts < counts
+    terms = np.where(np.isnan(differences), 0, differences)
+    squared_errors = np.maximum((terms**2).cumsum(axis=0) - terms.cumsum(axis=0) ** 2 / counts, 0)
+    variances = squared_errors / np.array([counts, counts - 1])
+    dispersions = np.concatenate([variances, np.sqrt(variances)])
+    is_match = [
+        *(abs(dispersions - row) <= np.maximum(tolerances, RELATIVE_TOLERANCE * row)),
+        has_value & (below_counts == 0),
+        2 * np.maximum(above_counts, below_counts) <= counts,
+        has_value & (above_counts == 0),
+    ]
+    is_complete = (np.array(is_match) | np.isnan(row)).all(axis=2)[:, MINIMUM_TERM_COUNT - 1 :]
+    for kind in np.flatnonzero(is_complete.any(axis=1)).tolist():
+        row_count = int(is_complete[kind].argmax()) + MINIMUM_TERM_COUNT
+        if kind < len(dispersions):
+            yield dispersions[kind, row_count - 1], row_count
+        else:
+            yield _compute_quantiles(preceding_rows[-row_count:], (kind - len(dispersions)) / 2), row_count
+
+
+def _compute_quantiles(rows: Values, fraction: float) -> Values:
+    """A feature without values has the quantile NaN."""
+    ordered, features = np.sort(rows, axis=0), np.arange(rows.shape[1])
+    ranks = fraction * (np.count_nonzero(~np.isnan(rows), axis=0) - 1)
+    return np.asarray(ordered[np.array([np.floor(ranks), np.ceil(ranks)], int), features].mean(axis=0))
+
+
+def _estimate_probability(row: Values, statistics: Values, records: Values) -> float:
+    """The spread is the median absolute deviation, because a remote record makes no match less likely."""
+    spreads = _compute_quantiles(abs(records - _compute_quantiles(records, 0.5)), 0.5)
+    return estimate_match_probability(row, statistics, records, spreads)
+
+
+class FooterSearch:
+    """The search in one file. Its memory does not depend on the row count."""
+
+    def __init__(self, feature_count: int) -> None:
+        self._row_count, self._stride = 0, 1
+        self._tail_row_count = min(SECTION_SEARCH_ROW_COUNT, MAXIMUM_TAIL_VALUE_COUNT // feature_count)
+        self._tail = np.empty((0, feature_count))
+        self._sample = np.empty((0, feature_count))
+        """The rows whose index is a multiple of `_stride`."""
+
+    def add_rows(self, rows: Values) -> None:
+        self._sample = np.concatenate([self._sample, rows[-self._row_count % self._stride :: self._stride]])
+        while self._sample.size > MAXIMUM_SAMPLE_VALUE_COUNT and len(self._sample) > 1:
+            self._sample, self._stride = self._sample[::2], 2 * self._stride
+        self._tail = np.concatenate([self._tail, rows[-self._tail_row_count :]])[-self._tail_row_count :]
+        self._row_count += len(rows)
+
+    @np.errstate(all="ignore")
+    def find_matches(self) -> list[Match]:
+        matches = []
+        for index in range(max(-FOOTER_ROW_COUNT, MINIMUM_TERM_COUNT - len(self._tail)), 0):
+            row, preceding_rows, row_index = self._tail[index], self._tail[:index], self._row_count + index
+            sample = self._sample[: -(-row_index // self._stride)]
+            if any(((each == row) | np.isnan(row)).all(axis=1).any() for each in (preceding_rows, sample)):
+                continue  # A repeated record, or one with imputed medians.
+            probabilities = [
+                _estimate_probability(row, statistics, preceding_rows) * row_count
+                for statistics, row_count in _list_section_statistics(row, preceding_rows)
+            ]
+            if self._has_median_ranks(row, sample):
+                probabilities.append(_estimate_probability(row, _compute_quantiles(sample, 0.5), sample))
+            if probabilities:
+                probability = min(probabilities) * -index
+                matches.append(
+                    Match(
+                        row_index,
+                        probability,
+                        digit_probability=probability,
+                        is_complete=True,
+                        has_sum=False,
+                        is_majority=True,
+                        sum_probabilities=np.ones_like(row),
+                    )
+                )
+        return matches
+
+    def _has_median_ranks(self, row: Values, sample: Values) -> bool:
+        tolerances = ROUNDING_ERROR_UNITS * find_decimal_units(row[np.newaxis])
+        counts = np.count_nonzero(~np.isnan(sample), axis=0)
+        limits = (counts + (self._stride > 1) * MAXIMUM_RANK_DEVIATION * np.sqrt(counts)) / 2
+        sides = sample < row - tolerances, sample > row + tolerances
+        return all((np.count_nonzero(side, axis=0) <= limits).all() for side in sides)
