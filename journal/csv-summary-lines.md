@@ -89,13 +89,34 @@ predicts 3e-6 for values. That is an extrapolation, and does not cover the rules
 
 Subset simulation failed as a shortcut: it gave about 1e-8 per file for estimates like those that plain sampling reached within 2,000 files.
 
+## Approximate summaries
+
+`experiments/missed_summaries.py` generated 2,000 uploads with sums, means, weighted means, medians, maxima or standard deviations. 0.3.0 refused 1,411.
+The rules above refused 1,323 and missed 286 of those. With the search for medians and last sections, and the rule for a last label with plausible values,
+they refuse 1,468 and miss 166. The changes against false refusals lost 8 earlier refusals. That run preceded two changes: `Subtotal` at an end of a file counts
+even with an id, and a median that repeats is no evidence.
+
+## Nights of 200 parts
+
+`experiments/false_refusals.py` uses nine kinds of features and four distributions of part sizes, without parsing. A base night has only common merchants, and tests the rules for values.
+Each of its variants adds new parts with merchants that are named like totals or have a unique shape, and tests the rules for texts. The variants of one base night are not independent.
+
+| Rules | Base nights | Refused | Refused at 1,000, 10,000 and 100,000 times the limit | Variants | Refused |
+|---|---|---|---|---|---|
+| Those above | 189 | 0 | 2, 8, 28 | 18,900 | 22 |
+| [With a limit for isolated lines](bugs/rare-merchant-in-many-parts.md) | 91 | 0 | 0, 1, 7 | 18,200 | 1 |
+
+For values, nights were refused at up to 11 times the rate that a looser limit states. If that holds at 1e-6, the rate is about 1e-5. For texts, the measured rate is 5.5e-5,
+with a bound of 2.6e-4 (95%) if the variants count as independent. The one refusal was a record of nulls in a sorted part. So the estimate meets the aim of 1e-4, but no bound shows it yet.
+
 ## Same bytes, two meanings
 
 | Bytes | Meanings | Verdict |
 |---|---|---|
 | `x\n10.25\n30.75\n20.50\n` | Three payments; two and their mean | Read |
 | `id,x\n1,5\n2,7\n3,\n`, with a `null_value` | A record of nulls; a footer with the line count | Read |
-| `shop,x\nA,5\nB,9\nTotal,6\n` | A fuel station; a weighted mean | Read |
+| `id,shop,x\n1,A,5\n2,B,9\n3,Total,6\n` | A fuel station; a weighted mean with a row number | Read |
+| `shop,x\nALDI,3\nLIDL,0\nREWE,9\nALDI,1\nShell 24,4\n` | Five counts; four and a trailer with their row count | Refused |
 | `x\n1\n2\n4\n7\n`, as one of many parts | Four counts; three and their total | Read |
 | `id,a,x\nT1,"Via Roma, 12\nMilano, IT",5\n` | One address; two records with a stray quote each | Refused |
 | `x,y\n1,2\n,\n`, without a `null_value` | A spreadsheet's empty row; an invalid row of nulls | Skipped with a warning: no label shifts |

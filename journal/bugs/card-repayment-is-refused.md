@@ -1,6 +1,6 @@
 # Repayments that equal the preceding purchases were refused as subtotals
 
-State: partly fixed. Harm: false refusal.
+State: given up. Harm: false refusal.
 
 - **Found by:** an independent, model-run test of this release's CSV changes.
 - **Symptom:** Status 2 for card transactions in which every row has an id.

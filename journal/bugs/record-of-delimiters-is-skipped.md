@@ -1,6 +1,6 @@
 # A CSV record of only delimiters was skipped, so later labels shifted
 
-State: partly fixed. Harm: wrong answer.
+State: given up. Harm: wrong answer.
 
 - **Found by:** an independent, model-run test of the input files.
 - **Symptom:** The row `,,` got no label. With an id column or a trailing delimiter, that happened even if every feature had a `null_value`.
