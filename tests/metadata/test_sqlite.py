@@ -5,7 +5,8 @@ import signal
 import sqlite3
 import subprocess
 import sys
-from contextlib import closing
+import time
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 import pytest
@@ -150,6 +151,13 @@ def paused_writer(tmp_path, monkeypatch):
         process.kill()
 
 
+@contextmanager
+def assert_duration_below(limit_seconds):
+    start_time = time.monotonic()
+    yield
+    assert time.monotonic() - start_time < limit_seconds
+
+
 async def list_keys(store):
     return [entry.key for entry in await store.get_range("")]
 
@@ -158,10 +166,11 @@ async def list_keys(store):
 def test_process_that_is_paused_inside_a_write_blocks_no_other(tmp_path, paused_writer, is_read):
     async def check_store(store):
         await asyncio.sleep(1.1 * is_read)  # A read needs the lock once a lease has expired.
-        with pytest.raises(UnavailableError):
+        with assert_duration_below(2), pytest.raises(UnavailableError):
             await (store.get("leased") if is_read else store.transact({}, {"blocked": b""}))
-        assert await store.transact({}, {"other": b""})
-        assert await list_keys(store) == ["confirmed", "other"]
+        with assert_duration_below(2):
+            assert await store.transact({}, {"other": b""})
+            assert await list_keys(store) == ["confirmed", "other"]
         paused_writer.send_signal(signal.SIGCONT)
         assert paused_writer.wait() == 0
 

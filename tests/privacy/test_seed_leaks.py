@@ -104,8 +104,9 @@ def test_offsets_are_triangular_among_samples_with_one_seed_and_one_sum():
 def test_thresholds_recover_seed_rows_of_flags_only_without_widened_cells(monkeypatch, data_set):
     measure = functools.partial(measure_recovery, data_set, seed=0, row_count=6000, iterations=(0, 1, 10))
     old, new = measure(1), measure(2)
-    # One of the 6,000 thresholds can yield a seed row by chance, as it does a holdout row. Its own center must not.
-    assert new[:, 0].sum() <= 1 and not new[:, 3].any() and new[-1, -1] < 1.03 * old[-1, -1]
+    # In one case, a seed row is among the 168 rows of another cluster, whose exact mean in iteration 1 yields it.
+    assert (new[:, 0] <= [0, data_set == "unequal_features", 0]).all()
+    assert not new[:, 3].any() and new[-1, -1] < 1.03 * old[-1, -1]
     monkeypatch.setattr("coded_kmeans.lloyd.seeding.reference.MINIMUM_NEIGHBOR_COUNT", -100)
     assert measure(2)[0, 3] >= 4
 

@@ -89,37 +89,39 @@ def test_healthy_suspect_keeps_a_copy_that_the_repair_of_a_wrong_one_needs(seed)
     assert injectors[0].suspect_workers == {0, 1}
 
 
-def skip_cross_check(monkeypatch):
+def test_planted_omission_of_the_cross_check_is_detected(monkeypatch):
     monkeypatch.setattr(retry_policy, "CROSS_CHECK_COUNT", 0)
-    return ["corrupt_dealer"]
+    assert any("healthy worker" in each for seed in SEEDS for each in run_with_faults(seed, "corrupt_dealer")[0])
 
 
-def advance_minority_of_clocks(monkeypatch):
-    """Only a clock that is ahead can pass a deadline early. The random skews include one only by chance."""
-    monkeypatch.setattr("tests.simulation.corruption.CLOCK_SKEWS_SECONDS", (400 * 86400,))
-    return ["skew_minority_of_clocks"]
+CUTOFF_SEEDS = [seed for seed in SEEDS if draw_scenario(seed).has_cutoff]
+EARLY_CUTOFF_SEEDS = 100021, 100022, 100025, 100030
+"""Their jobs reach the phase `protocol` only with a later cutoff."""
+FORWARD_SKEWS = ("create", 60), ("create", 86400), ("protocol", 400 * 86400)
+"""The phase `protocol` starts after the seal, so its skew can only pass the retention period, and not the cutoff."""
 
 
-@pytest.mark.parametrize("seed", [seed for seed in SEEDS if draw_scenario(seed).has_cutoff])
+def run_with_forward_skew(monkeypatch, seed, phase, skew_seconds):
+    monkeypatch.setattr("tests.simulation.corruption.CLOCK_SKEWS_SECONDS", (skew_seconds,))
+    scenario, fault = draw_scenario(seed), Fault("skew_minority_of_clocks", phase, 1, 0.0, math.inf)
+    if phase == "protocol" and seed in EARLY_CUTOFF_SEEDS:
+        scenario = replace(scenario, seal_seconds=scenario.seal_seconds + 8)
+    outcome = run_scenario(replace(scenario, faults=(fault,), iteration_count=2), seed)
+    assert any(kind == fault.kind for kind, _ in outcome.coverage)
+    return outcome.violations
+
+
+@pytest.mark.parametrize("seed", CUTOFF_SEEDS)
 def test_minority_of_clocks_that_are_ahead_passes_no_deadline(monkeypatch, seed):
-    assert not run_with_faults(seed, *advance_minority_of_clocks(monkeypatch))[0]
+    for phase, skew_seconds in FORWARD_SKEWS[seed % 2], FORWARD_SKEWS[2]:
+        assert not run_with_forward_skew(monkeypatch, seed, phase, skew_seconds)
 
 
-def trust_local_clock(monkeypatch):
+@pytest.mark.parametrize(("phase", "skew_seconds"), FORWARD_SKEWS)
+def test_planted_trust_in_the_local_clock_is_detected(monkeypatch, phase, skew_seconds):
     monkeypatch.setattr(ClusterClock, "has_time_passed", lambda clock, timestamp: clock.get_local_time() >= timestamp)
-    return advance_minority_of_clocks(monkeypatch)
-
-
-@pytest.mark.parametrize(
-    ("plant_bug", "expected_text", "seeds"),
-    [
-        (skip_cross_check, "healthy worker", SEEDS),
-        (trust_local_clock, "before its time", [seed for seed in SEEDS if draw_scenario(seed).has_cutoff]),
-    ],
-)
-def test_planted_bug_is_detected(monkeypatch, plant_bug, expected_text, seeds):
-    kinds = plant_bug(monkeypatch)
-    assert any(expected_text in violation for seed in seeds for violation in run_with_faults(seed, *kinds)[0])
+    runs = (run_with_forward_skew(monkeypatch, seed, phase, skew_seconds) for seed in CUTOFF_SEEDS)
+    assert any("before its time" in violation for violations in runs for violation in violations)
 
 
 @pytest.mark.parametrize("seed", [100003, 100004, 100007])

@@ -163,15 +163,23 @@ def build_unchecked_program(*arguments):
         return programs.build_program(*arguments)
 
 
+@pytest.mark.parametrize("has_faulty_dealer", [False, True])
 @pytest.mark.parametrize(("has_checks", "expected_state"), [(True, "failed"), (False, "succeeded")])
-def test_sweep_of_a_job_without_surplus_accepts_no_inconsistent_rows(monkeypatch, has_checks, expected_state):
+def test_sweep_of_a_job_without_surplus_accepts_no_inconsistent_rows(
+    monkeypatch, has_checks, expected_state, has_faulty_dealer
+):
     """Release 0.1.0 stored rows without a validation. A sweep omits the further answer that would contradict them."""
 
     def record_omitted(policy, slacks):
         omitted_workers.update(omitted := choose_omitted(policy, slacks))
         return omitted
 
-    choose_omitted, omitted_workers = RetryPolicy.choose_omitted, set()
+    def is_flip_due(seam, attempt, peer_index):
+        if is_due := (seam, attempt.session.position, get_stage(attempt), peer_index) == ("sent", 2, "deal", 1):
+            corrupted_attempts.add(attempt.plan.attempt_id)
+        return is_due
+
+    choose_omitted, omitted_workers, corrupted_attempts = RetryPolicy.choose_omitted, set(), set()
     monkeypatch.setattr(RetryPolicy, "choose_omitted", record_omitted)
     with start_recovery_cluster(group_size=4) as cluster:
         job_id = cluster.create_job()
@@ -180,8 +188,12 @@ def test_sweep_of_a_job_without_surplus_accepts_no_inconsistent_rows(monkeypatch
         for index, disk in enumerate(cluster.disks):
             (name,) = (name for name in disk.objects if "/rows-" in name)
             disk.objects[name] = add_defect(disk.objects[name], "inconsistent", index)
+        if has_faulty_dealer:
+            for name, method in create_flipping_methods(is_flip_due, Random(0)).items():
+                monkeypatch.setattr(WorkerAttempt, name, method)
         if not has_checks:
             monkeypatch.setattr(worker_attempt, "build_program", build_unchecked_program)
         cluster.call("admin", "seal_job", job_id)
         cluster.run_until(lambda: cluster.read_job(job_id).state in ("failed", "succeeded"))
         assert cluster.read_job(job_id).state == expected_state and omitted_workers
+    assert bool(corrupted_attempts) == has_faulty_dealer
