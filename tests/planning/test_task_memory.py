@@ -92,7 +92,7 @@ def test_reseeding_and_sort_fit_512_mib_in_a_group_with_one_slot(projects_center
     layout, upload_ranges = ShareLayout(group, parameters), itertools.pairwise(range(0, SAMPLE_ROW_COUNT + 1, 256))
     sample_tasks = SampleTasks(layout, [256] * 128, [[each] for each in upload_ranges], block_limit)
     compare_tasks = sample_tasks.list_compare_tasks(())
-    tasks = compare_tasks[:1] + sample_tasks.list_order_tasks((), ("",) * len(compare_tasks))
+    tasks = compare_tasks[:1] + sample_tasks.list_order_tasks((), [("",)] * len(compare_tasks))
     splits = list_reseeding_splits(layout, SeedingPlan(parameters, RESEEDING_ROW_COUNT), block_limit, projects_centers)
     for first, end in itertools.pairwise([0, *splits, None]):
         state = "" if first else None

@@ -2,19 +2,25 @@
 
 import asyncio
 import itertools
+from collections import Counter
 from dataclasses import replace
 
 import numpy as np
 import pytest
 from msgspec import structs
 
-from coded_kmeans.api.tasks import AssignTask, SeedTask, UpdateTask
+from coded_kmeans.api.tasks import AssignTask, SeedTask, UpdateTask, ValidateTask
+from coded_kmeans.coding.lagrange import get_code
+from coded_kmeans.coding.linear_checksum import remove_trailer
 from coded_kmeans.coordinator.scheduling.batch_divider import BatchDivider
 from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
 from coded_kmeans.coordinator.state import start
+from coded_kmeans.fields.prime import PRIME_FIELD
+from coded_kmeans.planning import sample_tasks
+from coded_kmeans.planning.sample_parts import DivisibleTask
 from coded_kmeans.worker.attempt import WorkerAttempt
 from tests.masks.test_simulation import create_scenario
-from tests.simulation.recovery import start_recovery_cluster
+from tests.simulation.recovery import ROWS, start_recovery_cluster
 from tests.simulation.runner import run_scenario
 from tests.simulation.scenario import Upload
 from tests.simulation.test_disk_faults import run_script
@@ -72,6 +78,57 @@ def test_update_finishes_while_workers_restart_one_at_a_time(monkeypatch):
         return BLOCK_SECONDS * len(range(*task.cluster_range or (0, 4)))
 
     run_with_restarts(monkeypatch, UpdateTask, get_seconds, initial_centers=np.linspace([0], [1], 4))
+
+
+def test_validation_finishes_while_workers_restart_one_at_a_time(monkeypatch):
+    run_with_restarts(monkeypatch, ValidateTask, lambda task: BLOCK_SECONDS * len(task.inputs))
+
+
+def run_job_with_tied_uploads(cluster, row_counts):
+    """Return the centers of a job that starts with k-means++, and its number of tasks by kind."""
+    job_id = cluster.create_job("", initial_centers=None, cluster_count=3, feature_count=2)
+    for index, row_count in enumerate(row_counts):
+        cluster.call("a", "upload", job_id, ROWS["a"][5 * index :][:row_count], name=f"rows-{index}")
+    cluster.call("admin", "seal_job", job_id)
+    cluster.call("admin", "wait_for_job", job_id)
+    task_counts = Counter(task.kind for task in cluster.call("admin", "list_tasks", job_id))
+    return cluster.call("a", "download", job_id).quantized_centers.tolist(), task_counts
+
+
+@pytest.mark.parametrize(
+    ("group_size", "row_counts", "kinds"),
+    [(6, (4, 4, 4, 9, 9), ("sample", "order", "pack")), (4, (5,) * 4, ("sample", "compare", "order", "pack"))],
+)
+def test_sample_is_the_same_if_only_short_attempts_keep_their_quorum(monkeypatch, group_size, row_counts, kinds):
+    async def restart_during_long_attempt(driver, ready, attempt, policy):
+        if isinstance(ready.task, DivisibleTask) and ready.slot_fraction == 1:
+            for worker in cluster.workers[:2]:
+                cluster.scheduler.call_later(0, worker.kill)
+                cluster.scheduler.call_later(0.1, worker.start)
+        return await run_attempt(driver, ready, attempt, policy)
+
+    def record_sample(driver, ready, task, *arguments):
+        if isinstance(task, SeedTask):
+            shares = {
+                index: np.hstack([np.frombuffer(remove_trailer(each), np.uint64).reshape(3, -1) for each in objects])
+                for index, disk in enumerate(cluster.disks)
+                if all(objects := [memoryview(disk.objects.get(name, b"")) for name in task.sample])
+            }
+            code = get_code(PRIME_FIELD, ready.group)
+            sample = code.decode({index: each.ravel() for index, each in shares.items()}, ready.group.degree)
+            samples[ready.key.job_id] = sample.tolist()
+        return create_attempt(driver, ready, task, *arguments)
+
+    samples, run_attempt, create_attempt = {}, GroupDriver._run_attempt, GroupDriver._create_attempt
+    monkeypatch.setattr(sample_tasks, "choose_pair_count", lambda *_: 4)
+    monkeypatch.setattr(GroupDriver, "_create_attempt", record_sample)
+    with start_recovery_cluster(group_size=group_size) as cluster:
+        expected_centers, undivided_counts = run_job_with_tied_uploads(cluster, row_counts)
+        monkeypatch.setattr(GroupDriver, "_run_attempt", restart_during_long_attempt)
+        centers, task_counts = run_job_with_tied_uploads(cluster, row_counts)
+    expected_sample, sample = samples.values()
+    assert (sample, centers) == (expected_sample, expected_centers)
+    assert all(undivided_counts[kind] == 1 and task_counts[kind] >= 4 for kind in kinds)
 
 
 def test_seeding_has_one_result_although_the_size_of_its_tasks_changes(monkeypatch):

@@ -64,7 +64,8 @@ def run_sampling(runner, uploads, store_rows=None, is_reseeding=False):
         return tuple(outputs["sample"] for _, outputs in results)
 
     extracted = tuple(outputs["sample"] for _, outputs in history)
-    ordered = run_tasks(later_tasks.list_order_tasks(extracted, run_tasks(later_tasks.list_compare_tasks(extracted))))
+    compared = [(name,) for name in run_tasks(later_tasks.list_compare_tasks(extracted))]
+    ordered = run_tasks(later_tasks.list_order_tasks(extracted, compared))
     packed = run_tasks(later_tasks.list_pack_tasks(extracted, ordered))
     return history, (parameters, later_tasks.plan.row_count, packed)
 

@@ -116,9 +116,12 @@ class OrderTask(Message, frozen=True, tag="order"):
     """For each set of uploads that is sorted: their number, and the sampled rows of each."""
     first_pair: int = 0
     end_pair: int | None = None
-    """Set if later tasks compare the remaining pairs of the only run."""
+    """Set if the task only compares. The pairs of all runs are numbered consecutively."""
     comparisons: tuple[str, ...] = ()
     """The results for the pairs before `first_pair`."""
+    first_row: int = 0
+    end_row: int | None = None
+    """The range of the sorted rows that the task stores."""
 
     @property
     def inputs(self) -> tuple[str, ...]:

@@ -58,9 +58,6 @@ class SampleTasks:
         uploads = itertools.chain(*self._run_groups[task_index])
         return tuple(part for upload in uploads for part in self._upload_ranges[upload])
 
-    def count_ordered_rows(self, task_index: int) -> int:
-        return _count_rows(self._list_tied_ranges(task_index))
-
     def _list_unsplit_tasks(self, extracted_names: tuple[str, ...]) -> list[OrderTask]:
         return [
             OrderTask(
@@ -77,10 +74,13 @@ class SampleTasks:
             replace(tasks[index], first_pair=pairs.start, end_pair=pairs.stop) for index, pairs in self.compared_pairs
         ]
 
-    def list_order_tasks(self, extracted_names: tuple[str, ...], compared_names: tuple[str, ...]) -> list[OrderTask]:
+    def list_order_tasks(
+        self, extracted_names: tuple[str, ...], compared_names: Sequence[Sequence[str]]
+    ) -> list[OrderTask]:
+        """`compared_names` has the outputs of each task that only compares."""
         tasks = self._list_unsplit_tasks(extracted_names)
-        for (index, pairs), name in zip(self.compared_pairs, compared_names, strict=True):
-            tasks[index] = replace(tasks[index], first_pair=pairs.stop, comparisons=(*tasks[index].comparisons, name))
+        for (index, pairs), names in zip(self.compared_pairs, compared_names, strict=True):
+            tasks[index] = replace(tasks[index], first_pair=pairs.stop, comparisons=(*tasks[index].comparisons, *names))
         return tasks
 
     def list_pack_tasks(self, extracted_names: tuple[str, ...], ordered_names: tuple[str, ...]) -> list[PackTask]:

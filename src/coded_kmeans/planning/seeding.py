@@ -132,11 +132,13 @@ def _add_ordering(program: Program, task: OrderTask) -> Sharing:
         for (start, end), (upload_count, _) in zip(itertools.pairwise(starts), task.runs, strict=True)
     ]
     if task.end_pair:
-        return compare_pairs(runs, task.parameters, slice(task.first_pair, task.end_pair))[0].reshape(1, -1)
+        return compare_pairs(runs, task.parameters, slice(task.first_pair, task.end_pair)).reshape(1, -1)
     comparisons = None
     if task.first_pair:
         comparisons = program.read_objects(task.comparisons, PRIME_FIELD, (1, task.first_pair)).reshape(-1, 1)
-    return sort_samples(runs, task.parameters, comparisons).reshape(*rows.shape).swap_axes(0, 1)
+    row_count, feature_count = rows.shape
+    values = slice(task.first_row * feature_count, (task.end_row or row_count) * feature_count)
+    return sort_samples(runs, task.parameters, comparisons, values).reshape(-1, feature_count).swap_axes(0, 1)
 
 
 def _add_packing(program: Program, task: PackTask) -> Sharing:

@@ -3,7 +3,7 @@
 import asyncio
 import secrets
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -12,7 +12,7 @@ from coded_kmeans.api.requests import Segment
 from coded_kmeans.api.tasks import ValidateTask
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.audit import create_entry
-from coded_kmeans.coordinator.state.catalog import PLACEMENT_KEY, REVOCATION_PREFIX, format_manifest_key
+from coded_kmeans.coordinator.state.catalog import PLACEMENT_KEY, REVOCATION_PREFIX, TaskKey, format_manifest_key
 from coded_kmeans.coordinator.state.lifecycle import end_stagings
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.results import get_member_mask, get_writable_mask
@@ -20,6 +20,10 @@ from coded_kmeans.coordinator.state.uploads.staging import Staging, Validation, 
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
 from coded_kmeans.planning.sizing import choose_validation_block_limit
+
+
+def _create_validation(segment_indexes: Sequence[int], slot_fraction: float) -> Validation:
+    return Validation(int.from_bytes(secrets.token_bytes(7)), tuple(segment_indexes), slot_fraction)
 
 
 async def plan_validations(
@@ -40,14 +44,36 @@ async def plan_validations(
 
     def create_validation(segment_indexes: list[int]) -> Validation:
         block_count = sum(layout.count_blocks(staging.segments[index][1]) for index in segment_indexes)
-        slot_fraction = min(block_count / block_limit, 1.0)
-        return Validation(int.from_bytes(secrets.token_bytes(7)), tuple(segment_indexes), slot_fraction)
+        return _create_validation(segment_indexes, min(block_count / block_limit, 1.0))
 
     return [
         create_validation(located[start : start + size])
         for located in indexes_by_location.values()
         for start in range(0, len(located), size)
     ]
+
+
+async def divide_validations(context: Context, key: TaskKey, fraction: float, fence: Mapping[str, int]) -> None:
+    """Cut the unfinished validations of the upload and group of `key` to `fraction` of that validation's segments.
+
+    Each part occupies a whole slot: merged or concurrent parts would take as long as the undivided validation.
+    """
+    progress = context.view.jobs.get(key.job_id)
+    if not progress or not (staging := progress.find_validated_staging(key)):
+        return
+    group_index, task = progress.validation_tasks[key.number]
+    size, validations = max(int(fraction * len(task.inputs)), 1), []
+    for each in staging.validations:
+        indexes = each.segment_indexes
+        is_pending = each.number not in progress.finished_validations and staging.segments[indexes[0]][0] == group_index
+        if is_pending and (len(indexes) > size or each.slot_fraction < 1):
+            validations += [_create_validation(indexes[start:][:size], 1.0) for start in range(0, len(indexes), size)]
+        else:
+            validations.append(each)
+    if tuple(validations) != staging.validations:
+        records = {staging.format_key(): replace(staging, validations=tuple(validations))}
+        await context.catalog.write_job(progress.job, progress.revision, records, fence)
+        await context.view.refresh()
 
 
 def get_input_holders(context: Context, group_index: int, task: ValidateTask) -> int:

@@ -1,4 +1,4 @@
-"""Shortens the attempts of a group's batches, updates and k-means++ rounds while they keep losing their quorum.
+"""Shortens the attempts of a group's batches, updates and k-means++ tasks while they keep losing their quorum.
 
 A restarted worker never rejoins an attempt, so one must end before more than S different workers have restarted.
 """

@@ -9,11 +9,12 @@ from msgspec.structs import replace
 
 from coded_kmeans.api.tasks import AssignTask, JobTask, SampleTask, TransferTask
 from coded_kmeans.coordinator.context import Context, Stall
+from coded_kmeans.coordinator.maintenance.validation import divide_validations
 from coded_kmeans.coordinator.masks.pool import MaskPool
 from coded_kmeans.coordinator.scheduling.admission import BatchLoad, admits_batch
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure, Success
-from coded_kmeans.coordinator.scheduling.batch_divider import BatchDivider
+from coded_kmeans.coordinator.scheduling.batch_divider import LOSS_COUNT, PART_FRACTION, BatchDivider
 from coded_kmeans.coordinator.scheduling.broken_links import BrokenLinks
 from coded_kmeans.coordinator.scheduling.fault_handler import FaultHandler
 from coded_kmeans.coordinator.scheduling.group_memory import GroupMemory
@@ -357,6 +358,8 @@ class GroupDriver:
                     self._links.start_avoidance()
                 elif outcome.kind == "lost":
                     self._divider.record_loss(ready, loss_count := loss_count + 1)
+                    if is_validation and loss_count % LOSS_COUNT == 0:
+                        await divide_validations(context, key, PART_FRACTION, self._fence)
                 if ready.merged_keys:  # Each of its validations now runs alone.
                     return
                 match await self._faults.handle_failure(

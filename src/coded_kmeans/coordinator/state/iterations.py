@@ -23,8 +23,8 @@ from coded_kmeans.coordinator.state.batch_parts import BatchPart, find_finished_
 from coded_kmeans.coordinator.state.catalog import BatchCopy, TaskKey
 from coded_kmeans.coordinator.state.job_records import JobRecords
 from coded_kmeans.coordinator.state.live_objects import list_update_outputs
-from coded_kmeans.coordinator.state.ready_task import ReadyTask
-from coded_kmeans.coordinator.state.start import HOME_GROUP_INDEX, JobStart, PlacedTask, create_ready_task
+from coded_kmeans.coordinator.state.ready_task import PlacedTask, ReadyTask
+from coded_kmeans.coordinator.state.start import HOME_GROUP_INDEX, JobStart, create_ready_task
 from coded_kmeans.lloyd.layout import CountRanges
 from coded_kmeans.planning.sizing import choose_updated_cluster_count
 

@@ -81,6 +81,12 @@ class JobRecords:
     def find_staging(self, holder: str, name: str) -> Staging | None:
         return next((each for each in self.active_stagings if (each.holder, each.upload.name) == (holder, name)), None)
 
+    def find_validated_staging(self, key: TaskKey) -> Staging | None:
+        """Return the validating staging that has the validation `key`."""
+        return next(
+            (each for each in self.validating_stagings if key in map(each.get_task_key, each.validations)), None
+        )
+
     @functools.cached_property
     def batches(self) -> list[Batch]:
         return list_batches(self.job, self.manifests, self.cluster)

@@ -174,9 +174,7 @@ async def reject_upload(context: Context, ready: ReadyTask, reason: str, fence: 
     while True:
         await context.view.refresh()
         progress = context.view.jobs.get(ready.key.job_id)
-        stagings = progress.validating_stagings if progress else []
-        staging = next((each for each in stagings if ready.key in map(each.get_task_key, each.validations)), None)
-        if not progress or not staging:
+        if not progress or not (staging := progress.find_validated_staging(ready.key)):
             return
         entry, _ = await create_throttled_entry(  # The job's revision covers the throttle.
             context, staging.holder, "reject_upload", ready.key.job_id, name=staging.upload.name, reason=reason

@@ -2,10 +2,19 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from coded_kmeans.api.tasks import AssignTask, JobTask
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.state.catalog import TaskKey
+
+
+class PlacedTask(NamedTuple):
+    key: TaskKey
+    group_index: int
+    task: JobTask
+    select_part: "Callable[[float], PlacedTask] | None" = None
+    """Returns the next task of the same chain, with at most that fraction of the usual size."""
 
 
 @dataclass(frozen=True)

@@ -6,14 +6,15 @@ job's while the job is open, or runs k-means++ after the seal. A `start` transfe
 k-means++ has one `sample` task per batch, followed by `order` and `pack` tasks. Each `seed` task continues from the
 latest stored state, and has the number of points in its own: first the k seed points, and then their k centers. All
 have pass index 0, and can be recomputed. If a round does not fit the memory, `trial` tasks run its first trials.
-Likewise, `compare` tasks precede an `order` task.
+Likewise, `compare` tasks precede an `order` task. sample_results.py divides the tasks up to `pack` into parts.
 
 A warm start gets its seed points from `reseed` task 0 instead. Earlier `reseed` tasks have their `end_step` as their
 number. In seeding version 1, the seed points are the centers.
 """
 
 import functools
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+import itertools
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -35,13 +36,15 @@ from coded_kmeans.api.tasks import (
 )
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.state.catalog import TaskKey, TaskResult
-from coded_kmeans.coordinator.state.ready_task import ReadyTask
+from coded_kmeans.coordinator.state.ready_task import PlacedTask, ReadyTask
+from coded_kmeans.coordinator.state.sample_results import SampleResults, decode_units
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.layout import ObjectFormat, ShareKind, ShareLayout
 from coded_kmeans.lloyd.release import keeps_source_flags, projects_flagged_centers
 from coded_kmeans.lloyd.seeding.plan import choose_sampled_rows, count_sampled_rows
 from coded_kmeans.lloyd.seeding.reseeding import get_reseeding_format
 from coded_kmeans.lloyd.seeding.rounds import get_state_format
+from coded_kmeans.planning.sample_parts import DivisibleTask, count_units, get_output_shape
 from coded_kmeans.planning.sample_tasks import SampleTasks
 from coded_kmeans.planning.seeding import (
     choose_perturbed_center_count,
@@ -51,14 +54,6 @@ from coded_kmeans.planning.seeding import (
 )
 
 HOME_GROUP_INDEX = 0
-
-
-class PlacedTask(NamedTuple):
-    key: TaskKey
-    group_index: int
-    task: JobTask
-    select_part: "Callable[[float], PlacedTask] | None" = None
-    """Returns the next task of the same chain, with at most that fraction of the usual size."""
 
 
 def create_ready_task(group: GroupParameters, placed: PlacedTask, fraction: float = 1.0) -> ReadyTask:
@@ -198,10 +193,33 @@ class JobStart:
     ) -> PlacedTask:
         return PlacedTask(TaskKey(self.job.job_id, 0, kind, number), group_index, task)
 
-    def _list_outputs(self, kind: TaskKind, numbers: Iterable[int]) -> tuple[str, ...] | None:
-        """Return the samples that these tasks have stored, or None if one is missing."""
-        names = [self._get_output(kind, number, "sample") for number in numbers]
-        return tuple(filter(None, names)) if all(names) else None
+    @functools.cached_property
+    def _sample_results(self) -> SampleResults:
+        row_counts = {
+            name: block_count * self.layout.group.block_row_count
+            for batch in self.batches
+            for name, block_count in zip(batch.object_names, batch.block_counts, strict=True)
+        }
+        return SampleResults(self.job.job_id, self.results, row_counts)
+
+    @functools.cached_property
+    def _sample_task_shapes(self) -> dict[TaskKind, Mapping[int, DivisibleTask]]:
+        """The tasks that make the sample, by kind and number. Those after the extraction lack their input names."""
+        tasks, later_tasks = self._sample
+        return {
+            "sample": tasks,
+            "compare": dict(enumerate(later_tasks.list_compare_tasks(()))),
+            "order": dict(enumerate(later_tasks.list_order_tasks((), [()] * len(later_tasks.compared_pairs)))),
+            "pack": dict(enumerate(later_tasks.list_pack_tasks((), ()))),
+        }
+
+    def _list_outputs_by_task(self, kind: TaskKind) -> list[list[str]]:
+        return [self._sample_results.list_outputs(kind, *each) for each in self._sample_task_shapes[kind].items()]
+
+    def _list_outputs(self, kind: TaskKind) -> tuple[str, ...] | None:
+        """Return the objects that the tasks of `kind` have stored, or None if one is missing."""
+        names = self._list_outputs_by_task(kind)
+        return tuple(itertools.chain(*names)) if all(names) else None
 
     def _create_seed_task(self, packed: tuple[str, ...], block_limit: int) -> PlacedTask:
         job, plan, first = self.job, self._sample.later_tasks.plan, self._count_chosen_centers()
@@ -248,27 +266,27 @@ class JobStart:
     def _select_part(self, packed: tuple[str, ...], fraction: float) -> PlacedTask:
         return self._create_next_task(packed, max(int(fraction * self.job.batch_block_limit), 1))
 
-    def _list_first_pending(self, kind: TaskKind, tasks: Sequence[JobTask]) -> list[PlacedTask]:
+    def _list_first_pending(self, kind: TaskKind, tasks: Sequence[DivisibleTask]) -> list[PlacedTask]:
         """These tasks run one at a time, because lockstep tasks reserve no memory."""
         placed = (self._create_task(kind, number, task) for number, task in enumerate(tasks))
-        return [each for each in placed if each.key not in self.results][:1]
+        return list(itertools.islice(filter(None, map(self._sample_results.find_pending_part, placed)), 1))
 
     def _iterate_seeding_tasks(self) -> Iterator[PlacedTask]:
         tasks, later_tasks = self._sample
-        if packed := self._list_outputs("pack", range(len(later_tasks.pack_columns))):
+        if packed := self._list_outputs("pack"):
             select_part = functools.partial(self._select_part, packed)
             yield select_part(1)._replace(select_part=select_part)
             return
-        for index, task in tasks.items():
-            yield self._create_task("sample", index, task, self.batches[index].group_index)
-        if (extracted := self._list_outputs("sample", tasks)) is None:
+        placed = (self._create_task("sample", index, tasks[index], self.batches[index].group_index) for index in tasks)
+        yield from filter(None, map(self._sample_results.find_pending_part, placed))
+        if (extracted := self._list_outputs("sample")) is None:
             return
-        if (compared := self._list_outputs("compare", range(len(later_tasks.compared_pairs)))) is None:
+        if not all(compared := self._list_outputs_by_task("compare")):
             yield from self._list_first_pending("compare", later_tasks.list_compare_tasks(extracted))
             return
         orderings = later_tasks.list_order_tasks(extracted, compared)
         yield from self._list_first_pending("order", orderings)
-        if (ordered := self._list_outputs("order", range(len(orderings)))) is not None:
+        if (ordered := self._list_outputs("order")) is not None:
             yield from self._list_first_pending("pack", later_tasks.list_pack_tasks(extracted, ordered))
 
     def iterate_tasks(self) -> Iterator[PlacedTask]:
@@ -309,10 +327,6 @@ class JobStart:
             yield self._get_output("trial", number, "seeding"), HOME_GROUP_INDEX, state_format
 
     def _get_sample_format(self, kind: TaskKind, number: int) -> ObjectFormat:
-        (tasks, later_tasks), feature_count = self._sample, self.job.parameters.feature_count
-        if kind == "compare":
-            return ObjectFormat(PRIME_FIELD, (1, len(later_tasks.compared_pairs[number][1])))
-        if kind == "pack":
-            return ObjectFormat(PRIME_FIELD, (feature_count + 1, len(later_tasks.pack_columns[number])))
-        row_count = later_tasks.count_ordered_rows(number) if kind == "order" else len(tasks[number].row_indexes)
-        return ObjectFormat(PRIME_FIELD, (feature_count, row_count))
+        task_number, units = decode_units(number)
+        task = self._sample_task_shapes[kind][task_number]
+        return ObjectFormat(PRIME_FIELD, get_output_shape(task, units or range(count_units(task))))

@@ -79,22 +79,17 @@ def _select_pair_differences(pairs: slice, selection: Array, blocks: Array) -> A
     return np.concatenate([PRIME_FIELD.matmul(row[None], PRIME_FIELD.subtract(*pair)) for row, pair in operands])
 
 
-def _find_first_differences(runs: Sequence[Sharing], pairs: slice) -> list[Sharing]:
-    """Return for these `pairs` i < j of each run the first nonzero value of `run[i] - run[j]`, or 0."""
+def _find_first_differences(runs: Sequence[Sharing], pairs: Sequence[slice]) -> list[Sharing]:
+    """Return for each run's `pairs` i < j the first nonzero value of `run[i] - run[j]`, or 0."""
     block_count = min(max(run.shape[1] for run in runs), FIRST_BLOCK_COUNT)
     blocks = [_cut_blocks(run, block_count) for run in runs]
-    subtract, select = (
-        functools.partial(_subtract_upper_pairs, pairs),
-        functools.partial(_select_pair_differences, pairs),
-    )
-    fingerprints = [
-        compute(subtract, _compute_fingerprints(each), shape=(len(range(math.comb(len(each), 2))[pairs]), block_count))
-        for each in blocks
-    ]
-    products = [
-        compute(select, selection, each, shape=(len(selection), each.shape[2]), is_product=True)
-        for selection, each in zip(_find_first_nonzero(fingerprints), blocks, strict=True)
-    ]
+    fingerprints, products = [], []
+    for part, each in zip(pairs, blocks, strict=True):
+        subtract = functools.partial(_subtract_upper_pairs, part)
+        fingerprints.append(compute(subtract, _compute_fingerprints(each), shape=(part.stop - part.start, block_count)))
+    for part, selection, each in zip(pairs, _find_first_nonzero(fingerprints), blocks, strict=True):
+        select = functools.partial(_select_pair_differences, part)
+        products.append(compute(select, selection, each, shape=(len(selection), each.shape[2]), is_product=True))
     while (width := max(each.shape[1] for each in products)) > 1:
         differences = _split_arrays(reshare(_join_arrays(products)), products)
         blocks = [_cut_blocks(each, min(width, LATER_BLOCK_COUNT)) for each in differences]
@@ -110,30 +105,44 @@ def _expand_order(upload_count: int, is_greater: Array) -> Array:
     return is_after
 
 
-def compare_pairs(runs: Sequence[Sharing], parameters: JobParameters, pairs: slice) -> list[Sharing]:
-    """Return is_greater[pair, 1] in lexicographic order, for these `pairs` i < j of each run."""
+def _split_range(indexes: slice, lengths: Sequence[int]) -> dict[int, slice]:
+    """Return the nonempty part of `indexes` in each of consecutive sequences of `lengths`, relative to its start."""
+    first, end, _ = indexes.indices(sum(lengths))
+    bounds = itertools.pairwise(itertools.accumulate(lengths, initial=0))
+    parts = (slice(max(first - start, 0), min(end, stop) - start) for start, stop in bounds)
+    return {index: part for index, part in enumerate(parts) if part.start < part.stop}
+
+
+def compare_pairs(runs: Sequence[Sharing], parameters: JobParameters, pairs: slice) -> Sharing:
+    """Return is_greater[pair, 1] in lexicographic order. `pairs` indexes the pairs i < j of one run after another."""
     runs[0].program.stage = "order"
-    differences = _find_first_differences(runs, pairs)
-    return _split_arrays(find_positive(_join_arrays(differences), parameters.precision_bits), differences)
+    parts = _split_range(pairs, [math.comb(len(run), 2) for run in runs])
+    differences = _find_first_differences([runs[index] for index in parts], list(parts.values()))
+    return find_positive(_join_arrays(differences), parameters.precision_bits).reshape(-1, 1)
 
 
 def _compare_lexicographically(
     runs: Sequence[Sharing], parameters: JobParameters, comparisons: Sharing | None
 ) -> list[Sharing]:
     """Return is_after[upload, other upload] of each run."""
-    is_greater = compare_pairs(runs, parameters, slice(0 if comparisons is None else len(comparisons), None))
-    if comparisons is not None:
-        is_greater = [concatenate([comparisons, *is_greater])]
+    starts = list(itertools.accumulate((math.comb(len(run), 2) for run in runs), initial=0))
+    if comparisons is None:
+        comparisons = compare_pairs(runs, parameters, slice(None))
+    elif len(comparisons) < starts[-1]:
+        comparisons = concatenate([comparisons, compare_pairs(runs, parameters, slice(len(comparisons), None))])
+    is_greater = [comparisons[start:end] for start, end in itertools.pairwise(starts)]
     return [
         compute(functools.partial(_expand_order, len(run)), each, shape=(len(run), len(run)))
         for run, each in zip(runs, is_greater, strict=True)
     ]
 
 
-def sort_samples(runs: Sequence[Sharing], parameters: JobParameters, comparisons: Sharing | None) -> Sharing:
-    """Sort the uploads of each of the runs[upload, row * feature]. Return the flat concatenation of the results.
+def sort_samples(
+    runs: Sequence[Sharing], parameters: JobParameters, comparisons: Sharing | None, values: slice = slice(None)
+) -> Sharing:
+    """Sort the uploads of each of the runs[upload, row * feature]. Return `values` of the results' flat concatenation.
 
-    `comparisons` are the results of `compare_pairs` for the first pairs of the only run.
+    `comparisons` are the results of `compare_pairs` for the first pairs.
     """
     program, excesses = runs[0].program, []
     program.stage = "order"
@@ -147,6 +156,11 @@ def sort_samples(runs: Sequence[Sharing], parameters: JobParameters, comparisons
     rank_bits = max(map(len, runs)).bit_length()
     # Entry [i, upload] says whether the upload's rank is at least i.
     reaches = _split_arrays(find_positive(_join_arrays(excesses), rank_bits), excesses)
-    products = [(each[:-1] - each[1:]) @ run for each, run in zip(reaches, runs, strict=True)]
+    products = []
+    for index, part in _split_range(values, [run.size for run in runs]).items():
+        width = runs[index].shape[1]
+        ranks = reaches[index][part.start // width : -(-part.stop // width) + 1]
+        uploads = (ranks[:-1] - ranks[1:]) @ runs[index]
+        products.append(uploads.reshape(-1)[part.start % width :][: part.stop - part.start])
     program.stage = "order"
     return reshare(_join_arrays(products))
