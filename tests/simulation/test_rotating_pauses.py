@@ -8,7 +8,10 @@ import pytest
 from coded_kmeans.api.tasks import RepairTask, ValidateTask
 from coded_kmeans.coordinator.scheduling.group_driver import INPUT_STALL_SECONDS
 from coded_kmeans.worker.attempt import WorkerAttempt
+from tests.masks.test_simulation import create_scenario
 from tests.masks.test_simulation import run_seed as run_seed_with_masks
+from tests.simulation.rotation import batch_failures as batch_failures
+from tests.simulation.rotation import bind_rotation
 from tests.simulation.runner import run_scenario
 from tests.simulation.scenario import draw_scenario
 from tests.simulation.test_disk_faults import run_script
@@ -25,6 +28,14 @@ def test_three_jobs_on_slow_links_never_report_a_pause():
 @pytest.mark.parametrize("seed", [50_011, 50_051, 50_073])
 def test_schedule_with_masks_and_a_later_seal(seed):
     assert not run_seed_with_masks(seed).violations
+
+
+@pytest.mark.parametrize("stage", ["scores", "sums"])
+def test_workers_that_first_connect_during_a_batch_replace_paused_ones(batch_failures, stage):
+    prepare_cluster = bind_rotation(0, stage, lambda _, injector, workers: injector._pause_machines(workers))
+    scenario = create_scenario(iteration_count=1, seal_seconds=6.0)
+    assert not run_scenario(scenario, 0, prepare_cluster=prepare_cluster).violations
+    assert not batch_failures
 
 
 def list_states_during_repair(seconds):

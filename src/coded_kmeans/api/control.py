@@ -53,6 +53,15 @@ class Plan(Message, frozen=True, kw_only=True):
         return self.generation_number, self.fence
 
 
+class JoinAttempt(Message, frozen=True):
+    """Starts an attempt that was planned before the worker's first connection. Its earlier decisions follow.
+
+    The connection adopts the incarnation that the coordinator chose. No position gets a plan twice (leak).
+    """
+
+    plan: Plan
+
+
 class Decided(Message, frozen=True):
     attempt_id: bytes
     decision: AnyDecision
@@ -99,7 +108,7 @@ class DeleteRecords(Message, frozen=True):
 
 
 CoordinatorMessage: TypeAlias = (
-    Plan | Decided | EndAttempt | ConnectPeers | StoreRecord | ReadRecord | DeleteObjects | DeleteRecords
+    Plan | JoinAttempt | Decided | EndAttempt | ConnectPeers | StoreRecord | ReadRecord | DeleteObjects | DeleteRecords
 )
 
 

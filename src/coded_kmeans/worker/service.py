@@ -23,6 +23,7 @@ from coded_kmeans.api.control import (
     Failed,
     Heartbeat,
     InventoryChange,
+    JoinAttempt,
     Plan,
     ReadRecord,
     RecordContent,
@@ -63,6 +64,11 @@ logger = logging.getLogger(__name__)
 class _CoordinatorLink:
     connection: Connection
     incarnation: bytes = field(default_factory=lambda: secrets.token_bytes(8))
+    adopted_incarnation: bytes | None = None
+    """That of the plans in JoinAttempt messages."""
+
+    def has_incarnation(self, incarnation: bytes) -> bool:
+        return incarnation in (self.incarnation, self.adopted_incarnation)
 
     def send(self, message: WorkerMessage, payload: Buffer = b"") -> None:
         self.connection.send(msgspec.msgpack.encode(message), payload)
@@ -209,12 +215,15 @@ class Worker:
 
     def _get_attempts(self, link: _CoordinatorLink) -> list[WorkerAttempt]:
         attempts = self._router.attempts.values()
-        return [each for each in attempts if each.plan.incarnations[each.session.position] == link.incarnation]
+        return [each for each in attempts if link.has_incarnation(each.plan.incarnations[each.session.position])]
 
     def _handle_message(self, link: _CoordinatorLink, header: bytes, payload: Buffer) -> None:
         match message := _decoder.decode(header):
             case Plan():
                 self._start_attempt(link, message)
+            case JoinAttempt(plan):
+                link.adopted_incarnation = plan.incarnations[plan.workers.index(self._index)]
+                self._start_attempt(link, plan)
             case Decided():
                 if attempt := self._router.attempts.get(message.attempt_id):
                     attempt.session.add_decision(message.decision)
@@ -241,7 +250,7 @@ class Worker:
 
     def _start_attempt(self, link: _CoordinatorLink, plan: Plan) -> None:
         position = plan.workers.index(self._index)
-        if plan.incarnations[position] != link.incarnation or self._router.is_known(plan.attempt_id):
+        if not link.has_incarnation(plan.incarnations[position]) or self._router.is_known(plan.attempt_id):
             return
         for other in [attempt.plan for attempt in self._router.attempts.values()]:
             if other.group_index == plan.group_index and other.rank != plan.rank:
@@ -267,7 +276,7 @@ class Worker:
 
     def _broadcast_failure(self, plan: Plan) -> None:
         for link in self._links:
-            if link.incarnation in plan.incarnations:
+            if any(map(link.has_incarnation, plan.incarnations)):
                 link.send(Failed(plan.attempt_id, "a coordinator with a newer lease has taken over the group"))
 
 

@@ -14,6 +14,7 @@ from coded_kmeans.api.control import (
     EndAttempt,
     Failed,
     Finished,
+    JoinAttempt,
     Plan,
     Reported,
 )
@@ -72,7 +73,16 @@ class Attempt:
         self._latest_links = {link.index: link for link in self._links.values()}
         self._workers = workers
         self._linked_positions, self._omitted_positions = build_mask(self._links), self._get_positions(omitted_workers)
+        self._awaited_positions = [
+            position
+            for position, index in enumerate(workers)
+            if not (index in registry.links or index in omitted_workers or registry.has_ever_connected(index))
+        ]
+        self._decisions: list[Decided] = []
+        """For the awaited positions, whose frames the other members queue like those of a paused worker."""
         incarnations = [b""] * len(workers)
+        for position in self._awaited_positions:
+            incarnations[position] = registry.reserved_incarnation
         for position, link in self._links.items():
             incarnations[position] = link.heartbeat.incarnation
         self.plan = Plan(
@@ -125,19 +135,30 @@ class Attempt:
         self._changed.notify()
 
     def _find_late_positions(self) -> tuple[int, ...]:
-        """Return the members that have missed a heartbeat, and then those that have received the least."""
+        """Return the awaited members, those that have missed a heartbeat, and those that have received the least."""
         expected_since = self._loop.time() - MISSED_HEARTBEAT_SECONDS
         ranks = {
             position: (min(link.last_seen, expected_since), sum(link.heartbeat.progress.values()))
             for position, link in self._links.items()
             if position < self._group.size
         }
-        return tuple(sorted(ranks, key=ranks.__getitem__)[: self._group.privacy_threshold])
+        awaited = [position for position in self._awaited_positions if position < self._group.size]
+        return (*awaited, *sorted(ranks, key=ranks.__getitem__))[: self._group.privacy_threshold]
 
     def _broadcast(self, message: CoordinatorMessage) -> None:
         header = msgspec.msgpack.encode(message)
         for link in self._links.values():
             link.send(header, key=self.plan.attempt_id)
+
+    def _admit_awaited_workers(self) -> None:
+        for position in list(self._awaited_positions):
+            if link := self._registry.links.get(self._workers[position]):
+                self._awaited_positions.remove(position)
+                self._links[position] = self._latest_links[link.index] = link
+                self._positions[link] = position
+                self._linked_positions |= 1 << position
+                for message in (JoinAttempt(self.plan), *self._decisions):
+                    link.send(message, key=self.plan.attempt_id)
 
     def _end_on_new_links(self) -> None:
         """A worker that has restarted never rejoins. It would keep its peers' frames, and wait for their plan."""
@@ -185,12 +206,15 @@ class Attempt:
         self._registry.attempt_handlers[self.plan.attempt_id] = self._handle_message
         self._broadcast(self.plan)
         while True:
+            self._admit_awaited_workers()
             self._end_on_new_links()
             self._load.has_spare_epoch_memory = self._memory.admits_spare_epoch(self._reservation)
             for instruction in self.state.handle_event(self._create_tick()):
                 match instruction:
                     case Decided():
                         self._broadcast(instruction)
+                        if self._awaited_positions:
+                            self._decisions.append(instruction)
                         on_agreement()
                     case Disconnect(position):
                         self._links[position].connection.close()
@@ -220,6 +244,11 @@ class Attempt:
         for link in self._links.values():
             link.connection.discard(self.plan.attempt_id)
         self._broadcast(EndAttempt(self.plan.attempt_id))
+        for position in self._awaited_positions:
+            if new_link := self._registry.links.get(self._workers[position]):
+                new_link.send(EndAttempt(self.plan.attempt_id))
+        if self._awaited_positions:
+            self._registry.missed_attempt_ids.append(self.plan.attempt_id)
 
     def list_workers(self, positions: int) -> list[int]:
         return [self.plan.workers[position] for position in iterate_mask(positions)]

@@ -6,7 +6,7 @@ import functools
 import math
 import secrets
 import sys
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 
@@ -15,6 +15,7 @@ import msgspec
 from coded_kmeans.api.control import (
     CoordinatorMessage,
     DeleteObjects,
+    EndAttempt,
     Failed,
     Finished,
     Heartbeat,
@@ -40,6 +41,7 @@ MAXIMUM_CLOCK_DRIFT = 0.001
 MAXIMUM_BACKLOG_BYTES = 8 * 2**20
 """A connection to a worker that has stopped reading is closed at this backlog."""
 MAXIMUM_DELETIONS = 10_000
+MISSED_ATTEMPT_LIMIT = 1024
 
 _decoder: msgspec.msgpack.Decoder[WorkerMessage] = msgspec.msgpack.Decoder(WorkerMessage)
 
@@ -137,6 +139,8 @@ class WorkerRegistry:
         """The greatest possible delay of that fastest one: the time from the handshake to the first heartbeat."""
         self.generation_number = 0
         """Of the generation that this coordinator's plans belong to."""
+        self.missed_attempt_ids: deque[bytes] = deque(maxlen=MISSED_ATTEMPT_LIMIT)
+        """Of the latest attempts that ended before such a worker joined. It may hold their frames."""
         self.attempt_handlers: dict[bytes, Callable[[WorkerLink, Reported | Finished | Failed], None]] = {}
         self.changed = ChangeSignal()
         self.link_added = ChangeSignal()
@@ -154,6 +158,14 @@ class WorkerRegistry:
         """Whether a worker may be absent only because the coordinator has just started."""
         is_starting = self._loop.time() < self._started_at + STARTUP_SECONDS
         return is_starting and len(self.heartbeat_delays) < self._worker_count
+
+    @functools.cached_property
+    def reserved_incarnation(self) -> bytes:
+        """Stands in a plan for the first connection of each worker that has had none yet."""
+        return secrets.token_bytes(8)
+
+    def has_ever_connected(self, worker_index: int) -> bool:
+        return worker_index in self.delay_margins
 
     def get_responsive_workers(self, workers: Sequence[int], timeout_seconds: float = RESPONSIVE_SECONDS) -> list[int]:
         oldest = self._loop.time() - timeout_seconds
@@ -178,6 +190,8 @@ class WorkerRegistry:
                 if message.wall_time is not None and math.isfinite(message.wall_time):
                     self.clock_offsets[link.index] = message.wall_time - link.last_seen
                 if is_first:
+                    for attempt_id in () if self.has_ever_connected(link.index) else self.missed_attempt_ids:
+                        link.send(EndAttempt(attempt_id))
                     self.delay_margins[link.index] = link.last_seen - link.accepted_at
                     self._add_link(link)
             case InventoryChange():
