@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from coded_kmeans.api.tasks import AssignTask, SeedTask, UpdateTask, ValidateTask
+from coded_kmeans.api.tasks import AssignTask, PerturbTask, ReseedTask, SeedTask, UpdateTask, ValidateTask
 from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.coding.linear_checksum import remove_trailer
 from coded_kmeans.coordinator.scheduling.batch_divider import BatchDivider
@@ -19,6 +19,7 @@ from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.planning import sample_tasks
 from coded_kmeans.planning.sample_parts import DivisibleTask
 from coded_kmeans.worker.attempt import WorkerAttempt
+from tests.cli.support import INITIAL_CENTERS
 from tests.masks.test_simulation import create_scenario
 from tests.simulation.recovery import ROWS, start_recovery_cluster
 from tests.simulation.runner import run_scenario
@@ -84,6 +85,33 @@ def test_validation_finishes_while_workers_restart_one_at_a_time(monkeypatch):
     run_with_restarts(monkeypatch, ValidateTask, lambda task: BLOCK_SECONDS * len(task.inputs))
 
 
+def restart_during_undivided_tasks(monkeypatch, cluster, task_type):
+    async def restart_and_run(driver, ready, attempt, policy):
+        if isinstance(ready.task, task_type) and undivided_tasks.setdefault(ready.key.kind, ready.task) == ready.task:
+            for worker in cluster.workers[:2]:
+                cluster.scheduler.call_later(0, worker.kill)
+                cluster.scheduler.call_later(0.1, worker.start)
+        return await run_attempt(driver, ready, attempt, policy)
+
+    undivided_tasks, run_attempt = {}, GroupDriver._run_attempt
+    monkeypatch.setattr(GroupDriver, "_run_attempt", restart_and_run)
+
+
+def test_warm_start_is_the_same_if_only_short_attempts_keep_their_quorum(monkeypatch):
+    def run_warm_start():
+        job_id = cluster.create_job("b", initial_centers=None, initial_centers_from_job=source_id, **shape)
+        cluster.call("admin", "seal_job", job_id)
+        cluster.call("admin", "wait_for_job", job_id)
+        return cluster.call("b", "download", job_id).quantized_centers.tolist()
+
+    shape = {"cluster_count": len(INITIAL_CENTERS), "feature_count": 2}
+    with start_recovery_cluster() as cluster:
+        cluster.finish_job(source_id := cluster.create_job(), "a")
+        expected_centers = run_warm_start()
+        restart_during_undivided_tasks(monkeypatch, cluster, ReseedTask | PerturbTask)
+        assert run_warm_start() == expected_centers
+
+
 def run_job_with_tied_uploads(cluster, row_counts):
     """Return the centers of a job that starts with k-means++, and its number of tasks by kind."""
     job_id = cluster.create_job("", initial_centers=None, cluster_count=3, feature_count=2)
@@ -100,13 +128,6 @@ def run_job_with_tied_uploads(cluster, row_counts):
     [(6, (4, 4, 4, 9, 9), ("sample", "order", "pack")), (4, (5,) * 4, ("sample", "compare", "order", "pack"))],
 )
 def test_sample_is_the_same_if_only_short_attempts_keep_their_quorum(monkeypatch, group_size, row_counts, kinds):
-    async def restart_during_long_attempt(driver, ready, attempt, policy):
-        if isinstance(ready.task, DivisibleTask) and ready.slot_fraction == 1:
-            for worker in cluster.workers[:2]:
-                cluster.scheduler.call_later(0, worker.kill)
-                cluster.scheduler.call_later(0.1, worker.start)
-        return await run_attempt(driver, ready, attempt, policy)
-
     def record_sample(driver, ready, task, *arguments):
         if isinstance(task, SeedTask):
             shares = {
@@ -119,12 +140,12 @@ def test_sample_is_the_same_if_only_short_attempts_keep_their_quorum(monkeypatch
             samples[ready.key.job_id] = sample.tolist()
         return create_attempt(driver, ready, task, *arguments)
 
-    samples, run_attempt, create_attempt = {}, GroupDriver._run_attempt, GroupDriver._create_attempt
+    samples, create_attempt = {}, GroupDriver._create_attempt
     monkeypatch.setattr(sample_tasks, "choose_pair_count", lambda *_: 4)
     monkeypatch.setattr(GroupDriver, "_create_attempt", record_sample)
     with start_recovery_cluster(group_size=group_size) as cluster:
         expected_centers, undivided_counts = run_job_with_tied_uploads(cluster, row_counts)
-        monkeypatch.setattr(GroupDriver, "_run_attempt", restart_during_long_attempt)
+        restart_during_undivided_tasks(monkeypatch, cluster, DivisibleTask)
         centers, task_counts = run_job_with_tied_uploads(cluster, row_counts)
     expected_sample, sample = samples.values()
     assert (sample, centers) == (expected_sample, expected_centers)

@@ -71,6 +71,10 @@ def create_ready_task(group: GroupParameters, placed: PlacedTask, fraction: floa
     )
 
 
+def _scale_count(count: int, fraction: float) -> int:
+    return max(int(fraction * count), 1)
+
+
 class _Sample(NamedTuple):
     tasks: dict[int, SampleTask]
     """By batch index. A batch may have no sampled row."""
@@ -221,15 +225,17 @@ class JobStart:
         names = self._list_outputs_by_task(kind)
         return tuple(itertools.chain(*names)) if all(names) else None
 
-    def _create_seed_task(self, packed: tuple[str, ...], block_limit: int) -> PlacedTask:
+    def _create_seed_task(self, packed: tuple[str, ...], fraction: float) -> PlacedTask:
         job, plan, first = self.job, self._sample.later_tasks.plan, self._count_chosen_centers()
-        end = min(first + choose_round_count(self.layout, plan, block_limit), job.parameters.cluster_count)
+        round_count = min(choose_round_count(self.layout, plan, job.batch_block_limit), job.parameters.cluster_count)
+        trial_count = _scale_count(round_count * choose_trial_count(self.layout, plan, job.batch_block_limit), fraction)
+        end = min(first + max(trial_count // plan.trial_count, 1), job.parameters.cluster_count)
         state = self._get_output("seed", first, "seeding") if first else None
         number = max(self._list_trial_numbers(), default=0)
         first_trial, incumbent = number % plan.trial_count, self._get_output("trial", number, "seeding")
         end = first + 1 if first_trial else end
         task = SeedTask(job.parameters, plan.row_count, packed, state, first, end, first_trial, None, incumbent)
-        end_trial = first_trial + choose_trial_count(self.layout, plan, block_limit)
+        end_trial = first_trial + trial_count
         if end_trial < plan.trial_count:
             return self._create_task("trial", first * plan.trial_count + end_trial, replace(task, end_trial=end_trial))
         return self._create_task("seed", end, task)
@@ -239,11 +245,14 @@ class JobStart:
         numbers, index = [key.number for key in self.results if key.kind == "trial"], self._count_chosen_centers()
         return [number for number in numbers if number // self._sample.later_tasks.plan.trial_count == index]
 
-    def _create_reseed_task(self, packed: tuple[str, ...], block_limit: int) -> PlacedTask:
+    def _create_reseed_task(self, packed: tuple[str, ...], fraction: float) -> PlacedTask:
         copies, plan = self._list_copies(), self._sample.later_tasks.plan
         flags, first = (copies.get("release"), self._flags_all_centers()), self._count_reseeding_steps()
-        splits = list_reseeding_splits(self.layout, plan, block_limit, self._projects_centers())
-        end, state = next((step for step in splits if step > first), None), self._get_output("reseed", first, "seeding")
+        splits = list_reseeding_splits(self.layout, plan, self.job.batch_block_limit, self._projects_centers())
+        bounds = [0, *splits, plan.parameters.cluster_count + len(plan.reseeding_rounds)]
+        steps = next(range(*each) for each in itertools.pairwise(bounds) if each[1] > first)
+        stop = min(first + _scale_count(len(steps), fraction), steps.stop)
+        end, state = stop if stop < bounds[-1] else None, self._get_output("reseed", first, "seeding")
         arguments = plan.parameters, plan.row_count, packed, copies["centers"], copies.get("counts")
         task = ReseedTask(*arguments, *flags, first, end, state, self._projects_centers())
         return self._create_task("reseed", end or 0, task)
@@ -251,20 +260,18 @@ class JobStart:
     def _count_reseeding_steps(self) -> int:
         return max((key.number for key in self.results if key.kind == "reseed"), default=0)
 
-    def _create_next_task(self, packed: tuple[str, ...], block_limit: int) -> PlacedTask:
+    def _create_next_task(self, packed: tuple[str, ...], fraction: float) -> PlacedTask:
         job, plan, cluster_count = self.job, self._sample.later_tasks.plan, self.job.parameters.cluster_count
         release, first = self._get_output("reseed", 0, "release"), max(self._count_chosen_centers() - cluster_count, 0)
         if self._is_reseeding and not release:
-            return self._create_reseed_task(packed, block_limit)
+            return self._create_reseed_task(packed, fraction)
         state = self._get_output("seed", cluster_count + first, "seeding") or self._get_output("reseed", 0, "seeding")
         if not state:
-            return self._create_seed_task(packed, block_limit)
-        end = min(first + choose_perturbed_center_count(self.layout, plan, block_limit), cluster_count)
+            return self._create_seed_task(packed, fraction)
+        center_count = _scale_count(choose_perturbed_center_count(self.layout, plan, job.batch_block_limit), fraction)
+        end = min(first + center_count, cluster_count)
         task = PerturbTask(job.parameters, plan.row_count, packed, state, first, end, release, job.row_count)
         return self._create_task("seed", cluster_count + end, task)
-
-    def _select_part(self, packed: tuple[str, ...], fraction: float) -> PlacedTask:
-        return self._create_next_task(packed, max(int(fraction * self.job.batch_block_limit), 1))
 
     def _list_first_pending(self, kind: TaskKind, tasks: Sequence[DivisibleTask]) -> list[PlacedTask]:
         """These tasks run one at a time, because lockstep tasks reserve no memory."""
@@ -274,7 +281,7 @@ class JobStart:
     def _iterate_seeding_tasks(self) -> Iterator[PlacedTask]:
         tasks, later_tasks = self._sample
         if packed := self._list_outputs("pack"):
-            select_part = functools.partial(self._select_part, packed)
+            select_part = functools.partial(self._create_next_task, packed)
             yield select_part(1)._replace(select_part=select_part)
             return
         placed = (self._create_task("sample", index, tasks[index], self.batches[index].group_index) for index in tasks)
