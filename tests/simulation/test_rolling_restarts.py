@@ -87,7 +87,7 @@ def test_validation_finishes_while_workers_restart_one_at_a_time(monkeypatch):
 
 def restart_during_undivided_tasks(monkeypatch, cluster, task_type):
     async def restart_and_run(driver, ready, attempt, policy):
-        if isinstance(ready.task, task_type) and undivided_tasks.setdefault(ready.key.kind, ready.task) == ready.task:
+        if isinstance(ready.task, task_type) and undivided_tasks.setdefault(type(ready.task), ready.task) == ready.task:
             for worker in cluster.workers[:2]:
                 cluster.scheduler.call_later(0, worker.kill)
                 cluster.scheduler.call_later(0.1, worker.start)

@@ -157,7 +157,8 @@ class Attempt:
                 self._links[position] = self._latest_links[link.index] = link
                 self._positions[link] = position
                 self._linked_positions |= 1 << position
-                for message in (JoinAttempt(self.plan), *self._decisions):
+                link.send(JoinAttempt(self.plan), key=self.plan.attempt_id)
+                for message in self._decisions:
                     link.send(message, key=self.plan.attempt_id)
 
     def _end_on_new_links(self) -> None:
