@@ -10,5 +10,4 @@ Model-run tests and reviews of the fixes in 0.4.0 left these. [bugs.md](bugs.md)
 | A delayed record may arrive between a worker's report and its fence. | Read |
 | Four or more unconfirmed replacements that return late, or a store that is rolled back and forward between replacements, may select the wrong placement. | Read |
 | With five etcd hosts, one down and the link between members 0 and 1 cut, the election of a token may stay at 2:2. | Read |
-| Under restarts 0.9 s apart, a reseeding took about as long as the restarts lasted. Its tasks probably had their smallest size. | Seen twice, without a control |
 | One history logged 21 timeouts of attempts on an overloaded machine. | Seen once |
