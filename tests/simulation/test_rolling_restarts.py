@@ -12,6 +12,7 @@ from msgspec import structs
 from coded_kmeans.api.tasks import AssignTask, PerturbTask, ReseedTask, SeedTask, UpdateTask, ValidateTask
 from coded_kmeans.coding.lagrange import get_code
 from coded_kmeans.coding.linear_checksum import remove_trailer
+from coded_kmeans.coordinator.maintenance import validation
 from coded_kmeans.coordinator.scheduling.batch_divider import BatchDivider
 from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
 from coded_kmeans.coordinator.state import start
@@ -82,6 +83,7 @@ def test_update_finishes_while_workers_restart_one_at_a_time(monkeypatch):
 
 
 def test_validation_finishes_while_workers_restart_one_at_a_time(monkeypatch):
+    monkeypatch.setattr(validation, "choose_validation_block_limit", lambda _, batch_block_limit: batch_block_limit)
     run_with_restarts(monkeypatch, ValidateTask, lambda task: BLOCK_SECONDS * len(task.inputs))
 
 
