@@ -5,9 +5,12 @@ from hypothesis import given, settings, strategies
 
 from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import GroupParameters
+from coded_kmeans.coordinator.scheduling.attempt_state import STALL_SECONDS
 from coded_kmeans.mpc.conversion.pivot_agreement import NO_OWNER, PivotAgreement, PivotAssignment, PivotReport, Roles
 from coded_kmeans.mpc.runtime.arbiter import CONNECTED_QUORUM_TIMEOUT_SECONDS, Arbiter, ReceiptTable
 from coded_kmeans.mpc.runtime.messages import DEAL_STEP, DealReport, build_mask, encode_mask
+from tests.corruption import attempts
+from tests.corruption.scenarios import get_scenario
 from tests.support.sharing import SEEDS, draw_groups
 
 GROUP = GroupParameters(7, 2, 2)
@@ -110,3 +113,12 @@ def test_failed_link_excludes_only_one_of_its_ends_from_the_holders():
     for position in range(15):
         table.record_items(position, list_reachable_workers(position))
     assert sorted(table.select_common(range(15), build_mask(range(15)), int)) == [0, 2, 4, 6, *range(8, 15)]
+
+
+def test_first_attempt_finishes_despite_s_failed_links(monkeypatch):
+    def drop_message(message):
+        return None if {message.sender, message.receiver} in ({0, 1}, {2, 3}) else message.payload
+
+    scenario = get_scenario(GroupParameters(9, 2, 2, 2), "update", 0)
+    monkeypatch.setattr(attempts, "STALL_SECONDS", STALL_SECONDS)
+    assert len(scenario.run_attempt(intercept_message=drop_message).outputs) >= scenario.group.quorum

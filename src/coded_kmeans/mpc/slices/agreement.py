@@ -171,7 +171,10 @@ class SliceAgreement:
         cancelled_runs = self._update_runs(now, responsive)
         best_ids = [self._find_best_run(runs, responsive) for runs in self._slices]
         holders = [0 if run_id is None else self._results.masks[run_id] for run_id in best_ids]
-        if functools.reduce(operator.and_, holders, responsive).bit_count() >= self._group.quorum:
+        common_holders = functools.reduce(operator.and_, holders, responsive)
+        is_complete = common_holders.bit_count() >= self._group.quorum
+        separated = self._list_separated_slices(now, best_ids, responsive & ~common_holders) if is_complete else []
+        if is_complete and not separated:
             self._load.clear()
             return RunSelection(self._step, tuple(run_id or 0 for run_id in best_ids))
         self._publish_runs(now)
@@ -182,8 +185,9 @@ class SliceAgreement:
             waiting = self._list_waiting_slices(now) if has_quorum else []
         else:
             is_late = has_quorum and now > self._last_result_time + RESULT_TIMEOUT_SECONDS
-            waiting = self._list_lost_slices(now, holders, responsive) if is_late else []
-        arrived = responsive & self._input_holders
+            repeatable = [index for index in separated if self._needs_run(self._slices[index], now, True, math.inf)]
+            waiting = (repeatable or self._list_lost_slices(now, holders, responsive)) if is_late else []
+        arrived = (common_holders if separated else responsive) & self._input_holders
         leaders = arrived & self._load.timely or arrived
         started_runs = self._start_runs(now, waiting, leaders)
         opened_epochs = self._open_epoch(waiting[len(started_runs) :], leaders, responsive & self._load.timely)
@@ -339,6 +343,26 @@ class SliceAgreement:
             index
             for index, runs in enumerate(self._slices)
             if quorum & ~holders[index] and self._needs_run(runs, now, True, math.inf)
+        ]
+
+    def _list_separated_slices(self, now: float, run_ids: Sequence[int | None], excluded: int) -> list[int]:
+        """Return one slice of each two whose timely leaders, both in the bitmask `excluded`, lack each other's result.
+
+        Their link has probably failed. A selection would lose both its ends, and leave no margin for another link.
+        """
+        if now > self._last_result_time + 2 * RESULT_TIMEOUT_SECONDS:
+            return []
+        runs = {index: self._runs[run_id] for index, run_id in enumerate(run_ids) if run_id is not None}
+        runs = {index: run for index, run in runs.items() if (excluded & self._load.timely) >> run.leader & 1}
+        masks = self._results.masks
+        return [
+            index
+            for index, run in runs.items()
+            if any(
+                not (masks[run.run_id] >> other.leader | masks[other.run_id] >> run.leader) & 1
+                for other in runs.values()
+                if other.leader < run.leader
+            )
         ]
 
     def _rank_leader(self, position: int, weight: float) -> float:
