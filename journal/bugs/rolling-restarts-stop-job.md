@@ -17,9 +17,10 @@ State: partly fixed. Harm: hang or crash.
   |---|---|---|---|
   | Upload of 100,000 rows with 64 features | 4 s | Unfinished after 200 s | 37 s |
   | Sample of 64 equally long uploads | 16 to 42 s | Only the extraction after 200 s | 33 s |
-  | Warm start with 64 clusters | 6 s | Unfinished after 200 s | WARM |
+  | Warm start with 64 clusters | 6 s | Unfinished after 200 s and 16 parts | Unfinished after 200 s and 41 parts |
 
   **What remains:** the smallest part must end before S + 1 workers have restarted. A restarted worker would need its pads and all intermediate shares to rejoin, which was not attempted.
+  The warm start above therefore advances only slowly. On an overloaded machine, it had not finished its reseeding after 57 parts.
 - **Cost:** Three lost attempts per reduction, and again every 5 minutes. Parts use no stored masks.
 - **Test:** `tests/simulation/test_rolling_restarts.py::test_job_finishes_while_workers_restart_one_at_a_time` failed before the fix, and passes. It replaces an expected failure
   whose attempts took 15 s whatever their size. Now a whole batch takes 16 s, and the whole job must finish.
