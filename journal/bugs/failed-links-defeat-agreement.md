@@ -12,4 +12,4 @@ State: fixed. Harm: hang or crash.
 - **Cost:** a deal can wait up to 1 s longer, and a selection up to 4 s after the latest result. Neither was measured in a large group.
 - **Test:** `test_agreed_dealers_reach_each_other_despite_s_failed_links` and `test_first_attempt_finishes_despite_s_failed_links` in `tests/mpc/test_arbiter.py` failed before their fixes.
   The second had ended an attempt after 0.3 s without a message, before any timeout of the arbiter. It now uses the coordinator's 8 s, and failed with those too.
-  The reproduction script's job succeeded in 16 s without an abandoned attempt, and its control passes.
+  Before the change to the selection, the reproduction script's job succeeded in 16 s without an abandoned attempt, and its control passes.
