@@ -6,7 +6,9 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 
 | State | Bug |
 |---|---|
-| open | [An upload that release 0.2.0 was validating is not resumed after the upgrade](bugs/upgrade-loses-validating-upload.md) |
+| open | [A volume that is mounted late hides audit entries](bugs/late-volume-loses-audit-entries.md) |
+| open | [Replacements lose the complete upload of a cancelled job](bugs/replacement-loses-complete-upload.md) |
+| open | [A delayed cancellation overrides a later retry after a rollback of the store](bugs/rollback-revives-delayed-cancel.md) |
 | partly fixed | [An old etcd member joined a new store, and stopped or split it](bugs/old-etcd-member-returns.md) |
 | partly fixed | [A snapshot's unconfirmed change undid changes that were confirmed after a recovery](bugs/snapshot-revives-unconfirmed-change.md) |
 | fixed | [Seal, cancel and retry is refused if an upload was validating](bugs/cancel-after-seal-is-final.md) |
@@ -37,6 +39,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [One read error deleted an intact share](bugs/read-error-deletes-share.md) |
 | fixed | [A replaced worker completed the old placement's quorum, and a succeeded job was lost](bugs/replaced-worker-completes-quorum.md) |
 | fixed | [`replace-worker` loses committed results and acknowledged uploads](bugs/replacement-destroys-data.md) |
+| fixed | [In a group of 3 S + 2, `replace-worker` took repairable objects for lost](bugs/replacement-ignores-linear-checksums.md) |
 | fixed | [After S + 1 replacements, a lost store was never recovered](bugs/replacements-block-reconciliation.md) |
 | fixed | [A restore, or one flipped bit in the store, made all workers delete a committed iteration](bugs/restore-deletes-committed-iteration.md) |
 | fixed | [A restore excluded a readmitted worker again](bugs/restore-undoes-readmission.md) |
@@ -55,18 +58,20 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [An unconfirmed change on an absent worker undid later confirmed ones](bugs/unconfirmed-change-returns.md) |
 | fixed | [Two unconfirmed replacements undid a confirmed one](bugs/unconfirmed-replacements-outrank-confirmed.md) |
 | fixed | [An unreadable object counted as held](bugs/unreadable-object-never-repaired.md) |
+| fixed | [An upload that release 0.2.0 was validating was not resumed after the upgrade](bugs/upgrade-loses-validating-upload.md) |
 | fixed | [A zero-filled range of a CSV file removed rows](bugs/zero-filled-block-drops-csv-rows.md) |
 
 ## Wrong answer
 
 | State | Bug |
 |---|---|
+| open | [A returning holder changes the indexes of a warm start's clusters](bugs/returning-holder-reassigns-clusters.md) |
 | given up | [A summary line with few digits is read, and an address that reads as records is refused](bugs/csv-with-two-meanings.md) |
+| given up | [A CSV record of only delimiters was skipped, so later labels shifted](bugs/record-of-delimiters-is-skipped.md) |
+| given up | [In a group of 3 S + 1 workers, a repair from the last D + 1 shares spread a wrong one](bugs/repair-from-last-shares-spreads-wrong-share.md) |
+| given up | [Lines of totals that 0.3.0 refused are read](bugs/totals-of-0-3-0-are-read.md) |
 | partly fixed | [CSV summary lines that are no sums or means in most features are read](bugs/partial-summaries-are-read.md) |
 | partly fixed | [A few dense rows among sparse ones make the perturbation lose small clusters](bugs/perturbation-loses-sparse-clusters.md) |
-| partly fixed | [A CSV record of only delimiters was skipped, so later labels shifted](bugs/record-of-delimiters-is-skipped.md) |
-| partly fixed | [In a group of 3 S + 1 workers, a repair from the last D + 1 shares spread a wrong one](bugs/repair-from-last-shares-spreads-wrong-share.md) |
-| partly fixed | [Lines of totals that 0.3.0 refused are read](bugs/totals-of-0-3-0-are-read.md) |
 | fixed | [A cancelled job denied an upload that its retry included](bugs/cancelled-job-hides-complete-upload.md) |
 | fixed | [A cancelled verification went on and replaced a newer result](bugs/cancelled-verification-overwrites-result.md) |
 | fixed | [Empty records or a footer after centers added clusters](bugs/centers-footer-adds-clusters.md) |
@@ -102,6 +107,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [The third header line of a pandas pivot table became a record](bugs/pivot-header-becomes-a-record.md) |
 | fixed | [A pivot table's last row of weighted means was read as a record](bugs/pivot-margin-is-read.md) |
 | fixed | [Polars ids become memory addresses or crash, and an unused Int128 column is refused](bugs/polars-columns.md) |
+| fixed | [A quoted TSV file with a malformed quote was read without quoting](bugs/quoted-tsv-is-read-without-quoting.md) |
 | fixed | [A named index replaces a column that differs in case](bugs/range-index-replaces-column.md) |
 | fixed | [A recovery made an earlier release's last job current again](bugs/recovery-makes-old-night-current.md) |
 | fixed | [A recovery reset a succeeded job's `ended_at`](bugs/recovery-resets-end-time.md) |
@@ -163,15 +169,15 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 
 | State | Bug |
 |---|---|
-| open | [A pause abandons a batch that omits a worker without masks](bugs/pause-abandons-batch-with-masks.md) |
-| partly fixed | [S failed links stopped a job that would finish if S of their workers were dead](bugs/failed-links-defeat-agreement.md) |
+| open | [A start before the volume is mounted replaces the etcd member](bugs/late-volume-removes-etcd-member.md) |
+| given up | [A pause abandons a batch that omits a worker without masks](bugs/pause-abandons-batch-with-masks.md) |
+| given up | [Workers with heartbeats but no peers can stall a batch](bugs/worker-without-peers-stalls-batch.md) |
+| given up | [With S workers down, one wrong copy paused a small group](bugs/wrong-copy-pauses-small-group.md) |
+| given up | [In a group of 4 with no worker down, one wrong share blocked a download or failed a job](bugs/wrong-share-blocks-group-of-four.md) |
 | partly fixed | [A coordinator that was paused inside a SQLite write blocked the others](bugs/paused-sqlite-writer-blocks-cluster.md) |
 | partly fixed | [Restarts in rotation stopped a job for as long as they lasted](bugs/rolling-restarts-stop-job.md) |
 | partly fixed | [A round of k-means++, a reseeding or a sort can exceed a small memory budget](bugs/start-task-memory.md) |
 | partly fixed | [Three unreliable fault tests might show bugs of the system](bugs/unreliable-fault-tests.md) |
-| partly fixed | [Workers with heartbeats but no peers can stall a batch](bugs/worker-without-peers-stalls-batch.md) |
-| partly fixed | [With S workers down, one wrong copy paused a small group](bugs/wrong-copy-pauses-small-group.md) |
-| partly fixed | [In a group of 4 with no worker down, one wrong share blocked a download or failed a job](bugs/wrong-share-blocks-group-of-four.md) |
 | fixed | [Admission omitted the memory of updates and transfers](bugs/admission-omits-memory.md) |
 | fixed | [The copy of a batch could exceed the frame limit and the memory of a batch](bugs/batch-copy-exceeds-limits.md) |
 | fixed | [A blocked read defeated `--timeout`, SIGTERM and Ctrl-C](bugs/blocked-read-defeats-timeout.md) |
@@ -189,6 +195,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [An upgraded coordinator ended a coordinator of the earlier release](bugs/earlier-release-shares-store.md) |
 | fixed | [An early batch stalled on links that were already known to fail](bugs/early-batch-stalls-on-known-link.md) |
 | fixed | [A worker that could not connect to its group's coordinator got no repair](bugs/expired-coordinator-keeps-lease.md) |
+| fixed | [S failed links stopped a job that would finish if S of their workers were dead](bugs/failed-links-defeat-agreement.md) |
 | fixed | [`cluster up --restart` skips all later processes while one cannot start](bugs/failed-restart-blocks-others.md) |
 | fixed | [One etcd member that kept crashing blocked a new store](bugs/failing-proposer-blocks-etcd-bootstrap.md) |
 | fixed | [`fit-centers` stalled on rows that are nearly all zero](bugs/fit-centers-stalls-on-sparse-rows.md) |
@@ -247,12 +254,13 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 
 | State | Bug |
 |---|---|
+| open | [A last record of the merchant TOTAL is refused](bugs/last-merchant-total-is-refused.md) |
 | open | [After an upgrade on full disks, no record can be stored](bugs/upgrade-on-full-disks.md) |
+| given up | [Repayments that equal the preceding purchases were refused as subtotals](bugs/card-repayment-is-refused.md) |
+| given up | [Memory grows with categorical ids](bugs/categorical-ids-grow-memory.md) |
 | given up | [A feature with only values such as `1` and `1.085` is refused](bugs/exchange-rate-is-refused.md) |
 | given up | [A last CSV record with a word below numeric ids can be refused](bugs/last-word-id-is-refused.md) |
-| partly fixed | [Repayments that equal the preceding purchases were refused as subtotals](bugs/card-repayment-is-refused.md) |
-| partly fixed | [Memory grows with categorical ids](bugs/categorical-ids-grow-memory.md) |
-| partly fixed | [Small CSV uploads are refused as having totals](bugs/small-uploads-look-like-totals.md) |
+| given up | [Small CSV uploads are refused as having totals](bugs/small-uploads-look-like-totals.md) |
 | fixed | [A quoted field that ended in a backslash turned permitted nulls into errors](bugs/backslash-and-null-are-refused.md) |
 | fixed | [A `Client` failed once the main thread had returned](bugs/client-fails-after-main-thread-returns.md) |
 | fixed | [After a restart, a job past its cutoff had no status while S + 1 workers were down](bugs/cutoff-hides-paused-status.md) |
@@ -273,6 +281,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [One read error made `participate` skip the job that had its rows](bugs/participate-skips-job-after-read-error.md) |
 | fixed | [A last record with an id and null markers was refused as a footer](bugs/pending-record-is-refused.md) |
 | fixed | [An unrelated file makes an export look like a table](bugs/plain-directory-looks-like-a-table.md) |
+| fixed | [A rare merchant in one of hundreds of parts got the export refused](bugs/rare-merchant-in-many-parts.md) |
 | fixed | [Four files of one row were refused as having a total](bugs/repeated-record-looks-like-total.md) |
 | fixed | [A replacement job refused rows that were uploaded again after their withdrawal](bugs/repeated-rows-count-as-withdrawn.md) |
 | fixed | [`replace-worker` suggested deletions, or refused, for a passing reason](bugs/replacement-advice-after-restart.md) |
