@@ -190,3 +190,12 @@ def test_random_splits_omit_surplus_copies_of_the_most_common_row():
     rows = np.vstack([np.zeros((5000, 8)), np.random.default_rng(0).normal(size=(60, 8))])
     parts = _Splitter(rows, 4, 20).split_randomly(rows)
     assert len(parts) == 2 and sum(map(len, parts)) <= 60 + 4 * 20
+
+
+def test_no_center_approximates_one_of_several_repeated_records():
+    generator = np.random.default_rng([0, 19, 8])
+    rows, records = generator.normal(size=(1000, 16)), generator.normal(size=(10, 16)) * generator.choice([1, 3, 20])
+    rows *= generator.random((1000, 1)) < 0.3
+    centers = fit_initial_centers(np.vstack([rows, np.repeat(records, 19, axis=0)]), cluster_count=8)
+    norms = np.outer(np.linalg.norm(centers, axis=1), np.linalg.norm(records, axis=1))
+    assert (centers @ records.T / norms).max() < 0.97

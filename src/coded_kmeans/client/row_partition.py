@@ -114,12 +114,34 @@ def _list_remote_groups(rows: Rows, minimum_row_count: int, default_spread: floa
         yield np.array([index]), float(distances[index])
 
 
+def _test_alignment(vectors: Rows, direction: Rows) -> NDArray[np.bool_]:
+    """Return which `vectors` a positive multiple of `direction` estimates within 1 / REMOTE_DISTANCE_RATIO."""
+    norms = np.linalg.norm(vectors, axis=1) * np.linalg.norm(direction)
+    return np.asarray(vectors @ direction > np.sqrt(1 - 1 / REMOTE_DISTANCE_RATIO**2) * norms)
+
+
 class _Splitter:
     def __init__(self, sample: Rows, set_count: int, minimum_row_count: int) -> None:
         self._required_row_count = set_count * minimum_row_count
         self._minimum_row_count, self._generator = minimum_row_count, np.random.default_rng(0)
         self._default_spread = _compute_default_spread(sample, minimum_row_count)
         self._distinct_rows, self._copy_counts = np.unique(sample, axis=0, return_counts=True)
+
+    def _find_aligned_copies(self, rows: Rows) -> Indexes:
+        """Return the similar rows of a record in whose direction the mean lies, seen from the most common row.
+
+        A direction is no secret if `minimum_row_count` rows of the whole sample are as close to it.
+        """
+        if self._copy_counts.max() < self._minimum_row_count:
+            return np.empty(0, np.intp)
+        origin = self._distinct_rows[self._copy_counts.argmax()]
+        direction = rows.mean(axis=0) - origin
+        indexes = np.flatnonzero(_test_alignment(rows - origin, direction))
+        if 1 < len(indexes) < self._minimum_row_count:
+            is_aligned = _test_alignment(self._distinct_rows - origin, direction)
+            if self._copy_counts[is_aligned].sum() < self._minimum_row_count:
+                return indexes
+        return indexes[:0]
 
     def _find_dominant_rows(self, rows: Rows) -> Indexes:
         """A group is no secret if `minimum_row_count` rows of the whole sample are as close to it as its estimate."""
@@ -133,7 +155,7 @@ class _Splitter:
                 return group
         order = np.argsort(-errors)[: np.clip(len(rows) // 6, 1, DOMINANT_ROW_COUNT)]
         is_dominant = errors[order].cumsum() > MAXIMUM_ERROR_SHARE * errors.sum()
-        return order[: is_dominant.argmax() + 1 if is_dominant.any() else 0]
+        return order[: is_dominant.argmax() + 1] if is_dominant.any() else self._find_aligned_copies(rows)
 
     def is_valid_set(self, rows: Rows) -> bool:
         has_enough_rows = len(rows) >= self._minimum_row_count and bool(np.ptp(rows, axis=0).any())
