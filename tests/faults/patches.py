@@ -43,6 +43,7 @@ from coded_kmeans.mpc.slices.messages import HEADER, REPLY, RunSchedule, RunSele
 from coded_kmeans.net.mesh import Mesh
 from coded_kmeans.net.rpc import _RpcServer
 from coded_kmeans.planning import programs
+from coded_kmeans.worker import requests as worker_requests
 from coded_kmeans.worker.attempt import WorkerAttempt
 from coded_kmeans.worker.router import FrameRouter
 from coded_kmeans.worker.service import Worker, _CoordinatorLink
@@ -372,6 +373,7 @@ def acknowledge_before_quorum(set_attribute):
     wrap_attribute(set_attribute, share_writer, "check_quorum")(lambda *_: None)
     wrap_attribute(set_attribute, commitment, "count_commitment_elements")(lambda *_: 0)
     set_attribute(upload, "compute_commitments", lambda shares, group: share_writer.create_empty_commitments(shares))
+    wrap_attribute(set_attribute, worker_requests, "has_commitment")(lambda *_: True)
     wrap_attribute(set_attribute, uploads, "has_receipt_quorum")(lambda *_: True)
     wrap_attribute(set_attribute, storage_checks, "_is_stored")(lambda *_: True)
     wrap_attribute(set_attribute, uploads, "plan_validations")(lambda *_: asyncio.sleep(0, []))
