@@ -6,7 +6,9 @@ import pytest
 from msgspec import structs
 
 from coded_kmeans.coordinator.masks.inventory import CATCH_UP_SECONDS
+from coded_kmeans.coordinator.scheduling.attempt_state import PAUSED_STALL_SECONDS
 from tests.masks.test_simulation import MaskedRun, create_scenario
+from tests.simulation import rotation
 from tests.simulation.rotation import batch_failures as batch_failures
 from tests.simulation.rotation import bind_rotation
 from tests.simulation.runner import run_scenario
@@ -23,6 +25,15 @@ def test_pause_abandons_no_batch_that_omits_a_worker_without_masks(batch_failure
     prepare_cluster = bind_rotation(0.5, "scores", lambda _, injector, workers: injector._pause_machines(workers))
     scenario = create_scenario(iteration_count=1, seal_seconds=CATCH_UP_SECONDS + 10)
     check_violations(MaskedRun(scenario, prepare_cluster=prepare_cluster).violations)
+    assert not batch_failures
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the paused dealers have a new worker's deals")
+def test_long_pause_at_a_first_connection_abandons_no_batch(batch_failures, monkeypatch):
+    monkeypatch.setattr(rotation, "FAULT_SECONDS", PAUSED_STALL_SECONDS + 5)
+    prepare_cluster = bind_rotation(0, "scores", lambda _, injector, workers: injector._pause_machines(workers))
+    scenario = create_scenario(iteration_count=1, seal_seconds=6.0)
+    check_violations(run_scenario(scenario, 0, prepare_cluster=prepare_cluster).violations)
     assert not batch_failures
 
 
