@@ -16,5 +16,4 @@ Model-run tests and reviews of the fixes in 0.4.0 left these. [bugs.md](bugs.md)
 | A bind mount within one file system defeats a worker's check of its mount. | Seen once |
 | A center differed from a checker's in a history with warm starts. That checker probably lacks their perturbation. | Seen once |
 | A returning holder may empty a rare, remote cluster of a warm start. | 2 of 8 runs, without a control |
-| `reference` takes each path for a holder, so it may not reproduce warm starts if a holder has two uploads. | Read |
 | `participate` may accept a stale export of a holder that the previous seal excluded. | Read |

@@ -47,15 +47,19 @@ def list_uploads(job: JobSpec, sources: Sequence[RowSource]) -> list[Upload]:
     return [(sum(map(len, read_chunks(job, source))), read_chunks(job, source)) for source in sources]
 
 
-def create_reference(job: JobSpec, sources: Sequence[RowSource]) -> Reference:
-    """Return the reference at the start of `job`, if each of `sources` is one holder's upload and no job is earlier."""
+def create_reference(job: JobSpec, sources: Sequence[RowSource], holder_count: int | None = None) -> Reference:
+    """Return the reference at the start of `job`, if each of `sources` is one upload and no job is earlier.
+
+    By default, each upload has its own holder.
+    """
+    holder_count = holder_count or len(sources)
     if job.initial_centers is not None:
-        return Reference(job.parameters, job.initial_centers, holder_count=len(sources))
+        return Reference(job.parameters, job.initial_centers, holder_count=holder_count)
     if job.initial_centers_from_job is not None and job.requires_source_job:
         raise InvalidInputError(
             "initial_centers_from_job needs --source-state: the file of `reference --save-state` for that job"
         )
-    return Reference.create_from_uploads(job.parameters, list_uploads(job, sources), len(sources))
+    return Reference.create_from_uploads(job.parameters, list_uploads(job, sources), holder_count)
 
 
 def compare_with_reference(

@@ -88,6 +88,21 @@ def load_inputs(
     return job, inputs
 
 
+def group_inputs(inputs: Sequence[HolderInput], holder_list: str | None) -> dict[str, list[HolderInput]]:
+    """Return the inputs of each holder. `holder_list` has one name per input, comma-separated."""
+    names = [each.labels_path.stem for each in inputs]
+    if holder_list is not None:
+        names = [name.strip() for name in holder_list.split(",")]
+        if len(names) != len(inputs) or not all(names):
+            raise InvalidInputError(
+                f"--holders needs one name for each of the {len(inputs)} paths, got {holder_list!r}"
+            )
+    inputs_by_holder: dict[str, list[HolderInput]] = {}
+    for name, holder_input in zip(names, inputs, strict=True):
+        inputs_by_holder.setdefault(name, []).append(holder_input)
+    return inputs_by_holder
+
+
 def compute_column_digest(job: JobSpec, inputs: Sequence[HolderInput]) -> str | None:
     """Refuse holders whose tables are matched by position and have different columns."""
     sources = [source for each in inputs for source in each.sources]

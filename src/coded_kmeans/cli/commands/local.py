@@ -78,6 +78,9 @@ def compute_reference(
     seeding_version: Annotated[
         int, typer.Option(min=1, max=SEEDING_VERSION, help="1 reproduces a job that a release before 0.4.0 created.")
     ] = SEEDING_VERSION,
+    holder_list: Annotated[
+        str | None, typer.Option("--holders", help="The holder of each path, comma-separated. Default: its stem.")
+    ] = None,
 ) -> None:
     """Run a job with centralized Lloyd on the plaintext rows."""
     from coded_kmeans.cli.output.progress import show_progress
@@ -85,6 +88,7 @@ def compute_reference(
     from coded_kmeans.evaluation.local_files import (
         compute_column_digest,
         create_output_directory,
+        group_inputs,
         load_inputs,
         save_results,
     )
@@ -94,18 +98,19 @@ def compute_reference(
     job = replace(job, parameters=msgspec.structs.replace(job.parameters, seeding_version=seeding_version))
     if source_file and job.initial_centers_from_job is None:
         raise InvalidInputError(f"--source-state needs initial_centers_from_job in {job_file}")
-    holders = [holder_input.labels_path.stem for holder_input in inputs]
+    inputs_by_holder = group_inputs(inputs, holder_list)
+    holders = list(inputs_by_holder)
     column_digest = compute_column_digest(job, inputs)
     if source_file:
         uploads = list_uploads(job, inputs)
         reference, column_digest = load_state(source_file, job.parameters, holders, uploads, column_digest)
     else:
-        reference = create_reference(job, inputs)
+        reference = create_reference(job, inputs, len(holders))
     create_output_directory(output_directory)
     iteration_count = job.parameters.iteration_count
     with show_progress("Running centralized Lloyd") as progress:
         for completed_count in range(1, iteration_count + 1):
-            holder_chunks = (read_chunks(job, holder_input) for holder_input in inputs)
+            holder_chunks = (read_chunks(job, *holder_inputs) for holder_inputs in inputs_by_holder.values())
             reference.run_iteration(*holder_chunks, is_final=completed_count == iteration_count)
             progress.update(completed_count, iteration_count + 1)
         labels = [map(reference.assign, read_chunks(job, holder_input)) for holder_input in inputs]
