@@ -12,7 +12,6 @@ Model-run tests and reviews of the fixes in 0.4.0 left these. [bugs.md](bugs.md)
 | With five etcd hosts, one down and the link between members 0 and 1 cut, the election of a token may stay at 2:2. | Read |
 | One history logged 21 timeouts of attempts on an overloaded machine. | Seen once |
 | In one of 12 threshold audits, an exact mean of 168 rows yields its seed row, and does not without that row. | Seen once |
-| Successive disk losses, or replacements in a closed job that is not cancelled, may lose a complete upload. | Read |
 | A bind mount within one file system defeats a worker's check of its mount. | Seen once |
 | A center differed from a checker's in a history with warm starts. That checker probably lacks their perturbation. | Seen once |
 | A returning holder may empty a rare, remote cluster of a warm start. | 2 of 8 runs, without a control |

@@ -6,6 +6,7 @@ from unittest import mock
 import pytest
 
 from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
+from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
 from coded_kmeans.errors import InvalidInputError, RefusedError
 from tests.simulation.recovery import ROWS, start_recovery_cluster
 
@@ -40,4 +41,44 @@ def test_cancelled_job_lists_the_upload_that_its_retry_includes():
         with pytest.raises(RefusedError, match="cannot be withdrawn"):
             cluster.call("b", "withdraw_upload", job_id, "rows")
         cluster.call("admin", "retry_job", job_id)
+        cluster.assert_result(job_id, "ab")
+
+
+def test_complete_upload_of_a_cancelled_job_survives_replacements():
+    with start_recovery_cluster(spare_count=4) as cluster:
+        with delay_validation(cluster, job_id := cluster.create_job()):
+            cluster.call("admin", "seal_job", job_id)
+            cluster.call("admin", "cancel_job", job_id)
+        for index in range(4):
+            cluster.call("admin", "replace_worker", index)
+            cluster.advance_time(8)
+        assert cluster.call("admin", "get_status", job_id).state == "cancelled"
+        cluster.call("admin", "retry_job", job_id)
+        cluster.assert_result(job_id, "ab")
+
+
+def test_complete_upload_of_a_cancelled_job_survives_successive_disk_losses():
+    with start_recovery_cluster() as cluster:
+        with delay_validation(cluster, job_id := cluster.create_job()):
+            cluster.call("admin", "seal_job", job_id)
+            cluster.call("admin", "cancel_job", job_id)
+        for index in range(4):
+            with cluster.stop_machines([cluster.workers[index]]):
+                cluster.disks[index].wipe()
+            cluster.advance_time(8)
+        cluster.call("admin", "retry_job", job_id)
+        cluster.assert_result(job_id, "ab")
+
+
+def test_healthy_worker_with_a_last_share_of_a_complete_upload_is_not_replaced():
+    with start_recovery_cluster(spare_count=4) as cluster:
+        with delay_validation(cluster, job_id := cluster.create_job()):
+            cluster.call("admin", "seal_job", job_id)
+            with mock.patch.object(GroupRepairer, "_is_blocked", return_value=False):
+                with pytest.raises(RefusedError, match="would lose complete uploads"):
+                    for index in range(4):
+                        cluster.call("admin", "replace_worker", index)
+                        cluster.advance_time(8)
+        cluster.advance_time(8)
+        cluster.call("admin", "replace_worker", index)
         cluster.assert_result(job_id, "ab")

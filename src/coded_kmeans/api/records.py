@@ -137,6 +137,11 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     def accepts_uploads(self) -> bool:
         return self.state == "open" and not self.is_closed
 
+    @property
+    def keeps_complete_uploads(self) -> bool:
+        """Whether an upload in validation can still be acknowledged, perhaps after a retry."""
+        return self.state == "open" or (self.state == "cancelled" and self.is_closed and self.sealed_at is None)
+
     def describe_closure(self) -> str:
         """Return why the job accepts no uploads."""
         return "sealed" if self.state == "open" or self.sealed_at is not None else self.state

@@ -7,6 +7,7 @@ from coded_kmeans.api.records import CLUSTER_SCOPE, is_record_name
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.maintenance.losses import count_required_shares
 from coded_kmeans.coordinator.state.catalog import CREATION_KEY, JOB_PREFIX, TRANSACTION_SIZE, VERSION_KEY, Placement
+from coded_kmeans.coordinator.state.uploads.missing_shares import is_validation_failing, list_upload_objects
 from coded_kmeans.errors import RefusedError, UnavailableError
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
 
@@ -23,6 +24,23 @@ def _iterate_confirmed_objects(context: Context, group_index: int) -> Iterator[t
             if name in names and live_object.group_index == group_index:
                 needed_count = count_required_shares(context, name, live_object)
                 yield job_id, context.registry.location_masks.get(name, 0), needed_count
+
+
+def _list_endangered_upload_jobs(context: Context, group_index: int, worker_index: int) -> set[str]:
+    """Return the jobs with a complete upload that a repair or its validation will protect, but not without the worker.
+
+    An upload that waits for an absent worker, or whose validation keeps failing, delays no replacement.
+    """
+    usable, locations = build_mask(context.list_usable_workers(group_index)), context.registry.location_masks
+    return {
+        job_id
+        for job_id, progress in context.view.jobs.items()
+        for staging in progress.complete_stagings
+        if context.has_quorum(group_index) and not is_validation_failing(context, staging)
+        for name, each in list_upload_objects(progress, staging).items()
+        if (holders := locations.get(name, 0) & usable) >> worker_index & 1
+        and holders.bit_count() == count_required_shares(context, name, each)
+    }
 
 
 def _check_jobs_are_known(context: Context) -> None:
@@ -80,6 +98,12 @@ async def check_redundancy(context: Context, placement: Placement, worker_index:
             job_ids.add(job_id)
             awaited_workers |= unrepaired_spares
     if not job_ids:
+        if is_healthy and (job_ids := _list_endangered_upload_jobs(context, group_index, worker_index)):
+            raise RefusedError(
+                f"without worker {worker_index}, group {group_index} would lose complete uploads of {len(job_ids)} "
+                f"jobs ({', '.join(sorted(job_ids)[:LISTED_JOB_COUNT])}); wait until they are validated and repaired, "
+                "then repeat the replacement"
+            )
         return conditions
     remedies = []
     if awaited_workers & usable:

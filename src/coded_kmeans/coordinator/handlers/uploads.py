@@ -326,7 +326,7 @@ def _find_upload(progress: JobProgress, holder: str, upload: BeginUpload) -> tup
         (each.holder, each.upload.fingerprint) == (holder, upload.fingerprint) for each in progress.retained_stagings
     ):
         raise CodedKMeansError(
-            f"job {job.job_id} is cancelled; upload {upload.name!r} is complete, and `job retry` resumes its validation"
+            f"job {job.job_id} is cancelled; upload {upload.name!r} is complete, and `job retry` includes it if valid"
         )
     if staging and (staging.upload.fingerprint, staging.upload.row_count) != identity:
         staging = None

@@ -391,7 +391,7 @@ class GroupRepairer:
                 validations = [
                     (progress, ready)
                     for progress in self._context.view.jobs.values()
-                    for ready in (progress.ready_tasks if progress.validating_stagings else ())
+                    for ready in (progress.ready_tasks if progress.complete_stagings else ())
                     if ready.group_index == self._group_index and ready.key.kind == "validate"
                 ]
                 missing_since = {ready.key: missing_since.get(ready.key, {}) for _, ready in validations}

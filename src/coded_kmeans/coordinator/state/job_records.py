@@ -25,7 +25,7 @@ class JobRecords:
     manifests: tuple[Manifest, ...]
     commits: tuple[Commit, ...]
     results: dict[TaskKey, TaskResult]
-    """Of the committed pass and the next one, or of the validations while the job is open."""
+    """Of the committed pass and the next one, or of the validations of `complete_stagings`."""
     stagings: tuple[Staging, ...] = ()
     """Oldest first."""
     partial_index: ManifestIndex = field(default_factory=ManifestIndex)
@@ -48,6 +48,16 @@ class JobRecords:
     @functools.cached_property
     def validating_stagings(self) -> list[Staging]:
         return [each for each in self.active_stagings if each.state == "validating"]
+
+    @functools.cached_property
+    def complete_stagings(self) -> list[Staging]:
+        """The validating stagings, also of a cancelled job: only validated shares are repaired in the background."""
+        return [each for each in self.stagings if each.state == "validating" and self.job.keeps_complete_uploads]
+
+    @functools.cached_property
+    def retained_stagings(self) -> list[Staging]:
+        """The active stagings, or those that a retry of the cancelled job would acknowledge."""
+        return self.active_stagings if self.job.state == "open" else self.complete_stagings
 
     @functools.cached_property
     def finished_validations(self) -> frozenset[int]:
@@ -84,7 +94,7 @@ class JobRecords:
     def find_validated_staging(self, key: TaskKey) -> Staging | None:
         """Return the validating staging that has the validation `key`."""
         return next(
-            (each for each in self.validating_stagings if key in map(each.get_task_key, each.validations)), None
+            (each for each in self.complete_stagings if key in map(each.get_task_key, each.validations)), None
         )
 
     @functools.cached_property

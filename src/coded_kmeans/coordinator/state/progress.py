@@ -17,7 +17,6 @@ from coded_kmeans.coordinator.state.job_records import JobRecords
 from coded_kmeans.coordinator.state.live_objects import LiveObject, describe_segment, list_live_objects
 from coded_kmeans.coordinator.state.ready_task import ReadyTask
 from coded_kmeans.coordinator.state.start import JobStart, create_ready_task
-from coded_kmeans.coordinator.state.uploads.staging import Staging
 from coded_kmeans.coordinator.state.uploads.validation_tasks import (
     ValidationTasks,
     build_validation_tasks,
@@ -39,13 +38,6 @@ class JobProgress(JobRecords):
             self.results,
             self.release_size,
         )
-
-    @functools.cached_property
-    def retained_stagings(self) -> list[Staging]:
-        """The active stagings, or those that a retry of the cancelled job would validate."""
-        if self.job.state == "cancelled" and self.job.is_closed:
-            return [each for each in self.stagings if each.state == "validating"]
-        return self.active_stagings
 
     @functools.cached_property
     def validation_tasks(self) -> ValidationTasks:

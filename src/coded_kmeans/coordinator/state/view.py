@@ -188,7 +188,7 @@ class MetadataView:
         """Return None for a job that has been deleted meanwhile."""
         catalog, job_id = self._catalog, job.job_id
         is_unchanged = cached is not None and cached.revision == revision
-        if cached and is_unchanged and job.state != "running" and not cached.validating_stagings:
+        if cached and is_unchanged and job.state != "running" and not cached.complete_stagings:
             return cached
         if cached and (is_unchanged or (job.sealed_at is not None and cached.job.sealed_at == job.sealed_at)):
             manifests, index, commits, stagings = cached.manifests, cached.index, cached.commits, cached.stagings
@@ -203,7 +203,7 @@ class MetadataView:
         if len(commits) != job.committed_iteration:
             commits = await catalog.read_commits(job)
         prefixes = [format_pass_prefix(job_id, job.committed_iteration + offset) for offset in (0, 1)]
-        if job.state == "open" and any(staging.state == "validating" for staging in stagings):
+        if job.keeps_complete_uploads and any(staging.state == "validating" for staging in stagings):
             prefixes = [format_data_prefix(job_id, "validation/")]
         elif job.state == "succeeded" or job.sealed_at is None:
             prefixes = []

@@ -18,20 +18,25 @@ def describe_staged_objects(layout: ShareLayout, group_index: int, task: Validat
     }
 
 
-def list_unrepairable_objects(context: Context, progress: JobProgress, staging: Staging) -> dict[str, LiveObject]:
-    """Return the staged or validated segments that too few usable workers hold, although their group has a quorum."""
+def list_upload_objects(progress: JobProgress, staging: Staging) -> dict[str, LiveObject]:
+    """Return each segment of a complete upload: the validated object if it exists, or else the staged one."""
     objects: dict[str, LiveObject] = {}
-    group, locations = progress.layout.group, context.registry.location_masks
     for validation in staging.validations:
         group_index, task = progress.validation_tasks[validation.number]
         if validation.number in progress.finished_validations:
             objects |= {name: progress.live_objects[name] for name in task.outputs}
         else:
             objects |= describe_staged_objects(progress.layout, group_index, task)
+    return objects
+
+
+def list_unrepairable_objects(context: Context, progress: JobProgress, staging: Staging) -> dict[str, LiveObject]:
+    """Return the staged or validated segments that too few usable workers hold, although their group has a quorum."""
+    group, locations = progress.layout.group, context.registry.location_masks
     usable = [build_mask(context.list_usable_workers(index)) for index in range(context.cluster.group_count)]
     return {
         name: each
-        for name, each in objects.items()
+        for name, each in list_upload_objects(progress, staging).items()
         if usable[each.group_index].bit_count() >= group.quorum
         and (locations.get(name, 0) & usable[each.group_index]).bit_count() < group.minimum_sender_count
     }

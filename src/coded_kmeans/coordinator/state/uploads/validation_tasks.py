@@ -1,4 +1,4 @@
-"""The tasks that validate an open job's uploads, as a pure function of its records."""
+"""The tasks that validate a job's complete uploads, as a pure function of its records."""
 
 from collections.abc import Iterator
 from typing import TypeAlias
@@ -13,7 +13,7 @@ ValidationTasks: TypeAlias = dict[int, tuple[int, ValidateTask]]
 
 def build_validation_tasks(records: JobRecords) -> ValidationTasks:
     tasks = {}
-    for staging in records.validating_stagings:
+    for staging in records.complete_stagings:
         segments = staging.list_validated_segments(records.layout)
         for validation in staging.validations:
             indexes = validation.segment_indexes
@@ -28,7 +28,7 @@ def build_validation_tasks(records: JobRecords) -> ValidationTasks:
 
 
 def iterate_ready_validations(records: JobRecords, tasks: ValidationTasks) -> Iterator[ReadyTask]:
-    for staging in records.validating_stagings:
+    for staging in records.complete_stagings:
         for validation in staging.validations:
             if validation.number not in records.finished_validations:
                 key, (group_index, task) = staging.get_task_key(validation), tasks[validation.number]
