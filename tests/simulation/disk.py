@@ -20,7 +20,7 @@ class SimulatedDisk:
         self.full_count = 0
         """The number of active faults that fill the disk."""
         self.state_counts = Counter()
-        """The number of active faults for each of DISK_STATES."""
+        """The number of active faults for each of DISK_STATES, and for "unmounted"."""
         self._on_write = on_write
         self._snapshots = [{}]
         self._unsynced_deletions = {}
@@ -32,6 +32,8 @@ class SimulatedDisk:
         self.state_counts[state] -= 1
 
     def _check_writable(self):
+        if error := self.find_directory_error():
+            raise OSError(errno.ENODEV, error)
         if self.state_counts["read-only"]:
             raise OSError(errno.EROFS, os.strerror(errno.EROFS))
 
@@ -51,15 +53,18 @@ class SimulatedDisk:
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
     def read(self, name):
-        if self.state_counts["unreadable"]:
+        if self.state_counts["unreadable"] or self.find_directory_error():
             return None
         if (data := self.objects.get(name)) is None:
             self.objects.pop(name, None)
             return None
         return memoryview(data)
 
+    def find_directory_error(self):
+        return "Data volume is not mounted" if self.state_counts["unmounted"] else None
+
     def list_names(self):
-        return sorted(self.objects)
+        return [] if self.find_directory_error() else sorted(self.objects)
 
     def delete(self, names):
         self._check_writable()

@@ -74,11 +74,13 @@ def test_healthy_worker_with_a_last_share_of_a_complete_upload_is_not_replaced()
     with start_recovery_cluster(spare_count=4) as cluster:
         with delay_validation(cluster, job_id := cluster.create_job()):
             cluster.call("admin", "seal_job", job_id)
-            with mock.patch.object(GroupRepairer, "_is_blocked", return_value=False):
-                with pytest.raises(RefusedError, match="would lose complete uploads"):
-                    for index in range(4):
-                        cluster.call("admin", "replace_worker", index)
-                        cluster.advance_time(8)
+            with (
+                mock.patch.object(GroupRepairer, "_is_blocked", return_value=False),
+                pytest.raises(RefusedError, match="would lose complete uploads"),
+            ):
+                for index in range(4):
+                    cluster.call("admin", "replace_worker", index)
+                    cluster.advance_time(8)
         cluster.advance_time(8)
         cluster.call("admin", "replace_worker", index)
         cluster.assert_result(job_id, "ab")

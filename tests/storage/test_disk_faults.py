@@ -190,3 +190,22 @@ def test_volume_that_is_mounted_under_a_running_worker_is_required_at_its_next_s
         disk.write(NAMES[0], b"data")
     with pytest.raises(CodedKMeansError, match="not mounted"):
         ObjectStore(tmp_path / "data", "worker-0", None, check_volume)
+
+
+def test_directory_error_is_reported_for_as_long_as_the_inventory_lacks_the_objects(disk, tmp_path):
+    async def exchange_volumes():
+        errors = []
+        store = ShareStore(disk, lambda change: errors.append(store.directory_error))
+        (tmp_path / "data").rename(tmp_path / "volume")
+        (tmp_path / "other").rename(tmp_path / "data")
+        await scan_until(store, lambda: not store.names)
+        assert "belongs to another" in store.write_error
+        (tmp_path / "data").rename(tmp_path / "other")
+        (tmp_path / "volume").rename(tmp_path / "data")
+        await scan_until(store, lambda: not store.write_error)
+        assert store.names == set(NAMES)
+        assert len(errors) == len(NAMES) + 1
+        assert all(errors)
+
+    ObjectStore(tmp_path / "other", "worker-1").close()
+    asyncio.run(exchange_volumes())

@@ -107,15 +107,19 @@ class ObjectStore:
         with self._get_name_lock(name):
             return self._read_or_remove(name, path)
 
-    def list_names(self) -> list[str]:
-        """Return the sorted object names, without verifying checksums. An absent or foreign volume has none."""
+    def find_directory_error(self) -> str | None:
+        """Return why the directory cannot be opened, as on an absent or foreign volume. Its objects may still exist."""
         try:
             self._restore_directory()
         except OSError as error:
             if error.errno in _RESOURCE_ERRNOS:
                 raise
-            return []
-        return self._list_files()
+            return str(error.strerror)
+        return None
+
+    def list_names(self) -> list[str]:
+        """Return the sorted object names, without verifying checksums. An absent or foreign volume has none."""
+        return [] if self.find_directory_error() else self._list_files()
 
     def _list_files(self) -> list[str]:
         names = (

@@ -73,6 +73,8 @@ class ShareStore:
         """Includes the space of the masks, which yield it to any other object."""
         self._failed_write: tuple[str, int] | None = None
         """The error and the size of a failed write other than of a mask, until a share or a probe is written."""
+        self.directory_error: str | None = None
+        """Set before the objects of an absent volume leave `names`, and cleared after they have returned."""
         self._unreadable_names: set[str] = set()
         """Files that exist, but return to `names` only after a successful read or write."""
         self._unverified_names: list[str] = []
@@ -90,7 +92,11 @@ class ShareStore:
         """Why this worker cannot store shares. `free_bytes` shows no quota, no read-only and no hung file system."""
         if self._threads.poll_is_hung():
             return HUNG_MESSAGE
-        return self._failed_write[0] if self._failed_write else None
+        return self.directory_error or (self._failed_write[0] if self._failed_write else None)
+
+    @property
+    def has_unreadable_objects(self) -> bool:
+        return bool(self._unreadable_names)
 
     @property
     def mask_bytes(self) -> int:
@@ -185,10 +191,18 @@ class ShareStore:
         data = self._objects.read(name)
         return None if data is None or self._is_wrong_share(name, data) else data
 
+    def _poll_directory(self) -> str | None:
+        """Return the directory's current error. Call it in a disk thread."""
+        if error := self._objects.find_directory_error():
+            self.directory_error = error
+        return error
+
     def _read_or_discard(self, name: str) -> memoryview | None:
         """A share that contradicts its linear checksum in two reads is a damaged file. Hold the lock of `name`."""
         for _ in range(2):
-            if (data := self._objects.read(name)) is None or not self._is_wrong_share(name, data):
+            if (data := self._objects.read(name)) is None:
+                self._poll_directory()
+            if data is None or not self._is_wrong_share(name, data):
                 return data
         with contextlib.suppress(OSError):  # The disk may be read-only.
             self._objects.delete([name])
@@ -264,7 +278,12 @@ class ShareStore:
             yield
 
     async def _list_files(self) -> set[str]:
-        return set(await self._threads.run_operation(self._objects.list_names))
+        def list_and_poll() -> list[str]:
+            if not (names := self._objects.list_names()):
+                self._poll_directory()
+            return names
+
+        return set(await self._threads.run_operation(list_and_poll))
 
     async def delete(self, names: list[str]) -> None:
         """If this raises OSError, the objects that could not be deleted stay in the inventory."""
@@ -278,6 +297,7 @@ class ShareStore:
 
     async def _compare_inventory(self) -> None:
         """Report the files that were removed, and those that have returned, for example with their volume."""
+        has_returned = self.directory_error and not await self._threads.run_operation(self._poll_directory)
         files = await self._list_files()
         for name in sorted(self.names - files):
             await self.read(name)
@@ -288,6 +308,8 @@ class ShareStore:
             async with self._lock_names(returned_names):  # A deletion may have followed the first listing.
                 if added := sorted(returned_names & await self._list_files()):
                     self._record_added(added)
+        if has_returned:
+            self.directory_error = await self._threads.run_operation(self._objects.find_directory_error)
         if old_masks := list(filter(is_mask_name, unknown_names)):
             await self._threads.run_operation(lambda: self._objects.delete(old_masks))
 

@@ -79,16 +79,19 @@ async def check_redundancy(context: Context, placement: Placement, worker_index:
     """Raise RefusedError unless the group can do without `worker_index`. Return the conditions of that decision.
 
     The shares of an unresponsive member are unknown: they do not count as present, and they do not count as lost.
+    So are those that a member with an absent volume or with read errors lacks.
     """
     conditions = await _read_job_conditions(context)
     group_index = next(index for index, members in enumerate(placement.groups) if worker_index in members)
     members, worker_mask = build_mask(placement.groups[group_index]), 1 << worker_index
-    usable = build_mask(context.list_usable_workers(group_index)) & members
+    usable, links = build_mask(context.list_usable_workers(group_index)) & members, context.registry.links
+    unreadable = build_mask(each for each in iterate_mask(usable) if links[each].heartbeat.has_unreadable_objects)
+    unknown = ~usable | unreadable | context.get_volumeless_mask()
     spares = members & ~build_mask(Placement.create_initial(context.cluster).groups[group_index])
-    is_healthy = usable & worker_mask and not context.registry.links[worker_index].heartbeat.write_error
+    is_healthy = usable & worker_mask and not links[worker_index].heartbeat.write_error
     job_ids, awaited_workers = set(), 0
     for job_id, locations, needed_count in _iterate_confirmed_objects(context, group_index):
-        possible_holders, lacking_workers = members & (locations | ~usable), members & ~(locations & usable)
+        possible_holders, lacking_workers = members & (locations | unknown), members & ~(locations & usable)
         if not possible_holders & worker_mask or possible_holders.bit_count() < needed_count:
             continue
         if (locations & usable & ~worker_mask).bit_count() < needed_count:
@@ -106,8 +109,13 @@ async def check_redundancy(context: Context, placement: Placement, worker_index:
             )
         return conditions
     remedies = []
-    if awaited_workers & usable:
-        remedies.append(f"wait until the shares of workers {list(iterate_mask(awaited_workers & usable))} are repaired")
+    if repaired_workers := awaited_workers & ~unknown:
+        remedies.append(f"wait until the shares of workers {list(iterate_mask(repaired_workers))} are repaired")
+    if faulty_workers := awaited_workers & unknown & usable:
+        remedies.append(
+            f"make the disks of workers {list(iterate_mask(faulty_workers))} readable, or, if they are permanently "
+            "lost, delete those jobs"
+        )
     if absent_workers := awaited_workers & ~usable:
         remedies.append(
             f"start or readmit workers {list(iterate_mask(absent_workers))}, or, if their disks are permanently lost, "

@@ -93,9 +93,7 @@ class JobRecords:
 
     def find_validated_staging(self, key: TaskKey) -> Staging | None:
         """Return the validating staging that has the validation `key`."""
-        return next(
-            (each for each in self.complete_stagings if key in map(each.get_task_key, each.validations)), None
-        )
+        return next((each for each in self.complete_stagings if key in map(each.get_task_key, each.validations)), None)
 
     @functools.cached_property
     def batches(self) -> list[Batch]:
