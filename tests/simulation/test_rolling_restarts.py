@@ -209,3 +209,24 @@ def test_part_that_is_lost_while_its_join_waits_is_repeated(monkeypatch):
     lost_names, wait_for_quorum = [], GroupDriver._wait_for_quorum
     run_script(lose_part, **ONE_BATCH)
     assert lost_names
+
+
+def test_update_starts_again_after_the_loss_of_its_first_part(monkeypatch):
+    async def lose_part_and_run(driver, ready, attempt, policy):
+        if isinstance(ready.task, UpdateTask) and ready.task.cluster_range[0] and not lost_names:
+            lost_names.append(ready.task.centers)
+            for worker, disk in zip(cluster.workers[:4], cluster.disks, strict=False):
+                cluster.scheduler.call_later(0, worker.kill)
+                cluster.scheduler.call_later(0.1, disk.objects.pop, ready.task.centers, None)
+                cluster.scheduler.call_later(0.2, worker.start)
+        return await run_attempt(driver, ready, attempt, policy)
+
+    def choose_part(_, ready):
+        return ready.select_part(0) if isinstance(ready.task, UpdateTask) else ready
+
+    lost_names, run_attempt = [], GroupDriver._run_attempt
+    monkeypatch.setattr(GroupDriver, "_run_attempt", lose_part_and_run)
+    monkeypatch.setattr(BatchDivider, "choose_part", choose_part)
+    with start_recovery_cluster() as cluster:
+        cluster.finish_job(cluster.create_job(), "a")
+    assert lost_names

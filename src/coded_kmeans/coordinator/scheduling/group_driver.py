@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+from collections.abc import Sequence
 from typing import cast
 
 from msgspec.structs import replace
@@ -71,6 +72,8 @@ class GroupDriver:
         self._leaders, self._build_lock = LeaderPool(), asyncio.Lock()
         self._ready: dict[TaskKey, ReadyTask] = {}
         self._ready_changed = ChangeSignal()
+        self._inputs: dict[TaskKey, Sequence[str]] = {}
+        """Those of each running task at its start or, for an early batch, once its centers existed."""
         self._early_keys: set[TaskKey] = set()
         """The batches that still lack their centers, and have been started. Each starts early only once."""
         self._start_times: dict[TaskKey, float] = {}
@@ -106,6 +109,7 @@ class GroupDriver:
         self._ready_changed.notify()
         for key in [key for key, task in self._running.items() if key not in ready or task.done()]:
             self._running.pop(key).cancel()
+        self._cancel_outdated_tasks(ready)
         stalled_job_ids = {key.job_id for key in self._context.stalls}
         for key, task in sorted(ready.items(), key=lambda item: item[0].job_id in stalled_job_ids):
             if key in self._waiting and self._has_capacity(key, ready) and self._has_quorums(task):
@@ -114,7 +118,19 @@ class GroupDriver:
                 self._running[key] = self._tasks.create_task(self._run_task(task))
                 if task.lacks_centers:
                     self._early_keys.add(key)
+                else:
+                    self._inputs[key] = task.task.inputs
         self._leaders.has_pending_batches = len(ready) > len(self._attempts)
+
+    def _cancel_outdated_tasks(self, ready: dict[TaskKey, ReadyTask]) -> None:
+        """A task keeps its key when a result that it reads is lost, and nothing repairs the objects of that result."""
+        self._inputs = {key: inputs for key, inputs in self._inputs.items() if key in self._running}
+        for key, task in self._running.items():
+            inputs = ready[key].task.inputs
+            if not ready[key].lacks_centers:
+                self._inputs.setdefault(key, inputs)
+            if self._inputs.get(key, inputs) != inputs and not task.cancelling():
+                task.cancel()
 
     def _is_pass_ending(self, ready: dict[TaskKey, ReadyTask]) -> bool:
         """Return whether all the group's batches have reached their slices, and at most one run per worker remains."""
