@@ -1,6 +1,7 @@
 """Requests about an upload that is complete, but has no verdict yet."""
 
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
+from dataclasses import replace
 from unittest import mock
 
 import pytest
@@ -84,3 +85,20 @@ def test_healthy_worker_with_a_last_share_of_a_complete_upload_is_not_replaced()
         cluster.advance_time(8)
         cluster.call("admin", "replace_worker", index)
         cluster.assert_result(job_id, "ab")
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_upload_is_not_repeated_under_another_key(is_saved):
+    with start_recovery_cluster() as cluster, ExitStack() as stack:
+        stack.enter_context(delay_validation(cluster, job_id := cluster.create_job()))
+        if is_saved:
+            stack.close()
+            cluster.advance_time(5)
+        client = cluster.clients["b"]
+        client._uploader = replace(client._uploader, fingerprint_key=b"new key")
+        with pytest.raises(InvalidInputError, match="may repeat upload 'rows'"):
+            cluster.call("b", "upload", job_id, ROWS["b"])
+        stack.close()
+        cluster.call("b", "upload", job_id, ROWS["c"])
+        cluster.call("b", "upload", job_id, ROWS["b"] // 2, allow_duplicate=True)
+        assert cluster.get_status(job_id).row_count == sum(len(ROWS[name]) for name in "abbc")

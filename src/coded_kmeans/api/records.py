@@ -174,6 +174,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     has_explicit_name: bool = False
     original_sequence: int | None = None
     """The `sequence` of the first acknowledgement, if the upload was stored again or renumbered."""
+    key_id: str | None = None
 
     def get_receipt_order(self) -> int:
         """Return the sort key of a holder's uploads and labels."""

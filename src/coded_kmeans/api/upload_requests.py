@@ -68,6 +68,8 @@ class BeginUpload(Message, frozen=True):
     is_exclusive: bool = False
     """Refuse to begin if the holder has a saved or unfinished upload under another name."""
     revision: Revision | None = None
+    key_id: Token | None = None
+    """A MAC of the job id alone. Uploads with different ones have incomparable digests."""
 
     def describe_duplicate(self, other_name: str) -> str:
         return (

@@ -83,6 +83,7 @@ class Uploader:
             allow_duplicate,
             self.minimums,
             has_explicit_name,
+            key_id=compute_mac(self.fingerprint_key, "key", job_id),
         )
         if not allow_duplicate and all(each.name != name for each in settings.uploads_without_digest):
             for other in settings.uploads_without_digest:

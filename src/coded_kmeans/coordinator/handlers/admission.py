@@ -1,6 +1,8 @@
 """The checks that an upload must pass to begin, and again to be validated. Every limit applies to one holder."""
 
-from coded_kmeans.api.records import check_column_digest, describe_excess_batches, find_column_digest
+from collections.abc import Iterable
+
+from coded_kmeans.api.records import Manifest, check_column_digest, describe_excess_batches, find_column_digest
 from coded_kmeans.api.upload_requests import BeginUpload
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.progress import JobProgress
@@ -80,6 +82,19 @@ def check_admission(progress: JobProgress, holder: str, upload: BeginUpload) -> 
         ]
         if names:
             raise InvalidInputError(upload.describe_duplicate(names[0]))
+        _check_comparable(upload, [each for each in progress.manifests if each.holder == holder])
+        _check_comparable(upload, [each.upload for each in validating if each.holder == holder])
+
+
+def _check_comparable(upload: BeginUpload, others: Iterable[Manifest | BeginUpload]) -> None:
+    """Refuse what may repeat one of the holder's `others` whose digest is under a key that the holder has lost."""
+    for other in others:
+        if other.row_count == upload.row_count and other.key_id not in (None, upload.key_id):
+            raise InvalidInputError(
+                f"upload {upload.name!r} may repeat upload {other.name!r} to job {upload.job_id}, which has as many "
+                "rows and was made with another key; withdraw that one, or pass --allow-duplicate "
+                "(allow_duplicate=True) if their rows differ"
+            )
 
 
 def _count_held_bytes(context: Context, holder: str, group_index: int) -> int:

@@ -135,6 +135,7 @@ async def acknowledge_upload(context: Context, progress: JobProgress, staging: S
         content_digest=upload.content_digest,
         minimums=upload.minimums,
         has_explicit_name=upload.has_explicit_name,
+        key_id=upload.key_id,
     )
     job = replace(job, row_count=job.row_count + upload.row_count, upload_count=job.upload_count + 1)
     if lost := progress.find_manifest(staging.holder, upload.name):
