@@ -70,6 +70,11 @@ groups:
         expr: min(coded_kmeans_ca_certificate_expiry_timestamp_seconds) - time() < 90 * 86400
         annotations:
           summary: "The cluster's CA expires within 90 days, and every certificate with it. Create a new cluster."
+      - alert: EtcdMemberDown
+        expr: max by (member) (coded_kmeans_etcd_member_up) == 0
+        for: 5m
+        annotations:
+          summary: "The etcd member {{ $labels.member }} answers no coordinator. Run `cluster up` on its host."
       - alert: WorkerExcluded
         expr: max by (worker) (coded_kmeans_excluded_worker) == 1
         annotations:

@@ -51,3 +51,29 @@ An [old member](bugs/old-etcd-member-returns.md) won elections in a new store. O
 
 If a winner's etcd takes over 15 s to start, the others can choose a second token. That cannot split the store, because each member starts with
 one token and a store needs a majority. The winner rejoins at its next `cluster up`.
+
+## The order of the proposals
+
+At first the lowest index won, and each follower excluded a proposer for 30 s after it had failed. The followers' exclusions did not overlap, so
+[two crashing members](bugs/crashing-members-delay-etcd-bootstrap.md) kept winning. These are 1,000 simulated elections of five members that start within
+20 s. Members 0 and 1 exit whenever they win, and return after 1 to 10 s.
+
+| Rule | Median | Maximum | Over 120 s |
+|---|---|---|---|
+| The lowest index, with exclusions of 30 s | 54 s | 628 s | 127 |
+| Exclusions of 60 s, which start when the proposer returns with another token | 38 s | 437 s | 103 |
+| The lowest sequence number, which a member sets above the votes that it finds at its start. Chosen. | 16 s | 53 s | 0 |
+
+All members compute the same order, so the chosen rule needs no exclusions. Start times would give that order too, but depend on the clocks.
+
+## Stores of earlier releases
+
+Two stores that releases before 0.4.0 bootstrapped on the same addresses have the same cluster and member ids. Only their contents differ.
+
+| Option | Result |
+|---|---|
+| Before the member starts, compare its database with the first 256 keys of a running quorum | Chosen. A member of the same store has no later revision, and has every key that is unchanged since its last revision. So a lagging member keeps its id. It misses a member whose store ended before the revision of each of those keys. |
+| Let every such member rejoin empty if the others run | Not built. At each upgrade, the fourth of five members could not rejoin before etcd 3.5.30 while the fifth is down. |
+| etcd's `--experimental-initial-corrupt-check`, for a start without a quorum | Failed on 3.4.23, with the old member started first. All three members ran and none answered a read, as without it. |
+| Hold each such member back until a majority has compared its files | Not built. A running etcd serves no key without a quorum. So if one of three hosts failed during an ordinary upgrade, the last could not be compared, and the store would stay down. |
+| Rewrite the cluster id in the log from the store's contents | Not built. Members that lag differently would derive different ids. |

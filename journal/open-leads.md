@@ -4,15 +4,11 @@ Model-run tests and reviews of the fixes in 0.4.0 left these. [bugs.md](bugs.md)
 
 | Lead | Evidence |
 |---|---|
-| With five etcd members, two of which keep crashing, a new store took 99 s once and over 120 s once, on an overloaded machine. | Seen; 16 to 32 s in nine other runs |
-| `metadata backup` as root, during another process's paused write, may leave a SQLite file that belongs to root. | Read |
 | A returning disk may still be trusted if fewer than Q holders of the latest generation report. | Read |
 | A delayed record may arrive between a worker's report and its fence. | Read |
 | Four or more unconfirmed replacements that return late, or a store that is rolled back and forward between replacements, may select the wrong placement. | Read |
-| With five etcd hosts, one down and the link between members 0 and 1 cut, the election of a token may stay at 2:2. | Read |
 | One history logged 21 timeouts of attempts on an overloaded machine. | Seen once |
 | In one of 12 threshold audits, an exact mean of 168 rows yields its seed row, and does not without that row. | Seen once |
-| A bind mount within one file system defeats a worker's check of its mount. | Seen once |
 | A center differed from a checker's in a history with warm starts. That checker probably lacks their perturbation. | Seen once |
 | A returning holder may empty a rare, remote cluster of a warm start. | 2 of 8 runs, without a control |
 | `participate` may accept a stale export of a holder that the previous seal excluded. | Read |

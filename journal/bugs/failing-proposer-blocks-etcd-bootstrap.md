@@ -6,7 +6,7 @@ State: fixed. Harm: hang or crash.
 - **Symptom:** With a full disk on member 0 under `cluster up --restart`, two healthy members never started. This was a regression
   within this release.
 - **Cause:** The others always followed the lowest index, which returned before their timeout.
-- **Fix:** They ignore a proposer for 30 s if it has had a quorum for 15 s and no etcd runs.
-- **Cost:** Such a store starts about 15 s late.
+- **Fix:** A member that starts again [puts its proposal last](../etcd-recovery.md#the-order-of-the-proposals).
+- **Cost:** Such a store starts up to 15 s late.
 - **Test:** `tests/cluster/test_etcd_members.py::test_majority_elects_a_token_while_the_first_proposer_keeps_crashing` failed before the fix,
   and passes. The reproduction script and its control pass.

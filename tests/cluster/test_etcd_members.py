@@ -1,5 +1,6 @@
 """Which etcd releases are accepted, and the recovery of real members on separate loopback hosts."""
 
+import itertools
 import os
 import secrets
 import shutil
@@ -7,6 +8,7 @@ import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from random import Random
 
 import pytest
 
@@ -210,9 +212,14 @@ def test_bootstrap_resumes_after_a_stop_and_admits_late_members_and_a_lost_bundl
     assert hosts.read_keys(1) == {"key"} and hosts.etcd.get_member_id(1) != old_id
 
 
+def poll_peers(elections, index, peer_indexes, now):
+    votes = {each: elections[each].vote for each in peer_indexes if each != index and elections[each].vote}
+    return elections[index].update_vote(votes, now)
+
+
 def test_follower_keeps_its_vote_while_the_proposer_may_be_starting():
-    late, proposer, follower = (TokenElection(index, quorum=2) for index in range(3))
-    assert proposer.update_vote({2: follower.vote}, 0) is None
+    elections = late, proposer, follower = [TokenElection(index, quorum=2) for index in range(3)]
+    assert [poll_peers(elections, index, [], 0) for index in range(3)] == [None] * 3
     assert follower.update_vote({1: proposer.vote}, 0) is None
     assert proposer.update_vote({2: follower.vote}, 0) == proposer.vote
     for now, expected_token in ((PROPOSER_TIMEOUT_SECONDS, None), (PROPOSER_TIMEOUT_SECONDS + 1, late.vote)):
@@ -226,7 +233,34 @@ def test_majority_elects_a_token_while_the_first_proposer_keeps_crashing(last_st
     for now in range(last_start_time + 40):
         indexes = [index for index, is_up in enumerate((now % 4 < 2, True, now >= last_start_time)) if is_up]
         for index in indexes:
-            if elections[index].update_vote({each: elections[each].vote for each in indexes if each != index}, now):
+            if poll_peers(elections, index, indexes, now):
                 winners.add(index)
                 elections[index] = TokenElection(index, quorum=2)
-    assert winners == {0, 1}
+    assert winners >= {0, 1}
+
+
+def test_tie_between_two_proposers_without_a_link_ends():
+    elections, tokens = {index: TokenElection(index, quorum=3) for index in range(4)}, set()
+    for index, peer_indexes in ((0, []), (1, []), (3, [1])):
+        poll_peers(elections, index, peer_indexes, 0)
+    for now, index in itertools.product(range(int(PROPOSER_TIMEOUT_SECONDS) + 3), elections):
+        tokens.add(poll_peers(elections, index, [each for each in elections if {each, index} != {0, 1}], now))
+    assert tokens == {None, elections[0].vote}
+
+
+def measure_election_seconds(seed, restart_delays):
+    """Members 0 and 1 of five exit whenever they win, and are restarted after a delay."""
+    random, elections = Random(seed), {index: TokenElection(index, quorum=3) for index in range(5)}
+    start_times, now = [random.uniform(0, 20) for _ in elections], 0.0
+    while (now := now + random.uniform(0, 0.4)) < 1000:
+        running = [index for index in elections if start_times[index] <= now]
+        if (index := random.randrange(5)) in running and poll_peers(elections, index, running, now):
+            if index > 1:
+                break
+            elections[index], start_times[index] = TokenElection(index, quorum=3), now + random.uniform(*restart_delays)
+    return now
+
+
+@pytest.mark.parametrize("restart_delays", [(1, 10), (10, 40)])
+def test_three_members_elect_a_token_within_two_minutes_while_two_keep_crashing(restart_delays):
+    assert max(measure_election_seconds(seed, restart_delays) for seed in range(200)) < 120

@@ -5,7 +5,9 @@ import signal
 import sqlite3
 import subprocess
 import sys
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from pathlib import Path
 
@@ -13,6 +15,7 @@ import pytest
 
 from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.metadata.sqlite import SqliteStore
+from coded_kmeans.metadata.sqlite_files import fence_database, read_file_ids
 from tests.support.etcd import run_with_store
 
 INCREMENT_SCRIPT = """
@@ -196,3 +199,34 @@ def test_interrupted_replacement_of_a_locked_file_loses_nothing(tmp_path, paused
     assert paused_writer.wait() == 0
     keys = set(run_with_store(SqliteStore(path), list_keys))
     assert keys - {"interrupted"} == {"confirmed", "resumed"}  # The paused write had an unknown outcome.
+
+
+@pytest.mark.parametrize("is_closing", [False, True])
+def test_process_that_is_paused_while_it_opens_or_closes_the_file_blocks_no_other(tmp_path, monkeypatch, is_closing):
+    def pause_first_call(path):
+        if not is_paused.is_set():
+            is_paused.set()
+            assert is_resumed.wait(5), "the other process is blocked"
+        return read_file_ids(path)
+
+    path, is_paused, is_resumed = tmp_path / "metadata.sqlite", threading.Event(), threading.Event()
+    stores = [SqliteStore(path), SqliteStore(path)]
+    monkeypatch.setattr("coded_kmeans.metadata.sqlite.read_file_ids", pause_first_call)
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(lambda: asyncio.run((stores[1] if is_closing else SqliteStore(path)).close()))
+        is_paused.wait()
+        assert run_with_store(SqliteStore(path), lambda store: store.transact({}, {"key": b""}))
+        is_resumed.set()
+        future.result()
+    for store in stores:
+        asyncio.run(store.close())
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can create files for another user")
+def test_files_that_root_creates_belong_to_the_owner_of_the_directory(tmp_path):
+    os.chown(tmp_path, 1, 1)
+    run_with_store(SqliteStore(path := tmp_path / "data" / "metadata.sqlite"), list_keys)
+    assert path.stat().st_uid == 1
+    fence_database(path)
+    run_with_store(SqliteStore(path), list_keys)
+    assert {each.stat().st_uid for each in tmp_path.rglob("*")} == {1}

@@ -118,6 +118,14 @@ CASES = {
         {f"coded_kmeans_ca_certificate_expiry_timestamp_seconds{{{FIRST}}}": f"{90 * 86400 + 60}x2 {365 * 86400}"},
         {1: [], 2: [{}], 3: []},
     ),
+    "EtcdMemberDown": (
+        {
+            f'coded_kmeans_etcd_member_up{{member="stopped:1",{FIRST}}}': "0x6 1",
+            f'coded_kmeans_etcd_member_up{{member="running:1",{FIRST}}}': "0x7",
+            f'coded_kmeans_etcd_member_up{{member="running:1",{SECOND}}}': "1x7",
+        },
+        {4: [], 5: [{"member": "stopped:1"}], 7: []},
+    ),
     "WorkerExcluded": (
         {f'coded_kmeans_excluded_worker{{worker="3",{instance}}}': "_ 1 stale" for instance in (FIRST, SECOND)},
         {0: [], 1: [{"worker": "3"}], 2: []},
@@ -229,6 +237,7 @@ def scrape_skewed_coordinator(cluster, is_complete):
 def incident():
     """A coordinator's samples with every metric that a rule names, the job ids, and a time after the creations."""
     rule_metrics = set(re.findall(r"coded_kmeans_\w+", RULE_FILE.read_text()))
+    rule_metrics.remove("coded_kmeans_etcd_member_up")  # This cluster uses SQLite.
     with start_cluster() as cluster:
         cutoff = datetime.now(UTC) + timedelta(hours=2)
         options = {"holders": "a", "required_holders": ["a", "b"], "cutoff": cutoff}

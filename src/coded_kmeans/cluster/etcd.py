@@ -21,7 +21,7 @@ from coded_kmeans.metadata.interface import MAXIMUM_VALUE_BYTES, SUPPORTED_ETCD_
 from coded_kmeans.metadata.keys import MAXIMUM_OPERATION_COUNT
 
 REQUEST_TIMEOUT_SECONDS = 10.0
-_DEFAULT_CLUSTER_TOKEN = "etcd-cluster"
+DEFAULT_CLUSTER_TOKEN = "etcd-cluster"
 """etcd's default, with which releases before 0.4.0 bootstrapped."""
 
 
@@ -46,8 +46,11 @@ class MemberConfig(Credentials, frozen=True, kw_only=True):
         """Tells a member that has yet to create its write-ahead log from one that has lost it."""
         return self.data_directory / "member" / "bootstrap-pending"
 
+    def list_log_segments(self) -> list[Path]:
+        return list(self.data_directory.glob("member/wal/*.wal"))
+
     def has_write_ahead_log(self) -> bool:
-        return any(self.data_directory.glob("member/wal/*.wal"))
+        return bool(self.list_log_segments())
 
     def archive_data(self) -> None:
         (self.data_directory / "member").rename(self.data_directory / f"replaced-{time.time_ns()}")
@@ -74,7 +77,7 @@ def find_etcd() -> str:
 
 
 def parse_cluster_token(member_name: str) -> str:
-    return member_name.partition("-")[2] or _DEFAULT_CLUSTER_TOKEN
+    return member_name.partition("-")[2] or DEFAULT_CLUSTER_TOKEN
 
 
 def build_member_command(
@@ -96,7 +99,7 @@ def build_member_command(
         "initial-advertise-peer-urls": member.peer_url,
         "initial-cluster": ",".join(f"{names.get(url, url)}={url}" for url in joined_peer_urls or names),
         "initial-cluster-state": "new" if cluster_token else "existing",
-        "initial-cluster-token": cluster_token or _DEFAULT_CLUSTER_TOKEN,
+        "initial-cluster-token": cluster_token or DEFAULT_CLUSTER_TOKEN,
         "pre-vote": "true",
         "auto-compaction-mode": "periodic",
         "auto-compaction-retention": "5m",
@@ -116,9 +119,9 @@ def build_member_command(
 
 
 def remove_member(member: MemberConfig, endpoint: str) -> None:
-    for entry in _post_request(member, endpoint, "cluster/member/list", {})["members"]:
+    for entry in post_request(member, endpoint, "cluster/member/list", {})["members"]:
         if member.peer_url in entry["peerURLs"]:
-            _post_request(member, endpoint, "cluster/member/remove", {"ID": entry["ID"]})
+            post_request(member, endpoint, "cluster/member/remove", {"ID": entry["ID"]})
 
 
 def replace_member(member: MemberConfig, endpoint: str) -> list[str]:
@@ -129,7 +132,7 @@ def replace_member(member: MemberConfig, endpoint: str) -> list[str]:
     So if two members are lost, both are removed before either is added, and the first joins a smaller cluster.
     """
     remove_member(member, endpoint)
-    members = _post_request(member, endpoint, "cluster/member/add", {"peerURLs": [member.peer_url]})["members"]
+    members = post_request(member, endpoint, "cluster/member/add", {"peerURLs": [member.peer_url]})["members"]
     return [url for entry in members for url in entry["peerURLs"]]
 
 
@@ -147,7 +150,7 @@ def send_request(
         raise UnavailableError(f"etcd {address}: {error}") from error
 
 
-def _post_request(member: MemberConfig, endpoint: str, path: str, request: dict[str, Any]) -> Any:
+def post_request(member: MemberConfig, endpoint: str, path: str, request: dict[str, Any]) -> Any:
     response, body = send_request(member, endpoint, f"/v3/{path}", json.dumps(request), REQUEST_TIMEOUT_SECONDS)
     if response.status != http.HTTPStatus.OK:
         raise UnavailableError(f"etcd {endpoint}: {body.strip()}")

@@ -5,7 +5,6 @@ cannot disturb a new one. Raft's safety does not depend on the agreement, becaus
 """
 
 import json
-import math
 import os
 import secrets
 import socket
@@ -37,41 +36,41 @@ PROPOSER_TIMEOUT_SECONDS = 15.0
 
 
 class TokenElection:
-    """A member proposes its own token until it reaches one with a lower index, whose vote it then repeats."""
+    """Each member votes for the first proposal that it reaches, in the order of their sequence numbers.
+
+    A member numbers its proposal after the votes that it finds at its start. One that keeps crashing therefore moves
+    behind the others.
+    """
 
     def __init__(self, index: int, quorum: int) -> None:
         self._index, self._quorum = index, quorum
-        self._followed_index, self._answered_at = index, 0.0
-        self._start_deadline = math.inf
-        self._exclusion_deadlines: dict[str, float] = {}
-        """For the proposers that had a quorum and started no etcd. One that is restarted must not win every time."""
-        self.vote = self._create_token()
-
-    def _create_token(self) -> str:
-        return f"{self._index}-{secrets.token_hex(16)}"
+        self._chosen_at = self._answered_at = 0.0
+        self._proposal = self.vote = ""
+        """Empty until the first update."""
 
     def update_vote(self, votes: Mapping[int, str], now: float) -> str | None:
         """`votes` has those of the reachable peers. Return this member's own proposal if a quorum supports it."""
-        if has_failed := now > self._start_deadline:
-            self._exclusion_deadlines[_parse_proposer(self.vote)] = now + 2 * PROPOSER_TIMEOUT_SECONDS
-        excluded = {proposer for proposer, deadline in self._exclusion_deadlines.items() if now < deadline}
-        votes = {index: vote for index, vote in votes.items() if _parse_proposer(vote) not in excluded}
-        is_silent = self._followed_index not in votes and now > self._answered_at + PROPOSER_TIMEOUT_SECONDS
-        if self._followed_index != self._index and (has_failed or is_silent):
-            self._followed_index, self.vote, self._start_deadline = self._index, self._create_token(), math.inf
-        if self._followed_index == self._index:
-            self._followed_index = min([self._index, *votes])
-        if self._followed_index in votes:
-            self.vote, self._answered_at = votes[self._followed_index], now
-        if 1 + list(votes.values()).count(self.vote) >= self._quorum:
-            if self._followed_index == self._index:
-                return self.vote
-            self._start_deadline = min(self._start_deadline, now + PROPOSER_TIMEOUT_SECONDS)
-        return None
+        if not self._proposal:
+            sequence_number = 1 + max((_parse_token(vote)[0] for vote in votes.values()), default=0)
+            self._proposal = self.vote = f"{sequence_number}-{self._index}-{secrets.token_hex(16)}"
+        if (proposer := _parse_token(self.vote)[1]) != self._index:
+            if is_proposed := votes.get(proposer) == self.vote:
+                self._answered_at = now
+            # A proposer that still answers after the timeout has no quorum, and may not reach the others' proposer.
+            deadline = (self._chosen_at if is_proposed else self._answered_at) + PROPOSER_TIMEOUT_SECONDS
+            if now <= deadline and (is_proposed or proposer not in votes):
+                return None
+        proposals = [vote for index, vote in votes.items() if _parse_token(vote)[1] == index]
+        self.vote = min([self._proposal, *proposals], key=_parse_token)
+        self._chosen_at = self._answered_at = now
+        has_quorum = 1 + list(votes.values()).count(self._proposal) >= self._quorum
+        return self._proposal if has_quorum and self.vote == self._proposal else None
 
 
-def _parse_proposer(token: str) -> str:
-    return token.partition("-")[0]
+def _parse_token(token: str) -> tuple[int, int]:
+    """Return the sequence number and the proposer's index."""
+    sequence_number, proposer, _ = token.split("-")
+    return int(sequence_number), int(proposer)
 
 
 def _serve_votes(member: MemberConfig, election: TokenElection) -> None:

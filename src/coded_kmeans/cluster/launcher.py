@@ -24,6 +24,7 @@ from coded_kmeans.cluster.etcd import (
     find_etcd,
     replace_member,
 )
+from coded_kmeans.cluster.etcd_identity import has_default_cluster_id, is_member_obsolete
 from coded_kmeans.cluster.etcd_peers import (
     fetch_peer_state,
     fetch_peer_states,
@@ -32,6 +33,7 @@ from coded_kmeans.cluster.etcd_peers import (
 )
 from coded_kmeans.cluster.process import LocalProcess, ProcessStatus
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
+from coded_kmeans.storage.mounts import check_mount_point
 
 _CONFIG_TYPES: dict[str, type[WorkerConfig | CoordinatorConfig | MemberConfig]] = {
     "workers": WorkerConfig,
@@ -73,6 +75,7 @@ class LocalCluster:
         self.directory = directory.resolve()
         if not (self.directory / "cluster.toml").is_file():
             raise InvalidInputError(f"{directory} is not a cluster directory: it has no cluster.toml")
+        self._marker_path = self.directory / "metadata" / "bootstrapped"
         self._children = _children_by_directory.setdefault(self.directory, _Children())
 
     def start(self, detach: bool = True) -> None:
@@ -88,6 +91,10 @@ class LocalCluster:
                 process: load_config(process.directory / "config.toml", MemberConfig)
                 for process in self._load_processes("metadata")
             }
+            volume_errors = _check_volumes(members)
+            if volume_errors and not self._marker_path.exists():  # A bootstrap writes to each member's directory.
+                raise next(iter(volume_errors.values()))
+            members = {process: member for process, member in members.items() if process not in volume_errors}
             self._bootstrap_members(members, process_group)
             commands = {
                 process: _build_module_command(module, process)
@@ -102,7 +109,9 @@ class LocalCluster:
             try:
                 self._restart_members(members, process_group)
             except CodedKMeansError as error:
-                raise MemberStartError(str(error)) from error
+                raise MemberStartError("; ".join(map(str, [*volume_errors.values(), error]))) from error
+            if volume_errors:
+                raise MemberStartError("; ".join(map(str, volume_errors.values())))
 
     def stop(self) -> None:
         """Terminate every process, kill those that remain after a timeout, and wait until all have exited."""
@@ -161,13 +170,12 @@ class LocalCluster:
 
     def _bootstrap_members(self, members: Mapping[LocalProcess, MemberConfig], process_group: int | None) -> None:
         """Start etcd as a new cluster, unless that has been done before."""
-        marker_path = self.directory / "metadata" / "bootstrapped"
-        if members and not marker_path.exists():
+        if members and not self._marker_path.exists():
             for member in members.values():
                 for directory in (member.data_directory, member.pending_marker_path.parent):
                     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
                 member.pending_marker_path.touch()
-            marker_path.touch()
+            self._marker_path.touch()
         for member in members.values():
             if member.has_write_ahead_log():
                 member.pending_marker_path.unlink(missing_ok=True)
@@ -186,7 +194,7 @@ class LocalCluster:
             member.pending_marker_path.unlink()
 
     def _restart_members(self, members: Mapping[LocalProcess, MemberConfig], process_group: int | None) -> None:
-        """A member that has lost its write-ahead log, or has that of a replaced store, joins under a new member id."""
+        """A member that has lost its write-ahead log, or has an obsolete one, joins under a new member id."""
         members = {process: member for process, member in members.items() if not member.pending_marker_path.exists()}
         wiped = {process: member for process, member in members.items() if not member.has_write_ahead_log()}
         if any(2 * len(wiped) >= len(member.endpoints) for member in wiped.values()):
@@ -194,16 +202,32 @@ class LocalCluster:
                 f"etcd members {[process.index for process in wiped]} have no data, so no quorum can form; "
                 f"restore their data directories from an etcd snapshot"
             )
-        commands = {process: build_member_command(member) for process, member in members.items()}
-        self._start_processes(
-            {process: commands[process] for process in members if process not in wiped}, process_group
+        intact = {process: member for process, member in members.items() if process not in wiped}
+        # etcd would not refuse the member of a replaced store with the same ids, so that one must not start.
+        ambiguous = [each for each in intact if not each.is_alive() and has_default_cluster_id(intact[each])]
+        obsolete = _find_obsolete_members(intact, ambiguous, should_compare_keys=True)
+        obsolete += self._start_intact_members(
+            {each: intact[each] for each in intact if each not in obsolete}, process_group
         )
-        for process in _find_foreign_members({each: members[each] for each in members if each not in wiped}):
+        for process in obsolete:
             _stop_processes([process], signal.SIGKILL)
             members[process].archive_data()
             wiped[process] = members[process]
         for process, member in wiped.items():
             self._rejoin_member(process, member, process_group)
+
+    def _start_intact_members(
+        self, members: Mapping[LocalProcess, MemberConfig], process_group: int | None
+    ) -> list[LocalProcess]:
+        """Return the obsolete ones of `members`. One whose id was removed exits, before or after it listens."""
+        candidates = [process for process in members if process.get_status().state != "paused"]
+        try:
+            self._start_processes({each: build_member_command(members[each]) for each in members}, process_group)
+        except CodedKMeansError:
+            if obsolete := _find_obsolete_members(members, candidates):
+                return obsolete
+            raise
+        return _find_obsolete_members(members, candidates)
 
     def _rejoin_member(self, process: LocalProcess, member: MemberConfig, process_group: int | None) -> None:
         """The start is retried too, because etcd exits if another host changed the membership after the addition."""
@@ -280,16 +304,28 @@ def _build_module_command(module: str, process: LocalProcess) -> list[str]:
     return [sys.executable, "-P", "-m", module, str(process.directory / "config.toml")]
 
 
-def _find_foreign_members(members: Mapping[LocalProcess, MemberConfig]) -> list[LocalProcess]:
-    """Return the running ones of `members` whose cluster id differs from that of a majority."""
-    running = [process for process in members if process.get_status().state == "running"]
-    if not running:
+def _find_obsolete_members(
+    members: Mapping[LocalProcess, MemberConfig], candidates: Sequence[LocalProcess], should_compare_keys: bool = False
+) -> list[LocalProcess]:
+    """Return those of `candidates` that must rejoin empty. `members` are the local ones, which may be starting."""
+    if not candidates:
         return []
-    member = members[running[0]]
+    member = members[candidates[0]]
+    running = [process for process in members if process.get_status().state == "running"]
     states = fetch_peer_states(member, [process.index for process in members])
     states |= {process.index: fetch_peer_state(member, process.index, REQUEST_TIMEOUT_SECONDS) for process in running}
-    cluster_id = find_majority_cluster_id(member, states)
-    return [process for process in running if cluster_id and states[process.index].cluster_id not in (None, cluster_id)]
+    return [process for process in candidates if is_member_obsolete(members[process], states, should_compare_keys)]
+
+
+def _check_volumes(members: Mapping[LocalProcess, MemberConfig]) -> dict[LocalProcess, CodedKMeansError]:
+    """Return the errors of the members whose volume is absent. Their empty mount points are no lost disks."""
+    errors = {}
+    for process, member in members.items():
+        try:
+            check_mount_point(member.data_directory, process.directory / f"etcd-{member.index}.mount-point")
+        except CodedKMeansError as error:
+            errors[process] = error
+    return errors
 
 
 def _create_start_error(process: LocalProcess, problem: str) -> CodedKMeansError:

@@ -1,8 +1,10 @@
 """The coordinator process."""
 
+import asyncio
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
+from typing import TYPE_CHECKING, cast
 
 from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, load_config
 from coded_kmeans.coordinator.service import Coordinator
@@ -11,16 +13,40 @@ from coded_kmeans.metadata.factory import open_store
 from coded_kmeans.metadata.interface import MetadataStore
 from coded_kmeans.net.tls import TlsNetwork
 from coded_kmeans.service.process import run_service, start_monitoring
+from coded_kmeans.storage.mounts import check_mount_point
+
+if TYPE_CHECKING:
+    from coded_kmeans.metadata.etcd import EtcdStore
+
+ETCD_PROBE_SECONDS = 5.0
 
 
 @asynccontextmanager
-async def open_configured_store(config: CoordinatorConfig) -> AsyncIterator[MetadataStore]:
+async def open_configured_store(
+    config: CoordinatorConfig, config_path: Path | None = None, should_save_mount_point: bool = False
+) -> AsyncIterator[MetadataStore]:
+    """With `config_path`, a SQLite file is opened only on the volume that is saved beside it.
+
+    Only the coordinator saves its mount point: it could not read the file of a command that ran as root.
+    """
+
+    def check_volume() -> None:
+        if config_path:
+            state_path = config_path.with_name(f"coordinator-{config.index}.mount-point")
+            check_mount_point(config.data_directory, state_path, should_save_mount_point)
+
     credentials = config.etcd_ca_certificate, config.etcd_certificate, config.etcd_private_key
-    store = open_store(config.data_directory, config.etcd_endpoints, *credentials)
+    store = open_store(config.data_directory, config.etcd_endpoints, *credentials, check_volume)
     try:
         yield store
     finally:
         await store.close()
+
+
+async def _monitor_etcd_members(store: "EtcdStore", coordinator: Coordinator) -> None:
+    while True:
+        coordinator.etcd_member_states = await store.probe_members()
+        await asyncio.sleep(ETCD_PROBE_SECONDS)
 
 
 def run_coordinator(config_path: Path) -> None:
@@ -29,9 +55,12 @@ def run_coordinator(config_path: Path) -> None:
     network = TlsNetwork(config.ca_certificate, config.certificate, config.private_key)
 
     async def serve() -> None:
-        async with open_configured_store(config) as store:
+        async with open_configured_store(config, config_path, should_save_mount_point=True) as store:
             coordinator = Coordinator(cluster, config.index, network, ReleaseGuard(store), config.retention_seconds)
-            async with start_monitoring(config, network, coordinator):
+            async with start_monitoring(config, network, coordinator), AsyncExitStack() as stack:
+                if config.etcd_endpoints and config.monitoring_address:
+                    task = asyncio.create_task(_monitor_etcd_members(cast("EtcdStore", store), coordinator))
+                    stack.callback(task.cancel)
                 await coordinator.serve(config.listen_address)
 
     run_service(f"coordinator {config.index}", serve)

@@ -64,6 +64,7 @@ class Coordinator:
         self._handler = RequestHandler(self._context, self._recovery, self._confirmation)
         self._deleted_jobs: set[str] = set()
         self._last_creation_time = 0.0
+        self.etcd_member_states: dict[str, bool] = {}
 
     async def serve(self, listen_address: str) -> None:
         """Run until cancelled."""
@@ -103,7 +104,9 @@ class Coordinator:
             raise UnavailableError(f"groups {groups} have fewer than {context.cluster.group.quorum} responsive workers")
 
     def collect_samples(self) -> Iterator[Sample]:
-        return samples.collect_samples(self._context, self._last_creation_time)
+        yield from samples.collect_samples(self._context, self._last_creation_time)
+        for endpoint, is_up in self.etcd_member_states.items():
+            yield Sample("etcd_member_up", int(is_up), {"member": endpoint})
 
     async def _wait_for_revocations(self) -> None:
         """The store alone may be empty or outdated."""

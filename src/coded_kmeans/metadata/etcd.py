@@ -110,6 +110,14 @@ class EtcdStore:
             await self._session.close()
         await asyncio.gather(*self._closing_tasks)
 
+    async def probe_members(self) -> dict[str, bool]:
+        """Return by endpoint whether it answers a linearizable read."""
+        endpoints, request = sorted(self._endpoints), {"key": _encode_bytes(_RESERVED_KEY)}
+        results = await asyncio.gather(
+            *(self._post(each, "kv/range", request) for each in endpoints), return_exceptions=True
+        )
+        return {each: isinstance(result, dict) for each, result in zip(endpoints, results, strict=True)}
+
     async def _confirm_leader(self) -> tuple[str, int]:
         """Return an endpoint whose leader has a quorum, and the Raft term.
 

@@ -1,7 +1,7 @@
 """Selects the metadata store that a configuration names."""
 
 import ssl
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from coded_kmeans.errors import InvalidInputError
@@ -15,10 +15,11 @@ def open_store(
     etcd_ca_certificate: Path | None = None,
     etcd_certificate: Path | None = None,
     etcd_private_key: Path | None = None,
+    check_volume: Callable[[], None] = lambda: None,
 ) -> MetadataStore:
     """Open etcd at `etcd_endpoints`, or `data_directory/metadata.sqlite` if there are none."""
     if not etcd_endpoints:
-        return SqliteStore(data_directory / "metadata.sqlite")
+        return SqliteStore(data_directory / "metadata.sqlite", check_volume)
     if etcd_ca_certificate is None or etcd_certificate is None or etcd_private_key is None:
         raise InvalidInputError("etcd_endpoints requires etcd_ca_certificate, etcd_certificate and etcd_private_key")
     from coded_kmeans.metadata.etcd import EtcdStore

@@ -14,6 +14,7 @@ from coded_kmeans.errors import CodedKMeansError, UnavailableError
 from coded_kmeans.metadata.interface import Entry
 from coded_kmeans.metadata.keys import check_transaction, get_key_range
 from coded_kmeans.metadata.sqlite_files import (
+    create_missing_path,
     fence_database,
     is_fenced,
     lock_database,
@@ -49,18 +50,25 @@ Result = TypeVar("Result")
 class SqliteStore:
     """Implements MetadataStore. Lease expiry uses the wall clock, which all processes and reboots share."""
 
-    def __init__(self, path: Path) -> None:
-        self._path = path
+    def __init__(self, path: Path, check_volume: Callable[[], None] = lambda: None) -> None:
+        """`check_volume` runs before each opening of `path`, and raises CodedKMeansError to prevent it."""
+        self._path, self._check_volume = path, check_volume
         self._open_connection()
         self._executor = ThreadPoolExecutor(max_workers=1, thread_name_prefix="sqlite")
         self._is_closed = False
 
     def _open_connection(self) -> None:
         try:
-            self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-            # The switch to WAL ignores the busy timeout, so processes take turns to open the file.
-            with lock_database(self._path):
-                self._connection = _open_database(self._path)
+            self._check_volume()
+        except (CodedKMeansError, OSError) as error:
+            raise UnavailableError(f"metadata store {self._path}: {error}") from error
+        try:
+            create_missing_path((path := self._path).parent, is_directory=True)
+            # The switch to WAL ignores the busy timeout, so processes take turns to open a file that has no log.
+            with lock_database(path, lambda: is_fenced(path) or not read_file_ids(path)) as is_exclusive:
+                if is_exclusive:
+                    _prepare_files(path)
+                self._connection = _open_database(path)
                 self._file_ids = read_file_ids(self._path)
         except (OSError, sqlite3.Error) as error:
             raise UnavailableError(f"metadata store {self._path}: {error}") from error
@@ -77,11 +85,14 @@ class SqliteStore:
         self._close_connection()
         self._recreation_time = time.monotonic() + _RECREATION_DELAY_SECONDS
 
+    def _has_orphaned_log(self) -> bool:
+        file_ids, own_ids = read_file_ids(self._path), self._file_ids
+        return bool(file_ids and own_ids and file_ids[0] != own_ids[0] and file_ids[1] == own_ids[1])
+
     def _close_connection(self) -> None:
         """SQLite would apply the write-ahead log of a replaced database to its successor."""
-        with suppress(OSError), lock_database(self._path):
-            file_ids, own_ids = read_file_ids(self._path), self._file_ids
-            if file_ids and own_ids and file_ids[0] != own_ids[0] and file_ids[1] == own_ids[1]:
+        with suppress(OSError), lock_database(self._path, self._has_orphaned_log) as is_exclusive:
+            if is_exclusive and self._has_orphaned_log():
                 remove_log(self._path)
             self._connection.close()  # It can delete the log by name, so no replacement may run meanwhile.
         self._connection.close()
@@ -192,10 +203,14 @@ class SqliteStore:
             raise UnavailableError(f"metadata store {self._path}: {error}") from error
 
 
-def _open_database(path: Path) -> sqlite3.Connection:
+def _prepare_files(path: Path) -> None:
     if not path.exists():  # A process may still have the log of a deleted file.
         remove_log(path)
     replace_fenced_database(path)
+    create_missing_path(path)
+
+
+def _open_database(path: Path) -> sqlite3.Connection:
     connection = sqlite3.connect(path, timeout=_BUSY_TIMEOUT_SECONDS, isolation_level=None, check_same_thread=False)
     try:
         [(version,)] = connection.execute("PRAGMA user_version")

@@ -8,8 +8,8 @@ exists, so the copy has every commit that was reported as successful.
 import fcntl
 import os
 import sqlite3
-from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 from coded_kmeans.storage.files import sync_directory
@@ -29,11 +29,28 @@ def read_file_ids(path: Path) -> list[tuple[int, int]] | None:
         return None
 
 
+def create_missing_path(path: Path, is_directory: bool = False) -> None:
+    """A command that runs as root must leave nothing that the owner of the parent directory cannot open."""
+    with suppress(FileExistsError):
+        if is_directory:
+            path.mkdir(mode=0o700, parents=True)
+        else:
+            path.touch(mode=0o644, exist_ok=False)
+        if os.geteuid() == 0:
+            with suppress(OSError):  # The file system may have no owners.
+                os.lchown(path, (status := path.parent.stat()).st_uid, status.st_gid)
+
+
 @contextmanager
-def lock_database(path: Path) -> Iterator[None]:
-    with _add_suffix(path, ".lock").open("a") as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
-        yield
+def lock_database(path: Path, needs_exclusive_lock: Callable[[], bool] = lambda: True) -> Iterator[bool]:
+    """Only the creation, replacement or removal of a file excludes the processes that open or close the database."""
+    create_missing_path(lock_path := _add_suffix(path, ".lock"))
+    with lock_path.open("a+") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_SH)
+        if is_exclusive := needs_exclusive_lock():
+            fcntl.flock(lock_file, fcntl.LOCK_UN)
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+        yield is_exclusive
 
 
 def remove_log(path: Path) -> None:
@@ -42,7 +59,7 @@ def remove_log(path: Path) -> None:
 
 
 def fence_database(path: Path) -> None:
-    _add_suffix(path, _FENCE_SUFFIX).touch()
+    create_missing_path(_add_suffix(path, _FENCE_SUFFIX))
 
 
 def is_fenced(path: Path) -> bool:
@@ -51,7 +68,7 @@ def is_fenced(path: Path) -> bool:
 
 
 def replace_fenced_database(path: Path) -> None:
-    """Requires `lock_database`. A further call completes one that was interrupted."""
+    """Requires an exclusive `lock_database`. A further call completes one that was interrupted."""
     fence_path, copy_path = _add_suffix(path, _FENCE_SUFFIX), _add_suffix(path, _COPY_SUFFIX)
     if fence_path.exists() and not copy_path.exists():
         try:

@@ -2,6 +2,7 @@
 
 import logging
 import os
+import re
 from pathlib import Path
 
 from coded_kmeans.errors import CodedKMeansError
@@ -10,9 +11,32 @@ from coded_kmeans.storage.files import write_private_file
 logger = logging.getLogger(__name__)
 
 
+def _parse_mount_path(field: bytes) -> Path:
+    return Path(os.fsdecode(re.sub(rb"\\([0-7]{3})", lambda match: bytes([int(match[1], 8)]), field)))
+
+
+def _list_bind_mount_points() -> set[Path]:
+    """`Path.is_mount` misses a bind mount within one file system.
+
+    A directory that is bound onto itself, as in a systemd sandbox, hides no file, so the result omits it.
+    """
+    try:
+        rows = [line.split(b" ") for line in Path("/proc/self/mountinfo").read_bytes().split(b"\n") if line]
+    except OSError:  # The system is not Linux.
+        return set()
+    mounts = {row[0]: (row[1], _parse_mount_path(row[3]), _parse_mount_path(row[4])) for row in rows}
+    mount_points = set()
+    for parent_id, source, mount_point in mounts.values():
+        if parent_id in mounts:
+            _, parent_source, parent_mount_point = mounts[parent_id]
+            if source != parent_source.joinpath(*mount_point.parts[len(parent_mount_point.parts) :]):
+                mount_points.add(mount_point)
+    return mount_points
+
+
 def find_mount_point(directory: Path) -> Path:
-    directory = directory.resolve()
-    return next(path for path in (directory, *directory.parents) if path.is_mount())
+    directory, bind_mount_points = directory.resolve(), _list_bind_mount_points()
+    return next(path for path in (directory, *directory.parents) if path in bind_mount_points or path.is_mount())
 
 
 def is_volume_absent(directory: Path, mount_point: Path) -> bool:
@@ -20,7 +44,7 @@ def is_volume_absent(directory: Path, mount_point: Path) -> bool:
     return directory.resolve().is_relative_to(mount_point) and find_mount_point(directory) in mount_point.parents
 
 
-def check_mount_point(directory: Path, state_path: Path) -> None:
+def check_mount_point(directory: Path, state_path: Path, should_save: bool = True) -> None:
     """Refuse `directory` if the volume that `state_path` names is absent. Otherwise save its mount point there."""
     previous = Path(os.fsdecode(state_path.read_bytes())) if state_path.exists() else Path("/")
     if is_volume_absent(directory, previous):
@@ -28,7 +52,7 @@ def check_mount_point(directory: Path, state_path: Path) -> None:
             f"the volume of data directory {directory} is not mounted at {previous}; "
             f"mount it, or delete {state_path} to start without it"
         )
-    if (current := find_mount_point(directory)) != previous:
+    if should_save and (current := find_mount_point(directory)) != previous:
         try:
             write_private_file(state_path, os.fsencode(current))
         except OSError as error:

@@ -66,7 +66,7 @@ def _run_with_store(
     cluster = load_config(config.cluster, ClusterConfig)
 
     async def run_operation() -> Result:
-        async with open_configured_store(config) as store:
+        async with open_configured_store(config, config_file) as store:
             return await operation(store, cluster, config.index)
 
     return asyncio.run(run_operation())

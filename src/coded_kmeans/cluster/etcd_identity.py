@@ -1,0 +1,109 @@
+"""Whether the files of an etcd member belong to the store that a quorum of the other members runs."""
+
+import hashlib
+import mmap
+import re
+from base64 import b64decode, b64encode
+from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Any
+
+from coded_kmeans.cluster.etcd import DEFAULT_CLUSTER_TOKEN, MemberConfig, post_request
+from coded_kmeans.cluster.etcd_peers import PeerState, find_majority_cluster_id
+from coded_kmeans.errors import UnavailableError
+
+_COMPARED_KEY_COUNT = 256
+_LOG_HEADER_BYTES = 128
+_VARINT = rb"[\x80-\xff]{0,9}[\0-\x7f]"
+_LOG_METADATA_PATTERN = re.compile(rb"\x08\x01\x10%b\x1a.\x08(%b)\x10(%b)" % (_VARINT, _VARINT, _VARINT), re.DOTALL)
+"""The protobuf record at the start of each log segment: type 1, a checksum, the member id and the cluster id."""
+_RECORD_PATTERN = re.compile(rb"_(?<=\0\0\0(.{5})_)\0{6}..\n([\x80-\xff]?[\0-\x7f])", re.DOTALL)
+"""A record of the database: its revision in 8 bytes, `_`, its index in the transaction, and the length of its key."""
+
+
+@dataclass(frozen=True)
+class MemberIdentity:
+    member_id: int
+    cluster_id: int
+
+
+def read_identity(member: MemberConfig) -> MemberIdentity | None:
+    """Return None if the write-ahead log is missing or unreadable."""
+    try:
+        with max(member.list_log_segments()).open("rb") as file:
+            match = _LOG_METADATA_PATTERN.search(file.read(_LOG_HEADER_BYTES))
+    except (OSError, ValueError):
+        return None
+    return MemberIdentity(_decode_varint(match[1]), _decode_varint(match[2])) if match else None
+
+
+def has_default_cluster_id(member: MemberConfig) -> bool:
+    """Releases before 0.4.0 gave this cluster id, and the same member ids, to each store on the same addresses."""
+    urls = (f"https://{address}" for address in member.peer_addresses)
+    member_ids = sorted(_compute_id((url + DEFAULT_CLUSTER_TOKEN).encode()) for url in urls)
+    identity = read_identity(member)
+    return identity is not None and identity.cluster_id == int.from_bytes(_compute_id(b"".join(member_ids)))
+
+
+def is_member_obsolete(member: MemberConfig, states: Mapping[int, PeerState], should_compare_keys: bool) -> bool:
+    """Return whether a quorum of the other members runs another store, or has removed the member's id.
+
+    `should_compare_keys` also detects another store with the same ids. It requires that `member` is stopped.
+    """
+    identity, cluster_id = read_identity(member), find_majority_cluster_id(member, states)
+    if identity is None or cluster_id is None:
+        return False
+    if identity.cluster_id != int(cluster_id, 16):
+        return True
+    indexes = [index for index, state in states.items() if index != member.index and state.cluster_id == cluster_id]
+    if len(indexes) < member.quorum:
+        return False
+    records = _read_records(member) if should_compare_keys else set()
+
+    def is_rejected_by(endpoint: str) -> bool:
+        first_key = b64encode(b"\0").decode()
+        request = {"key": first_key, "range_end": first_key, "limit": _COMPARED_KEY_COUNT, "keys_only": True}
+        try:
+            # After this linearizable read, the member list has every committed change.
+            response = post_request(member, endpoint, "kv/range", request)
+            entries = post_request(member, endpoint, "cluster/member/list", {})["members"]
+        except UnavailableError:
+            return False
+        is_removed = all(int(entry["ID"]) != identity.member_id for entry in entries)
+        return is_removed or _contradicts_records(response, records)
+
+    with ThreadPoolExecutor(len(indexes)) as executor:
+        return sum(executor.map(is_rejected_by, (member.endpoints[index] for index in indexes))) >= member.quorum
+
+
+def _read_records(member: MemberConfig) -> set[tuple[int, bytes]]:
+    """Return the revision and the key of each record in the database of the stopped `member`."""
+    records = set()
+    with (
+        suppress(OSError, ValueError),  # The file is missing or empty.
+        (member.data_directory / "member" / "snap" / "db").open("rb") as file,
+        mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as database,
+    ):
+        for match in _RECORD_PATTERN.finditer(database):
+            key_length = _decode_varint(match[2])
+            records.add((int.from_bytes(match[1]), database[match.end() : match.end() + key_length]))
+    return records
+
+
+def _contradicts_records(response: Any, records: set[tuple[int, bytes]]) -> bool:
+    """A member of the same store has no later revision, and has each key that is unchanged since its last revision."""
+    last_revision = max((revision for revision, _ in records), default=0)
+    expected = {(int(entry["mod_revision"]), b64decode(entry["key"])) for entry in response.get("kvs", ())}
+    return last_revision > int(response["header"]["revision"]) or any(
+        revision <= last_revision for revision, _ in expected - records
+    )
+
+
+def _compute_id(data: bytes) -> bytes:
+    return hashlib.sha1(data, usedforsecurity=False).digest()[:8]
+
+
+def _decode_varint(data: bytes) -> int:
+    return sum((byte & 0x7F) << 7 * index for index, byte in enumerate(data))

@@ -1,0 +1,109 @@
+"""Real etcd members whose volume is absent, or whose files belong to a removed member or to a replaced store."""
+
+import shutil
+
+import pytest
+
+from coded_kmeans.api.config import load_config
+from coded_kmeans.cluster import launcher
+from coded_kmeans.cluster.etcd import DEFAULT_CLUSTER_TOKEN, MemberConfig, post_request
+from coded_kmeans.cluster.etcd_identity import has_default_cluster_id, read_identity
+from coded_kmeans.cluster.launcher import MemberStartError
+from tests.support.etcd import start_etcd
+from tests.support.mounts import bind_directory
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with start_etcd(tmp_path / "cluster") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def earlier_cluster(tmp_path, monkeypatch):
+    """Each of its stores gets the constant token of releases before 0.4.0."""
+    monkeypatch.setattr(launcher, "find_bootstrap_token", lambda *_: DEFAULT_CLUSTER_TOKEN)
+    with start_etcd(tmp_path / "cluster") as cluster:
+        yield cluster
+
+
+def load_member(cluster, index):
+    return load_config(cluster.launcher.directory / f"metadata/{index}/config.toml", MemberConfig)
+
+
+def write_keys(cluster, *keys):
+    for key in keys:
+        assert cluster.run_with_store(lambda store, key=key: store.transact({}, {key: b""}))
+
+
+def read_keys(cluster, index):
+    return [entry.key for entry in cluster.run_with_store(lambda store: store.get_range(""), [index])]
+
+
+def flush_and_kill_member(cluster, index):
+    """etcd writes its database before it computes a hash."""
+    read_keys(cluster, index)
+    member = load_member(cluster, index)
+    post_request(member, member.endpoints[index], "maintenance/hash", {})
+    cluster.kill_member(index)
+
+
+def test_member_is_not_replaced_while_its_volume_is_absent(cluster, tmp_path):
+    member_id, data_directory = cluster.get_member_id(2), load_member(cluster, 2).data_directory
+    cluster.launcher.stop()
+    volume = data_directory.rename(tmp_path / "volume")
+    with bind_directory(volume, data_directory):
+        cluster.launcher.start(detach=False)
+        cluster.launcher.stop()
+    with pytest.raises(MemberStartError, match="not mounted"):
+        cluster.launcher.start(detach=False)
+    write_keys(cluster, "key")
+    assert list(data_directory.iterdir()) == []
+    with bind_directory(volume, data_directory):
+        cluster.launcher.start(detach=False)
+        assert (read_keys(cluster, 2), cluster.get_member_id(2)) == (["key"], member_id)
+
+
+@pytest.mark.parametrize("are_others_running", [False, True])
+def test_member_rejoins_if_the_disk_of_its_removed_id_returns(cluster, tmp_path, are_others_running):
+    member, removed_id = load_member(cluster, 2), cluster.get_member_id(2)
+    assert read_identity(member).member_id == int(removed_id) and not has_default_cluster_id(member)
+    cluster.kill_member(2)
+    member.data_directory.rename(tmp_path / "disk")
+    cluster.launcher.start(detach=False)
+    write_keys(cluster, "key")
+    cluster.wipe_member(2)
+    if not are_others_running:
+        cluster.launcher.stop()
+    (tmp_path / "disk").rename(member.data_directory)
+    cluster.launcher.start(detach=False)
+    assert read_keys(cluster, 2) == ["key"] and cluster.get_member_id(2) != removed_id
+
+
+@pytest.mark.parametrize("new_keys", [[], ["restored", "new-0", "new-1"]])
+def test_member_of_a_replaced_store_with_the_same_ids_rejoins_empty(earlier_cluster, new_keys):
+    cluster, directory = earlier_cluster, earlier_cluster.launcher.directory / "metadata"
+    old_id = cluster.get_member_id(2)
+    write_keys(cluster, "restored", "old")
+    flush_and_kill_member(cluster, 2)
+    cluster.launcher.stop()
+    (directory / "2/config.toml").rename(directory / "2/config.hidden")
+    for index in (0, 1):
+        shutil.rmtree(directory / f"{index}/data")
+    (directory / "bootstrapped").unlink()
+    cluster.launcher.start(detach=False)
+    write_keys(cluster, *new_keys)
+    (directory / "2/config.hidden").rename(directory / "2/config.toml")
+    cluster.launcher.start(detach=False)
+    assert read_keys(cluster, 2) == sorted(new_keys) and cluster.get_member_id(2) != old_id
+
+
+def test_lagging_member_of_an_earlier_releases_store_keeps_its_id(earlier_cluster):
+    cluster, member_id = earlier_cluster, earlier_cluster.get_member_id(2)
+    assert has_default_cluster_id(load_member(cluster, 2))
+    write_keys(cluster, "rewritten", "k" * 200)
+    assert cluster.run_with_store(lambda store: store.transact({}, {"first": b"", "second": bytes(10_000)}))
+    flush_and_kill_member(cluster, 2)
+    write_keys(cluster, "rewritten", "later")
+    cluster.launcher.start(detach=False)
+    assert "later" in read_keys(cluster, 2) and cluster.get_member_id(2) == member_id
