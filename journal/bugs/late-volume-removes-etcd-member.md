@@ -10,7 +10,7 @@ State: fixed. Harm: hang or crash.
   header of its write-ahead log. If a quorum of the others does not list that id, each after a linearizable read, the member rejoins empty. That
   covers any returning disk, and a volume whose mount point was never saved. The lists on the peer ports need no quorum, but may be outdated
   while a member replays its log.
-- **Cost:** If a quorum of the other members runs, `cluster up` waits until they have a leader, for up to 10 s.
+- **Cost:** If a quorum of the other members runs, `cluster up` waits until they have a leader, for three reads of up to 10 s.
 - **Test:** `test_member_is_not_replaced_while_its_volume_is_absent`, which needs root, and `test_member_rejoins_if_the_disk_of_its_removed_id_returns` in
   `tests/cluster/test_etcd_identity.py` failed before the fix, and pass. So does a new reproduction script on processes, with and without a saved
   mount point. Only etcd 3.4.23 was available.

@@ -15,6 +15,8 @@ from coded_kmeans.cluster.etcd_peers import PeerState, find_majority_cluster_id
 from coded_kmeans.errors import UnavailableError
 
 _COMPARED_KEY_COUNT = 256
+_READ_ATTEMPT_COUNT = 3
+"""An election fails the reads that wait for it."""
 _LOG_HEADER_BYTES = 128
 _VARINT = rb"[\x80-\xff]{0,9}[\0-\x7f]"
 _LOG_METADATA_PATTERN = re.compile(rb"\x08\x01\x10%b\x1a.\x08(%b)\x10(%b)" % (_VARINT, _VARINT, _VARINT), re.DOTALL)
@@ -65,14 +67,14 @@ def is_member_obsolete(member: MemberConfig, states: Mapping[int, PeerState], sh
     def is_rejected_by(endpoint: str) -> bool:
         first_key = b64encode(b"\0").decode()
         request = {"key": first_key, "range_end": first_key, "limit": _COMPARED_KEY_COUNT, "keys_only": True}
-        try:
-            # After this linearizable read, the member list has every committed change.
-            response = post_request(member, endpoint, "kv/range", request)
-            entries = post_request(member, endpoint, "cluster/member/list", {})["members"]
-        except UnavailableError:
-            return False
-        is_removed = all(int(entry["ID"]) != identity.member_id for entry in entries)
-        return is_removed or _contradicts_records(response, records)
+        for _ in range(_READ_ATTEMPT_COUNT):
+            with suppress(UnavailableError):
+                # After this linearizable read, the member list has every committed change.
+                response = post_request(member, endpoint, "kv/range", request)
+                entries = post_request(member, endpoint, "cluster/member/list", {})["members"]
+                is_removed = all(int(entry["ID"]) != identity.member_id for entry in entries)
+                return is_removed or _contradicts_records(response, records)
+        return False
 
     with ThreadPoolExecutor(len(indexes)) as executor:
         return sum(executor.map(is_rejected_by, (member.endpoints[index] for index in indexes))) >= member.quorum
