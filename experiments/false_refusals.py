@@ -19,7 +19,7 @@ from numpy.random import Generator
 
 from coded_kmeans.client.sources.csv_statistics import OUTLIER_RATIO
 from coded_kmeans.client.sources.csv_sums import RELATIVE_TOLERANCE, Match
-from coded_kmeans.client.sources.csv_texts import describe_texts
+from coded_kmeans.client.sources.csv_texts import Texts, describe_texts
 from coded_kmeans.client.sources.csv_totals import DECISIVE_PROBABILITY, TotalsCheck, UploadTotals
 from coded_kmeans.client.sources.row_source import CsvContext
 
@@ -89,15 +89,19 @@ def may_have_outlying_sum(rows: np.ndarray, row_counts: np.ndarray) -> bool:
     return False
 
 
-def add_part(upload: UploadTotals, generator: Generator, layout: Layout, rows: np.ndarray, merchant: str = "") -> None:
-    row_count = len(rows)
+def generate_texts(generator: Generator, layout: Layout, row_count: int, merchant: str = "") -> Texts:
     merchants = generator.choice(MERCHANTS, row_count).tolist()
     if merchant:
         merchants[generator.integers(row_count)] = merchant
     texts = {"id": [f"T{index}" for index in range(row_count)]} if layout.has_ids else {}
     table = pa.table(texts | {"merchant": merchants})
-    check = TotalsCheck(f"part-{len(upload.files)}", table.column_names, rows.shape[1], upload)
-    check.add_block(rows, describe_texts(table, list(range(table.num_columns))))
+    return describe_texts(table, list(range(table.num_columns)))
+
+
+def add_part(upload: UploadTotals, layout: Layout, rows: np.ndarray, texts: Texts) -> None:
+    text_names = ["id", "merchant"] if layout.has_ids else ["merchant"]
+    check = TotalsCheck(f"part-{len(upload.files)}", text_names, rows.shape[1], upload)
+    check.add_block(rows, texts)
     check.finish_file()
 
 
@@ -114,15 +118,19 @@ def simulate_night(seed: int, variant_count: int, has_outlier_filter: bool) -> t
     rows = generate_rows(generator, layout, row_counts)
     if has_outlier_filter and not may_have_outlying_sum(rows, row_counts):
         return layout, Counter({"filtered nights": 1})
-    for part_rows in np.split(rows, row_counts.cumsum()[:-1]):
-        add_part(base, generator, layout, part_rows)
+    texts = generate_texts(generator, layout, len(rows))
+    for part in map(slice, row_counts.cumsum() - row_counts, row_counts.cumsum()):
+        add_part(
+            base, layout, rows[part], Texts(texts.shapes[part], texts.has_label[part], texts.has_reserved_label[part])
+        )
     messages = [base.find_refusal_message(generator)]
     for _ in range(variant_count):
         variant, mean_label_count = base.create_variant(), generator.choice([1, 3, 30], p=[0.7, 0.28, 0.02])
         labels = generator.choice(LABEL_MERCHANTS, generator.poisson(mean_label_count))
         for merchant in (*labels, *generator.choice(RARE_MERCHANTS, generator.poisson(1))):
             rows = generate_rows(generator, layout, generator.choice(row_counts, 1, p=row_counts / row_counts.sum()))
-            add_part(variant, generator, layout, rows, str(merchant))
+            add_part(variant, layout, rows, generate_texts(generator, layout, len(rows), str(merchant)))
+        base.limit_factor = min(base.limit_factor, variant.limit_factor)
         messages.append(variant.find_refusal_message(generator))
     if any(messages) or base.limit_factor <= 100:
         causes = [message.split(";")[0] for message in messages if message]

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from coded_kmeans import InvalidInputError
-from coded_kmeans.client.sources import csv_footers
+from coded_kmeans.client.sources import csv_footers, csv_records, csv_sections
 from coded_kmeans.client.sources.source_files import open_sources
 
 ROWS = np.random.default_rng(5).lognormal(3, 1, (60, 2)).round(2)
@@ -298,3 +298,41 @@ def test_rare_merchant_with_nulls_or_a_mean_in_one_of_many_parts_is_read(tmp_pat
 def test_label_that_names_no_merchant_is_refused_with_an_id_at_the_end(tmp_path):
     with pytest.raises(InvalidInputError, match=r"row 60 .*label"):
         count_rows(tmp_path, [format_rows(ROWS, "{},ALDI") + "60,Grand Total,9.5,3\n"], "id,merchant,x,y")
+
+
+@pytest.mark.parametrize("feature_count", [1, 2])
+def test_last_record_of_the_merchant_total_is_read(tmp_path, feature_count):
+    for rows in LONG_ROWS[:1200, :feature_count].reshape(20, 60, feature_count):
+        content = format_rows(rows[:-1]) + format_rows(rows[-1], "TOTAL")
+        assert count_rows(tmp_path, [content], ",".join(["merchant", *"xy"[:feature_count]])) == 60
+
+
+WIDE_ROWS = np.random.default_rng(8).lognormal(3, 1, (6000, 5)).round(2)
+
+
+@pytest.mark.parametrize("function", [np.median, np.min, np.max, np.std, partial(np.var, ddof=1)])
+@pytest.mark.parametrize(("section_count", "section_row_count"), [(1, 40), (1, 5000), (20, 5)])
+def test_other_statistics_inside_a_file_are_refused(tmp_path, function, section_count, section_row_count):
+    sections = np.split(WIDE_ROWS[: section_count * section_row_count], section_count)
+    content = format_sections(sections, function) + format_rows(WIDE_ROWS[-9:])
+    with pytest.raises(InvalidInputError, match="standard deviations of preceding rows"):
+        count_rows(tmp_path, [content], "id,v,w,x,y,z")
+
+
+@pytest.mark.parametrize("function", [np.min, np.max, np.std])
+def test_statistics_of_a_section_of_many_blocks_are_refused(tmp_path, monkeypatch, function):
+    monkeypatch.setattr(csv_records, "BLOCK_BYTES", 10_000)
+    monkeypatch.setattr(csv_sections, "MAXIMUM_HEAD_VALUE_COUNT", 1000)
+    content = format_sections([WIDE_ROWS[:5000]], function) + format_rows(WIDE_ROWS[5000:])
+    with pytest.raises(InvalidInputError, match=r"row 5000 .*standard deviations"):
+        count_rows(tmp_path, [content], "id,v,w,x,y,z")
+
+
+def test_imputed_medians_inside_a_file_are_read(tmp_path):
+    rows = np.insert(WIDE_ROWS[:100], [40, 70], np.median(WIDE_ROWS[:40], axis=0), axis=0)
+    assert count_rows(tmp_path, [format_rows(rows)], "id,v,w,x,y,z") == 102
+
+
+def test_sorted_amounts_are_no_maxima_of_consecutive_sections(tmp_path):
+    for rows in np.sort(LONG_ROWS.reshape(-1, 300, 1), axis=1)[:20]:
+        assert count_rows(tmp_path, [format_rows(rows)], "id,x") == 300

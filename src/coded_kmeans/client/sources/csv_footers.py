@@ -6,6 +6,7 @@ A file whose sections each end in a summary line also ends in one, so only the l
 from collections.abc import Iterator
 
 import numpy as np
+from numpy.typing import NDArray
 
 from coded_kmeans.client.sources.csv_statistics import FOOTER_ROW_COUNT
 from coded_kmeans.client.sources.csv_sums import (
@@ -50,20 +51,49 @@ def _list_section_statistics(row: Values, preceding_rows: Values) -> Iterator[tu
         if kind < len(dispersions):
             yield dispersions[kind, row_count - 1], row_count
         else:
-            yield _compute_quantiles(preceding_rows[-row_count:], (kind - len(dispersions)) / 2), row_count
+            yield compute_quantiles(preceding_rows[-row_count:], (kind - len(dispersions)) / 2), row_count
 
 
-def _compute_quantiles(rows: Values, fraction: float) -> Values:
+def compute_quantiles(rows: Values, fraction: float | Values) -> Values:
     """A feature without values has the quantile NaN."""
     ordered, features = np.sort(rows, axis=0), np.arange(rows.shape[1])
     ranks = fraction * (np.count_nonzero(~np.isnan(rows), axis=0) - 1)
     return np.asarray(ordered[np.array([np.floor(ranks), np.ceil(ranks)], int), features].mean(axis=0))
 
 
+def compute_median_deviations(records: Values) -> Values:
+    """They serve as spreads, because a remote record makes no match less likely."""
+    return compute_quantiles(abs(records - compute_quantiles(records, 0.5)), 0.5)
+
+
 def _estimate_probability(row: Values, statistics: Values, records: Values) -> float:
-    """The spread is the median absolute deviation, because a remote record makes no match less likely."""
-    spreads = _compute_quantiles(abs(records - _compute_quantiles(records, 0.5)), 0.5)
-    return estimate_match_probability(row, statistics, records, spreads)
+    return estimate_match_probability(row, statistics, records, compute_median_deviations(records))
+
+
+def find_copies(row: Values, rows: Values) -> NDArray[np.bool_]:
+    """Return which of `rows` have every value of `row`."""
+    return np.asarray(((rows == row) | np.isnan(row)).all(axis=1))
+
+
+def has_median_ranks(row: Values, sample: Values, rank_deviation: float) -> bool:
+    tolerances = ROUNDING_ERROR_UNITS * find_decimal_units(row[np.newaxis])
+    counts = np.count_nonzero(~np.isnan(sample), axis=0)
+    limits = (counts + rank_deviation * np.sqrt(counts)) / 2
+    sides = sample < row - tolerances, sample > row + tolerances
+    return all((np.count_nonzero(side, axis=0) <= limits).all() for side in sides)
+
+
+def create_match(row_index: int, probability: float, feature_count: int) -> Match:
+    """Return a match of a statistic other than the sum, in every feature."""
+    return Match(
+        row_index,
+        probability,
+        digit_probability=probability,
+        is_complete=True,
+        has_sum=False,
+        is_majority=True,
+        sum_probabilities=np.ones(feature_count),
+    )
 
 
 class FooterSearch:
@@ -89,32 +119,14 @@ class FooterSearch:
         for index in range(max(-FOOTER_ROW_COUNT, MINIMUM_TERM_COUNT - len(self._tail)), 0):
             row, preceding_rows, row_index = self._tail[index], self._tail[:index], self._row_count + index
             sample = self._sample[: -(-row_index // self._stride)]
-            if any(((each == row) | np.isnan(row)).all(axis=1).any() for each in (preceding_rows, sample)):
+            if any(find_copies(row, each).any() for each in (preceding_rows, sample)):
                 continue  # A repeated record, or one with imputed medians.
             probabilities = [
                 _estimate_probability(row, statistics, preceding_rows) * row_count
                 for statistics, row_count in _list_section_statistics(row, preceding_rows)
             ]
-            if self._has_median_ranks(row, sample):
-                probabilities.append(_estimate_probability(row, _compute_quantiles(sample, 0.5), sample))
+            if has_median_ranks(row, sample, (self._stride > 1) * MAXIMUM_RANK_DEVIATION):
+                probabilities.append(_estimate_probability(row, compute_quantiles(sample, 0.5), sample))
             if probabilities:
-                probability = min(probabilities) * -index
-                matches.append(
-                    Match(
-                        row_index,
-                        probability,
-                        digit_probability=probability,
-                        is_complete=True,
-                        has_sum=False,
-                        is_majority=True,
-                        sum_probabilities=np.ones_like(row),
-                    )
-                )
+                matches.append(create_match(row_index, min(probabilities) * -index, len(row)))
         return matches
-
-    def _has_median_ranks(self, row: Values, sample: Values) -> bool:
-        tolerances = ROUNDING_ERROR_UNITS * find_decimal_units(row[np.newaxis])
-        counts = np.count_nonzero(~np.isnan(sample), axis=0)
-        limits = (counts + (self._stride > 1) * MAXIMUM_RANK_DEVIATION * np.sqrt(counts)) / 2
-        sides = sample < row - tolerances, sample > row + tolerances
-        return all((np.count_nonzero(side, axis=0) <= limits).all() for side in sides)

@@ -9,13 +9,14 @@ from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import chain, takewhile
-from math import prod
+from math import exp, prod
 from typing import NamedTuple
 
 import numpy as np
 
 from coded_kmeans.client.sources.csv_footers import FooterSearch
 from coded_kmeans.client.sources.csv_records import RecordError
+from coded_kmeans.client.sources.csv_sections import SectionSearch
 from coded_kmeans.client.sources.csv_statistics import OUTLIER_RATIO, FileStatistics, Outliers
 from coded_kmeans.client.sources.csv_sums import (
     CLOSE_PROBABILITY,
@@ -49,6 +50,11 @@ ISOLATED_PROBABILITY = 1e-5
 """The limit for isolated suspects whose texts may be the names of merchants."""
 LOOSE_PROBABILITY = 1e-2
 """The limit on `digit_probability` for a complete match that counts together with other evidence."""
+APPROXIMATE_PROBABILITY = 2.5e-3
+"""The limit for a last labelled row with statistics that cannot be recomputed. Multiplied by the square of the number
+of labelled rows, it is the limit for the geometric mean of theirs, and approximates Fisher's method."""
+MAXIMUM_APPROXIMATE_PROBABILITY = 0.2
+"""The records of one merchant are not independent, so further labelled rows do not loosen the limit beyond this."""
 SMALL_COUNTS = 1, 2, 3
 """As a feature's largest value, they count as one more: a record of 4 among zeros and ones is no outlier."""
 UPLOAD_EDGE_ROW_COUNT = 3
@@ -112,8 +118,8 @@ class FileEvidence(NamedTuple):
     label_matches: list[Match]
     label_sum_counts: Values
     null_row_count: int
-    ends_in_approximate_summary: bool
-    """Whether the last row has a whole label, and most labelled rows have plausible values for a summary line."""
+    ends_in_whole_label: bool
+    label_log_probability: float
 
 
 class UploadTotals:
@@ -220,10 +226,13 @@ class UploadTotals:
     def _find_approximate_summaries(self) -> Iterator[str]:
         """Every file with a label must end in one. A line with an id or a date needs further evidence."""
         files = [file for file in self.files.values() if file.label_count]
+        label_count = self._count_labels()
+        limit = min(APPROXIMATE_PROBABILITY * label_count**2, MAXIMUM_APPROXIMATE_PROBABILITY)
         if (
-            all(file.ends_in_approximate_summary for file in files)
+            all(file.ends_in_whole_label for file in files)
             and ISOLATED_FILE_RATIO * len(files) > len(self.files)
-            and 2 * self._count_labels() <= self._count_rows()
+            and 2 * label_count <= self._count_rows()
+            and exp(sum(file.label_log_probability for file in files) / label_count) <= limit
         ):
             ends_most_files = len(files) > max(2, len(self.files) / 2)
             for file in files:
@@ -330,6 +339,7 @@ class TotalsCheck:
         self._source_name, self._text_names, self._upload = source_name, text_names, upload
         self._search, self._shapes = SumSearch(feature_count, upload.sample), RecordShapes()
         self._statistics, self._footers = FileStatistics(feature_count), FooterSearch(feature_count)
+        self._sections = SectionSearch(feature_count)
         self._label_count, self._null_row_count, self._has_match = 0, 0, False
         self._ends_in_margin = self._ends_in_index_label = self._ends_in_whole_label = False
         self._pending_blocks: list[tuple[Values, Texts]] = []
@@ -365,6 +375,7 @@ class TotalsCheck:
         self._upload.check_matches(self._source_name, matches)
         self._statistics.add_rows(rows)
         self._footers.add_rows(rows)
+        self._sections.add_rows(rows)
         self._null_row_count += int(np.isnan(rows[np.isnan(rows[:, 0])]).all(axis=1).sum())
         self._has_match |= any(match.is_complete for match in matches)
         self._shapes.add_rows(self._text_names, shapes[~has_label])
@@ -388,6 +399,7 @@ class TotalsCheck:
         self._upload.check_matches(self._source_name, matches := search.find_edge_matches())
         statistic_matches = self._statistics.find_matches(search) + self._footers.find_matches()
         self._upload.check_matches(self._source_name, statistic_matches, _STATISTIC_CAUSE)
+        self._upload.check_matches(self._source_name, self._sections.find_matches(), _STATISTIC_CAUSE)
         label_matches = {match.row_index: match for match in search.label_matches}
         for match in matches:
             row = rows[match.row_index]
@@ -435,6 +447,7 @@ class TotalsCheck:
             list(label_matches.values()),
             search.label_sum_counts,
             self._null_row_count,
-            self._ends_in_whole_label and 2 * search.approximate_summary_count > self._label_count,
+            self._ends_in_whole_label,
+            search.label_log_probability,
         )
         self._upload.add_file(self._source_name, evidence, self._shapes, search.reference_rows)
