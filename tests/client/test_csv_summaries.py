@@ -243,6 +243,8 @@ def test_loose_sums_in_most_parts_are_totals_only_at_one_position(tmp_path):
     contents = [format_rows(np.outer(part, [9.99, 10.8262]), "T{}") for part in parts]
     assert count_rows(tmp_path, contents) == 25
     with pytest.raises(InvalidInputError, match="sum of other rows"):
+        count_rows(tmp_path, [*contents[:2], *contents[-1:] * 3])
+    with pytest.raises(InvalidInputError, match="sum of other rows"):
         count_rows(tmp_path, [*contents[:2], *[format_rows(np.outer([1, 1, 2, 3, 7], [9.99, 10.8262]), "T{}")] * 3])
 
 
@@ -336,3 +338,10 @@ def test_imputed_medians_inside_a_file_are_read(tmp_path):
 def test_sorted_amounts_are_no_maxima_of_consecutive_sections(tmp_path):
     for rows in np.sort(LONG_ROWS.reshape(-1, 300, 1), axis=1)[:20]:
         assert count_rows(tmp_path, [format_rows(rows)], "id,x") == 300
+
+
+def test_record_with_the_mean_of_an_upload_of_sorted_parts_is_read(tmp_path):
+    rows = np.sort(LONG_ROWS[:, :1], axis=0)
+    others = np.array([[3.17], [8.41], [19.95]])
+    contents = [format_rows(rows), format_rows([*others, np.concatenate([rows, others]).mean(axis=0)])]
+    assert count_rows(tmp_path, contents, "id,x") == 9004

@@ -212,10 +212,13 @@ def _estimate_summary_probabilities(candidates: Candidates, records: Values) -> 
     return np.maximum(np.where(has_more_decimals, 0, probabilities), MINIMUM_TAIL_PROBABILITY)
 
 
-def _evaluate_candidate(candidate: Candidates, sample: Values, other_rows: Values, reference_rows: Values) -> Match:
+def _evaluate_candidate(
+    candidate: Candidates, sample: Values, other_rows: Values, reference_rows: Values, is_sample_remote: bool = False
+) -> Match:
     """`sample` has some of the summarized rows, and `other_rows` has further rows of the upload.
 
-    `reference_rows` may include the candidate.
+    `reference_rows` may include the candidate. `is_sample_remote` means that `sample` is from another file, and may be
+    far from the means of the summarized rows, as the first rows of a sorted file are.
     """
     row_index, row, sums, counts, trial_count = candidate
     divisors, units = _find_resolutions(np.vstack([sample, row]))
@@ -225,6 +228,8 @@ def _evaluate_candidate(candidate: Candidates, sample: Values, other_rows: Value
     means, denominators = _compute_means(sample), np.where(is_sum, 1, counts)
     all_rows = np.concatenate([sample, other_rows[:KEPT_ROW_COUNT]])
     spreads = np.max([_compute_spreads(sample), _compute_spreads(all_rows), divisors, abs(row - means) / counts**2], 0)
+    if is_sample_remote:
+        spreads = np.fmax(spreads, abs(sums / counts - means))
     densities = (1 + ((row - means) / spreads) ** 2) ** -1.5 / (2 * spreads)  # Student's t, 2 degrees of freedom.
     widths = np.maximum(2 * abs(row - sums / denominators), divisors)
     grid_widths = np.maximum(widths, _estimate_grid_steps(all_rows) / denominators)
@@ -275,7 +280,7 @@ def find_matches(candidates: Candidates, reference_rows: Values) -> list[Match]:
     for each in map(candidates.select_rows, _rank_candidates(candidates, sample, np.ones(1))):
         is_equal = np.isclose(sample, each.rows, 0, 0, equal_nan=True).all(axis=1)
         terms = np.delete(sample, np.flatnonzero(is_equal)[:1], axis=0)  # A copy of the candidate is a term.
-        matches.append(_evaluate_candidate(each, terms, sample[:0], reference_rows))
+        matches.append(_evaluate_candidate(each, terms, sample[:0], reference_rows, is_sample_remote=True))
     return matches
 
 

@@ -4,7 +4,6 @@ Values that match more closely than chance allows are sufficient. Weaker evidenc
 often the upload's other rows have it.
 """
 
-from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from functools import cached_property
@@ -55,6 +54,9 @@ APPROXIMATE_PROBABILITY = 2.5e-3
 of labelled rows, it is the limit for the geometric mean of theirs, and approximates Fisher's method."""
 MAXIMUM_APPROXIMATE_PROBABILITY = 0.2
 """The records of one merchant are not independent, so further labelled rows do not loosen the limit beyond this."""
+MINIMUM_WEAK_SUM_COUNT = 3
+WEAK_SUM_FACTOR = 10
+"""The limit for a sum is this much looser if MINIMUM_WEAK_SUM_COUNT files have one at the same position."""
 SMALL_COUNTS = 1, 2, 3
 """As a feature's largest value, they count as one more: a record of 4 among zeros and ones is no outlier."""
 UPLOAD_EDGE_ROW_COUNT = 3
@@ -112,8 +114,8 @@ class FileEvidence(NamedTuple):
     suspects: list[_Suspect]
     label_count: int
     has_match: bool
-    sum_row_indexes: set[int]
-    """Those of complete sums at an edge, each also as a negative index."""
+    sum_probabilities: dict[int, float]
+    """The `digit_probability` of each complete sum at an edge, by its row index and also by its negative index."""
     outliers: Outliers
     label_matches: list[Match]
     label_sum_counts: Values
@@ -174,13 +176,14 @@ class UploadTotals:
 
     def _find_common_sums(self) -> Iterator[str]:
         """An export has its totals at the same position in each file, unlike sums by chance."""
-        row_counts: Counter[int] = Counter()
-        for file in self.files.values():
-            row_counts.update(dict.fromkeys(file.sum_row_indexes, file.row_count))
-        common_indexes = {index for index, row_count in row_counts.items() if 2 * row_count >= self._count_rows()}
-        for name, file in self.files.items():
-            if indexes := file.sum_row_indexes & common_indexes:
-                yield _format_message(name, max(index % file.row_count for index in indexes), _SUM_CAUSE)
+        limit = LOOSE_PROBABILITY if self.sample.shape[1] > 1 else CLOSE_PROBABILITY
+        for index in sorted({index for file in self.files.values() for index in file.sum_probabilities}):
+            matches = {name: file.sum_probabilities.get(index, 1) for name, file in self.files.items()}
+            names = [name for name in matches if matches[name] <= limit * WEAK_SUM_FACTOR]
+            if len(names) < MINIMUM_WEAK_SUM_COUNT:
+                names = [name for name in names if matches[name] <= limit]
+            if names and 2 * sum(self.files[name].row_count for name in names) >= self._count_rows():
+                yield _format_message(names[0], index % self.files[names[0]].row_count, _SUM_CAUSE)
 
     def _find_outlying_sums(self) -> Iterator[str]:
         """A sum by chance is as large as other records, at least those of other files."""
@@ -395,7 +398,8 @@ class TotalsCheck:
     def finish_file(self) -> None:
         if self._pending_blocks:
             self._search_pending_blocks()
-        search, rows, sum_row_indexes = self._search, self._edge_rows, set()
+        search, rows = self._search, self._edge_rows
+        sum_probabilities: dict[int, float] = {}
         self._upload.check_matches(self._source_name, matches := search.find_edge_matches())
         statistic_matches = self._statistics.find_matches(search) + self._footers.find_matches()
         self._upload.check_matches(self._source_name, statistic_matches, _STATISTIC_CAUSE)
@@ -409,12 +413,9 @@ class TotalsCheck:
             row.probability = min(row.probability, match.probability)
             row.has_match |= row.has_close_match or is_loose_match
             row.has_match |= row.has_label and match.is_complete and (match.has_sum or match.digit_probability < 1)
-            if (
-                is_loose_match
-                and match.has_sum
-                and (search.head.shape[1] > 1 or match.digit_probability <= CLOSE_PROBABILITY)
-            ):
-                sum_row_indexes |= {match.row_index, match.row_index - search.row_count}
+            if match.is_complete and match.has_sum:
+                for index in (match.row_index, match.row_index - search.row_count):
+                    sum_probabilities[index] = min(sum_probabilities.get(index, 1), match.digit_probability)
         for row_index in search.find_control_records():
             rows[row_index].has_match = True
         edges = search.list_edge_candidates()
@@ -442,7 +443,7 @@ class TotalsCheck:
             suspects,
             self._label_count,
             has_match,
-            sum_row_indexes,
+            sum_probabilities,
             self._statistics.find_outliers(search),
             list(label_matches.values()),
             search.label_sum_counts,
