@@ -16,7 +16,7 @@ from coded_kmeans import FeatureTransform, InvalidInputError, JobSpec
 from coded_kmeans.client.score_tables import create_score_tables, write_score_tables
 from coded_kmeans.client.scoring import Scorer
 from coded_kmeans.client.sources.scanned_rows import count_upload_rows
-from coded_kmeans.client.sources.source_files import open_job_sources
+from coded_kmeans.client.sources.source_files import open_job_sources, open_sources
 from tests.support.inputs import NAMES, read_rows
 
 FEATURES = {"x": [1.0, 2.0], "y": [0, 1]}
@@ -169,6 +169,13 @@ def test_128_bit_ids_of_a_parquet_file_are_saved_as_text(tmp_path, values, dtype
 )
 def test_ordinary_pandas_frame_is_scored(tmp_path, change_frame):
     assert save_ids(change_frame(pd.DataFrame(FEATURES | {"id": [1, 2], "note": [1, "a"]})), tmp_path) == [1, 2]
+
+
+@pytest.mark.parametrize("subtype", [int, bool, np.uint8, float])
+def test_fill_value_of_a_sparse_pandas_column_is_a_null(subtype):
+    column = pd.arrays.SparseArray([1, np.nan, 0], dtype=pd.SparseDtype(subtype, np.nan))
+    (source,) = open_sources(pd.DataFrame({"x": column}), ["x"], nullable_indexes={0})
+    np.testing.assert_array_equal(next(source.read_chunks(10)), [[1], [np.nan], [0]])
 
 
 @pytest.mark.parametrize(

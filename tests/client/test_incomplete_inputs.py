@@ -1,7 +1,11 @@
 """Files and directories that would otherwise yield only some of their rows."""
 
+import bz2
 import errno
+import gzip
+import io
 import os
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -17,6 +21,11 @@ def create_parquet(row_count, seed=0, **options):
         pa.table({"x": np.random.default_rng(seed).random(row_count)}), sink := pa.BufferOutputStream(), **options
     )
     return sink.getvalue().to_pybytes()
+
+
+def create_npy(array):
+    np.save(file := io.BytesIO(), array)
+    return file.getvalue()
 
 
 def count_rows(path):
@@ -76,6 +85,62 @@ def test_hidden_part_that_is_still_being_written_is_refused(tmp_path):
     (tmp_path / ".b.parquet.Xa12bC").write_bytes(create_parquet(100)[:400])
     with pytest.raises(InvalidInputError, match="hidden name"):
         count_rows(tmp_path)
+
+
+CSV_PART = "".join(f"{value}\n" for value in ["x", *range(1000)]).encode()
+HIDDEN_PARTS = {
+    ".rsync-partial/b.parquet": create_parquet(100)[:400],
+    "_b.parquet": create_parquet(100)[:400],
+    ".rsync-partial/b.npy": create_npy(np.zeros(100))[:400],
+    ".b.csv.gz.Xa12bC": gzip.compress(CSV_PART)[:400],
+    ".rsync-partial/b.csv.bz2": bz2.compress(CSV_PART)[:400],
+    ".b.csv.zst.tmp": pa.compress(CSV_PART, "zstd", asbytes=True)[:400],
+    ".000001_0.Xa12bC": create_parquet(100),
+    ".000002_0.Xa12bC": create_parquet(100)[:400],
+    ".0001_part_00.tmp": CSV_PART,
+}
+
+
+@pytest.mark.parametrize("name", HIDDEN_PARTS)
+def test_hidden_part_of_an_interrupted_copy_is_refused(tmp_path, name):
+    (tmp_path / "a.parquet").write_bytes(create_parquet(5))
+    (tmp_path / name).parent.mkdir(exist_ok=True)
+    (tmp_path / name).write_bytes(HIDDEN_PARTS[name])
+    with pytest.raises(InvalidInputError, match="hidden name"):
+        count_rows(tmp_path)
+
+
+@pytest.mark.parametrize("name", [".b.parquet.Xa12bC", ".000001_0.Xa12bC", ".rsync-partial", ".env", ".a.csv.swp"])
+def test_unreadable_hidden_path_is_refused_if_it_may_have_rows(tmp_path, monkeypatch, name):
+    def deny_access(function):
+        def call_function(path, *arguments, **options):
+            if str(path).endswith(name):  # Permission bits would not apply to root.
+                raise PermissionError(errno.EACCES, "Permission denied", str(path))
+            return function(path, *arguments, **options)
+
+        return call_function
+
+    (tmp_path / "a.csv").write_text("x\n1\n")
+    (Path.mkdir if name == ".rsync-partial" else Path.touch)(tmp_path / name)
+    monkeypatch.setattr(os, "scandir", deny_access(os.scandir))
+    monkeypatch.setattr(Path, "open", deny_access(Path.open))
+    if name in (".env", ".a.csv.swp"):
+        assert count_rows(tmp_path) == 1
+    else:
+        with pytest.raises(InvalidInputError, match="may have rows under a hidden name: Permission denied"):
+            count_rows(tmp_path)
+
+
+def test_hidden_files_without_rows_are_skipped(tmp_path):
+    (tmp_path / "a.parquet").write_bytes(create_parquet(5))
+    pq.write_table(pa.table({"file": ["a.parquet"]}), tmp_path / "_index.parquet")
+    (tmp_path / "_files.csv.gz").write_bytes(gzip.compress(b"file\na.parquet\n"))
+    (tmp_path / "_names.npy").write_bytes(create_npy(np.array(["x"])))
+    (tmp_path / "_export.log").write_text("first rows:\nx\n1\n")
+    (tmp_path / "_manifest.json").write_text('{"columns": ["x"]}')
+    (tmp_path / ".a.csv.gz.md5").write_text("0" * 32)
+    (tmp_path / ".a.parquet.lock").touch()
+    assert count_rows(tmp_path) == 5
 
 
 @pytest.mark.parametrize("name", ["region=north/data.csv", "000000_0"])

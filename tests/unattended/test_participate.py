@@ -156,6 +156,44 @@ def test_stale_rows_of_one_upload_name_stay_refused_after_a_night_without_it(clu
         participate(cluster, "two-exports", name="business", on_receipt=lambda _: pytest.fail("the rows were saved"))
 
 
+def test_stale_rows_without_a_name_stay_refused_after_a_night_with_only_a_named_upload(cluster):
+    for name, rows in ((None, ROWS["a"]), ("loans", NEW_ROWS)):
+        cluster.clients["a"].upload(job_id := cluster.create_job(holders="b", name="default-export"), rows, name=name)
+        cluster.admin.seal_job(job_id)
+        cluster.admin.wait_for_job(job_id)
+    cluster.create_job(holders="b", name="default-export")
+    with pytest.raises(InvalidInputError, match="the rows equal those of upload"):
+        participate(cluster, "default-export", on_receipt=lambda _: pytest.fail("the rows were saved"))
+
+
+def test_stale_file_stays_refused_after_a_night_with_only_another_file(cluster, tmp_path):
+    for name, rows in (("accounts.npy", ROWS["a"]), ("loans.npy", NEW_ROWS)):
+        np.save(tmp_path / name, rows)
+        cluster.clients["a"].upload(job_id := cluster.create_job(holders="b", name="two-files"), tmp_path / name)
+        cluster.admin.seal_job(job_id)
+        cluster.admin.wait_for_job(job_id)
+    cluster.create_job(holders="b", name="two-files")
+    with pytest.raises(InvalidInputError, match=r"the rows equal those of upload 'accounts\.npy'"):
+        participate(
+            cluster, "two-files", tmp_path / "accounts.npy", on_receipt=lambda _: pytest.fail("rows were saved")
+        )
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_rows_that_the_previous_seal_excluded_are_refused_unless_that_job_failed(cluster, is_replaced):
+    name = f"excluded-{is_replaced}"
+    previous_id = cluster.create_job(holders="b", name=name, minimum_holder_count=1 + is_replaced, cutoff=CUTOFF)
+    with Client(write_profile(cluster, "a", minimum_holder_count=3)) as client:
+        client.upload(previous_id, ROWS["a"])
+    expire_cutoff(cluster, previous_id)
+    wait_until(lambda: cluster.admin.get_status(previous_id).state == ("failed" if is_replaced else "succeeded"))
+    job_id, rows = cluster.create_job(holders="b", name=name), ROWS["a"] if is_replaced else NEW_ROWS
+    if not is_replaced:
+        with pytest.raises(InvalidInputError, match=f"excluded from .*{previous_id}.*--allow-unchanged"):
+            participate(cluster, name, on_receipt=lambda _: pytest.fail("the rows were saved"))
+    assert_result(participate_and_seal(cluster, job_id, rows), job_id, rows)
+
+
 def test_missed_cutoff_has_its_own_exit_status(cluster, tmp_path):
     runner, profile = CommandRunner(tmp_path), cluster.directory / "profiles/a.toml"
     np.save(tmp_path / "a.npy", ROWS["a"])

@@ -139,6 +139,8 @@ class UploadList(Message, frozen=True):
     """Those of `unfinished` that can still be saved, as `uploads` would then list them."""
     withdrawn_digests: tuple[str, ...] = ()
     """The `content_digest` of each upload that the caller has withdrawn, or else its `fingerprint`."""
+    excluded_digests: tuple[str, ...] = ()
+    """The same for the caller's uploads that the seal has removed."""
 
 
 class WithdrawUpload(Message, frozen=True):

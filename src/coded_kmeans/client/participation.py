@@ -228,8 +228,10 @@ class Participation:
             await asyncio.to_thread(check_output_directory, self.output_directory)
         return replace(upload, request=msgspec.structs.replace(upload.request, is_exclusive=self.name is None))
 
-    async def _has_withdrawn_rows(self, job_id: str) -> bool:
-        if not (digests := (await self._get_upload_list(job_id)).withdrawn_digests):
+    async def _has_removed_rows(self, job_id: str, is_excluded: bool) -> bool:
+        """Return whether the seal has removed these rows if `is_excluded`, and otherwise whether the holder has."""
+        listing = await self._get_upload_list(job_id)
+        if not (digests := listing.excluded_digests if is_excluded else listing.withdrawn_digests):
             return False
         rows, name = await self._scan_job_rows(job_id), select_upload_name(self.data, self.name)
         return not self.uploader.compute_digests(job_id, name, rows).isdisjoint(digests)
@@ -243,25 +245,47 @@ class Participation:
                     return True
         return False
 
+    async def _list_previous_jobs(self, earlier_jobs: list[JobStatus]) -> list[JobStatus]:
+        """Return the newest job with an upload of this holder, and the newest with an upload of these rows' name.
+
+        Default names may differ from job to job, so without `name` the newest job with any of them is added.
+        """
+        jobs = [job for job in earlier_jobs if any(each.name for each in job.uploads)]
+        name = select_upload_name(self.data, self.name)
+        previous_jobs = jobs[:1] + [job for job in jobs if any(each.name == name for each in job.uploads)][:1]
+        for job in jobs if self.name is None else ():
+            with contextlib.suppress(NotFoundError):
+                if not all(each.has_explicit_name for each in await self.client.list_uploads(job.job_id)):
+                    return [*previous_jobs, job]
+        return previous_jobs
+
     async def _check_rows_are_new(self, status: JobStatus, rows: ScannedRows, is_resumed: bool) -> None:
         """An automatic restart must neither repeat the previous job's rows nor undo a withdrawal since that job."""
         jobs = await self.client.list_jobs()
-        latest_job, previous_job = find_previous_job(jobs, status), find_previous_job(jobs, status, self.name)
-        for job in jobs[jobs.index(previous_job) if previous_job else 0 :]:
+        earlier_jobs = _list_earlier_jobs(jobs, status)
+        previous_jobs = await self._list_previous_jobs(earlier_jobs)
+        for job in jobs[min(map(jobs.index, previous_jobs[1:]), default=0) :]:
             cause = None
             try:
-                if (job is previous_job or job is latest_job) and (
+                if job in previous_jobs and (
                     upload := await self._find_equal_upload(job.job_id, await self.client.list_uploads(job.job_id))
                 ):
+                    cause = f"the rows equal those of upload {upload.name!r} to"
+                elif (
+                    job.is_caller_excluded
+                    and job in earlier_jobs
+                    and await self._has_removed_rows(job.job_id, is_excluded=True)
+                ):
+                    cause = "the rows equal those of an upload that was excluded from"
+                if cause:
                     if await self._wait_for_replacement(job, status):
                         await self._check_rows_are_new(status, rows, is_resumed)
                         return
-                    cause = f"the rows equal those of upload {upload.name!r} to"
                 elif (
                     job.name == status.name
                     and job.withdrawal_count
                     and not is_resumed
-                    and await self._has_withdrawn_rows(job.job_id)
+                    and await self._has_removed_rows(job.job_id, is_excluded=False)
                     and not await self._has_saved_rows(jobs[jobs.index(job) :], status.name)
                 ):
                     cause = "this holder has withdrawn these rows from"
@@ -346,15 +370,14 @@ def _check_not_excluded(status: JobStatus) -> None:
         )
 
 
-def find_previous_job(jobs: list[JobStatus], current: JobStatus, upload_name: str | None = None) -> JobStatus | None:
-    """Return the newest earlier job of the same name with an upload of the caller. `jobs` is ordered oldest first.
+def _list_earlier_jobs(jobs: list[JobStatus], current: JobStatus) -> list[JobStatus]:
+    """Return the earlier jobs of the same name, newest first. `jobs` is ordered oldest first.
 
     A job that failed or was cancelled less than NIGHT_SECONDS before `current` was created is replaced by it.
-    With `upload_name`, no other upload counts.
     """
-    for job in reversed(jobs):
-        is_replaced = job.state in ("failed", "cancelled") and current.created_at < (job.ended_at or 0) + NIGHT_SECONDS
-        has_own_upload = any(each.name and upload_name in (None, each.name) for each in job.uploads)
-        if job.name == current.name and job.created_at < current.created_at and has_own_upload and not is_replaced:
-            return job
-    return None
+    return [
+        job
+        for job in reversed(jobs)
+        if job.name == current.name and job.created_at < current.created_at
+        if not (job.state in ("failed", "cancelled") and current.created_at < (job.ended_at or 0) + NIGHT_SECONDS)
+    ]

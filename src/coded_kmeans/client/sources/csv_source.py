@@ -19,7 +19,7 @@ from coded_kmeans.client.sources.csv_blocks import EMPTY_RECORD_CAUSE, BlockPars
 from coded_kmeans.client.sources.csv_header import HEAD_BYTES, check_header_levels, check_title_lines, parse_header
 from coded_kmeans.client.sources.csv_records import RecordError, RecordSplitter, is_unquoted_tsv
 from coded_kmeans.client.sources.csv_totals import TotalsCheck
-from coded_kmeans.client.sources.row_source import CsvContext
+from coded_kmeans.client.sources.row_source import CsvContext, DamagedFileError
 from coded_kmeans.client.sources.tables import RowBlock, TableSource
 from coded_kmeans.client.thread_pool import ThreadPool
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
@@ -83,10 +83,10 @@ class CsvSource(TableSource):
                     raise EOFError
                 yield io.BufferedReader(stream)
         except EOFError as error:
-            raise InvalidInputError(f"{self.name}: cannot read the file: the stream is truncated") from error
+            raise DamagedFileError(f"{self.name}: cannot read the file: the stream is truncated") from error
         except (OSError, pa.ArrowException) as error:
             cause = os.strerror(error.errno) if isinstance(error, OSError) and error.errno else error
-            raise InvalidInputError(f"{self.name}: cannot read the file: {cause}") from error
+            raise DamagedFileError(f"{self.name}: cannot read the file: {cause}") from error
 
     def _read_blocks(self, id_names: list[str], is_parallel: bool) -> Iterator[RowBlock]:
         header, context, row_count = self._header, self._context, 0

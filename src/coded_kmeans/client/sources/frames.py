@@ -71,9 +71,16 @@ def _convert_numpy_floats(value: object) -> object:
     return float(value) if isinstance(value, np.floating) else value
 
 
+def _convert_sparse_column(column: Any) -> Any:
+    """`to_dense` casts a fill value of NaN to the type of the other values, even to an integer."""
+    return (
+        column.to_numpy(object) if column.dtype.subtype.kind in "iub" and column.hasnans else column.sparse.to_dense()
+    )
+
+
 def _convert_pandas_column(column: Any) -> pa.Array:
     try:
-        values = column.sparse.to_dense() if hasattr(column, "sparse") else column
+        values = _convert_sparse_column(column) if hasattr(column, "sparse") else column
         return _convert_objects(values, from_pandas=True) if values.dtype == object else pa.array(values)
     except _CONVERSION_ERRORS:
         return pa.array(column.astype("string"))

@@ -3,52 +3,91 @@
 import os
 import re
 from collections.abc import Iterator, Sequence, Set
-from contextlib import suppress
 from pathlib import Path
 
-from coded_kmeans.client.sources.row_source import COMPRESSION_BY_SUFFIX, DATA_SUFFIXES, open_file_source
+from coded_kmeans.client.sources.row_source import (
+    COMPRESSION_BY_SUFFIX,
+    DATA_SUFFIXES,
+    DamagedFileError,
+    open_file_source,
+)
 from coded_kmeans.errors import InvalidInputError
 
 _TOOL_PATTERN = re.compile(
-    r"_(common_)?metadata|__MACOSX|__pycache__|\.[_#].*|\..*\.crc"
+    r"_(common_)?metadata|__MACOSX|__pycache__|\.[_#].*|\..*\.(crc|swp)"
     r"|\.(git|hg|svn|dvc|ipynb_checkpoints|snap|snapshots?|zfs|Trash.*)"
 )
 """The names under which tools keep summaries and copies of the visible files."""
-_MAGIC_BY_SUFFIX = {".npy": b"\x93NUMPY", ".parquet": b"PAR1"}
+_PART_NAME_PATTERN = re.compile(r"(?i)\.(npy|parquet|csv|tsv|txt)(\.|$)|^[._]?[^.]*\d[^.]*(\.(gz|bz2|zst))?$")
+"""A data suffix, or a number without one, as in `000001_0`."""
+_MAGIC_PREFIXES = b"\x93NUMPY", b"PAR1", b"\x1f\x8b", b"BZh", b"\x28\xb5\x2f\xfd"
+"""Those of .npy, Parquet, gzip, bzip2 and Zstandard."""
+_FINAL_SUFFIXES = {
+    *DATA_SUFFIXES,
+    *COMPRESSION_BY_SUFFIX,
+    ".txt",
+    ".log",
+    ".md",
+    ".sql",
+    ".json",
+    ".yaml",
+    ".py",
+    ".sh",
+}
+"""A log or a script may quote a table's header. Any other suffix may be a temporary one."""
+
+
+def _raise_listing_error(error: OSError) -> None:
+    if not isinstance(error, FileNotFoundError):
+        raise error
 
 
 def _iterate_candidates(path: Path) -> Iterator[Path]:
     if _TOOL_PATTERN.fullmatch(path.name):
         return
-    yield path
-    for directory, directory_names, file_names in os.walk(path):
+    if not os.path.isdir(path):
+        yield path
+        return
+    for directory, directory_names, file_names in os.walk(path, onerror=_raise_listing_error):
         directory_names[:] = sorted(name for name in directory_names if not _TOOL_PATTERN.fullmatch(name))
         yield from (Path(directory, name) for name in sorted(file_names) if not _TOOL_PATTERN.fullmatch(name))
 
 
 def _remove_temporary_suffixes(path: Path) -> Path:
-    """Writers and rsync append them to a file's final name, as in `.part-1.csv.gz.Xa12bC`."""
-    final_path = path
-    while final_path.suffix and final_path.suffix.lower() not in {*DATA_SUFFIXES, *COMPRESSION_BY_SUFFIX, ".txt"}:
-        final_path = Path(final_path.stem)
-    return final_path if final_path.suffix else path
-
-
-def _starts_with_magic(path: Path, magic: bytes | None) -> bool:
-    """A file that is only partly written does, although it cannot be opened."""
-    with suppress(PermissionError), path.open("rb") as file:
-        return magic is not None and file.read(len(magic)) == magic
-    return False
+    """Writers and rsync append them to a file's final name, as in `.part-1.csv.gz.Xa12bC` or `.000001_0.tmp`."""
+    while path.suffix and path.suffix.lower() not in _FINAL_SUFFIXES:
+        path = Path(path.stem)
+    return path
 
 
 def _has_rows(path: Path, column_names: Sequence[str]) -> bool:
+    """Raise OSError for an unreadable file, unless its name, such as `.env`, is unlike that of a part."""
     final_path = _remove_temporary_suffixes(path)
     try:
+        with path.open("rb") as file:
+            has_magic = file.read(max(map(len, _MAGIC_PREFIXES))).startswith(_MAGIC_PREFIXES)
+    except FileNotFoundError:
+        return False  # If it has got its final name, the second listing finds it.
+    except OSError:
+        if _PART_NAME_PATTERN.search(final_path.name):
+            raise
+        return False
+    try:
         source = open_file_source(path, final_path, column_names, frozenset(range(len(column_names))))
-    except InvalidInputError:
-        return final_path != path and _starts_with_magic(path, _MAGIC_BY_SUFFIX.get(final_path.suffix.lower()))
+    except InvalidInputError as error:
+        return has_magic and isinstance(error, DamagedFileError)
     has_data_suffix = path.suffix.lower() in DATA_SUFFIXES or final_path.suffix.lower() in (".npy", ".parquet")
     return bool(column_names) or getattr(source, "has_vector_column", False) or has_data_suffix
+
+
+def _iterate_data_files(path: Path, column_names: Sequence[str], read_paths: Set[str]) -> Iterator[Path]:
+    may_be_partition = path.name.startswith("_") and os.path.isdir(path)
+    for file in filter(os.path.isfile, _iterate_candidates(path)):
+        if os.path.realpath(file) in read_paths:
+            continue
+        has_data_suffix = not DATA_SUFFIXES.isdisjoint(map(str.lower, file.suffixes))
+        if (may_be_partition and has_data_suffix) or _has_rows(file, column_names):
+            yield file
 
 
 def check_hidden_path(path: Path, column_names: Sequence[str], read_paths: Set[str]) -> None:
@@ -56,13 +95,15 @@ def check_hidden_path(path: Path, column_names: Sequence[str], read_paths: Set[s
 
     `column_names` are the features of the visible tables, if there are any.
     """
-    may_be_partition = path.name.startswith("_") and os.path.isdir(path)
-    for file in filter(os.path.isfile, _iterate_candidates(path)):
-        if os.path.realpath(file) in read_paths:
-            continue
-        has_data_suffix = not DATA_SUFFIXES.isdisjoint(map(str.lower, file.suffixes))
-        if (may_be_partition and has_data_suffix) or _has_rows(file, column_names):
-            raise InvalidInputError(
-                f"{file} is a data file under the hidden name {path.name}, so its rows would be skipped; "
-                f"rename {path.name}, or move it out of {path.parent}"
-            )
+    try:
+        file = next(_iterate_data_files(path, column_names, read_paths), None)
+    except OSError as error:
+        raise InvalidInputError(
+            f"{error.filename or path}: cannot read the path, which may have rows under a hidden name: "
+            f"{error.strerror}; make it readable, or move {path.name} out of {path.parent}"
+        ) from error
+    if file:
+        raise InvalidInputError(
+            f"{file} is a data file under the hidden name {path.name}, so its rows would be skipped; "
+            f"rename {path.name}, or move it out of {path.parent}"
+        )

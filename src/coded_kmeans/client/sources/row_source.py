@@ -26,6 +26,10 @@ COMPRESSION_BY_SUFFIX = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
 UNBOUNDED = (-np.inf, np.inf)
 
 
+class DamagedFileError(InvalidInputError):
+    """A file's binary format cannot be decoded, as if it were only partly written."""
+
+
 @runtime_checkable
 class RowSource(Protocol):
     name: str
@@ -193,14 +197,14 @@ class NpySource:
             shape, is_fortran_order, dtype = read(file)
         except (ValueError, TypeError, SyntaxError, TokenError):
             # numpy's message quotes the first bytes of the file, which may be secret.
-            raise InvalidInputError(f"{self.name}: not a .npy file: the header is missing or damaged") from None
+            raise DamagedFileError(f"{self.name}: not a .npy file: the header is missing or damaged") from None
         if shape[:1] == (0,) and dtype.kind in NUMERIC_KINDS and file.peek(1):
             raise InvalidInputError(f"{self.name}: the file has data after the array, whose shape is {shape}")
         row_count, column_count = _get_table_shape(self.name, shape, dtype)
         expected_size = file.tell() + row_count * column_count * dtype.itemsize
         if (size := os.fstat(file.fileno()).st_size) != expected_size:
             cause = "is truncated" if size < expected_size else "has data after the array"
-            raise InvalidInputError(
+            raise DamagedFileError(
                 f"{self.name}: the file {cause}: shape {shape} of {dtype} needs {expected_size} bytes, found {size}"
             )
         return (row_count, column_count), is_fortran_order, dtype

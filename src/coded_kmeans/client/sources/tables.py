@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from coded_kmeans.client.sources.chunking import rechunk_rows
 from coded_kmeans.client.sources.frames import FRAME_NAME, convert_frame
+from coded_kmeans.client.sources.row_source import DamagedFileError
 from coded_kmeans.client.sources.wide_integers import find_wide_integers, format_wide_integers
 from coded_kmeans.client.thread_pool import ThreadPool
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
@@ -286,7 +287,7 @@ class ParquetSource(TypedTableSource):
         except (OSError, ValueError, pa.ArrowException) as error:
             if isinstance(error, OSError) and error.errno:
                 raise InvalidInputError(f"{self.name}: cannot read the file: {os.strerror(error.errno)}") from error
-            raise InvalidInputError(f"{self.name}: not a valid .parquet file: {error}") from error
+            raise DamagedFileError(f"{self.name}: not a valid .parquet file: {error}") from error
 
     def _read_batches(self, names: list[str], is_parallel: bool) -> Iterator[pa.RecordBatch]:
         with self._open_file(names) as file, ThreadPool(1) as executor:

@@ -27,12 +27,13 @@ def list_own_uploads(progress: JobProgress, peer: Identity) -> UploadList:
     stagings = progress.retained_stagings
     manifests = [each for each in progress.manifests if each.holder == peer.name]
     manifests.sort(key=Manifest.get_receipt_order)
-    withdrawals = [each for each in progress.job.withdrawals if not (each.is_superseded or each.is_excluded)]
+    withdrawals = [each for each in progress.job.withdrawals if each.holder == peer.name and not each.is_superseded]
     return UploadList(
         tuple(_describe_upload(each.upload_id, each) for each in manifests),
         list_unfinished_uploads(progress, peer),
         tuple(_describe_upload(each.upload_id, each.upload) for each in stagings if each.holder == peer.name),
-        tuple(each.content_digest or each.fingerprint for each in withdrawals if each.holder == peer.name),
+        tuple(each.content_digest or each.fingerprint for each in withdrawals if not each.is_excluded),
+        tuple(each.content_digest or each.fingerprint for each in withdrawals if each.is_excluded),
     )
 
 
