@@ -176,7 +176,7 @@ class UploadTotals:
 
     def _find_common_sums(self) -> Iterator[str]:
         """An export has its totals at the same position in each file, unlike sums by chance."""
-        limit = LOOSE_PROBABILITY if self.sample.shape[1] > 1 else CLOSE_PROBABILITY
+        limit = LOOSE_PROBABILITY if self.sample.shape[-1] > 1 else CLOSE_PROBABILITY
         for index in sorted({index for file in self.files.values() for index in file.sum_probabilities}):
             matches = {name: file.sum_probabilities.get(index, 1) for name, file in self.files.items()}
             names = [name for name in matches if matches[name] <= limit * WEAK_SUM_FACTOR]
