@@ -1,5 +1,6 @@
 """Replacements around a restart of the coordinator, and an outage or a loss of its store."""
 
+import contextlib
 from unittest import mock
 
 import pytest
@@ -62,12 +63,15 @@ def test_replacement_is_refused_if_no_spare_connects_after_a_restart():
             cluster.call("admin", "replace_worker", 0)
 
 
-@pytest.mark.parametrize("fault", ["store_outage", "restore", "lost_hosts"])
-def test_replacement_suggests_a_deletion_only_if_that_would_allow_it(monkeypatch, fault):
+@pytest.mark.parametrize(
+    ("fault", "expected_pattern"),
+    [("store_outage", "store is unavailable"), ("restore", "is reconciling"), ("lost_hosts", "lost for good")],
+)
+def test_replacement_suggests_a_deletion_only_if_that_would_allow_it(monkeypatch, fault, expected_pattern):
     async def fail_refresh():
         raise UnavailableError("the metadata store is unavailable")
 
-    with start_recovery_cluster(spare_count=1) as cluster:
+    with start_recovery_cluster(spare_count=5) as cluster:
         job_id = cluster.create_job("")
         if fault == "store_outage":
             monkeypatch.setattr(cluster.coordinators[0].service._context.view, "refresh", fail_refresh)
@@ -79,9 +83,18 @@ def test_replacement_suggests_a_deletion_only_if_that_would_allow_it(monkeypatch
                 entry = saved["entries"][GENERATION_KEY]
                 saved["entries"][GENERATION_KEY] = entry._replace(value=encode_record(Generation()))
             cluster.restart_coordinators(saved)
-        with pytest.raises(UnavailableError) as error:
+        with pytest.raises(UnavailableError, match=expected_pattern) as error:
             cluster.call("admin", "replace_worker", 0)
-        assert (f"delete jobs {job_id}" in str(error.value)) == (fault == "lost_hosts")
+        assert (
+            (f"delete jobs {job_id}" in str(error.value)) == ("delete" in str(error.value)) == (fault == "lost_hosts")
+        )
+        for method, argument in [("delete_job", job_id), *(("replace_worker", index) for index in range(5))]:
+            with contextlib.suppress(UnavailableError):  # No quorum can confirm the first changes.
+                cluster.call("admin", method, argument)
+        groups = cluster.read_groups()
+        assert groups == ((6, 7, 8, 9, 10, 5) if fault == "lost_hosts" else (0, 1, 2, 3, 4, 5),)
+        if fault == "lost_hosts":
+            cluster.finish_job(cluster.create_job(), "a")
 
 
 @pytest.mark.parametrize("is_wiped", [False, True])
