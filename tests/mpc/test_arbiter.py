@@ -5,10 +5,10 @@ from hypothesis import given, settings, strategies
 
 from coded_kmeans.coding.conversion_code import get_conversion_code
 from coded_kmeans.coding.group import GroupParameters
-from coded_kmeans.coordinator.scheduling.attempt_state import STALL_SECONDS
 from coded_kmeans.mpc.conversion.pivot_agreement import NO_OWNER, PivotAgreement, PivotAssignment, PivotReport, Roles
 from coded_kmeans.mpc.runtime.arbiter import CONNECTED_QUORUM_TIMEOUT_SECONDS, Arbiter, ReceiptTable
 from coded_kmeans.mpc.runtime.messages import DEAL_STEP, DealReport, build_mask, encode_mask
+from coded_kmeans.mpc.slices.agreement import RESULT_TIMEOUT_SECONDS
 from tests.corruption import attempts
 from tests.corruption.scenarios import get_scenario
 from tests.support.sharing import SEEDS, draw_groups
@@ -120,5 +120,6 @@ def test_first_attempt_finishes_despite_s_failed_links(monkeypatch):
         return None if {message.sender, message.receiver} in ({0, 1}, {2, 3}) else message.payload
 
     scenario = get_scenario(GroupParameters(9, 2, 2, 2), "update", 0)
-    monkeypatch.setattr(attempts, "STALL_SECONDS", STALL_SECONDS)
-    assert len(scenario.run_attempt(intercept_message=drop_message).outputs) >= scenario.group.quorum
+    monkeypatch.setattr(attempts, "STALL_SECONDS", attempts.STALL_SECONDS + RESULT_TIMEOUT_SECONDS)
+    attempt = scenario.run_attempt(intercept_message=drop_message)
+    assert len(attempt.outputs) >= scenario.group.quorum and scenario.is_exact(attempt)
