@@ -5,7 +5,9 @@ from unittest import mock
 
 import pytest
 
+from coded_kmeans.api.cluster_requests import ClusterStatus
 from coded_kmeans.api.records import encode_record
+from coded_kmeans.api.requests import ReplaceWorker
 from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
 from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, Generation
 from coded_kmeans.errors import RefusedError, UnavailableError
@@ -63,36 +65,45 @@ def test_replacement_is_refused_if_no_spare_connects_after_a_restart():
             cluster.call("admin", "replace_worker", 0)
 
 
+def send_replacement(cluster):
+    """Omit the client's read of the revision, as if the fault began after it. That read would fail without advice."""
+    call = cluster.clients["admin"]._coordinators.call(ReplaceWorker(0), ClusterStatus, fail_fast=False)
+    cluster.run_until((task := cluster.client_machines["admin"].loop.create_task(call)).done)
+    task.result()
+
+
 @pytest.mark.parametrize(
     ("fault", "expected_pattern"),
-    [("store_outage", "store is unavailable"), ("restore", "is reconciling"), ("lost_hosts", "lost for good")],
+    [
+        ("store_outage", "store did not answer"),
+        ("restore", "is reconciling"),
+        ("interrupted_restore", "restore has not finished"),
+        ("lost_hosts", "lost for good"),
+    ],
 )
-def test_replacement_suggests_a_deletion_only_if_that_would_allow_it(monkeypatch, fault, expected_pattern):
-    async def fail_refresh():
-        raise UnavailableError("the metadata store is unavailable")
-
-    with start_recovery_cluster(spare_count=5) as cluster:
+def test_replacement_suggests_a_deletion_only_if_that_would_allow_it(fault, expected_pattern):
+    with start_recovery_cluster(spare_count=5) as cluster, contextlib.ExitStack() as stack:
         job_id = cluster.create_job("")
         if fault == "store_outage":
-            monkeypatch.setattr(cluster.coordinators[0].service._context.view, "refresh", fail_refresh)
+            stack.enter_context(cluster.stop_store())
         else:
             for machine in cluster.workers[:5]:
                 machine.kill()
             saved = cluster.save_store()
-            if fault == "restore":
+            if fault != "lost_hosts":
+                generation = Generation() if fault == "restore" else Generation(state="restoring")
                 entry = saved["entries"][GENERATION_KEY]
-                saved["entries"][GENERATION_KEY] = entry._replace(value=encode_record(Generation()))
+                saved["entries"][GENERATION_KEY] = entry._replace(value=encode_record(generation))
             cluster.restart_coordinators(saved)
-        with pytest.raises(UnavailableError, match=expected_pattern) as error:
-            cluster.call("admin", "replace_worker", 0)
-        assert (
-            (f"delete jobs {job_id}" in str(error.value)) == ("delete" in str(error.value)) == (fault == "lost_hosts")
-        )
+        for request in send_replacement, lambda _: cluster.call("admin", "replace_worker", 0):
+            with pytest.raises(UnavailableError, match=expected_pattern) as error:
+                request(cluster)
+            message = str(error.value)
+            assert (f"delete jobs {job_id}" in message) == ("delete" in message) == (fault == "lost_hosts")
         for method, argument in [("delete_job", job_id), *(("replace_worker", index) for index in range(5))]:
             with contextlib.suppress(UnavailableError):  # No quorum can confirm the first changes.
                 cluster.call("admin", method, argument)
-        groups = cluster.read_groups()
-        assert groups == ((6, 7, 8, 9, 10, 5) if fault == "lost_hosts" else (0, 1, 2, 3, 4, 5),)
+        assert cluster.read_groups() == ((6, 7, 8, 9, 10, 5) if fault == "lost_hosts" else (0, 1, 2, 3, 4, 5),)
         if fault == "lost_hosts":
             cluster.finish_job(cluster.create_job(), "a")
 
