@@ -58,7 +58,7 @@ def print_hops():
         SampleTask(PARAMETERS, ("",), 4000, tuple(range(6)), 0),
         OrderTask(PARAMETERS, rows, ((40, 103),)),
         PackTask(PARAMETERS, rows, 0, 80),
-        ReseedTask(PARAMETERS, 4120, (), "", "", "release", False),
+        ReseedTask(PARAMETERS, 4120, (), "", "", "release"),
         PerturbTask(PARAMETERS, 4120, (), "", 0, 64, "release", 600_000_000),
         UpdateTask(PARAMETERS, 600_000_000, ("",), "", None, ReleaseRule(2**16, 2**16)),
     ):

@@ -97,7 +97,7 @@ def test_reseeding_and_sort_fit_512_mib_in_a_group_with_one_slot(projects_center
     for first, end in itertools.pairwise([0, *splits, None]):
         state = "" if first else None
         tasks.append(
-            ReseedTask(parameters, RESEEDING_ROW_COUNT, (), "", "", None, False, first, end, state, projects_centers)
+            ReseedTask(parameters, RESEEDING_ROW_COUNT, (), "", "", None, 0, first, end, state, projects_centers)
         )
     for task in tasks:
         check_task_size(group, task, 512 << 20)

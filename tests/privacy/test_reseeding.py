@@ -65,21 +65,22 @@ def test_opening_the_number_of_empty_centers_is_a_leak(monkeypatch):
 
 
 def record_projection(data_set_index, key):
-    """The data sets differ in the flag, and in the index and the value of the nearest row."""
+    """The data sets differ in the flag and the count, and in the index and the value of the nearest row."""
     recorder = Recorder(IdealRandomness((data_set_index, key)))
     runner = scenarios.create_task_runner(recorder, SMALLEST_GROUP, NO_FAULTS, create_job(1, 1, 1).parameters)
-    sample, centers, release = (
+    sample, centers, counts, release = (
         runner.store_shares(recorder.upload_shares(encode_centers, np.array(values), SMALLEST_GROUP))
-        for values in ([[0, 1], [0, 1]], [[data_set_index]], [[0, data_set_index]])
+        for values in ([[0, 1], [0, 1]], [[data_set_index]], [[2 - data_set_index]], [[0, data_set_index]])
     )
-    task = ReseedTask(runner.parameters, 2, (sample,), centers, None, release, False, 0, 1, projects_centers=True)
+    task = ReseedTask(runner.parameters, 2, (sample,), centers, counts, release, 2, 0, 1, projects_centers=True)
     recorder.record_shares(runner.objects[runner.run_task(task)["seeding"]])
     return recorder
 
 
-@pytest.mark.parametrize("opened_names", [set(), {"_project_points"}])
+@pytest.mark.parametrize("opened_names", [set(), {"_project_points"}, {"flag_small_clusters"}])
 def test_nearest_row_of_a_projection_leaks_only_if_it_is_opened(monkeypatch, opened_names):
-    open_results(monkeypatch, reseeding, opened_names)
+    """So do the flags of the source's small clusters."""
+    open_results(monkeypatch, seeding if "flag_small_clusters" in opened_names else reseeding, opened_names)
     executions = [record_projection(index, key) for index in range(2) for key in range(45)]
     for worker in range(SMALLEST_GROUP.size):
         assert find_distinguishable_stages(executions, (worker,), SMALLEST_GROUP) == opened_names

@@ -92,7 +92,15 @@ def run_seeding(runner, uploads, round_count=2, store_rows=None, is_perturbed=Tr
 
 
 def run_reseeding(
-    runner, uploads, centers, counts, flags, call_encoder=operator.call, is_perturbed=True, projects_centers=False
+    runner,
+    uploads,
+    centers,
+    counts,
+    flags,
+    call_encoder=operator.call,
+    is_perturbed=True,
+    projects_centers=False,
+    minimum_source_count=0,
 ):
     """As `run_seeding`, for a warm start from a source with these quantized `centers`, `counts` and `flags`."""
     history, sample = run_sampling(runner, uploads, lambda rows: call_encoder(encode_rows, rows, runner.group), True)
@@ -102,7 +110,9 @@ def run_reseeding(
     ]
     splits = list_reseeding_splits(runner.layout, SeedingPlan(*sample[:2]), 1, projects_centers)
     for first, end in itertools.pairwise([0, *splits, None]):
-        task = ReseedTask(*sample, *names, False, first, end, history[-1][1].get("seeding"), projects_centers)
+        task = ReseedTask(
+            *sample, *names, minimum_source_count, first, end, history[-1][1].get("seeding"), projects_centers
+        )
         history.append((task, runner.run_task(task)))
     return run_perturbation(runner, history, sample, uploads, center_count=7) if is_perturbed else history
 

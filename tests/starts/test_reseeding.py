@@ -23,13 +23,24 @@ from tests.support.protocol import ALL_FAULTS, NO_FAULTS
 from tests.support.tasks import TaskRunner
 
 
-def check_reseeding(parameters, uploads, centers, counts, flags=None, group=PACKED_GROUP, faults=NO_FAULTS, **options):
+def check_reseeding(
+    parameters,
+    uploads,
+    centers,
+    counts,
+    flags=None,
+    group=PACKED_GROUP,
+    faults=NO_FAULTS,
+    minimum_source_count=0,
+    **options,
+):
     """Return the reference, whose centers and release the programs have reproduced."""
     centers, counts = np.array(centers), np.array(counts)
     flags = np.zeros(len(centers), bool) if flags is None else flags
-    reference = Reference.create_from_state(parameters, centers, flags, 2)
+    reference = Reference.create_from_state(parameters, centers, flags | (counts < minimum_source_count), 2)
     reference.reseed_centers(counts, list_chunked_uploads(uploads), **options)
     runner = TaskRunner(group, parameters, faults=faults)
+    options["minimum_source_count"] = minimum_source_count
     outputs = get_last_outputs(run_reseeding(runner, uploads, centers, counts, flags, **options))
     centers, release = (runner.objects[outputs[kind]] for kind in ("centers", "release"))
     np.testing.assert_array_equal(runner.layout.decode_centers(centers), reference.quantized_centers)
@@ -79,6 +90,16 @@ def test_projection_of_flagged_centers(monkeypatch, group, precision_bits, row_c
     check_reseeding(parameters, [rows | 1], centers, [1, 1, 1, 0], flags, group, projects_centers=True)
 
 
+@pytest.mark.parametrize("projects_centers", [False, True])
+def test_centers_below_the_minimum_source_count_are_flagged(monkeypatch, projects_centers):
+    monkeypatch.setattr("tests.starts.support.list_reseeding_splits", lambda *_: [2])
+    parameters, flags = create_job(5, 2).parameters, np.array([True, False, False, False, True])
+    centers, rows = create_uploads(parameters, [5, 9])
+    options = {"minimum_source_count": 10, "projects_centers": projects_centers}
+    reference = check_reseeding(parameters, [rows], centers, [1, 10, 9, 2**40, 10], flags, **options)
+    assert np.flatnonzero(reference.is_withheld).tolist() == [0, 2, 4]
+
+
 @pytest.mark.parametrize("rows", [[90, 110], [110, 100, 90, 100]])
 def test_projection_takes_the_first_of_two_equally_near_rows(rows):
     """Of four rows, every second one is a candidate."""
@@ -111,6 +132,6 @@ def test_first_four_empty_centers_take_distinct_rows_under_faults(monkeypatch):
 def test_cost_at_the_consortiums_size_is_below_that_of_a_task_of_k_means_plus_plus(cluster_count):
     parameters = create_job(cluster_count, 32, 16).parameters
     row_count = sum(plan.count_sampled_rows(parameters, [15_000_000] * 40, is_reseeding=True))
-    tasks = ReseedTask(parameters, row_count, (), "", "", None, False), SeedTask(parameters, 32800, (), None, 0, 8)
+    tasks = ReseedTask(parameters, row_count, (), "", "", None), SeedTask(parameters, 32800, (), None, 0, 8)
     reseeding, seeding = (build_program(CONSORTIUM_GROUP, task).predict_cost() for task in tasks)
     assert reseeding.hop_count < seeding.hop_count and reseeding.sent_bytes < seeding.sent_bytes / 3

@@ -11,6 +11,7 @@ import pytest
 
 from coded_kmeans import Client, JobSpec
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError, NotFoundError, RefusedError, UnavailableError
+from coded_kmeans.evaluation.reference_state import load_state, save_state
 from coded_kmeans.lloyd.reference import Reference
 from tests.cli.support import CommandRunner, wait_until
 from tests.cluster.test_exactness import pause_workers
@@ -40,11 +41,12 @@ def run_source(cluster, uploads=SOURCE_ROWS, **options):
     return job_id, finish_job(cluster, job_id, uploads, create_reference(job.parameters, uploads.values()))
 
 
-def continue_reference(job, source, uploads, flags_all_centers=False, projects_centers=False):
-    is_withheld = source.is_withheld | flags_all_centers
+def continue_reference(job, source, uploads, flags_all_centers=False, projects_centers=False, minimum_source_count=0):
+    is_withheld = source.is_withheld | (source.cluster_counts < minimum_source_count)
     reference = Reference.create_from_state(job.parameters, source.quantized_centers, is_withheld, len(uploads))
     counts = source.cluster_counts if source.cluster_counts.any() else None  # A source of an earlier release has none.
     reference.reseed_centers(counts, list_chunked_uploads(uploads.values()), projects_centers)
+    reference.is_withheld |= flags_all_centers
     return reference
 
 
@@ -78,8 +80,60 @@ def test_new_holder_does_not_receive_the_records_that_a_sole_holder_could_downlo
     source_id, source = run_source(cluster, {"a": np.array([[0, 0], [100, 100], [250, 240]])})
     assert not source.is_withheld.any()
     job = create_job(3, initial_centers_from_job=source_id, minimum_release_size=1)
-    expected = continue_reference(job, source, uploads, flags_all_centers=True, projects_centers=len(uploads) == 1)
+    expected = continue_reference(
+        job, source, uploads, True, projects_centers=len(uploads) == 1, minimum_source_count=10
+    )
     assert finish_job(cluster, cluster.admin.create_job(job), uploads, expected).is_withheld.sum() == 2
+
+
+def draw_overlapping_rows(row_counts, seed):
+    generator = np.random.default_rng(seed)
+    return {holder: generator.integers(256, size=(count, 16)) for holder, count in row_counts.items()}
+
+
+def load_source_state(tmp_path, job, source_job, source_holders, source, uploads):
+    save_state(tmp_path / "state", source_job.parameters, source_holders, source, None)
+    return load_state(tmp_path / "state", job.parameters, list(uploads), list_chunked_uploads(uploads.values()), None)[
+        0
+    ]
+
+
+@pytest.mark.parametrize(("release_size", "holder"), [(None, "b"), (10, "b"), (11, "a")])
+def test_released_centers_stay_after_a_new_holder_or_a_higher_threshold(cluster, tmp_path, release_size, holder):
+    """A perturbation would move centers of overlapping clusters beyond each other."""
+    source_uploads = draw_overlapping_rows({"a": 200}, seed=0)
+    options = {"cluster_count": 4, "feature_count": 16, "iteration_count": 1, "minimum_release_size": release_size}
+    source_job = create_job(
+        **options | {"minimum_release_size": release_size and 10}, initial_centers=source_uploads["a"][:4]
+    )
+    source_id = cluster.admin.create_job(source_job)
+    source = finish_job(
+        cluster, source_id, source_uploads, Reference(source_job.parameters, source_job.initial_centers, holder_count=1)
+    )
+    job, uploads = (
+        create_job(**options, initial_centers_from_job=source_id),
+        draw_overlapping_rows({"a": 200, holder: 100}, seed=1),
+    )
+    expected = Reference.create_from_state(job.parameters, source.quantized_centers, np.ones(4, bool), len(uploads))
+    loaded = load_source_state(tmp_path, job, source_job, ["a"], source, uploads)
+    assert loaded.is_withheld.all() and np.array_equal(loaded.quantized_centers, source.quantized_centers)
+    assert not finish_job(cluster, cluster.admin.create_job(job), uploads, expected).is_withheld.any()
+
+
+@pytest.mark.parametrize(("minimum_cluster_size", "is_perturbed"), [(1, [0, 0, 1]), (11, [0, 1, 1]), (12, [1, 1, 1])])
+def test_new_holder_perturbs_the_released_centers_that_may_be_rows(
+    cluster, tmp_path, minimum_cluster_size, is_perturbed
+):
+    """A center that `minimum_cluster_size` has kept may be a row that the source inherited."""
+    centers = np.array([[0, 0], [100, 100], [250, 240]])
+    source_job = create_job(3, initial_centers=centers, minimum_cluster_size=minimum_cluster_size)
+    source_id, source_uploads = cluster.admin.create_job(source_job), {"a": centers.repeat([11, 10, 9], axis=0)}
+    source = finish_job(cluster, source_id, source_uploads, Reference(source_job.parameters, centers, holder_count=1))
+    job = create_job(3, initial_centers_from_job=source_id, minimum_cluster_size=100)
+    uploads = dict.fromkeys("ab", np.random.default_rng(0).integers(256, size=(60, 2)))
+    expected = load_source_state(tmp_path, job, source_job, ["a"], source, uploads)
+    assert (expected.quantized_centers != centers).any(axis=1).tolist() == is_perturbed
+    assert finish_job(cluster, cluster.admin.create_job(job), uploads, expected).is_withheld.all()
 
 
 def run_source_with_an_empty_cluster(cluster):

@@ -78,6 +78,8 @@ class WarmStart(msgspec.Struct, frozen=True, kw_only=True):
     """That of the source's uploads, or of its own source. This job's uploads must match it."""
     counts: str | None = None
     """The source's `Commit.counts`. Without them, no center is reseeded."""
+    minimum_cluster_size: int = 1
+    """The source's."""
 
 
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):

@@ -175,8 +175,9 @@ class ReseedTask(Message, frozen=True, tag="reseed"):
     counts: str | None
     """Without them, no center is empty."""
     release: str | None
-    flags_all_centers: bool
-    """Both as in UpdateTask."""
+    """The source's, for its flags."""
+    minimum_source_count: int = 0
+    """A center with a lower count is flagged too. Without `counts`, each count is 1."""
     first_step: int = 0
     """There is one step per center, and then one per round."""
     end_step: int | None = None

@@ -12,7 +12,7 @@ from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import check_same_coordinates
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.reference import Reference
-from coded_kmeans.lloyd.release import keeps_source_flags, projects_flagged_centers
+from coded_kmeans.lloyd.release import choose_minimum_source_count, keeps_source_flags, projects_flagged_centers
 from coded_kmeans.lloyd.seeding.reference import Upload
 from coded_kmeans.storage.files import write_private_file
 
@@ -62,9 +62,11 @@ def load_state(
     check_column_digest(f"the inputs and {path}", column_digest, state.column_digest)
     # The flags of version 1 follow a weaker rule, like those of a commit without `release_size`.
     source_size = state.parameters.get_release_size(len(state.holders)) if state.format_version > 1 else 1
-    sizes = parameters.get_release_size(len(holders)), source_size
-    is_withheld = np.array(state.is_withheld) | (not keeps_source_flags(*sizes, holders, state.holders))
-    reference = Reference.create_from_state(parameters, np.array(state.quantized_centers), is_withheld, len(holders))
     source_counts = None if state.cluster_counts is None else np.array(state.cluster_counts)
+    minimum = choose_minimum_source_count(source_size, state.parameters.minimum_cluster_size, holders, state.holders)
+    is_withheld = np.array(state.is_withheld) | ((1 if source_counts is None else source_counts) < minimum)
+    reference = Reference.create_from_state(parameters, np.array(state.quantized_centers), is_withheld, len(holders))
     reference.reseed_centers(source_counts, uploads, projects_flagged_centers(parameters, holders, state.holders))
+    sizes = parameters.get_release_size(len(holders)), source_size
+    reference.is_withheld |= not keeps_source_flags(*sizes, holders, state.holders)
     return reference, column_digest or state.column_digest

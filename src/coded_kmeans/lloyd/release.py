@@ -10,7 +10,7 @@ import msgspec
 
 from coded_kmeans.circuits.library import build_one_or_two_circuit
 from coded_kmeans.coding.group import LANE_COUNT
-from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.lloyd.parameters import DEFAULT_MINIMUM_RELEASE_SIZE, JobParameters
 from coded_kmeans.mpc.conversion.to_binary import convert_to_binary
 from coded_kmeans.mpc.conversion.to_prime import convert_to_prime
 from coded_kmeans.mpc.primitives.evaluator import evaluate_circuit
@@ -43,6 +43,19 @@ def keeps_source_flags(
 ) -> bool:
     """Return whether a job may release what the job that it starts from has released. Otherwise it flags all (leak)."""
     return release_size <= source_release_size and set(holders) <= set(source_holders)
+
+
+def choose_minimum_source_count(
+    source_release_size: int, source_minimum_cluster_size: int, holders: Iterable[str], source_holders: Iterable[str]
+) -> int:
+    """Return the count in the source's final update below which a warm start also perturbs a released center.
+
+    The source's holders could download it. A new holder could estimate it, and it may be a row if the source released
+    small clusters (leak). Below `source_minimum_cluster_size`, a center is not the mean of the counted rows.
+    """
+    if source_release_size >= DEFAULT_MINIMUM_RELEASE_SIZE or set(holders) <= set(source_holders):
+        return 0
+    return max(DEFAULT_MINIMUM_RELEASE_SIZE, source_minimum_cluster_size)
 
 
 def projects_flagged_centers(parameters: JobParameters, holders: Iterable[str], source_holders: Iterable[str]) -> bool:

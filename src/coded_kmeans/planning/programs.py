@@ -134,7 +134,7 @@ def _add_update(program: Program, task: UpdateTask) -> Outputs:
     layout = ShareLayout(program.group, task.parameters)
     totals = _read_sum(program, layout, "totals", task.totals, task.release_rule.holder_count)
     centers = _read_sum(program, layout, "centers", [task.centers])
-    totals, centers, flags = map(stack_copies, (totals, centers, read_flags(program, task)))
+    totals, centers, flags = map(stack_copies, (totals, centers, read_flags(program, task, task.flags_all_centers)))
     new_centers, new_flags = update_centers(
         totals, centers, flags, task.parameters, task.row_count, task.release_rule, task.cluster_range
     )

@@ -26,6 +26,7 @@ from coded_kmeans.lloyd.seeding.plan import SeedingPlan
 from coded_kmeans.lloyd.seeding.reseeding import (
     ReseedingState,
     add_centers,
+    flag_small_clusters,
     get_reseeding_format,
     reseed_centers,
     run_rounds,
@@ -182,12 +183,26 @@ def _add_perturbation(program: Program, task: PerturbTask) -> dict[ObjectKind, S
     return {"centers": reshare(centers * release[:, -1:] + release[:, :-1])}
 
 
-def read_flags(program: Program, task: UpdateTask | ReseedTask) -> Sharing:
+def read_flags(program: Program, task: UpdateTask | ReseedTask, flags_all_centers: bool = False) -> Sharing:
     """Return the flags[center, 1] of `task.centers`."""
-    if task.release and not task.flags_all_centers:
+    if task.release and not flags_all_centers:
         release_format = ShareLayout(program.group, task.parameters).get_format("release")
         return program.read_objects([task.release], *release_format)[:, -1:]
-    return encode_constant(program, PRIME_FIELD, int(task.flags_all_centers), task.parameters.cluster_count, 1)
+    return encode_constant(program, PRIME_FIELD, int(flags_all_centers), task.parameters.cluster_count, 1)
+
+
+def _read_source_counts(program: Program, task: ReseedTask) -> Sharing:
+    if task.counts is None:
+        return encode_constant(program, PRIME_FIELD, 1, task.parameters.cluster_count)
+    return program.read_objects([task.counts], *ShareLayout(program.group, task.parameters).get_format("counts"))[:, 0]
+
+
+def _compute_source_flags(program: Program, task: ReseedTask) -> Sharing:
+    """Return the flags[center, 1] of the copied centers that may be rows."""
+    flags = read_flags(program, task)
+    if not task.minimum_source_count:
+        return flags
+    return flag_small_clusters(flags, _read_source_counts(program, task), task.minimum_source_count)
 
 
 def _add_reseeding(program: Program, task: ReseedTask) -> dict[ObjectKind, Sharing]:
@@ -199,18 +214,14 @@ def _add_reseeding(program: Program, task: ReseedTask) -> dict[ObjectKind, Shari
         stored = program.read_objects([task.state], *get_reseeding_format(program.group, plan, steps.start))
         state = ReseedingState.split(stored[0], sample.shape[1], steps.start)
     if state is None or steps.start < len(centers):
-        is_projected = read_flags(program, task)[steps.start : steps.stop] if task.projects_centers else None
+        is_projected = _compute_source_flags(program, task)[steps.start : steps.stop] if task.projects_centers else None
         state = add_centers(sample, state, centers[steps.start : steps.stop], is_projected, plan)
     if not (rounds := range(len(state.points) - len(centers), steps.stop - len(centers))):
         return {"seeding": state.flatten_values()}
-    if task.counts is None:
-        counts = encode_constant(program, PRIME_FIELD, 1, len(centers))
-    else:
-        counts = program.read_objects([task.counts], *layout.get_format("counts"))[:, 0]
-    state, is_empty = run_rounds(sample, state, counts, rounds, plan)
+    state, is_empty = run_rounds(sample, state, _read_source_counts(program, task), rounds, plan)
     if task.end_step:
         return {"seeding": state.flatten_values()}
-    centers, flags, seeding_state = reseed_centers(state, centers, read_flags(program, task), is_empty, plan)
+    centers, flags, seeding_state = reseed_centers(state, centers, _compute_source_flags(program, task), is_empty, plan)
     if task.parameters.seeding_version == 1:
         return {"centers": centers, "release": build_release(centers, flags)}
     return {"seeding": concatenate(seeding_state), "release": build_release(centers, flags)}

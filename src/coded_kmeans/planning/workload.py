@@ -118,7 +118,7 @@ class Workload:
     def predict_reseeding(self) -> list[tuple[Cost, float]]:
         """As `predict_seeding`, for a warm start."""
         plan = SeedingPlan(self.parameters, self._count_sampled_rows(is_reseeding=True))
-        task = ReseedTask(self.parameters, plan.row_count, (), "", "", None, False)
+        task = ReseedTask(self.parameters, plan.row_count, (), "", "", None)
         return [(self._predict_cost(task), 1), self._predict_perturbation(plan, "")]
 
     def predict_seeding(self) -> list[tuple[Cost, float]]:

@@ -40,7 +40,7 @@ from coded_kmeans.coordinator.state.ready_task import PlacedTask, ReadyTask
 from coded_kmeans.coordinator.state.sample_results import SampleResults, decode_units
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.layout import ObjectFormat, ShareKind, ShareLayout
-from coded_kmeans.lloyd.release import keeps_source_flags, projects_flagged_centers
+from coded_kmeans.lloyd.release import choose_minimum_source_count, keeps_source_flags, projects_flagged_centers
 from coded_kmeans.lloyd.seeding.plan import choose_sampled_rows, count_sampled_rows
 from coded_kmeans.lloyd.seeding.reseeding import get_reseeding_format
 from coded_kmeans.lloyd.seeding.rounds import get_state_format
@@ -131,9 +131,8 @@ class JobStart:
 
     def get_flags(self) -> tuple[str | None, bool]:
         """Return `UpdateTask.release` and `flags_all_centers` for the initial centers, once they exist."""
-        if self._is_reseeding:
-            return self._get_output("reseed", 0, "release"), False
-        return self._list_copies().get("release"), self._flags_all_centers()
+        release = self._get_output("reseed", 0, "release") if self._is_reseeding else self._list_copies().get("release")
+        return release, self._flags_all_centers()
 
     def _flags_all_centers(self) -> bool:
         """The centers of k-means++ have not passed the release rule (leak). Those of a file need not."""
@@ -141,6 +140,12 @@ class JobStart:
             return not self.job.initial_centers
         holders = (manifest.holder for manifest in self.manifests)
         return not keeps_source_flags(self.release_size, source.release_size, holders, source.holders)
+
+    def _choose_minimum_source_count(self) -> int:
+        if not (source := self.job.warm_start) or not self._is_perturbing:
+            return 0
+        holders = (manifest.holder for manifest in self.manifests)
+        return choose_minimum_source_count(source.release_size, source.minimum_cluster_size, holders, source.holders)
 
     def _projects_centers(self) -> bool:
         source, holders = self.job.warm_start, (manifest.holder for manifest in self.manifests)
@@ -247,7 +252,7 @@ class JobStart:
 
     def _create_reseed_task(self, packed: tuple[str, ...], fraction: float) -> PlacedTask:
         copies, plan = self._list_copies(), self._sample.later_tasks.plan
-        flags, first = (copies.get("release"), self._flags_all_centers()), self._count_reseeding_steps()
+        flags, first = (copies.get("release"), self._choose_minimum_source_count()), self._count_reseeding_steps()
         splits = list_reseeding_splits(self.layout, plan, self.job.batch_block_limit, self._projects_centers())
         bounds = [0, *splits, plan.parameters.cluster_count + len(plan.reseeding_rounds)]
         steps = next(range(*each) for each in itertools.pairwise(bounds) if each[1] > first)

@@ -51,6 +51,7 @@ async def plan_warm_start(context: Context, request: CreateJob) -> WarmStart | N
         holders=tuple(holders),
         column_digest=source.column_digest,
         counts=commit.counts,
+        minimum_cluster_size=source.job.parameters.minimum_cluster_size,
     )
 
 

@@ -81,6 +81,14 @@ def _select_first(is_empty: Sharing, round_count: int) -> Sharing:
     return exceeds[1:] - exceeds[:-1]
 
 
+def flag_small_clusters(flags: Sharing, source_counts: Sharing, minimum_source_count: int) -> Sharing:
+    """Return flags[center, 1], also set where source_counts[center] is below `minimum_source_count`."""
+    flags.program.stage = "small"
+    is_small = find_positive(minimum_source_count - source_counts, COMPARABLE_BITS)[:, None]
+    flags.program.stage = "small"
+    return flags + reshare(is_small * (1 - flags))
+
+
 def _compute_distances(sample: Sharing, points: Sharing) -> Sharing:
     return reshare((points * points).sum(axis=1)[:, None] + sample[-1] - points @ sample[:-1] * 2)
 
