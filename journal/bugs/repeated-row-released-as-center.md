@@ -1,6 +1,6 @@
 # A record that occurs 10 times is released as a center
 
-State: open. Harm: leak.
+State: given up. Harm: leak.
 
 - **Found by:** an independent, model-run test of privacy.
 - **Symptom:** Ten equal, remote rows of one holder are a center in every holder's download.

@@ -1,6 +1,6 @@
 # Two jobs over nearly the same rows reveal the rows in which they differ
 
-State: open. Harm: leak.
+State: given up. Harm: leak.
 
 - **Found by:** the analysis in [release-rule.md](../release-rule.md).
 - **Symptom:** If a cluster of n rows gains one, that row is `after + n * (after - before)`, to about n quantization steps.
