@@ -59,7 +59,7 @@ def print_hops():
         OrderTask(PARAMETERS, rows, ((40, 103),)),
         PackTask(PARAMETERS, rows, 0, 80),
         ReseedTask(PARAMETERS, 4120, (), "", "", "release"),
-        PerturbTask(PARAMETERS, 4120, (), "", 0, 64, "release", 600_000_000),
+        PerturbTask(PARAMETERS, 4120, (), "", 0, 64, "release", 600_000_000, "counts", 10),
         UpdateTask(PARAMETERS, 600_000_000, ("",), "", None, ReleaseRule(2**16, 2**16)),
     ):
         print(type(task).__name__, build_program(GroupParameters(150, 15, 15, 2), task).predict_cost())

@@ -8,7 +8,5 @@ Model-run tests and reviews of the fixes in 0.4.0 left these. [bugs.md](bugs.md)
 | A delayed record may arrive between a worker's report and its fence. | Read |
 | Four or more unconfirmed replacements that return late, or a store that is rolled back and forward between replacements, may select the wrong placement. | Read |
 | One history logged 21 timeouts of attempts on an overloaded machine. | Seen once |
-| In one of 12 threshold audits, an exact mean of 168 rows yields its seed row, and does not without that row. | Seen once |
 | A center differed from a checker's in a history with warm starts. That checker probably lacks their perturbation. | Seen once |
-| A returning holder may empty a rare, remote cluster of a warm start. | 2 of 8 runs, without a control |
 | `participate` may accept a stale export of a holder that the previous seal excluded. | Read |

@@ -44,6 +44,9 @@ The thresholds are thousands of guesses, so some hit other rows. In total they h
 A start from independent rows gave 68 and 56, and 78 and 50: exact means depend on their rows under any start. That is evidence, not a proof.
 Partial recovery of a row, counts, and flags beside continuous features were not measured.
 
+In one audit, an exact mean of 168 rows yielded a seed row after iteration 1, and did not without that row. That is no effect of the start: the row was in another seed point's cluster.
+Over 200 data seeds of that shape, thresholds yielded 2 of 2,856 rare seed rows, and 6 of 2,847 rows that only another job seed would have chosen. Of about a million rare rows each, they yielded 216 of the jobs and 189 of the holdouts.
+
 ## Inertia
 
 On the first five data sets of [perturbed-start.md](perturbed-start.md#inertia), with 4 seeds and 20 floating-point iterations, the mean is between -0.5% and +0.5%.

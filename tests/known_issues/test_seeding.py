@@ -9,6 +9,7 @@ from experiments.perturbation_quality import DATA_SETS, measure_job
 from tests.planning.test_task_memory import check_task_size
 from tests.privacy.test_seed_leaks import measure_inertia_ratio
 from tests.starts.support import create_job
+from tests.starts.test_reseeding import count_exchanged_indexes
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a task compares one center with the whole sample")
@@ -29,3 +30,8 @@ def test_no_threshold_yields_a_shrunk_seed_row(monkeypatch):
     monkeypatch.setattr("experiments.perturbation_quality.ITERATIONS", (1,))
     for seed in range(20):
         assert measure_job(draw_rows(np.random.default_rng(seed)), cluster_count, 2)[1] == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a center of too few rows is perturbed like a row")
+def test_clusters_below_the_minimum_release_size_of_the_source_keep_their_indexes():
+    assert count_exchanged_indexes(large_cluster_size=1000)[1] == 0

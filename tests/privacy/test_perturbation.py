@@ -10,6 +10,7 @@ from coded_kmeans.circuits import simon
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.lloyd.layout import encode_centers
 from coded_kmeans.lloyd.seeding import perturbation, plan
+from coded_kmeans.planning import seeding
 from tests.privacy.test_distribution import find_distinguishable_stages
 from tests.privacy.test_seeding import SMALLEST_GROUP, open_results
 from tests.starts.support import create_job
@@ -18,8 +19,8 @@ from tests.support.audit import Recorder
 from tests.support.protocol import ALL_FAULTS, NO_FAULTS
 from tests.support.randomness import IdealRandomness
 
-DATA_SETS = [([0, 0], [0, 1], [[0, 0], [0, 1]]), ([1, 0], [1, 1], [[0, 1], [0, 0]])]
-"""The sampled rows, the seed points and the release of a warm start. Their gaps, cells and amplitudes differ."""
+DATA_SETS = [([0, 0], [0, 1], [[0, 0], [0, 1]], [1, 999]), ([1, 0], [1, 1], [[0, 1], [0, 0]], [20, 1])]
+"""The sampled rows, seed points, release and source counts of a warm start. Their gaps, cells and amplitudes differ."""
 
 
 @pytest.fixture(autouse=True)
@@ -35,12 +36,14 @@ def small_perturbation(monkeypatch):
 def record_perturbation(data_set_index, key, group=SMALLEST_GROUP, faults=NO_FAULTS):
     recorder = Recorder(IdealRandomness((data_set_index, key)))
     runner = scenarios.create_task_runner(recorder, group, faults, create_job(2, 1, 1).parameters)
-    rows, points, release = DATA_SETS[data_set_index]
-    sample, state, release = (
+    rows, points, release, counts = DATA_SETS[data_set_index]
+    sample, state, release, counts = (
         runner.store_shares(recorder.upload_shares(encode_centers, np.array(values), group))
-        for values in ([rows, rows], [0] * (len(rows) + plan.DRAW_BITS) + points, release)
+        for values in ([rows, rows], [0] * (len(rows) + plan.DRAW_BITS) + points, release, counts)
     )
-    outputs = runner.run_task(PerturbTask(runner.parameters, len(rows), (sample,), state, 0, 2, release, 100))
+    outputs = runner.run_task(
+        PerturbTask(runner.parameters, len(rows), (sample,), state, 0, 2, release, 100, counts, 10)
+    )
     recorder.record_shares(runner.objects[outputs["centers"]])
     return recorder, runner.networks
 
@@ -58,7 +61,9 @@ def test_only_more_than_t_workers_distinguish_two_runs():
 
 def test_opened_result_of_each_step_distinguishes_two_runs(monkeypatch):
     names = {"_compute_gaps", "_choose_cells", "_sum_cells", "_compute_roots", "_derive_key", "_derive_factors"}
+    names |= {"_choose_smaller_offsets", "compute_large_cluster_amplitudes"}
     open_results(monkeypatch, perturbation, names)
+    monkeypatch.setattr(seeding, "compute_large_cluster_amplitudes", perturbation.compute_large_cluster_amplitudes)
     assert find_distinguishable_stages(record_samples(45), (0,), SMALLEST_GROUP) == names
 
 

@@ -92,6 +92,22 @@ def test_outliers_that_are_no_seed_point_cannot_be_subtracted_from_their_cell(ou
     assert np.linalg.norm(estimate - outlier) > np.linalg.norm(outlier)
 
 
+@pytest.mark.parametrize("own_row_count", [63, 1023, 4096])
+@pytest.mark.parametrize("has_offset", [True, False])
+def test_dominant_holder_cannot_subtract_its_rows_from_a_large_cluster(monkeypatch, own_row_count, has_offset):
+    """The estimator knows the exact initial center. The foreign row is as remote as the bounds allow."""
+    if not has_offset:
+        monkeypatch.setattr("coded_kmeans.lloyd.seeding.plan.LARGE_CLUSTER_OFFSET_BITS", -16)
+    generator, parameters = np.random.default_rng(0), create_parameters(2, 32, 1, lower_bounds=-8, upper_bounds=8)
+    own_rows, row = generator.normal(size=(own_row_count, 32)), generator.choice([-8.0, 8.0], 32)
+    reference = Reference(parameters, own_rows[:1])
+    reference.run_iteration([own_rows], [row[None]], is_final=True)
+    reference.reseed_centers(reference.cluster_counts, list_uploads([own_rows, generator.normal(size=(64, 32))]))
+    estimate = reference.centers[0] * (own_row_count + 1) - own_rows.sum(axis=0)
+    error = np.linalg.norm(estimate - row) / np.linalg.norm(row)
+    assert error > 3 if has_offset else error < RECOVERY_RATIO
+
+
 def test_offsets_are_triangular_among_samples_with_one_seed_and_one_sum():
     rows, generator = np.full((50, 2), 1000), np.random.default_rng(0)
     plan = SeedingPlan(create_parameters(2, 2, 1), len(rows))

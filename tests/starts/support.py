@@ -70,12 +70,12 @@ def run_sampling(runner, uploads, store_rows=None, is_reseeding=False):
     return history, (parameters, later_tasks.plan.row_count, packed)
 
 
-def run_perturbation(runner, history, sample, uploads, center_count):
+def run_perturbation(runner, history, sample, uploads, center_count, counts=None):
     """Extend `history`, whose last task has stored the seed points."""
     cluster_count, release = runner.parameters.cluster_count, history[-1][1].get("release")
     for first in range(0, cluster_count, center_count) if runner.parameters.seeding_version > 1 else ():
         end, row_count = min(first + center_count, cluster_count), sum(map(len, uploads))
-        task = PerturbTask(*sample, history[-1][1]["seeding"], first, end, release, row_count)
+        task = PerturbTask(*sample, history[-1][1]["seeding"], first, end, release, row_count, counts, 10)
         history.append((task, runner.run_task(task)))
     return history
 
@@ -114,7 +114,7 @@ def run_reseeding(
             *sample, *names, minimum_source_count, first, end, history[-1][1].get("seeding"), projects_centers
         )
         history.append((task, runner.run_task(task)))
-    return run_perturbation(runner, history, sample, uploads, center_count=7) if is_perturbed else history
+    return run_perturbation(runner, history, sample, uploads, 7, names[1]) if is_perturbed else history
 
 
 def get_last_outputs(history):

@@ -100,6 +100,45 @@ def test_centers_below_the_minimum_source_count_are_flagged(monkeypatch, project
     assert np.flatnonzero(reference.is_withheld).tolist() == [0, 2, 4]
 
 
+@pytest.mark.parametrize(("precision_bits", "projects_centers"), [(1, False), (16, True), (27, False)])
+def test_large_clusters_of_the_source(monkeypatch, precision_bits, projects_centers):
+    """The sample is small enough to shrink seed points, and the last center is perturbed by a second task."""
+    monkeypatch.setattr(plan, "RESEEDING_ROW_COUNT", 8)
+    parameters, counts = create_job(8, 3, precision_bits).parameters, [9, 10, 63, 64, 1000, 2**17, 2**40, 255]
+    centers, rows = create_uploads(parameters, [8, 20])
+    check_reseeding(parameters, [rows], centers, counts, np.ones(8, bool), projects_centers=projects_centers)
+
+
+def test_centers_of_large_clusters_never_change():
+    """An independent implementation of docs/protocol.md gives these centers."""
+    uploads = [np.arange(count)[:, None] * [step, 7919] % 65536 for count, step in [(300, 977), (200, 1381)]]
+    centers = [[10000, 10000], [30000, 12000], [20000, 40000], [50000, 50000]]
+    reference = check_reseeding(
+        create_job(4, 2, 16).parameters, uploads, centers, [9, 10, 700, 2**20], np.ones(4, bool)
+    )
+    assert reference.quantized_centers.tolist() == [[13238, 16300], [35816, 12184], [20271, 40444], [50000, 50000]]
+
+
+def count_exchanged_indexes(large_cluster_size):
+    """Count the withheld centers, and the clusters whose rows mostly have another label after a warm start."""
+    generator, parameters = np.random.default_rng(0), create_job(32, 16, 16, lower_bounds=-8, upper_bounds=8).parameters
+    means = generator.normal(0, 0.7, (32, 16))
+    uploads = [generator.normal(means[generator.integers(32, size=count)]) for count in (10_000, 80)]
+    reference = Reference(parameters, means)
+    reference.run_iteration(*([rows] for rows in uploads), is_final=True)
+    source_labels, withheld_count = reference.assign(uploads[0]), reference.is_withheld.sum()
+    reference.reseed_centers(reference.cluster_counts, list_chunked_uploads(uploads), False, large_cluster_size)
+    for _ in range(5):
+        reference.run_iteration(uploads)
+    labels = reference.assign(uploads[0])
+    return withheld_count, sum(np.bincount(labels[source_labels == index]).argmax() != index for index in range(32))
+
+
+def test_clusters_with_a_dominant_holder_keep_their_indexes():
+    withheld_count, exchanged_count = count_exchanged_indexes(large_cluster_size=10)
+    assert withheld_count >= 10 and exchanged_count == 0
+
+
 @pytest.mark.parametrize("rows", [[90, 110], [110, 100, 90, 100]])
 def test_projection_takes_the_first_of_two_equally_near_rows(rows):
     """Of four rows, every second one is a candidate."""

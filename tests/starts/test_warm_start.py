@@ -136,6 +136,21 @@ def test_new_holder_perturbs_the_released_centers_that_may_be_rows(
     assert finish_job(cluster, cluster.admin.create_job(job), uploads, expected).is_withheld.all()
 
 
+@pytest.mark.parametrize(("release_size", "is_large"), [(None, True), (2000, False)])
+def test_withheld_center_of_a_large_cluster_moves_only_slightly(cluster, tmp_path, release_size, is_large):
+    uploads = draw_overlapping_rows({"a": 2000, "b": 1}, seed=0)
+    options = {"cluster_count": 2, "feature_count": 16, "iteration_count": 1, "minimum_release_size": release_size}
+    options |= {"precision_bits": 16, "upper_bounds": 255}
+    source_job = create_job(**options, initial_centers=uploads["a"][:2])
+    source_id, source = cluster.admin.create_job(source_job), Reference(source_job.parameters, uploads["a"][:2])
+    assert finish_job(cluster, source_id, uploads, source).is_withheld.any()
+    job = create_job(**options, initial_centers_from_job=source_id)
+    expected = load_source_state(tmp_path, job, source_job, ["a", "b"], source, uploads)
+    distance = np.abs(expected.centers - source.centers).max()
+    assert 0 < distance <= 8 if is_large else distance > 32
+    finish_job(cluster, cluster.admin.create_job(job), uploads, expected)
+
+
 def run_source_with_an_empty_cluster(cluster):
     job = create_job(3, initial_centers=np.array([[0, 0], [0, 255], [100, 100]]))
     job_id = cluster.admin.create_job(job)

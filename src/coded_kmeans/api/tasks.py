@@ -204,10 +204,14 @@ class PerturbTask(Message, frozen=True, tag="perturb"):
     release: str | None
     """In a warm start, that of its ReseedTask. A center without a flag is not perturbed."""
     job_row_count: int
+    counts: str | None = None
+    """Those of a warm start's source."""
+    large_cluster_size: int = 0
+    """The seed point of a center with at least this count may get only a small offset."""
 
     @property
     def inputs(self) -> tuple[str, ...]:
-        return (*self.sample, self.state, *filter(None, [self.release]))
+        return (*self.sample, self.state, *filter(None, [self.release, self.counts]))
 
 
 class CopyTask(Message, frozen=True, tag="copy"):

@@ -12,7 +12,12 @@ from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import check_same_coordinates
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.reference import Reference
-from coded_kmeans.lloyd.release import choose_minimum_source_count, keeps_source_flags, projects_flagged_centers
+from coded_kmeans.lloyd.release import (
+    choose_large_cluster_size,
+    choose_minimum_source_count,
+    keeps_source_flags,
+    projects_flagged_centers,
+)
 from coded_kmeans.lloyd.seeding.reference import Upload
 from coded_kmeans.storage.files import write_private_file
 
@@ -66,7 +71,9 @@ def load_state(
     minimum = choose_minimum_source_count(source_size, state.parameters.minimum_cluster_size, holders, state.holders)
     is_withheld = np.array(state.is_withheld) | ((1 if source_counts is None else source_counts) < minimum)
     reference = Reference.create_from_state(parameters, np.array(state.quantized_centers), is_withheld, len(holders))
-    reference.reseed_centers(source_counts, uploads, projects_flagged_centers(parameters, holders, state.holders))
+    projects_centers = projects_flagged_centers(parameters, holders, state.holders)
+    large_cluster_size = choose_large_cluster_size(source_size, state.parameters.minimum_cluster_size)
+    reference.reseed_centers(source_counts, uploads, projects_centers, large_cluster_size)
     sizes = parameters.get_release_size(len(holders)), source_size
     reference.is_withheld |= not keeps_source_flags(*sizes, holders, state.holders)
     return reference, column_digest or state.column_digest

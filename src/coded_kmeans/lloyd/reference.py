@@ -17,7 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coded_kmeans.errors import InvalidInputError
-from coded_kmeans.lloyd.parameters import JobParameters
+from coded_kmeans.lloyd.parameters import DEFAULT_MINIMUM_RELEASE_SIZE, JobParameters
 from coded_kmeans.lloyd.seeding.reference import (
     Upload,
     choose_centers,
@@ -87,7 +87,11 @@ class Reference:
         return reference
 
     def reseed_centers(
-        self, source_counts: NDArray[np.int64] | None, uploads: Sequence[Upload], projects_centers: bool = False
+        self,
+        source_counts: NDArray[np.int64] | None,
+        uploads: Sequence[Upload],
+        projects_centers: bool = False,
+        large_cluster_size: int = DEFAULT_MINIMUM_RELEASE_SIZE,
     ) -> None:
         """Replace empty centers and perturb withheld ones, as a warm start from a job with these `cluster_counts`."""
         sample = draw_sample(self._parameters, uploads, self._quantize_rows, is_reseeding=True)
@@ -98,7 +102,8 @@ class Reference:
             indexes, rows = choose_replacements(self._parameters, sample, self.quantized_centers, source_counts)
             self.quantized_centers[indexes], self.is_withheld[indexes] = rows, True
         row_count = sum(count for count, _ in uploads)
-        perturbed = perturb_points(self._parameters, sample, self.quantized_centers, row_count, is_reseeding=True)
+        large_counts = None if source_counts is None else source_counts * (source_counts >= large_cluster_size)
+        perturbed = perturb_points(self._parameters, sample, self.quantized_centers, row_count, True, large_counts)
         self.quantized_centers[self.is_withheld] = perturbed[self.is_withheld]
 
     @property

@@ -58,6 +58,11 @@ def choose_minimum_source_count(
     return max(DEFAULT_MINIMUM_RELEASE_SIZE, source_minimum_cluster_size)
 
 
+def choose_large_cluster_size(source_release_size: int, source_minimum_cluster_size: int) -> int:
+    """Return the count in the source's final update from which only a dominant holder made it withhold a center."""
+    return max(DEFAULT_MINIMUM_RELEASE_SIZE, source_release_size, source_minimum_cluster_size)
+
+
 def projects_flagged_centers(parameters: JobParameters, holders: Iterable[str], source_holders: Iterable[str]) -> bool:
     """Return whether a warm start takes a nearby sampled row as the seed point of each flagged center.
 

@@ -21,7 +21,7 @@ from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.layout import ShareKind, ShareLayout
 from coded_kmeans.lloyd.release import build_release
 from coded_kmeans.lloyd.seeding.order import compare_pairs, sort_samples
-from coded_kmeans.lloyd.seeding.perturbation import perturb_points
+from coded_kmeans.lloyd.seeding.perturbation import compute_large_cluster_amplitudes, perturb_points
 from coded_kmeans.lloyd.seeding.plan import SeedingPlan
 from coded_kmeans.lloyd.seeding.reseeding import (
     ReseedingState,
@@ -171,7 +171,11 @@ def _add_perturbation(program: Program, task: PerturbTask) -> dict[ObjectKind, S
     plan, cluster_count = SeedingPlan(parameters, task.sample_row_count), parameters.cluster_count
     sample = program.read_objects(task.sample, *get_sample_format(program.group, plan))
     state = _read_state(sample, task.state, plan, cluster_count + indexes.start)
-    perturbed = perturb_points(sample, state, indexes, plan, task.job_row_count, is_reseeding=task.release is not None)
+    amplitudes = None
+    if task.counts is not None:
+        counts = _read_source_counts(program, task)[indexes.start : indexes.stop]
+        amplitudes = compute_large_cluster_amplitudes(counts, task.large_cluster_size, plan)
+    perturbed = perturb_points(sample, state, indexes, plan, task.job_row_count, task.release is not None, amplitudes)
     state = state._replace(centers=concatenate([state.centers, perturbed.reshape(-1)]))
     if indexes.stop < cluster_count:
         return {"seeding": concatenate(state)}
@@ -191,7 +195,7 @@ def read_flags(program: Program, task: UpdateTask | ReseedTask, flags_all_center
     return encode_constant(program, PRIME_FIELD, int(flags_all_centers), task.parameters.cluster_count, 1)
 
 
-def _read_source_counts(program: Program, task: ReseedTask) -> Sharing:
+def _read_source_counts(program: Program, task: ReseedTask | PerturbTask) -> Sharing:
     if task.counts is None:
         return encode_constant(program, PRIME_FIELD, 1, task.parameters.cluster_count)
     return program.read_objects([task.counts], *ShareLayout(program.group, task.parameters).get_format("counts"))[:, 0]

@@ -111,7 +111,7 @@ class Workload:
     def _predict_perturbation(self, plan: SeedingPlan, release: str | None) -> tuple[Cost, float]:
         center_count = choose_perturbed_center_count(self.layout, plan, self._block_limit)
         task = PerturbTask(
-            self.parameters, plan.row_count, (), "", 0, center_count, release, sum(self.holder_row_counts)
+            self.parameters, plan.row_count, (), "", 0, center_count, release, sum(self.holder_row_counts), release
         )
         return self._predict_cost(task), self.parameters.cluster_count / center_count
 

@@ -40,7 +40,12 @@ from coded_kmeans.coordinator.state.ready_task import PlacedTask, ReadyTask
 from coded_kmeans.coordinator.state.sample_results import SampleResults, decode_units
 from coded_kmeans.fields.prime import PRIME_FIELD
 from coded_kmeans.lloyd.layout import ObjectFormat, ShareKind, ShareLayout
-from coded_kmeans.lloyd.release import choose_minimum_source_count, keeps_source_flags, projects_flagged_centers
+from coded_kmeans.lloyd.release import (
+    choose_large_cluster_size,
+    choose_minimum_source_count,
+    keeps_source_flags,
+    projects_flagged_centers,
+)
 from coded_kmeans.lloyd.seeding.plan import choose_sampled_rows, count_sampled_rows
 from coded_kmeans.lloyd.seeding.reseeding import get_reseeding_format
 from coded_kmeans.lloyd.seeding.rounds import get_state_format
@@ -276,6 +281,9 @@ class JobStart:
         center_count = _scale_count(choose_perturbed_center_count(self.layout, plan, job.batch_block_limit), fraction)
         end = min(first + center_count, cluster_count)
         task = PerturbTask(job.parameters, plan.row_count, packed, state, first, end, release, job.row_count)
+        if source := job.warm_start:
+            size = choose_large_cluster_size(source.release_size, source.minimum_cluster_size)
+            task = replace(task, counts=self._list_copies().get("counts"), large_cluster_size=size)
         return self._create_task("seed", cluster_count + end, task)
 
     def _list_first_pending(self, kind: TaskKind, tasks: Sequence[DivisibleTask]) -> list[PlacedTask]:

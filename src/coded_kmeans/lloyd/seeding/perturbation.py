@@ -13,6 +13,9 @@ The mean of the nearest rows is shifted towards the seed point in every feature,
 discrete features (leak). A seed point without enough similar rows therefore gets a wider, overlapping cell. If
 that has too few rows, its center is the mean of a ball around it plus `1 / sqrt(d)` of its difference from that mean.
 The offset then hides each feature, while the center stays the nearest one of a rare, remote cluster.
+
+The mean of a source's large cluster is no row, and that much movement would exchange the indexes of overlapping
+clusters. It only gets an offset that hides any one of its rows, if that is the smaller offset.
 """
 
 import functools
@@ -118,6 +121,26 @@ def _compute_roots(values: Sharing, plan: SeedingPlan) -> Sharing:
     return (find_positive(values[:, None] - limits, plan.potential_bits) @ steps)[:, 0]
 
 
+def compute_large_cluster_amplitudes(source_counts: Sharing, large_cluster_size: int, plan: SeedingPlan) -> Sharing:
+    """Return amplitudes[point]. Below `large_cluster_size` it is that of one row, which exceeds that of every cell."""
+    program, bit_counts = source_counts.program, range(1, plan.get_large_cluster_amplitude(0).bit_length() + 1)
+    amplitudes, program.stage = np.array(list(map(plan.get_large_cluster_amplitude, bit_counts))), "offsets"
+    sizes = np.maximum(1 << np.array(bit_counts[:-1]), large_cluster_size)
+    limits = generate_constants(program, PRIME_FIELD, lambda: sizes - 1)
+    steps = generate_constants(program, PRIME_FIELD, lambda: -np.diff(amplitudes)[:, None])
+    return int(amplitudes[0]) - (find_positive(source_counts[:, None] - limits, COMPARABLE_BITS) @ steps)[:, 0]
+
+
+def _choose_smaller_offsets(terms: Sharing, points: Sharing, large_amplitudes: Sharing, plan: SeedingPlan) -> Sharing:
+    """Return terms[point, feature + amplitude + count], with one row at the point where that has the smaller offset."""
+    program, bit_count = points.program, (plan.get_large_cluster_amplitude(1) * plan.row_count).bit_length()
+    gains = reshare(terms[:, -2] - large_amplitudes * terms[:, -1])
+    is_smaller, program.stage = find_positive(gains, bit_count)[:, None], "offsets"
+    ones = encode_constant(program, PRIME_FIELD, 1, len(points), 1)
+    large_terms = concatenate([points * plan.offset_divisor, large_amplitudes[:, None], ones], axis=1)
+    return terms + reshare(is_smaller * (large_terms - terms))
+
+
 def _derive_key(sample: Sharing, key_points: Sharing | None, plan: SeedingPlan) -> Sharing:
     """Return the cipher's embedded key[word, bit, 1], which is equal in all lanes.
 
@@ -180,7 +203,13 @@ def _divide_and_reflect(numerators: Sharing, counts: Sharing, plan: SeedingPlan)
 
 
 def perturb_points(
-    sample: Sharing, state: SeedingState, indexes: range, plan: SeedingPlan, job_row_count: int, is_reseeding: bool
+    sample: Sharing,
+    state: SeedingState,
+    indexes: range,
+    plan: SeedingPlan,
+    job_row_count: int,
+    is_reseeding: bool,
+    large_amplitudes: Sharing | None = None,
 ) -> Sharing:
     """Return the centers[point, feature], without the dropped bits, of the seed points with `indexes`.
 
@@ -201,8 +230,10 @@ def perturb_points(
     roots, program.stage = _compute_roots(squares, plan).reshape(3, -1), "offsets"
     products = (roots[0] * (roots[1] + 3) + roots[2])[:, None], (roots[1] * roots[2])[:, None]
     terms = reshare(concatenate([*products, own_points * counts[:, None] - sums], axis=1))
-    amplitudes = reshare((1 - is_shrunk) * terms[:, 0] + is_shrunk * terms[:, 1])
-    shifts = is_shrunk[:, None] * terms[:, 2:] * (1 << OFFSET_BITS)
+    amplitudes = (1 - is_shrunk) * terms[:, 0] + is_shrunk * terms[:, 1]
+    numerators = sums * plan.offset_divisor + is_shrunk[:, None] * terms[:, 2:] * (1 << OFFSET_BITS)
+    terms = concatenate([reshare(concatenate([numerators, amplitudes[:, None]], axis=1)), counts[:, None]], axis=1)
+    if large_amplitudes is not None:
+        terms = _choose_smaller_offsets(terms, own_points, large_amplitudes, plan)
     factors = _derive_factors(sample, points if is_reseeding else None, indexes, plan)
-    offsets = reshare(shifts + amplitudes[:, None] * factors)
-    return _divide_and_reflect(sums * plan.offset_divisor + offsets, counts[:, None], plan)
+    return _divide_and_reflect(terms[:, :-2] + reshare(terms[:, -2:-1] * factors), terms[:, -1:], plan)

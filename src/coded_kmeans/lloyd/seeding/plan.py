@@ -29,6 +29,8 @@ OFFSET_BITS = 14
 """Each coordinate of an offset is the difference of two random integers of this many bits."""
 ROOT_BITS = 3
 """The leading bits of a square root that an offset's amplitude depends on."""
+LARGE_CLUSTER_OFFSET_BITS = 4
+"""The offset of a mean of c rows reaches the range of a coordinate times `2**(this - c.bit_length())`."""
 DISTANCE_RATIO = 3
 """Of a seed point's gap to its neighbors' squared distances, of its ball to its gap, and within a widened cell."""
 MINIMUM_NEIGHBOR_COUNT, WIDENED_ROWS_PER_NEIGHBOR = 4, 256
@@ -148,6 +150,11 @@ class SeedingPlan:
         if job_row_count <= 2 * self.row_count:
             return MINIMUM_WIDENED_ROW_COUNT
         return 0 if is_reseeding else 1
+
+    def get_large_cluster_amplitude(self, count_bits: int) -> int:
+        """Return an amplitude that hides any row in a mean whose row count has `count_bits` bits."""
+        scaled_range = self.offset_divisor << self.coordinate_bits + LARGE_CLUSTER_OFFSET_BITS
+        return (scaled_range >> OFFSET_BITS + count_bits) + 1
 
     def list_roots(self) -> NDArray[np.int64]:
         """Return the ascending integers of at most ROOT_BITS significant bits whose squares fit a potential."""

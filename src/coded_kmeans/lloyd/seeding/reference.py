@@ -165,8 +165,12 @@ def perturb_points(
     points: NDArray[np.int64],
     job_row_count: int,
     is_reseeding: bool = False,
+    large_counts: NDArray[np.int64] | None = None,
 ) -> NDArray[np.int64]:
-    """Return the quantized initial center of each of the quantized seed `points`."""
+    """Return the quantized initial center of each of the quantized seed `points`.
+
+    `large_counts` are those of the source's large clusters, and 0 for the other centers.
+    """
     if parameters.seeding_version == 1:
         return points
     plan = SeedingPlan(parameters, len(sample))
@@ -188,6 +192,10 @@ def perturb_points(
         if len(cell):
             error_root, count_root, gap_root = map(_compute_root, (error, len(cell), len(cell) * gap))
             amplitude = count_root * gap_root if is_shrunk else error_root * (count_root + 3) + gap_root
+            if large_counts is not None and large_counts[index]:
+                large_amplitude = plan.get_large_cluster_amplitude(int(large_counts[index]).bit_length())
+                if large_amplitude * len(cell) < amplitude:
+                    cell, amplitude = point[None], large_amplitude
             divisor = len(cell) * plan.offset_divisor
             numerators = cell.sum(axis=0) * plan.offset_divisor + amplitude * factors[index]
             if is_shrunk:
