@@ -230,3 +230,24 @@ def test_update_starts_again_after_the_loss_of_its_first_part(monkeypatch):
     with start_recovery_cluster() as cluster:
         cluster.finish_job(cluster.create_job(), "a")
     assert lost_names
+
+
+@pytest.mark.parametrize("task_type", [SeedTask, PerturbTask, AssignTask])
+def test_result_of_a_start_is_recomputed_if_only_an_absent_worker_could_repair_it(monkeypatch, task_type):
+    async def remove_shares_and_run(driver, ready, attempt, policy):
+        names = [name for name in ready.task.inputs if "/rows" not in name]
+        if isinstance(ready.task, task_type) and names and not removed_names:
+            removed_names.append(names[0])
+            for worker in cluster.workers[:4]:
+                cluster.scheduler.call_later(0, worker.kill)
+            for worker, disk in zip(cluster.workers[:3], cluster.disks, strict=False):
+                cluster.scheduler.call_later(0.1, disk.objects.pop, names[0], None)
+                cluster.scheduler.call_later(0.2, worker.start)
+        return await run_attempt(driver, ready, attempt, policy)
+
+    removed_names, run_attempt = [], GroupDriver._run_attempt
+    with start_recovery_cluster() as cluster:
+        expected_centers = run_job_with_tied_uploads(cluster, [30])[0]
+        monkeypatch.setattr(GroupDriver, "_run_attempt", remove_shares_and_run)
+        assert run_job_with_tied_uploads(cluster, [30])[0] == expected_centers
+    assert removed_names

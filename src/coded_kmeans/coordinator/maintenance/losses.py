@@ -72,8 +72,7 @@ def _list_unreachable_results(context: Context, progress: JobProgress, reporting
         if (mask := masks[progress.live_objects[name].group_index]).bit_count() >= group.quorum
         and (mask & locations.get(name, 0)).bit_count() < group.minimum_sender_count
     }
-    results = progress.list_unusable_results(unreachable_names)
-    return [each for each in results if each.key.kind in ("assign", "part", "gather", "update", "scatter")]
+    return progress.list_unusable_results(unreachable_names)
 
 
 async def find_unreachable_results(context: Context, progress: JobProgress) -> list[TaskResult]:
