@@ -36,6 +36,8 @@ STALL_SECONDS = 8.0
 """How long an attempt may go without progress when waiting cannot help, for example after a lost message."""
 PAUSED_STALL_SECONDS = 60.0
 """The same when a silent member may still resume and deliver what the others are waiting for."""
+BROKEN_LINK_STALL_SECONDS = 4.0
+"""Replaces STALL_SECONDS if the attempt includes both ends of a broken link, and a new one would not."""
 DEGRADED_DECAY_RATE = 0.5
 """An attempt whose own members lack a quorum for under a third of the time is kept."""
 TAKEOVER_SECONDS = 1.5
@@ -112,6 +114,7 @@ class AttemptState:
         self._arbiter = Arbiter(group, load, build_mask(plan.task.targets) if isinstance(plan.task, RepairTask) else 0)
         self.finished = self.failed = 0
         self.awaits_centers = isinstance(plan.task, AssignTask) and plan.task.centers is None
+        self.has_avoidable_link = False
         self._ticked_at = now
         self._progress = -1
         self._timeout_fraction = self._degraded_seconds = self._collection_seconds = 0.0
@@ -209,7 +212,8 @@ class AttemptState:
         else:
             # The time spent waiting for a silent member must not exhaust the shorter timeout when that member resumes.
             can_waiting_help = live & ~tick.responsive and self._has_quorums(live & tick.responsive)
-            timeout_seconds = self._timeout_factor * (PAUSED_STALL_SECONDS if can_waiting_help else STALL_SECONDS)
+            stall_seconds = BROKEN_LINK_STALL_SECONDS if self.has_avoidable_link else STALL_SECONDS
+            timeout_seconds = self._timeout_factor * (PAUSED_STALL_SECONDS if can_waiting_help else stall_seconds)
             self._timeout_fraction += elapsed_seconds / timeout_seconds
         # The running workers form a quorum only together with some that have left this attempt or were omitted. Under
         # rotating pauses such an attempt advances by one hop per rotation, and a new one would not wait at all.

@@ -5,6 +5,7 @@ An agreement that includes both ends of a broken link can lose both of them, so 
 
 import asyncio
 import math
+from collections import Counter
 from collections.abc import Collection
 
 from coded_kmeans.coordinator.scheduling.retry_policy import Slack
@@ -18,9 +19,22 @@ AVOIDANCE_SECONDS = 60.0
 class BrokenLinks:
     def __init__(self, registry: WorkerRegistry) -> None:
         self._registry, self._loop, self._expiry_time = registry, asyncio.get_running_loop(), -math.inf
+        self._stall_counts: Counter[int] = Counter()
+        """For each worker, the attempts that have stalled without it. It may be the healthy end of its link."""
+
+    def record_stall(self, omitted: Collection[int]) -> None:
+        self._stall_counts.update(omitted)
+        self.start_avoidance()
 
     def start_avoidance(self) -> None:
         self._expiry_time = self._loop.time() + AVOIDANCE_SECONDS
+
+    @property
+    def is_avoiding(self) -> bool:
+        return self._loop.time() <= self._expiry_time
+
+    def has_broken_link(self, workers: Collection[int]) -> bool:
+        return any(self._find_missing_peers(workers).values())
 
     def _find_missing_peers(self, workers: Collection[int]) -> dict[int, set[int]]:
         missing_peers: dict[int, set[int]] = {index: set() for index in workers}
@@ -39,7 +53,7 @@ class BrokenLinks:
 
         Omitting one of `optional_workers` uses no margin. Nobody is omitted if the margins do not suffice.
         """
-        if self._loop.time() > self._expiry_time:
+        if not self.is_avoiding:
             return set(), slacks
         missing_peers, remaining, omitted = self._find_missing_peers(workers), slacks, set[int]()
         while counts := {index: len(peers - omitted) for index, peers in missing_peers.items() if peers - omitted}:
@@ -48,7 +62,7 @@ class BrokenLinks:
             ]
             if not candidates:
                 return set(), slacks
-            omitted.add(chosen := max(candidates, key=counts.__getitem__))
+            omitted.add(chosen := max(candidates, key=lambda index: (counts[index], -self._stall_counts[index])))
             del missing_peers[chosen]
             remaining = [_remove_worker(slack, chosen) for slack in remaining]
         if omitted:

@@ -110,6 +110,8 @@ class GroupDriver:
         for key in [key for key, task in self._running.items() if key not in ready or task.done()]:
             self._running.pop(key).cancel()
         self._cancel_outdated_tasks(ready)
+        for key, attempt in self._attempts.items():
+            attempt.state.has_avoidable_link = key in ready and self._has_avoidable_link(ready[key], attempt)
         stalled_job_ids = {key.job_id for key in self._context.stalls}
         for key, task in sorted(ready.items(), key=lambda item: item[0].job_id in stalled_job_ids):
             if key in self._waiting and self._has_capacity(key, ready) and self._has_quorums(task):
@@ -171,8 +173,7 @@ class GroupDriver:
         ready = await self._wait_for_centers(ready)
         await self._wait_for_quorum(ready)
         assert isinstance(ready.task, AssignTask) and ready.task.centers
-        members = itertools.compress(attempt.plan.workers, attempt.plan.incarnations)
-        if not self._avoid_broken_links(ready)[0].isdisjoint(members) and (task := self._running.get(ready.key)):
+        if self._has_avoidable_link(ready, attempt) and (task := self._running.get(ready.key)):
             logger.info("%s: early batch cancelled, because it includes both ends of a failed link", ready.key)
             task.cancel()
             return
@@ -273,6 +274,13 @@ class GroupDriver:
             workers, slacks, sorted(set(workers).difference(*(each.workers for each in slacks)))
         )
 
+    def _has_avoidable_link(self, ready: ReadyTask, attempt: Attempt) -> bool:
+        """Return whether `attempt` includes both ends of a broken link, of which a new attempt would omit one."""
+        if not (self._links.is_avoiding and self._avoid_broken_links(ready)[0]):
+            return False
+        members = itertools.compress(attempt.plan.workers, attempt.plan.incarnations)
+        return self._links.has_broken_link(self._context.registry.get_responsive_workers(list(members)))
+
     def _has_quorums(self, ready: ReadyTask) -> bool:
         return all(slack.margin >= 0 for slack in self._get_slacks(ready))
 
@@ -371,7 +379,7 @@ class GroupDriver:
                     return
                 logger.warning("%s: attempt abandoned: %s", key, outcome.reason)
                 if outcome.kind == "stalled":
-                    self._links.start_avoidance()
+                    self._links.record_stall(disconnected)
                 elif outcome.kind == "lost":
                     self._divider.record_loss(ready, loss_count := loss_count + 1)
                     if is_validation and loss_count % LOSS_COUNT == 0:

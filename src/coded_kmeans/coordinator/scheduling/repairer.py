@@ -312,7 +312,7 @@ class GroupRepairer:
             await self._store_consistency(task, group, is_inconsistent=True)
         logger.warning("repair abandoned: %s", outcome.reason)
         if outcome.kind == "stalled":
-            self._links.start_avoidance()
+            self._links.record_stall(disconnected)
         verdict = await self._faults.handle_failure(policy, outcome, slacks, omitted, group, task.element_counts)
         if validation and policy.inconsistent_count >= FULL_SWEEP_COUNT and self._is_blocked(validation):
             context.stalls[validation.key] = Stall(True, outcome.reason)
