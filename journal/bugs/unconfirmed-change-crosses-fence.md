@@ -9,8 +9,8 @@ State: fixed. Harm: lost data.
   creations and seals, and a worker was trusted without the fence's record or before a quorum had reported.
 - **Fix:** Every epoch gets a fence before its first confirmation, and deletions respect it. A fence follows only a generation that is on a quorum,
   and a job's records go only to workers that hold the generation. The first version lacked these two rules, so the numbers of a lost branch could
-  win. If Q members hold the latest generation, a reconciliation trusts no other member. By reading, a delayed record can still arrive in the
-  milliseconds between a worker's report and its fence.
+  win. If Q members hold the latest generation, a reconciliation trusts no other member. That left
+  [a delayed record](record-arrives-between-report-and-fence.md) and [a returning disk](returned-disk-trusted-without-quorum.md).
 - **Cost:** One permanent record and two more round trips to the workers for the first change after each start or outage of the store. Not timed.
 - **Test:** `tests/simulation/test_unconfirmed_changes.py`. Each function was seen to fail without its fix.
   The tester's scripts pass on real processes.

@@ -7,11 +7,12 @@ from coded_kmeans.cluster import launcher
 from coded_kmeans.errors import UnavailableError
 from tests.cluster.test_etcd_members import FiveHosts
 from tests.simulation.recovery import ROWS, start_recovery_cluster
+from tests.simulation.test_fences import upgrade_and_restore
 from tests.simulation.test_unconfirmed_changes import back_up_metadata, restore_metadata
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the change may have been confirmed without copies")
-def test_snapshot_without_a_generation_number_undoes_no_later_receipt():
+def test_snapshot_undoes_no_receipt_that_an_earlier_release_has_repeated():
     with start_recovery_cluster() as cluster:
         job_id = cluster.create_job()
         with cluster.stop_machines(cluster.workers):
@@ -20,7 +21,7 @@ def test_snapshot_without_a_generation_number_undoes_no_later_receipt():
             snapshot = replace(back_up_metadata(cluster), generation_number=0, fence_id="")
             cluster.restart_coordinators(cluster.empty_store)
         cluster.upload_rows(job_id, "a")
-        restore_metadata(cluster, snapshot)
+        upgrade_and_restore(cluster, snapshot)
         assert [each.holder for each in cluster.get_status(job_id).uploads] == ["a"]
 
 

@@ -81,6 +81,8 @@ class StoreRecord(Message, frozen=True):
     name: str
     generation_number: int
     """A worker that knows a later generation refuses the message."""
+    digest_message_count: int = 0
+    """The RecordDigests received on this connection. A worker that has sent more does not store a generation."""
 
 
 class ReadRecord(Message, frozen=True):

@@ -90,12 +90,18 @@ class RecordStore:
         if generation_number < (latest := max((*self._generation_numbers, *pending_numbers), default=0)):
             raise RefusedError(f"a coordinator uses generation {generation_number}, and the worker knows {latest}")
 
-    async def store_record(self, message: StoreRecord, data: Buffer) -> None:
+    async def store_record(self, message: StoreRecord, data: Buffer, count_digest_messages: Callable[[], int]) -> None:
+        """A generation makes the other copies trusted, so it is stored only if its sender has compared all of them."""
         job_id, kind, _ = parse_object_name(name := message.name)
         if name in self._pending_names or self._get_digest(name) is not None:
             return
+        earlier_writes = list(self._pending_names.values()) if kind == "generation" else []
         self._pending_names[name] = asyncio.Event()
         try:
+            for event in earlier_writes:
+                await event.wait()
+            if kind == "generation" and count_digest_messages() != message.digest_message_count:
+                return
             async with self._locks.setdefault(name if job_id == CLUSTER_SCOPE else job_id, asyncio.Lock()):
                 if kind != "revocation":
                     self._check_generation(message.generation_number)

@@ -64,6 +64,7 @@ logger = logging.getLogger(__name__)
 class _CoordinatorLink:
     connection: Connection
     incarnation: bytes = field(default_factory=lambda: secrets.token_bytes(8))
+    digest_message_count: int = 0
     adopted_incarnation: bytes | None = None
     """That of the plans in JoinAttempt messages."""
 
@@ -71,6 +72,7 @@ class _CoordinatorLink:
         return incarnation in (self.incarnation, self.adopted_incarnation)
 
     def send(self, message: WorkerMessage, payload: Buffer = b"") -> None:
+        self.digest_message_count += isinstance(message, RecordDigests)
         self.connection.send(msgspec.msgpack.encode(message), payload)
         if self.connection.queued_bytes > MAXIMUM_BACKLOG_BYTES:
             self.connection.close()
@@ -236,7 +238,8 @@ class Worker:
             case ConnectPeers():
                 self._mesh.maintain(message.worker_indexes)
             case StoreRecord() if is_record_name(message.name):
-                self._tasks.create_task(_log_disk_error(self._records.store_record(message, payload)))
+                operation = self._records.store_record(message, payload, lambda: link.digest_message_count)
+                self._tasks.create_task(_log_disk_error(operation))
                 self._network.peer_certificates.add_revocations(list_revocation_ids([message.name]))
             case ReadRecord():
                 self._tasks.create_task(_log_disk_error(self._send_record(link, message.name)))

@@ -108,7 +108,11 @@ class RequestHandler:
                 await self._confirmation.confirm_change(job_id)
             case CreateJob(job_id) | WithdrawUpload(job_id) | ChangeJob(job_id) | ExtendJob(job_id), _:
                 await self._confirm_job_change(job_id)
-            case AddRevocations(waits_for_copies=True) | ReplaceWorker() | ReadmitWorker(), _:
+            case ReplaceWorker(), _:
+                await self._confirmation.confirm_change(CLUSTER_SCOPE)
+                await self._recovery.fence_absent_workers(self._confirmation.confirm_generation)
+                await self._confirmation.confirm_generation()
+            case AddRevocations(waits_for_copies=True) | ReadmitWorker(), _:
                 await self._confirmation.confirm_change(CLUSTER_SCOPE)
 
     async def _confirm_job_change(self, job_id: str) -> None:

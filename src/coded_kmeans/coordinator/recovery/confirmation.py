@@ -10,6 +10,7 @@ from typing import TypeAlias
 
 from msgspec.structs import replace
 
+from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.records import (
     CLUSTER_SCOPE,
     JobRecord,
@@ -17,7 +18,6 @@ from coded_kmeans.api.records import (
     compute_digest,
     decode_record,
     encode_record,
-    format_generation_name,
 )
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
@@ -93,10 +93,12 @@ class Confirmation:
             await self._record_report(progress)
 
     async def confirm_generation(self) -> None:
-        """Raise UnavailableError unless Q workers of each group know which workers are unverified."""
-        publisher, name = self._publisher, format_generation_name(self._context.view.generation.number)
+        """Raise UnavailableError unless Q workers of each group hold the generation and the placement."""
+        publisher = self._publisher
         records = {
-            each: record for each, record in publisher.table.get_records(CLUSTER_SCOPE).items() if each.name == name
+            version: record
+            for version, record in publisher.table.get_records(CLUSTER_SCOPE).items()
+            if parse_object_name(version.name)[1] in ("generation", "placement")
         }
         if publisher.count_copies(CLUSTER_SCOPE, records) < self._context.cluster.group.quorum:
             await self.confirm_change(CLUSTER_SCOPE)

@@ -37,7 +37,7 @@ def select_placement(
         is_stored = _extends_placement(stored, placement)
         # S members may have missed a confirmed placement, and S may have lost it. An empty disk is no evidence.
         lacking_count = max(context.count_members(sum(generation_masks) & ~holders, placement))
-        if lacking_count < context.read_quorum or (is_stored and not is_outdated):
+        if (holders and lacking_count < context.read_quorum) or (is_stored and not is_outdated):
             has_latest_generation = bool(holders & sum(generation_masks[:1]))
             ranks[placement] = has_latest_generation, sum(context.count_members(holders, placement)), is_stored
     selected = Placement.create_initial(context.cluster)

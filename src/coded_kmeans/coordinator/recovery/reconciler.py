@@ -16,6 +16,7 @@ from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.record_versions import RecordVersion
 from coded_kmeans.api.records import CLUSTER_SCOPE, decode_record
 from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.recovery.fences import RecordMasks, fetch_latest_fence
 from coded_kmeans.coordinator.recovery.record_merge import JobMerge, Votes, Writes, merge_cluster
 from coded_kmeans.coordinator.recovery.record_reader import RecordReader
 from coded_kmeans.coordinator.recovery.record_table import RecordTable
@@ -38,6 +39,10 @@ from coded_kmeans.mpc.runtime.messages import build_mask
 logger = logging.getLogger(__name__)
 
 
+def _restrict_masks(masks: RecordMasks, workers: int) -> RecordMasks:
+    return {version: mask & workers for version, mask in masks.items() if mask & workers}
+
+
 class Reconciler:
     def __init__(self, context: Context, table: RecordTable) -> None:
         self._context, self._table = context, table
@@ -50,12 +55,16 @@ class Reconciler:
         return min(self._context.count_members(workers, placement)) >= self._context.cluster.group.quorum
 
     async def can_reconcile(self, reporting: int) -> bool:
-        """Return whether the mask has Q members of each group, in the store's placement or in one that it lacks."""
+        """Return whether the mask has Q members of each group, in the store's placement or in one that may win."""
         if self._has_quorums(reporting):
             return True
+        numbers = (number for number, _, holders in self._table.iterate_generations() if holders & reporting)
+        is_outdated = max(numbers, default=0) > self._context.view.generation.content_number
+        if is_outdated and self._has_quorums(reporting, Placement.create_initial(self._context.cluster)):
+            return True
         for version, difference in self._table.list_differences(CLUSTER_SCOPE).items():
-            holders = self._table.get_holders(version) & reporting
-            if holders and difference != "superseded" and parse_object_name(version.name)[1] == "placement":
+            holders = self._table.get_holders(version) & reporting if is_outdated or difference != "superseded" else 0
+            if holders and parse_object_name(version.name)[1] == "placement":
                 if version not in self._placements:
                     data = await self._reader.fetch_record(version, holders)
                     self._placements[version] = decode_record(data, Placement)
@@ -94,24 +103,42 @@ class Reconciler:
                     if self._has_quorums(holders & reporting):  # Another member's volume may predate that generation.
                         current_workers = holders | build_mask(view.placement.spare_workers)
             trusted = reporting & current_workers & self._table.get_trusted_workers(previous)
-            votes = {
-                scope: {version: mask & trusted for version, mask in each.items() if mask & trusted}
-                for scope, each in masks.items()
-            }
-            stored_number = generation.number if generation.snapshot_number is None else generation.snapshot_number
-            has_other_fence = stored_number == previous.number and generation.fence_id != previous.fence_id
-            is_outdated = stored_number > 0 and (stored_number < previous.number or has_other_fence)
-            if (merged_jobs := await self._merge_records(votes, reporting, fence, is_outdated)) is not None:
+            votes = {scope: _restrict_masks(each, trusted) for scope, each in masks.items()}
+            accepted, cluster_masks = dict(votes), _restrict_masks(masks.get(CLUSTER_SCOPE, {}), reporting)
+            if latest_fence := await fetch_latest_fence(self._reader, cluster_masks):
+                for scope, each in votes.items():
+                    accepted[scope] = latest_fence.remove_unconfirmed_records(context, scope, each)
+            if stored_number := generation.content_number:
+                has_other_fence = stored_number == previous.number and generation.fence_id != previous.fence_id
+                is_outdated = stored_number < previous.number or has_other_fence
+            else:
+                is_outdated = latest_fence is not None or self._has_later_records(votes)
+            if (merged_jobs := await self._merge_records(accepted, reporting, fence, is_outdated)) is not None:
                 # An absent spare stays trusted: it may hold a replacement that the reporting workers have missed.
                 trusted |= build_mask(view.placement.spare_workers) & ~connected
                 trusted &= ~await self._find_outvoted_workers(merged_jobs, votes.get(CLUSTER_SCOPE, {}))
-                await self._activate_generation(
-                    replace(generation, number=previous.number + 1, fence_count=0, snapshot_number=None), trusted, fence
-                )
+                for scope, each in votes.items():
+                    for version in each.keys() - accepted[scope].keys():
+                        trusted &= ~each[version] if self._table.is_divergent(scope, [version]) else -1
+                generation = replace(generation, fence_count=0, spare_count=None, snapshot_number=None)
+                await self._activate_generation(replace(generation, number=previous.number + 1), trusted, fence)
         finally:
             renewal.cancel()
             with contextlib.suppress(UnavailableError, TimeoutError):
                 await asyncio.wait_for(catalog.store.revoke_lease(lease), RENEWAL_SECONDS)
+
+    def _has_later_records(self, masks: Mapping[str, RecordMasks]) -> bool:
+        """Return whether 2 S + 1 members of a group hold a record of a job that the store lacks.
+
+        A release before 0.4.0 sent all pending records together. So the store that sent it lacked whatever they lack.
+        """
+        context = self._context
+        return any(
+            self._table.is_divergent(job_id, [version])
+            for job_id in masks.keys() - {CLUSTER_SCOPE}
+            for version, holders in masks[job_id].items()
+            if max(context.count_members(holders)) >= context.read_quorum
+        )
 
     async def _renew_lease(self, lease: int) -> None:
         while True:

@@ -43,6 +43,8 @@ class Recovery:
         self._next_scan_time = self._next_deletion_time = 0.0
         self._epoch: object = None
         self._fenced_epoch: object = None
+        self._increased_epoch: object = None
+        """The last epoch in which this coordinator has written any fence."""
         self._fence_lock = asyncio.Lock()
         self._reports: weakref.WeakKeyDictionary[WorkerLink, asyncio.Future[bytes]] = weakref.WeakKeyDictionary()
         self._compared_workers = self._compared_count = 0
@@ -176,36 +178,43 @@ class Recovery:
         return {GENERATION_KEY: self._context.view.generation_revision}
 
     async def fence_absent_workers(self, confirm_generation: Callable[[], Awaitable[None]]) -> None:
-        """Once per epoch, increase the generation number, and mark the workers that have not reported as unverified.
+        """Increase the generation number, and mark the workers that have not reported as unverified.
 
         No quorum reveals a rollback of unconfirmed changes. Their copies on an absent worker, in the network or in a
         snapshot must not undo a later change. A fence follows only a generation that `confirm_generation` has found on
-        a quorum, so no number that a rollback removes exceeds the next one.
+        a quorum, so no number that a rollback removes exceeds the next one. Each epoch therefore needs two increases,
+        of which the first may be an activation. Each new placement needs a fence too.
         """
         context, view = self._context, self._context.view
         async with self._fence_lock:
-            while self._fenced_epoch != (epoch := view.epoch):
-                await self._wait_for_reports()
-                await self._compare_records(counts_all_reports=True)
+            reported_epoch = None
+            while self._fenced_epoch != view.epoch or view.generation.spare_count != len(view.placement.spare_workers):
+                if reported_epoch != (epoch := view.epoch):
+                    reported_epoch = epoch
+                    await self._wait_for_reports()
+                    await self._compare_records(counts_all_reports=True)
                 await self.check_reports(context.cluster.group.quorum, needs_every_group=True)
-                revision = view.generation_revision
+                revision, placement = view.generation_revision, view.placement
                 await confirm_generation()
-                if (view.epoch, view.generation_revision) != (epoch, revision):
+                if (view.epoch, view.generation_revision, view.placement) != (epoch, revision, placement):
                     continue
-                generation, placement = view.generation, view.placement
-                workers = {index for _, index in placement.former_members} - set(generation.unverified_workers)
-                absent = workers.union(*placement.groups).difference(iterate_mask(self._compared_workers))
-                if needs_fence := bool(absent) or self._reconciler.activation_epoch != epoch:
-                    generation = replace(
-                        generation,
-                        number=generation.number + 1,
-                        fence_count=generation.fence_count + 1,
-                        fence_id=secrets.token_hex(8),
-                        unverified_workers=tuple(sorted(absent.union(generation.unverified_workers))),
-                    )
-                conditions = {GENERATION_KEY: view.generation_revision}
-                if not needs_fence or await context.catalog.write(conditions, {GENERATION_KEY: generation}):
-                    self._fenced_epoch = epoch
+                generation = view.generation
+                workers = {index for _, index in placement.former_members}.union(*placement.groups)
+                absent = workers.difference(iterate_mask(self._compared_workers))
+                generation = replace(
+                    generation,
+                    number=generation.number + 1,
+                    fence_count=generation.fence_count + 1,
+                    fence_id=secrets.token_hex(8),
+                    previous_fence_id=generation.fence_id,
+                    spare_count=len(placement.spare_workers),
+                    unverified_workers=tuple(sorted(absent.union(generation.unverified_workers))),
+                )
+                if await context.catalog.write({GENERATION_KEY: revision}, {GENERATION_KEY: generation}):
+                    if epoch in (self._increased_epoch, self._reconciler.activation_epoch):
+                        self._fenced_epoch = epoch
+                    self._increased_epoch = epoch
+                await view.refresh()
 
     @property
     def is_in_progress(self) -> bool:

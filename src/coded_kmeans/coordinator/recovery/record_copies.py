@@ -10,6 +10,7 @@ from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.record_versions import RecordVersion, get_record_scope
 from coded_kmeans.api.records import CLUSTER_SCOPE, Commit, Manifest, Seal, encode_record
 from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.recovery.fences import create_generation_copy
 from coded_kmeans.coordinator.recovery.record_table import ExpectedRecords, RecordTable
 from coded_kmeans.coordinator.state.catalog import Generation
 from coded_kmeans.coordinator.state.cluster.registry import WorkerLink
@@ -103,13 +104,13 @@ class RecordPublisher:
         generation_holders = self._get_cluster_record_holders("generation")
         for version in versions:
             name, record, payload = version.name, records[version], b""
-            receivers = workers & ~self.table.get_holders(version)
+            receivers, is_generation = workers & ~self.table.get_holders(version), isinstance(record, Generation)
             is_incomplete |= bool(receivers)
             if receivers and parse_object_name(name)[1] != "revocation":
                 receivers &= ~build_mask(context.view.generation.unverified_workers)
             if receivers and get_record_scope(name) != CLUSTER_SCOPE:
                 receivers &= generation_holders  # After a rollback, a number that no worker holds is used again.
-            if receivers and isinstance(record, Generation):  # It makes a reconciliation trust the other copies.
+            if receivers and is_generation:  # It makes a reconciliation trust the other copies.
                 for holders in self.table.find_divergent_scopes().values():
                     receivers &= ~holders
             if receivers and isinstance(record, Commit):  # A commit must never lie beside another seal.
@@ -118,11 +119,14 @@ class RecordPublisher:
                     seal_holders = self.table.get_holders(seal)
                 receivers &= seal_holders
             for link in map(context.registry.links.__getitem__, iterate_mask(receivers)):
-                times = self._resend_times.setdefault(link, {})
-                if times.get(name, 0) <= now and link.connection.queued_bytes < MAXIMUM_RECORD_BACKLOG_BYTES:
-                    payload = payload or encode_record(record)
-                    link.send_record(StoreRecord(name, context.view.generation.number), payload)
-                    times[name] = now + RESEND_SECONDS
+                times, count = self._resend_times.setdefault(link, {}), link.digest_message_count
+                key = f"{name}:{count}" if is_generation else name  # A generation with an earlier count is ignored.
+                if times.get(key, 0) <= now and link.connection.queued_bytes < MAXIMUM_RECORD_BACKLOG_BYTES:
+                    payload = payload or encode_record(
+                        create_generation_copy(context.view) if is_generation else record
+                    )
+                    link.send_record(StoreRecord(name, context.view.generation.number, count), payload)
+                    times[key] = now + RESEND_SECONDS
         return is_incomplete
 
     def publish_pending_records(self, workers: int, scope: str) -> None:

@@ -44,7 +44,7 @@ was never confirmed. A conflicting or missing one may have been confirmed, and r
 _DIVERGENCES = ("conflicting", "missing")
 
 
-def _create_version(name: str, record: object) -> RecordVersion:
+def create_version(name: str, record: object) -> RecordVersion:
     return RecordVersion(name, compute_copy_digest(name, encode_record(record)))
 
 
@@ -111,7 +111,7 @@ class RecordTable:
             records[format_generation_name(view.generation.number)] = view.generation
         if view.placement != Placement.create_initial(self._context.cluster):
             records[format_placement_name(len(view.placement.spare_workers))] = view.placement
-        return {_create_version(name, record): record for name, record in records.items()}
+        return {create_version(name, record): record for name, record in records.items()}
 
     def get_holders(self, version: RecordVersion) -> int:
         return self._context.registry.record_masks.get(get_record_scope(version.name), {}).get(version, 0)
@@ -127,7 +127,7 @@ class RecordTable:
         """Return a mask. A worker receives a generation's record only after its other copies have been verified."""
         trusted, name = ~build_mask(generation.unverified_workers), format_generation_name(generation.number)
         for number, version, holders in self.iterate_generations() if generation.unverified_workers else ():
-            if number > generation.number or version == _create_version(name, generation):
+            if number > generation.number or version == create_version(name, generation):
                 trusted |= holders
         return trusted
 

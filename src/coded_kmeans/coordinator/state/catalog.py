@@ -142,8 +142,17 @@ class Generation(msgspec.Struct, frozen=True):
     """The increases of `number` since the activation. Each has only added `unverified_workers`."""
     fence_id: str = ""
     """Distinguishes a fence from one with the same `number` that a rollback has removed."""
+    previous_fence_id: str = ""
+    """For a fence, the `fence_id` of generation `number` - 1."""
+    spare_count: int | None = None
+    """For a fence, that of the placement which Q workers of each group held before it."""
     snapshot_number: int | None = None
     """From a restore until the activation: the `number` at the backup, or 0 for an earlier release's snapshot."""
+
+    @property
+    def content_number(self) -> int:
+        """The `number` under which the store's jobs and placement were written."""
+        return self.number if self.snapshot_number is None else self.snapshot_number
 
     @property
     def activation_number(self) -> int:

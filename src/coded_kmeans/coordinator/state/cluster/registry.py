@@ -57,6 +57,7 @@ class WorkerLink:
     """The least difference between the local monotonic clock and that of a heartbeat."""
     objects: set[str] = field(default_factory=set)
     record_digests: dict[str, str] = field(default_factory=dict)
+    digest_message_count: int = 0
     record_reads: dict[str, asyncio.Future[bytes]] = field(default_factory=dict)
     largest_record_bytes: int = 0
     deletion_cursors: dict[str, str] = field(default_factory=dict)
@@ -203,6 +204,7 @@ class WorkerRegistry:
                     self._object_change_counts.update(name.partition("/")[0] for name in (*added, *message.removed))
                 self._remove_digests(link, message.removed)
             case RecordDigests():
+                link.digest_message_count += 1
                 self._remove_digests(link, message.digests)
                 link.record_digests |= {sys.intern(name): sys.intern(each) for name, each in message.digests.items()}
                 self._update_record_masks(link, message.digests, is_added=True)
