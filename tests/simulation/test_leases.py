@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from coded_kmeans.api.tasks import AssignTask
-from coded_kmeans.coordinator.state.catalog import LEASE_PREFIX
+from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, LEASE_PREFIX, Generation
 from coded_kmeans.coordinator.state.cluster.leases import LEASE_SECONDS
 from coded_kmeans.worker.attempt import WorkerAttempt
 from tests.simulation.recovery import start_recovery_cluster
@@ -80,8 +80,11 @@ def test_batch_outlasts_a_change_that_follows_a_stall_with_an_absent_worker(batc
         cluster.coordinators[0].loop.pause()
         cluster.advance_time(STALL_SECONDS)
         cluster.coordinators[0].loop.resume()
+        earlier_number = cluster.read_record(GENERATION_KEY, Generation).number
         cluster.create_job()
-        assert cluster.count_copies("generation-2") == 5
+        generation = cluster.read_record(GENERATION_KEY, Generation)
+        assert generation.number > earlier_number and generation.unverified_workers == (5,)
+        assert cluster.count_copies(f"generation-{generation.number}") == 5
         cluster.assert_result(job_id, "a")
         assert has_result(cluster, attempt_id)
 
