@@ -35,3 +35,7 @@ class MissedCutoffError(RefusedError):
 
 class UnavailableError(CodedKMeansError):
     """A peer or quorum did not answer. The outcome is unknown and the request may be retried."""
+
+
+class ExpiredRevisionError(UnavailableError):
+    """The coordinator cannot exclude a rollback of the store since the request's revision. The copy had no effect."""

@@ -24,6 +24,8 @@ class Revision(Message, frozen=True):
 
     generation_id: Annotated[str, msgspec.Meta(max_length=64)]
     number: int
+    epoch_id: Annotated[str, msgspec.Meta(max_length=64)] = ""
+    """The coordinator that has read it, and that coordinator's period without a possible rollback of the store."""
 
 
 class GetRevision(Message, frozen=True):

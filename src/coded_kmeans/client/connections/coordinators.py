@@ -16,11 +16,13 @@ from coded_kmeans.client.connections.peers import Peer, generate_backoff_delays
 from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.errors import (
     CodedKMeansError,
+    ExpiredRevisionError,
     PermissionDeniedError,
     RefusedError,
     StaleRequestError,
     UnavailableError,
 )
+from coded_kmeans.net.rpc import RpcClient
 
 FAILOVER_SECONDS = 1.0
 """A request that is unanswered after this time is also sent to the next coordinator."""
@@ -144,11 +146,28 @@ class _CoordinatorCall(Generic[R]):
     async def _call_once(self, coordinator: Peer) -> R | CodedKMeansError:
         """Return the coordinator's answer, which may be a refusal. Raise if there is none."""
         rpc_client = await coordinator.connect()
-        self._sent_count += 1
         try:
-            response, _ = await rpc_client.call(self._request, self._response_type)
+            with contextlib.suppress(ExpiredRevisionError):
+                return await self._send_request(rpc_client)
+            await self._renew_revision(rpc_client)
+            return await self._send_request(rpc_client)
         except UnavailableError:
             raise
         except CodedKMeansError as error:
             return error
+
+    async def _send_request(self, rpc_client: RpcClient) -> R:
+        self._sent_count += 1
+        try:
+            response, _ = await rpc_client.call(self._request, self._response_type)
+        except ExpiredRevisionError:
+            self._sent_count -= 1
+            raise
         return response
+
+    async def _renew_revision(self, rpc_client: RpcClient) -> None:
+        """The number never increases, so an earlier copy that has taken effect still makes this one stale."""
+        current, _ = await rpc_client.call(GetRevision(), Revision)
+        if isinstance(self._request, OrderedRequest) and (first := self._request.revision):
+            renewed = Revision(first.generation_id, min(first.number, current.number), current.epoch_id)
+            self._request = replace(self._request, revision=renewed)

@@ -21,6 +21,7 @@ from coded_kmeans.coordinator.recovery.reconciler import Reconciler
 from coded_kmeans.coordinator.recovery.record_table import RecordTable
 from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, JOB_PREFIX, TOMBSTONE_PREFIX
 from coded_kmeans.coordinator.state.cluster.registry import WorkerLink
+from coded_kmeans.coordinator.state.request_fences import check_request_epoch
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
 
@@ -171,11 +172,13 @@ class Recovery:
 
     async def fence_write(self, values: Mapping[str, bytes | None]) -> dict[str, int]:
         """Return the further conditions of a transaction, or raise UnavailableError if it may not change jobs now."""
-        if not any(key.startswith((JOB_PREFIX, TOMBSTONE_PREFIX)) for key in values):
-            return {}
-        is_deletion = any(key.startswith(TOMBSTONE_PREFIX) for key in values)
-        await self.check_reports(0 if is_deletion else self._context.cluster.group.quorum, needs_every_group=True)
-        return {GENERATION_KEY: self._context.view.generation_revision}
+        context, conditions = self._context, {}
+        if any(key.startswith((JOB_PREFIX, TOMBSTONE_PREFIX)) for key in values):
+            is_deletion = any(key.startswith(TOMBSTONE_PREFIX) for key in values)
+            await self.check_reports(0 if is_deletion else context.cluster.group.quorum, needs_every_group=True)
+            conditions[GENERATION_KEY] = context.view.generation_revision
+        check_request_epoch(context, values)
+        return conditions
 
     async def fence_absent_workers(self, confirm_generation: Callable[[], Awaitable[None]]) -> None:
         """Increase the generation number, and mark the workers that have not reported as unverified.

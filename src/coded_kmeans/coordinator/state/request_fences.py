@@ -2,28 +2,36 @@
 
 A client reads the store's revision before it first sends a change. Every change, even one that finds nothing to do,
 writes its subject's fence key. A request is stale once that key is newer than the revision in the request.
+
+A rollback can remove fence keys and repeat revisions without a reconciliation. A revision therefore permits a write
+only at the coordinator that has read it, and in the same epoch. A client that still waits renews it.
 """
 
+from collections.abc import Mapping
 from dataclasses import dataclass, replace
 
 from coded_kmeans.api.messages import Revision
 from coded_kmeans.api.objects import compute_token
+from coded_kmeans.api.records import encode_record
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.audit import Records
 from coded_kmeans.coordinator.state.catalog import TOMBSTONE_PREFIX, VERSION_KEY
-from coded_kmeans.errors import StaleRequestError
+from coded_kmeans.errors import ExpiredRevisionError, StaleRequestError
+
+REQUEST_PREFIX = "request/"
+"""The value of a fence key is the `epoch_id` of the request that has written it."""
 
 
 def format_fence_prefix(job_id: str) -> str:
-    return f"request/job/{job_id}/"
+    return f"{REQUEST_PREFIX}job/{job_id}/"
 
 
 def format_name_fence_key(job_name: str) -> str:
-    return f"request/name/{job_name}"
+    return f"{REQUEST_PREFIX}name/{job_name}"
 
 
 def format_worker_fence_key(worker_index: int) -> str:
-    return f"request/worker/{worker_index}"
+    return f"{REQUEST_PREFIX}worker/{worker_index}"
 
 
 @dataclass(frozen=True)
@@ -34,24 +42,35 @@ class RequestFence:
     key: str
     conditions: dict[str, int]
     is_stale: bool
+    epoch_id: str
 
     def create_records(self) -> Records:
         """Return what the request's transaction must write, under `conditions`."""
         if self.is_stale:
             raise StaleRequestError("another request or a recovery of the metadata has followed this request's start")
-        return {self.key: True}
+        return {self.key: self.epoch_id}
 
     async def block_earlier_requests(self) -> bool:
         """For a request that needs no change. Return False if it must decide again."""
         return self.is_stale or bool(await self.context.catalog.write(self.conditions, self.create_records()))
 
 
+def check_request_epoch(context: Context, values: Mapping[str, bytes | None]) -> None:
+    """Call this directly before the transaction that writes `values`."""
+    for key, value in values.items():
+        if value and key.startswith(REQUEST_PREFIX) and value != encode_record(context.view.epoch_id):
+            raise ExpiredRevisionError(
+                "the request's revision is from another coordinator, or precedes an interruption of the metadata store"
+            )
+
+
 async def read_request_fence(context: Context, key: str, revision: Revision | None) -> RequestFence:
-    _, key_revision = await context.catalog.read(key, bool)
+    epoch_id, entry = revision.epoch_id if revision else context.view.epoch_id, await context.catalog.store.get(key)
+    key_revision = entry.revision if entry else 0
     is_stale = revision is not None and (
         key_revision > revision.number or revision.generation_id != context.view.generation.generation_id
     )
-    return RequestFence(context, key, {key: key_revision}, is_stale)
+    return RequestFence(context, key, {key: key_revision}, is_stale, epoch_id)
 
 
 async def read_job_fence(
@@ -65,5 +84,6 @@ async def read_job_fence(
 
 
 async def read_revision(context: Context) -> Revision:
-    generation_id, entry = context.view.generation.generation_id, await context.catalog.store.get(VERSION_KEY)
-    return Revision(generation_id, entry.revision if entry else 0)
+    generation_id, epoch_id = context.view.generation.generation_id, context.view.epoch_id
+    entry = await context.catalog.store.get(VERSION_KEY)
+    return Revision(generation_id, entry.revision if entry else 0, epoch_id)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import secrets
 import sys
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
@@ -55,7 +56,7 @@ class MetadataView:
     ) -> None:
         self._cluster, self._catalog, self.peer_certificates = cluster, catalog, peer_certificates
         self._count_interruptions = count_interruptions
-        self._lock = asyncio.Lock()
+        self._instance_id, self._lock = secrets.token_hex(8), asyncio.Lock()
         self._started_read_count = self._last_completed_read = 0
         self.changed = ChangeSignal()
         self.version: int | None = None
@@ -81,6 +82,11 @@ class MetadataView:
     def epoch(self) -> tuple[int, int]:
         """Changes whenever the store may have been replaced."""
         return self.reset_count, self._count_interruptions()
+
+    @property
+    def epoch_id(self) -> str:
+        """Identifies `epoch` among those of all coordinators and their restarts."""
+        return "-".join((self._instance_id, *map(str, self.epoch)))
 
     @property
     def shows_jobs(self) -> bool:
