@@ -187,3 +187,27 @@ def test_change_in_an_earlier_release_snapshot_applies_unless_the_workers_contin
             for upload in cluster.get_status(job.job_id).uploads
         ]
         assert sorted(holders) == (["a", "b"] if has_later_upload else [])
+
+
+@pytest.mark.parametrize("source", ["worker", "snapshot"])
+@pytest.mark.parametrize("group_size", [4, 6])
+def test_reconciliations_whose_generations_reach_no_quorum_undo_no_later_receipt(group_size, source):
+    with start_recovery_cluster(group_size=group_size) as cluster:
+        job_id, snapshot = cluster.create_job(), None
+        with ExitStack() as stack:
+            for disk in cluster.disks[1:]:
+                stack.enter_context(disk.enter_state("read-only"))
+            send_unconfirmed_request(cluster, *create_request("withdraw_upload", job_id))
+            for _ in range(3):
+                cluster.restart_coordinators(cluster.empty_store)
+                cluster.advance_time(3)
+                if cluster.read_record(GENERATION_KEY, Generation).state == "active":
+                    snapshot = back_up_metadata(cluster)
+            cluster.workers[0].kill()
+            cluster.restart_coordinators(cluster.empty_store)
+        cluster.upload_rows(job_id, "a")
+        if source == "worker":
+            cluster.workers[0].start()
+        else:
+            restore_metadata(cluster, snapshot)
+        assert_job_is_unchanged(cluster, job_id)

@@ -28,6 +28,7 @@ ObjectKind: TypeAlias = Literal[
     "job",
     "manifest",
     "generation",
+    "ballot",
     "placement",
     "tombstone",
     "revocation",

@@ -29,7 +29,7 @@ CLUSTER_SCOPE = "cluster"
 """Takes the job id's position in the names of the records that outlast every job."""
 _RECORD_NAME_PATTERN = re.compile(
     r"[0-9a-f]{16}/(commit-\d+|job-\d+|manifest-[0-9a-f]{32}|staging-[0-9a-f]{32}-[0-9a-f]{16}-[0-9a-f]{32})"
-    r"|cluster/(generation-\d+|placement-\d+|tombstone-[0-9a-f]{16}|revocation-[0-9a-f]{32}"
+    r"|cluster/(generation-\d+|ballot-\d+|placement-\d+|tombstone-[0-9a-f]{16}|revocation-[0-9a-f]{32}"
     r"|readmission-\d+-[0-9a-f]{16})"
 )
 
@@ -309,6 +309,10 @@ def format_manifest_name(job_id: str, upload: Manifest | Withdrawal) -> str:
 
 def format_generation_name(number: int) -> str:
     return format_object_name(CLUSTER_SCOPE, "generation", number)
+
+
+def format_ballot_name(generation_number: int) -> str:
+    return format_object_name(CLUSTER_SCOPE, "ballot", generation_number)
 
 
 def format_placement_name(spare_count: int) -> str:

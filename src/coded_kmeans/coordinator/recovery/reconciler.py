@@ -12,10 +12,12 @@ from typing import cast
 
 from msgspec.structs import replace
 
+from coded_kmeans.api.control import StoreRecord
 from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.record_versions import RecordVersion
-from coded_kmeans.api.records import CLUSTER_SCOPE, decode_record
+from coded_kmeans.api.records import CLUSTER_SCOPE, decode_record, encode_record, format_ballot_name
 from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.recovery.confirmation import COPY_TIMEOUT_SECONDS
 from coded_kmeans.coordinator.recovery.fences import RecordMasks, fetch_latest_fence
 from coded_kmeans.coordinator.recovery.record_merge import JobMerge, Votes, Writes, merge_cluster
 from coded_kmeans.coordinator.recovery.record_reader import RecordReader
@@ -33,6 +35,7 @@ from coded_kmeans.coordinator.state.catalog import (
     encode_records,
 )
 from coded_kmeans.coordinator.state.cluster.leases import LEASE_SECONDS, RENEWAL_SECONDS
+from coded_kmeans.coordinator.waiting import wait_until
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.mpc.runtime.messages import build_mask
 
@@ -121,11 +124,32 @@ class Reconciler:
                     for version in each.keys() - accepted[scope].keys():
                         trusted &= ~each[version] if self._table.is_divergent(scope, [version]) else -1
                 generation = replace(generation, fence_count=0, spare_count=None, snapshot_number=None)
-                await self._activate_generation(replace(generation, number=previous.number + 1), trusted, fence)
+                ballots = Votes(cluster_masks, {}).list_versions("ballot")
+                await self._store_ballot(number := max([previous.number, *(int(suffix) for suffix, _ in ballots)]))
+                await self._activate_generation(replace(generation, number=number + 1), trusted, fence)
         finally:
             renewal.cancel()
             with contextlib.suppress(UnavailableError, TimeoutError):
                 await asyncio.wait_for(catalog.store.revoke_lease(lease), RENEWAL_SECONDS)
+
+    async def _store_ballot(self, number: int) -> None:
+        """Raise UnavailableError unless Q workers of each group hold generation `number`, or a ballot for it.
+
+        As with a fence, no activation that is lost can then exceed the next one. A ballot makes no worker trusted.
+        """
+        registry, ballot = self._context.registry, RecordVersion(format_ballot_name(number), "")
+
+        def has_copies() -> bool:
+            holders = self._table.get_holders(ballot)
+            for each_number, _, each_holders in self._table.iterate_generations():
+                holders |= each_holders if each_number == number else 0
+            return self._has_quorums(holders)
+
+        if number and not has_copies():
+            for link in registry.links.values():
+                link.send_record(StoreRecord(ballot.name, number), encode_record(True))
+            if not await wait_until(has_copies, COPY_TIMEOUT_SECONDS):
+                raise UnavailableError(f"too few workers have stored record {ballot.name} for the reconciliation")
 
     def _has_later_records(self, masks: Mapping[str, RecordMasks]) -> bool:
         """Return whether 2 S + 1 members of a group hold a record of a job that the store lacks.

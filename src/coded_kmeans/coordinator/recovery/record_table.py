@@ -135,6 +135,8 @@ class RecordTable:
         view = self._context.view
         if kind == "placement":  # Each replacement uses up a spare.
             return _compare_numbers(-int(suffix), -len(view.placement.spare_workers))
+        if kind == "ballot" and int(suffix) <= view.generation.number:
+            return "superseded"
         return _compare_numbers(int(suffix), view.generation.number) if kind == "generation" else "missing"
 
     def _classify_record(self, version: RecordVersion) -> Difference:
