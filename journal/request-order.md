@@ -22,3 +22,23 @@ A live client whose request is stale reads a new revision and repeats it, since 
 The first version kept the keys under `data/<job>/`, where the simulation requires every record to be written once. They now have their own prefix.
 
 Cost, by count: one more round trip and one read per change, and one write for a change that had none.
+
+## Rollbacks
+
+"A recovery starts a new generation" was not enough: a rollback that loses no record of the workers needs none, and
+[revived delayed requests](bugs/rollback-revives-delayed-cancel.md). These options were compared by reasoning.
+
+| Option | Result |
+|---|---|
+| A random value in the fence key instead of a revision | It covers repeated revisions, but not the lost key of a request that changed nothing. |
+| A record on the workers for each request that changes nothing | It covers only that lost key, and a holder could add records without a limit. |
+| A reconciliation after every possible rollback | Every error of the store would cancel all attempts, and every failover would report an unknown outcome. |
+| The revision names its coordinator's epoch | Chosen. A delayed copy has no client that could renew it. |
+
+A renewal keeps the generation and takes the lower of the two numbers. With the new number, a request could take effect twice. With the old one, a
+duplicate of the renewed request could follow a later request whose revision repeats. The epoch is checked directly before the transaction, because a
+coordinator can be paused inside a request.
+
+It assumes that the coordinator notices the rollback: by a lower version, an error of the store or 5 s without a response. A file that is overwritten in
+place passes if that coordinator never reads the lower version. The later request and the rollback must then both fall into one pause of under 5 s, or other
+writes must restore the version between two polls, 50 ms apart.
