@@ -39,6 +39,6 @@ A renewal keeps the generation and takes the lower of the two numbers. With the 
 duplicate of the renewed request could follow a later request whose revision repeats. The epoch is checked directly before the transaction, because a
 coordinator can be paused inside a request.
 
-It assumes that the coordinator notices the rollback: by a lower version, an error of the store or 5 s without a response. A file that is overwritten in
-place passes if that coordinator never reads the lower version. The later request and the rollback must then both fall into one pause of under 5 s, or other
-writes must restore the version between two polls, 50 ms apart.
+This needs a coordinator that notices every rollback of a write that it has seen. Comparing versions [did not](bugs/later-writes-conceal-rollback.md).
+One assumption remains: if the later request and its rollback both fall between two of that coordinator's reads, the store has the same bytes as without them.
+Reads are 50 ms apart, and an error or a gap of 5 s starts a new epoch. So it takes a SQLite file that is overwritten in place during a shorter pause.

@@ -10,3 +10,4 @@ State: fixed. Harm: lost data.
   record. The generation itself would have made unverified workers trusted. Reusing a number would have let a lost generation tie with a confirmed one.
 - **Cost:** Such a reconciliation takes one more round trip, and waits for Q writable disks. Until then no job can be deleted.
 - **Test:** `tests/simulation/test_fences.py::test_reconciliations_whose_generations_reach_no_quorum_undo_no_later_receipt` failed before the fix, and passes.
+  So did a script on processes, with the returning worker.

@@ -10,4 +10,4 @@ State: fixed. Harm: lost data.
   a rollback of the same volume.
 - **Cost:** Each fence's permanent copy has an entry per job, with the upload ids of those that have not succeeded.
 - **Test:** `tests/simulation/test_fences.py::test_returning_volume_undoes_no_receipt_while_another_worker_is_down` failed before the fix,
-  and passes.
+  and passes. So did a script on processes. An independent, model-run test of the operator's tools found it too, and its script passes.

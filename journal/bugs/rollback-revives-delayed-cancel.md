@@ -9,4 +9,5 @@ State: fixed. Harm: lost data.
 - **Fix:** For every ordered request, a revision permits a write only at the coordinator and in the epoch that have read it. A client that still
   waits renews it. [request-order.md](../request-order.md#rollbacks) has the alternatives, and the assumption that remains.
 - **Cost:** Two more round trips for a change that moves to another coordinator, or crosses an interruption of the store. Not timed.
-- **Test:** All 8 cases of `tests/simulation/test_delayed_requests.py` failed before the fix, and pass.
+- **Test:** All 8 cases of `tests/simulation/test_delayed_requests.py` failed before the fix, and pass. A script with a proxy showed both causes on processes
+  before the fix, and neither after it.

@@ -10,4 +10,4 @@ State: fixed. Harm: lost data.
   outdated store's only if a worker holds it.
 - **Cost:** One permanent record and round trip per replacement. Not timed.
 - **Test:** `tests/simulation/test_fences.py::test_unconfirmed_replacements_of_most_members_undo_no_later_receipt` failed before the fix,
-  and passes. Not repeated on real processes.
+  and passes. So did a script on processes, with the returning spares.

@@ -105,3 +105,43 @@ def test_revisions_that_repeat_after_a_rollback_revive_no_earlier_request(monkey
             cluster.run_until(duplicate.done)
             duplicate.exception()
         assert calls and cluster.read_job(job_id).state == "cancelled"
+
+
+@pytest.mark.parametrize("is_own_write", [False, True])
+def test_rollback_that_later_writes_conceal_revives_no_earlier_request(monkeypatch, is_own_write):
+    with start_recovery_cluster(coordinator_count=2) as cluster:
+        job_id, holder = cluster.create_job(), cluster.client_machines["a"]
+        for coordinator in cluster.coordinators:  # Each writes its fences.
+            with cluster.block_links([holder], [coordinator]):
+                cluster.upload_rows(job_id, "a")
+        resume_request = delay_request(cluster, monkeypatch, "arrival")
+        with cluster.block_links([holder], cluster.coordinators[1:]), pytest.raises(UnavailableError):
+            cluster.call("a", "withdraw_upload", job_id, "rows")
+        saved = cluster.save_store()
+        with cluster.block_links([holder], [cluster.coordinators[is_own_write]]):
+            cluster.upload_rows(job_id, "a")
+        cluster.advance_time(0.5)
+        cluster.load_store(saved)
+        for _ in range(100):
+            cluster.database.transact({}, {"version": b""}, None)
+        cluster.advance_time(2)
+        resume_request()
+        assert [each.holder for each in cluster.get_status(job_id).uploads] == ["a"]
+
+
+def test_withdrawal_that_a_concealed_rollback_removes_is_not_confirmed_without_its_effect():
+    with start_recovery_cluster() as cluster:
+        job_id = cluster.create_job()
+        cluster.advance_time(2)
+        saved = cluster.save_store()
+        with cluster.block_links(cluster.coordinators, cluster.workers):
+            task = cluster.start_call("a", "withdraw_upload", job_id, "rows")
+            cluster.run_until(lambda: cluster.read_job(job_id).withdrawals)
+            cluster.advance_time(0.5)
+            cluster.load_store(saved)
+            for _ in range(100):
+                cluster.database.transact({}, {"version": b""}, None)
+            cluster.advance_time(0.5)
+            assert not task.done()
+        cluster.run_until(task.done)
+        assert not task.exception() and not cluster.get_status(job_id).uploads

@@ -16,6 +16,7 @@ from coded_kmeans.coordinator.state.catalog import (
     AUDIT_PREFIX,
     COORDINATOR_PREFIX,
     GENERATION_KEY,
+    HISTORY_PREFIX,
     JOB_PREFIX,
     LEASE_PREFIX,
     RECONCILER_KEY,
@@ -50,7 +51,7 @@ class Snapshot(msgspec.Struct, frozen=True):
 
 def _is_snapshot_key(key: str) -> bool:
     is_leased = key.startswith((LEASE_PREFIX, COORDINATOR_PREFIX, SKEW_PREFIX, RECONCILER_KEY))
-    return key not in (VERSION_KEY, GENERATION_KEY) and not is_leased
+    return key not in (VERSION_KEY, GENERATION_KEY) and not is_leased and not key.startswith(HISTORY_PREFIX)
 
 
 async def create_snapshot(store: MetadataStore, cluster_id: str) -> Snapshot:

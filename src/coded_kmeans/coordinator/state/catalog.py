@@ -1,5 +1,7 @@
 """The layout of the metadata store: its keys, its records and typed access to them."""
 
+import asyncio
+import secrets
 from collections.abc import Awaitable, Callable, Mapping
 from typing import Literal, NamedTuple, TypeAlias, TypeVar
 from urllib.parse import quote
@@ -21,6 +23,12 @@ WriteFence: TypeAlias = Callable[[Mapping[str, bytes | None]], Awaitable[dict[st
 
 VERSION_KEY = "version"
 """Every transaction writes it, so that one read tells whether anything has changed. It never has a lease."""
+HISTORY_PREFIX = "history/"
+"""A transaction also writes one of HISTORY_KEY_COUNT keys, and names it in the value of VERSION_KEY.
+
+That key's revision reveals the loss of the transaction, even after later writes have restored the version.
+"""
+HISTORY_KEY_COUNT = 4096
 GENERATION_KEY = "generation"
 RECONCILER_KEY = "reconciler"
 """The index of the coordinator that is reconciling, under a lease."""
@@ -198,8 +206,9 @@ class Catalog:
         self.written = ChangeSignal()
         self.written_version = 0
         """The highest revision that this process has given VERSION_KEY since the view last took it."""
-        self.written_audit_keys: list[str] = []
-        """Those that the view has yet to read. Each is unique, so later writes cannot hide its loss."""
+        self.history_revisions: dict[str, int] = {}
+        """The keys under HISTORY_PREFIX that the view has yet to check, with the revisions that they have had."""
+        self._history_index = int.from_bytes(secrets.token_bytes(2))
 
     async def read(self, key: str, record_type: type[Record]) -> tuple[Record | None, int]:
         """Return the record and its revision, or None and 0."""
@@ -250,17 +259,26 @@ class Catalog:
     ) -> int | None:
         try:
             if lease is None:
-                revision = await self.store.transact(conditions, {**values, VERSION_KEY: b""}, None)
-                self.written_version = max(self.written_version, revision or 0)
-                if revision:
-                    self.written_audit_keys += [key for key in values if key.startswith(AUDIT_PREFIX) and values[key]]
-                return revision
+                return await self._transact_with_version(conditions, values)
             # A lease applies to all keys of a transaction, and a missing VERSION_KEY means that the store was wiped.
             if revision := await self.store.transact(conditions, values, lease):
-                await self.store.transact({}, {VERSION_KEY: b""}, None)
+                await self._transact_with_version({}, {})
             return revision
         finally:
             self.written.notify()
+
+    async def _transact_with_version(
+        self, conditions: Mapping[str, int], values: Mapping[str, bytes | None]
+    ) -> int | None:
+        self._history_index += 1
+        key = f"{HISTORY_PREFIX}{self._history_index % HISTORY_KEY_COUNT}"
+        if revision := await self.store.transact(conditions, {**values, key: b"", VERSION_KEY: key.encode()}, None):
+            self.written_version, self.history_revisions[key] = max(self.written_version, revision), revision
+        return revision
+
+    async def has_lost_writes(self, history_revisions: Mapping[str, int]) -> bool:
+        entries = await asyncio.gather(*map(self.store.get, history_revisions))
+        return any(not each or each.revision < history_revisions[each.key] for each in entries)
 
     async def read_job(self, job_id: str) -> tuple[JobRecord, int]:
         job, revision = await self.read(JOB_PREFIX + job_id, JobRecord)

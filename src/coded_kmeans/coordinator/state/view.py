@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import secrets
-import sys
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
@@ -13,6 +12,7 @@ from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.records import JobRecord, Manifest, decode_record
 from coded_kmeans.coordinator.state.catalog import (
     COORDINATOR_PREFIX,
+    HISTORY_PREFIX,
     JOB_PREFIX,
     LEASE_PREFIX,
     READMISSION_PREFIX,
@@ -61,6 +61,7 @@ class MetadataView:
         self.changed = ChangeSignal()
         self.version: int | None = None
         self._highest_version = 0
+        self._version_entry: Entry | None = None
         self.placement = Placement.create_initial(cluster)
         self.generation, self.generation_revision = Generation(), 0
         self.reset_count = 0
@@ -135,23 +136,26 @@ class MetadataView:
     async def _read_changes(self) -> None:
         catalog = self._catalog
         self._highest_version, catalog.written_version = max(self._highest_version, catalog.written_version), 0
-        for key in list(catalog.written_audit_keys):
-            if not await catalog.store.get(key):
-                self._highest_version = sys.maxsize  # The store has lost a write, whatever its version.
-            catalog.written_audit_keys.remove(key)
+        history_revisions = dict(catalog.history_revisions)
         entry = await catalog.store.get(VERSION_KEY)
         version = entry.revision if entry else 0
-        if version == self.version == self._highest_version and not self._is_invalid:
+        if version == self.version == self._highest_version and entry == self._version_entry and not self._is_invalid:
             return
         self.version, self._is_invalid, invalid_job_ids = None, False, set(self._invalid_job_ids)
         # Read first: a reconciliation activates its generation after its other writes.
-        generation, generation_revision = await catalog.read_generation()
+        (generation, generation_revision), has_lost_writes = await asyncio.gather(
+            catalog.read_generation(), catalog.has_lost_writes(history_revisions)
+        )
         generation.check_cluster(self._cluster.cluster_id)
         # After a loss of metadata, revisions may repeat and an iteration may be committed with other objects.
-        if version < self._highest_version or generation.generation_id != self.generation.generation_id:
+        has_lost_writes |= version < self._highest_version
+        if has_lost_writes or generation.generation_id != self.generation.generation_id:
             self.stored_jobs, self.generation, self.generation_revision = {}, Generation(generation.generation_id), -1
             self.reset()
-        self._highest_version = version
+        self._highest_version, self._version_entry = version, entry
+        catalog.history_revisions = dict(sorted(catalog.history_revisions.items() - history_revisions.items()))
+        if entry and (key := entry.value.decode(errors="replace")).startswith(HISTORY_PREFIX):
+            catalog.history_revisions.setdefault(key, version)
         (placement, _), jobs, tombstones, (revocations, readmissions), leases, coordinators = await asyncio.gather(
             catalog.read_placement(self._cluster),
             catalog.store.get_range(JOB_PREFIX),
