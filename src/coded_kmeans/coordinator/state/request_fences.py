@@ -12,14 +12,14 @@ from dataclasses import dataclass, replace
 
 from coded_kmeans.api.messages import Revision
 from coded_kmeans.api.objects import compute_token
-from coded_kmeans.api.records import encode_record
+from coded_kmeans.api.records import decode_record
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.audit import Records
 from coded_kmeans.coordinator.state.catalog import TOMBSTONE_PREFIX, VERSION_KEY
 from coded_kmeans.errors import ExpiredRevisionError, StaleRequestError
 
 REQUEST_PREFIX = "request/"
-"""The value of a fence key is the `epoch_id` of the request that has written it."""
+"""The value of a fence key is the `epoch_id` of the request that has written it, or empty without a revision."""
 
 
 def format_fence_prefix(job_id: str) -> str:
@@ -58,14 +58,14 @@ class RequestFence:
 def check_request_epoch(context: Context, values: Mapping[str, bytes | None]) -> None:
     """Call this directly before the transaction that writes `values`."""
     for key, value in values.items():
-        if value and key.startswith(REQUEST_PREFIX) and value != encode_record(context.view.epoch_id):
+        if value and key.startswith(REQUEST_PREFIX) and decode_record(value, str) not in ("", context.view.epoch_id):
             raise ExpiredRevisionError(
                 "the request's revision is from another coordinator, or precedes an interruption of the metadata store"
             )
 
 
 async def read_request_fence(context: Context, key: str, revision: Revision | None) -> RequestFence:
-    epoch_id, entry = revision.epoch_id if revision else context.view.epoch_id, await context.catalog.store.get(key)
+    epoch_id, entry = revision.epoch_id if revision else "", await context.catalog.store.get(key)
     key_revision = entry.revision if entry else 0
     is_stale = revision is not None and (
         key_revision > revision.number or revision.generation_id != context.view.generation.generation_id
