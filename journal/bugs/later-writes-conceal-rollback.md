@@ -10,4 +10,4 @@ State: fixed. Harm: lost data.
   and of its own writes still have at least their revisions. That replaces the check of audit entries. A later write hides the loss only if it uses the same key.
 - **Cost:** One more key per transaction, and at most 4,096 empty values in the store. The further reads run concurrently with an existing one. Not timed.
 - **Test:** `test_rollback_that_later_writes_conceal_revives_no_earlier_request` and `test_withdrawal_that_a_concealed_rollback_removes_is_not_confirmed_without_its_effect`
-  in `tests/simulation/test_delayed_requests.py` failed before the fix, and pass.
+  in `tests/simulation/test_delayed_requests.py` failed before the fix, and pass. It was not shown on processes.

@@ -9,4 +9,4 @@ State: fixed. Harm: hang or crash.
   discard the attempts that finish despite the link.
 - **Cost:** Such an attempt can be repeated although it would have continued within 8 s.
 - **Test:** `tests/simulation/test_disk_faults.py::test_s_broken_links_stall_only_the_first_attempts` failed with the schedule of that change, and passed with
-  the fix alone added. It was not shown on processes.
+  the fix alone added. `tests/scheduling/test_attempt_state.py` checks the timeout. It was not shown on processes.

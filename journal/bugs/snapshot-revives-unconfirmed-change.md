@@ -10,7 +10,7 @@ State: partly fixed. Harm: lost data.
   recovered from their records, and no object is deleted before that. A snapshot without a number is treated so if the workers hold any
   fence, or 2 S + 1 of them a job's record that it lacks. The remainder is given up: a receipt that an earlier release only repeated wrote
   nothing to the workers. The snapshot and the workers then have the same bytes as after a withdrawal which that release confirmed without
-  copies, and which must apply.
+  copies, and which must apply. The current store cannot tell them apart either, because a repeated receipt has no audit entry.
 - **Cost:** No garbage is collected during a reconciliation. A change that an earlier release confirmed without copies is not restored once
   the cluster has continued without it.
 - **Test:** `tests/simulation/test_fences.py::test_snapshot_without_a_generation_number_undoes_no_later_receipt` failed before the fix, and

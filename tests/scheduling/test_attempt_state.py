@@ -111,6 +111,13 @@ def test_stall_timeout_is_longer_while_a_silent_worker_may_resume(silent, expect
     assert machine.now == pytest.approx(timeout_factor * expected_seconds, abs=3 * TICK_SECONDS)
 
 
+def test_stall_timeout_is_halved_with_an_avoidable_broken_link():
+    machine = Machine()
+    machine.state.has_avoidable_link = True
+    (failure,) = machine.run_until_instructions()
+    assert failure.kind == "stalled" and machine.now == pytest.approx(STALL_SECONDS / 2, abs=3 * TICK_SECONDS)
+
+
 def test_attempt_does_not_stall_with_progress_or_without_a_quorum_or_while_the_coordinator_is_paused():
     machine = Machine()
     assert not any(machine.tick(progress={0: count}) for count in range(1000))
