@@ -321,13 +321,21 @@ def test_other_statistics_inside_a_file_are_refused(tmp_path, function, section_
         count_rows(tmp_path, [content], "id,v,w,x,y,z")
 
 
-@pytest.mark.parametrize("function", [np.min, np.max, np.std])
+@pytest.mark.parametrize("function", [np.min, np.max, np.std, np.median])
 def test_statistics_of_a_section_of_many_blocks_are_refused(tmp_path, monkeypatch, function):
     monkeypatch.setattr(csv_records, "BLOCK_BYTES", 10_000)
     monkeypatch.setattr(csv_sections, "MAXIMUM_HEAD_VALUE_COUNT", 1000)
     content = format_sections([WIDE_ROWS[:5000]], function) + format_rows(WIDE_ROWS[5000:])
     with pytest.raises(InvalidInputError, match=r"row 5000 .*standard deviations"):
         count_rows(tmp_path, [content], "id,v,w,x,y,z")
+
+
+@pytest.mark.parametrize("row_index", [3000, 5990])
+def test_single_record_of_imputed_medians_in_a_long_file_is_read(tmp_path, monkeypatch, row_index):
+    monkeypatch.setattr(csv_records, "BLOCK_BYTES", 10_000)
+    monkeypatch.setattr(csv_sections, "MAXIMUM_HEAD_VALUE_COUNT", 1000)
+    rows = np.insert(WIDE_ROWS, row_index, np.median(WIDE_ROWS, axis=0), axis=0)
+    assert count_rows(tmp_path, [format_rows(rows)], "id,v,w,x,y,z") == 6001
 
 
 def test_imputed_medians_inside_a_file_are_read(tmp_path):

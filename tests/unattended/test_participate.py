@@ -416,6 +416,17 @@ def test_withdrawn_rows_are_recognized_under_any_name_and_order_and_in_a_later_j
         participate_and_seal(cluster, job_id, ROWS["a"][::-1])
 
 
+@pytest.mark.parametrize("other_name", [None, "loans"])
+def test_withdrawn_rows_stay_refused_after_a_night_with_another_upload(cluster, other_name):
+    job_id = cluster.create_job(name=(name := f"withdrawn-{other_name}"))
+    cluster.clients["a"].withdraw_upload(job_id, "rows")
+    cluster.admin.cancel_job(job_id)
+    cluster.clients["a"].upload(job_id := cluster.create_job(holders="b", name=name), NEW_ROWS, name=other_name)
+    cluster.admin.seal_job(job_id)
+    with pytest.raises(InvalidInputError, match="has withdrawn"):
+        participate_and_seal(cluster, cluster.create_job(holders="b", name=name))
+
+
 @pytest.mark.parametrize("replacement_count", [0, 1])
 def test_rows_that_were_uploaded_again_after_their_withdrawal_enter_a_replacement_job(cluster, replacement_count):
     job_id = cluster.create_job(name=(name := f"repeated-{replacement_count}"))

@@ -260,11 +260,11 @@ class Participation:
         return previous_jobs
 
     async def _check_rows_are_new(self, status: JobStatus, rows: ScannedRows, is_resumed: bool) -> None:
-        """An automatic restart must neither repeat the previous job's rows nor undo a withdrawal since that job."""
+        """An automatic restart must neither repeat the previous job's rows nor undo a withdrawal."""
         jobs = await self.client.list_jobs()
         earlier_jobs = _list_earlier_jobs(jobs, status)
         previous_jobs = await self._list_previous_jobs(earlier_jobs)
-        for job in jobs[min(map(jobs.index, previous_jobs[1:]), default=0) :]:
+        for job in jobs:
             cause = None
             try:
                 if job in previous_jobs and (

@@ -61,13 +61,19 @@ def compute_quantiles(rows: Values, fraction: float | Values) -> Values:
     return np.asarray(ordered[np.array([np.floor(ranks), np.ceil(ranks)], int), features].mean(axis=0))
 
 
-def compute_median_deviations(records: Values) -> Values:
+def _compute_median_deviations(records: Values) -> Values:
     """They serve as spreads, because a remote record makes no match less likely."""
     return compute_quantiles(abs(records - compute_quantiles(records, 0.5)), 0.5)
 
 
 def _estimate_probability(row: Values, statistics: Values, records: Values) -> float:
-    return estimate_match_probability(row, statistics, records, compute_median_deviations(records))
+    return estimate_match_probability(row, statistics, records, _compute_median_deviations(records))
+
+
+def estimate_inner_probability(row: Values, statistics: Values, records: Values) -> float:
+    """For a row inside a file. A sorted or drifting feature varies less within a section than within the file."""
+    spreads = np.minimum(_compute_median_deviations(records), compute_quantiles(abs(np.diff(records, axis=0)), 0.5))
+    return estimate_match_probability(row, statistics, records, spreads)
 
 
 def find_copies(row: Values, rows: Values) -> NDArray[np.bool_]:
@@ -75,12 +81,16 @@ def find_copies(row: Values, rows: Values) -> NDArray[np.bool_]:
     return np.asarray(((rows == row) | np.isnan(row)).all(axis=1))
 
 
-def has_median_ranks(row: Values, sample: Values, rank_deviation: float) -> bool:
+def count_ranks(row: Values, rows: Values) -> NDArray[np.intp]:
+    """Return, by feature, the number of values in `rows`, of those below `row`, and of those above it."""
     tolerances = ROUNDING_ERROR_UNITS * find_decimal_units(row[np.newaxis])
-    counts = np.count_nonzero(~np.isnan(sample), axis=0)
-    limits = (counts + rank_deviation * np.sqrt(counts)) / 2
-    sides = sample < row - tolerances, sample > row + tolerances
-    return all((np.count_nonzero(side, axis=0) <= limits).all() for side in sides)
+    masks = ~np.isnan(rows), rows < row - tolerances, rows > row + tolerances
+    return np.array([np.count_nonzero(each, axis=0) for each in masks])
+
+
+def has_median_ranks(row: Values, sample: Values, rank_deviation: float) -> bool:
+    counts, *side_counts = count_ranks(row, sample)
+    return bool((2 * np.max(side_counts, axis=0) <= counts + rank_deviation * np.sqrt(counts)).all())
 
 
 def create_match(row_index: int, probability: float, feature_count: int) -> Match:
@@ -113,12 +123,16 @@ class FooterSearch:
         self._tail = np.concatenate([self._tail, rows[-self._tail_row_count :]])[-self._tail_row_count :]
         self._row_count += len(rows)
 
+    def get_sample(self, row_count: int) -> Values:
+        """Return a sample of the first `row_count` rows."""
+        return self._sample[: -(-row_count // self._stride)]
+
     @np.errstate(all="ignore")
     def find_matches(self) -> list[Match]:
         matches = []
         for index in range(max(-FOOTER_ROW_COUNT, MINIMUM_TERM_COUNT - len(self._tail)), 0):
             row, preceding_rows, row_index = self._tail[index], self._tail[:index], self._row_count + index
-            sample = self._sample[: -(-row_index // self._stride)]
+            sample = self.get_sample(row_index)
             if any(find_copies(row, each).any() for each in (preceding_rows, sample)):
                 continue  # A repeated record, or one with imputed medians.
             probabilities = [

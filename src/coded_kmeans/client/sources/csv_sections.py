@@ -10,12 +10,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coded_kmeans.client.sources.csv_footers import (
-    compute_median_deviations,
+    FooterSearch,
     compute_quantiles,
     create_match,
+    estimate_inner_probability,
     find_copies,
     has_median_ranks,
 )
+from coded_kmeans.client.sources.csv_medians import DECILES_AND_MEDIAN, MedianSearch, sort_by_median_distance
 from coded_kmeans.client.sources.csv_sums import (
     EVALUATED_CANDIDATE_COUNT,
     MAXIMUM_ROUNDING_FRACTION,
@@ -27,12 +29,11 @@ from coded_kmeans.client.sources.csv_sums import (
     SECTION_TRIAL_COUNT,
     Match,
     Values,
-    estimate_match_probability,
     find_decimal_units,
 )
 
 MAXIMUM_HEAD_VALUE_COUNT = 2**19
-"""Exact medians need every row, so they are searched only among this many first values."""
+"""The first blocks are kept until they have this many values, because exact medians need every row."""
 MINIMUM_SECTION_ROW_COUNT = 2
 MAXIMUM_EVALUATION_COUNT = 8
 EXHAUSTIVE_ROW_COUNT = 64
@@ -120,11 +121,9 @@ def _list_median_indexes(rows: Values) -> Iterator[int]:
     yield from np.flatnonzero((2 * np.maximum(above_counts, below_counts) <= counts).all(axis=1)).tolist()
     start = EXHAUSTIVE_ROW_COUNT
     while start < len(rows):
-        lower, medians, upper = compute_quantiles(rows[: 2 * start], np.array([[0.1], [0.5], [0.9]]))
-        deviations = abs(rows[start : 2 * start] - medians) / np.where(upper > lower, upper - lower, np.inf)
-        is_value = ~np.isnan(deviations)
-        distances = deviations.sum(axis=1, where=is_value) / is_value.sum(axis=1) ** 2
-        for index in (start + np.argsort(distances)[:EVALUATED_CANDIDATE_COUNT]).tolist():
+        quantiles = compute_quantiles(rows[: 2 * start], DECILES_AND_MEDIAN)
+        nearest_indexes = start + sort_by_median_distance(rows[start : 2 * start], quantiles)
+        for index in nearest_indexes[:EVALUATED_CANDIDATE_COUNT].tolist():
             if has_median_ranks(rows[index], rows[:index], 0):
                 yield index
         start *= 2
@@ -134,17 +133,13 @@ def _list_medians(rows: Values) -> Iterator[Summary]:
     return ((index, compute_quantiles(rows[:index], 0.5)) for index in _list_median_indexes(rows) if index)
 
 
-def _estimate_probability(row: Values, statistics: Values, records: Values) -> float:
-    """A sorted or drifting feature varies less within a section than within the file."""
-    spreads = np.minimum(compute_median_deviations(records), compute_quantiles(abs(np.diff(records, axis=0)), 0.5))
-    return estimate_match_probability(row, statistics, records, spreads)
-
-
 class SectionSearch:
     """The search in one file. Its memory does not depend on the row count."""
 
-    def __init__(self, feature_count: int) -> None:
-        self._row_count, self._head = 0, np.empty((0, feature_count))
+    def __init__(self, feature_count: int, footers: FooterSearch) -> None:
+        """Each block must be added to `footers` first."""
+        self._row_count, self._head, self._footers = 0, np.empty((0, feature_count)), footers
+        self._medians: MedianSearch | None = None
         self._statistics = _RunningStatistics(feature_count)
         self._first_match = 1.0, 0
         """The probability and the row index of the closest match for the first section."""
@@ -153,13 +148,19 @@ class SectionSearch:
     def add_rows(self, rows: Values) -> None:
         if self._head.size < MAXIMUM_HEAD_VALUE_COUNT:
             self._head = np.concatenate([self._head, rows])
+        else:
+            self._medians = self._medians or MedianSearch(self._head, self._footers)
+            self._medians.add_rows(rows)
         probability, index = self._find_closest_match(rows, self._statistics.add_rows(rows), self._row_count)
         self._first_match = min(self._first_match, (probability, self._row_count + index))
         self._row_count += len(rows)
 
     @np.errstate(all="ignore")
-    def find_matches(self) -> list[Match]:
-        """The probabilities of consecutive sections multiply, so small sections are evidence together."""
+    def find_matches(self, blocks: Iterable[Values]) -> list[Match]:
+        """The probabilities of consecutive sections multiply, so small sections are evidence together.
+
+        `blocks` reads the file again, and is rarely consumed.
+        """
         probability, row_index = min(self._first_match, self._find_closest_match(self._head, _list_medians(self._head)))
         matches: list[Match] = []
         factor = probability
@@ -170,6 +171,8 @@ class SectionSearch:
             summaries = _RunningStatistics(rows.shape[1]).add_rows(rows)
             factor, index = self._find_closest_match(rows, chain(summaries, _list_medians(rows)))
             probability, row_index = probability * factor, row_index + 1 + index
+        if self._medians and self._medians.candidates:
+            matches += self._medians.confirm_candidates(blocks)
         return matches
 
     def _find_closest_match(self, rows: Values, summaries: Iterable[Summary], offset: int = 0) -> tuple[float, int]:
@@ -181,7 +184,7 @@ class SectionSearch:
                 find_copies(row, each).sum() > 1 for each in (records, self._head, rows)
             ):
                 continue
-            probability = _estimate_probability(row, statistics, records[~find_copies(row, records)])
+            probability = estimate_inner_probability(row, statistics, records[~find_copies(row, records)])
             matches.append((probability * (offset + index) * SECTION_TRIAL_COUNT, index))
             if len(matches) > MAXIMUM_EVALUATION_COUNT:
                 break

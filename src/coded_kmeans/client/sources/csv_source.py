@@ -18,6 +18,7 @@ from coded_kmeans.client.sources.bzip2 import Bzip2Reader
 from coded_kmeans.client.sources.csv_blocks import EMPTY_RECORD_CAUSE, BlockParser, ParsedBlock
 from coded_kmeans.client.sources.csv_header import HEAD_BYTES, check_header_levels, check_title_lines, parse_header
 from coded_kmeans.client.sources.csv_records import RecordError, RecordSplitter, is_unquoted_tsv
+from coded_kmeans.client.sources.csv_sums import Values
 from coded_kmeans.client.sources.csv_totals import TotalsCheck
 from coded_kmeans.client.sources.row_source import CsvContext, DamagedFileError
 from coded_kmeans.client.sources.tables import RowBlock, TableSource
@@ -126,12 +127,19 @@ class CsvSource(TableSource):
                 )
             context.upload_format.finish_file(self.name)
             if totals:
-                totals.finish_file()
+                totals.finish_file(self._read_rows_again())
             context.upload_totals.check_files()
         except RecordError as error:
             if not self._has_feature_names and (row_count + error.row_index == 0 or len(self.column_names) == 1):
                 error.description += "; text columns, title lines and spaces as delimiters need the job's feature_names"
             raise InvalidInputError(error.format_message(self.name, row_count)) from None
+
+    def _read_rows_again(self) -> Iterator[Values]:
+        row_count = 0
+        for block, _ in self._parse_blocks([]):
+            if block:
+                yield self._convert_batch(block[0], row_count)
+                row_count += len(block[0])
 
     def _parse_blocks(self, id_indexes: list[int]) -> Iterator[tuple[ParsedBlock | None, bool]]:
         """Yield blocks in file order. The first is parsed alone, because it usually shows the format of the others."""

@@ -4,7 +4,7 @@ Values that match more closely than chance allows are sufficient. Weaker evidenc
 often the upload's other rows have it.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import chain, takewhile
@@ -342,7 +342,7 @@ class TotalsCheck:
         self._source_name, self._text_names, self._upload = source_name, text_names, upload
         self._search, self._shapes = SumSearch(feature_count, upload.sample), RecordShapes()
         self._statistics, self._footers = FileStatistics(feature_count), FooterSearch(feature_count)
-        self._sections = SectionSearch(feature_count)
+        self._sections = SectionSearch(feature_count, self._footers)
         self._label_count, self._null_row_count, self._has_match = 0, 0, False
         self._ends_in_margin = self._ends_in_index_label = self._ends_in_whole_label = False
         self._pending_blocks: list[tuple[Values, Texts]] = []
@@ -395,7 +395,8 @@ class TotalsCheck:
             for index in (*range(end)[:EDGE_ROW_COUNT], *range(end)[-EDGE_ROW_COUNT:])
         }
 
-    def finish_file(self) -> None:
+    def finish_file(self, blocks: Iterable[Values]) -> None:
+        """`blocks` reads the file's rows again, if it is consumed."""
         if self._pending_blocks:
             self._search_pending_blocks()
         search, rows = self._search, self._edge_rows
@@ -403,7 +404,7 @@ class TotalsCheck:
         self._upload.check_matches(self._source_name, matches := search.find_edge_matches())
         statistic_matches = self._statistics.find_matches(search) + self._footers.find_matches()
         self._upload.check_matches(self._source_name, statistic_matches, _STATISTIC_CAUSE)
-        self._upload.check_matches(self._source_name, self._sections.find_matches(), _STATISTIC_CAUSE)
+        self._upload.check_matches(self._source_name, self._sections.find_matches(blocks), _STATISTIC_CAUSE)
         label_matches = {match.row_index: match for match in search.label_matches}
         for match in matches:
             row = rows[match.row_index]
