@@ -171,6 +171,13 @@ def test_ordinary_pandas_frame_is_scored(tmp_path, change_frame):
     assert save_ids(change_frame(pd.DataFrame(FEATURES | {"id": [1, 2], "note": [1, "a"]})), tmp_path) == [1, 2]
 
 
+def test_masked_value_in_a_vector_column_is_refused():
+    frame = pd.DataFrame({"vector": [np.ma.array([3.0, 4.0]), np.ma.array([1.0, 2.0], mask=[False, True])]})
+    assert next(open_sources(frame[:1])[0].read_chunks(10)).tolist() == [[3, 4]]
+    with pytest.raises(InvalidInputError, match="non-numeric"):
+        open_sources(frame)
+
+
 @pytest.mark.parametrize("subtype", [int, bool, np.uint8, float])
 def test_fill_value_of_a_sparse_pandas_column_is_a_null(subtype):
     column = pd.arrays.SparseArray([1, np.nan, 0], dtype=pd.SparseDtype(subtype, np.nan))

@@ -56,6 +56,8 @@ def _convert_pandas_frame(frame: Any) -> pa.Table:
 def _convert_objects(values: Any, from_pandas: bool) -> pa.Array:
     """pyarrow truncates some objects to the type of the others: a float16 to an integer, or a datetime to a date."""
     array = pa.array(values, from_pandas=from_pandas)
+    if pa.types.is_list(array.type) and any(map(np.ma.is_masked, values)):
+        raise ValueError("pyarrow ignores the mask of an array")
     if pa.types.is_integer(array.type.value_type if pa.types.is_list(array.type) else array.type):
         return pa.array(list(map(_convert_numpy_floats, values)), from_pandas=from_pandas)
     if pa.types.is_temporal(array.type) and any(
