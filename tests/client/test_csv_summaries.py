@@ -317,7 +317,7 @@ WIDE_ROWS = np.random.default_rng(8).lognormal(3, 1, (6000, 5)).round(2)
 def test_other_statistics_inside_a_file_are_refused(tmp_path, function, section_count, section_row_count):
     sections = np.split(WIDE_ROWS[: section_count * section_row_count], section_count)
     content = format_sections(sections, function) + format_rows(WIDE_ROWS[-9:])
-    with pytest.raises(InvalidInputError, match="standard deviations of preceding rows"):
+    with pytest.raises(InvalidInputError, match="standard deviations"):
         count_rows(tmp_path, [content], "id,v,w,x,y,z")
 
 
@@ -353,3 +353,20 @@ def test_record_with_the_mean_of_an_upload_of_sorted_parts_is_read(tmp_path):
     others = np.array([[3.17], [8.41], [19.95]])
     contents = [format_rows(rows), format_rows([*others, np.concatenate([rows, others]).mean(axis=0)])]
     assert count_rows(tmp_path, contents, "id,x") == 9004
+
+
+@pytest.mark.parametrize("function", [np.median, np.max, np.std])
+@pytest.mark.parametrize("section_count", [1, 3])
+def test_other_statistics_above_their_sections_are_refused(tmp_path, function, section_count):
+    content = format_sections(np.split(WIDE_ROWS[: 40 * section_count], section_count), function, order=-1)
+    with pytest.raises(InvalidInputError, match=r"row 0 .*standard deviations"):
+        count_rows(tmp_path, [content], "id,v,w,x,y,z")
+
+
+def test_records_that_repeat_values_of_their_account_are_read(tmp_path):
+    generator = np.random.default_rng(9)
+    account_values, other_values = generator.lognormal(3.5, 1.3, (2, 300, 4))
+    account_indexes = np.cumsum(generator.random(300) < 0.3)
+    rows = np.where(generator.random((300, 4)) < 0.3, other_values, account_values[account_indexes])
+    rows[:3] = [[81.17, 5.23, 140.91, 9.35], [7.41, 63.29, 12.07, 218.53], [81.17, 63.29, 140.91, 218.53]]
+    assert count_rows(tmp_path, [format_rows(rows)], "id,w,x,y,z") == 300

@@ -71,9 +71,14 @@ def _estimate_probability(row: Values, statistics: Values, records: Values) -> f
 
 
 def estimate_inner_probability(row: Values, statistics: Values, records: Values) -> float:
-    """For a row inside a file. A sorted or drifting feature varies less within a section than within the file."""
-    spreads = np.minimum(_compute_median_deviations(records), compute_quantiles(abs(np.diff(records, axis=0)), 0.5))
-    return estimate_match_probability(row, statistics, records, spreads)
+    """For a row inside a file, whose neighbors may be more like it than other records are.
+
+    A sorted or drifting feature has small steps, and a feature of an account repeats among that account's records.
+    """
+    steps = abs(np.diff(records, axis=0))
+    spreads = np.minimum(_compute_median_deviations(records), compute_quantiles(steps, 0.5))
+    repetition_counts = np.count_nonzero((steps == 0) & (records[1:] != 0), axis=0)
+    return estimate_match_probability(row, statistics, records, spreads, 2 * repetition_counts / len(records))
 
 
 def find_copies(row: Values, rows: Values) -> NDArray[np.bool_]:
@@ -112,7 +117,7 @@ class FooterSearch:
     def __init__(self, feature_count: int) -> None:
         self._row_count, self._stride = 0, 1
         self._tail_row_count = min(SECTION_SEARCH_ROW_COUNT, MAXIMUM_TAIL_VALUE_COUNT // feature_count)
-        self._tail = np.empty((0, feature_count))
+        self.tail = np.empty((0, feature_count))
         self._sample = np.empty((0, feature_count))
         """The rows whose index is a multiple of `_stride`."""
 
@@ -120,7 +125,7 @@ class FooterSearch:
         self._sample = np.concatenate([self._sample, rows[-self._row_count % self._stride :: self._stride]])
         while self._sample.size > MAXIMUM_SAMPLE_VALUE_COUNT and len(self._sample) > 1:
             self._sample, self._stride = self._sample[::2], 2 * self._stride
-        self._tail = np.concatenate([self._tail, rows[-self._tail_row_count :]])[-self._tail_row_count :]
+        self.tail = np.concatenate([self.tail, rows[-self._tail_row_count :]])[-self._tail_row_count :]
         self._row_count += len(rows)
 
     def get_sample(self, row_count: int) -> Values:
@@ -130,8 +135,8 @@ class FooterSearch:
     @np.errstate(all="ignore")
     def find_matches(self) -> list[Match]:
         matches = []
-        for index in range(max(-FOOTER_ROW_COUNT, MINIMUM_TERM_COUNT - len(self._tail)), 0):
-            row, preceding_rows, row_index = self._tail[index], self._tail[:index], self._row_count + index
+        for index in range(max(-FOOTER_ROW_COUNT, MINIMUM_TERM_COUNT - len(self.tail)), 0):
+            row, preceding_rows, row_index = self.tail[index], self.tail[:index], self._row_count + index
             sample = self.get_sample(row_index)
             if any(find_copies(row, each).any() for each in (preceding_rows, sample)):
                 continue  # A repeated record, or one with imputed medians.

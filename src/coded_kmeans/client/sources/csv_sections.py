@@ -157,10 +157,23 @@ class SectionSearch:
 
     @np.errstate(all="ignore")
     def find_matches(self, blocks: Iterable[Values]) -> list[Match]:
-        """The probabilities of consecutive sections multiply, so small sections are evidence together.
+        """`blocks` reads the file again, and is rarely consumed."""
+        if not self._row_count:
+            return []
+        matches = self._follow_sections() + self._find_headings()
+        if self._medians and self._medians.candidates:
+            matches += self._medians.confirm_candidates(blocks)
+        return matches
 
-        `blocks` reads the file again, and is rarely consumed.
-        """
+    def _find_headings(self) -> list[Match]:
+        """A line above its section follows it in reverse order. Only the last rows of a long file are known."""
+        rows = self._footers.tail if self._medians else self._head
+        search = SectionSearch(rows.shape[1], self._footers)
+        search.add_rows(rows[::-1])
+        return [each._replace(row_index=self._row_count - 1 - each.row_index) for each in search._follow_sections()]
+
+    def _follow_sections(self) -> list[Match]:
+        """The probabilities of consecutive sections multiply, so small sections are evidence together."""
         probability, row_index = min(self._first_match, self._find_closest_match(self._head, _list_medians(self._head)))
         matches: list[Match] = []
         factor = probability
@@ -171,8 +184,6 @@ class SectionSearch:
             summaries = _RunningStatistics(rows.shape[1]).add_rows(rows)
             factor, index = self._find_closest_match(rows, chain(summaries, _list_medians(rows)))
             probability, row_index = probability * factor, row_index + 1 + index
-        if self._medians and self._medians.candidates:
-            matches += self._medians.confirm_candidates(blocks)
         return matches
 
     def _find_closest_match(self, rows: Values, summaries: Iterable[Summary], offset: int = 0) -> tuple[float, int]:

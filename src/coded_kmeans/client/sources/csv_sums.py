@@ -156,7 +156,9 @@ def _is_imputed(row: Values, records: Values, value_probabilities: Values) -> ND
     return np.asarray(~(np.count_nonzero(records == row, axis=0) <= 2 + 10 * len(records) * value_probabilities))
 
 
-def estimate_match_probability(row: Values, statistics: Values, records: Values, spreads: Values) -> float:
+def estimate_match_probability(
+    row: Values, statistics: Values, records: Values, spreads: Values, minimum_probabilities: Values | float = 0
+) -> float:
     """Return the probability that a record is as close to `statistics` as `row` is, in every feature.
 
     Dependence is measured on ranks, because a monotonic function of a median or an extreme is one too.
@@ -164,6 +166,7 @@ def estimate_match_probability(row: Values, statistics: Values, records: Values,
     deviations, divisors = abs(row - statistics), _find_resolutions(np.vstack([records[-KEPT_ROW_COUNT:], row]))[0]
     widths = np.max([2 * deviations, divisors, _estimate_grid_steps(records)], axis=0)
     frequencies = (np.sum(abs(records - statistics) <= deviations, axis=0) - 1) / np.isfinite(records).sum(axis=0)
+    frequencies = np.maximum(frequencies, minimum_probabilities)
     is_evidence = (row != 0) & ~_is_imputed(row, np.vstack([records, row]), divisors / (2 * spreads))
     probabilities = np.where(is_evidence, np.fmin(np.maximum(widths / (2 * spreads), frequencies), 1), 1)
     columns = records[-REFERENCE_ROW_COUNT:].T

@@ -62,7 +62,7 @@ SMALL_COUNTS = 1, 2, 3
 UPLOAD_EDGE_ROW_COUNT = 3
 """This many rows at each end of a file are also compared with the rows of all files."""
 _SUM_CAUSE = "equals the mean or the sum of other rows, like a line of totals"
-_STATISTIC_CAUSE = "has the medians, extremes, variances or standard deviations of preceding rows, like a summary line"
+_STATISTIC_CAUSE = "has the medians, extremes, variances or standard deviations of other rows, like a summary line"
 _LABEL_CAUSE = "has the label of a line of totals and also its values or its missing fields"
 _SHAPE_CAUSE = "has a count, a sum or a mean of other rows and a text unlike theirs, like a trailer or a line of totals"
 _CAPTION_CAUSE = "has a word in place of an id or a date and no other text, like a line of totals"
