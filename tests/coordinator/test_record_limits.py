@@ -16,9 +16,8 @@ LARGEST_NEW_JOB_BYTES = 700_000
 
 
 def test_largest_job_record_fits_one_value():
-    withdrawals = [Withdrawal("0" * 32, "h" * 64, "0" * 32, 2**40, is_excluded=True, content_digest="0" * 32)] * (
-        WITHDRAWAL_CAPACITY + 1024
-    )
+    withdrawal = Withdrawal("0" * 32, "h" * 64, "0" * 32, 2**40, False, True, "0" * 32, "0" * 32)
+    withdrawals = [withdrawal] * (WITHDRAWAL_CAPACITY + 1024)
     assert LARGEST_NEW_JOB_BYTES + len(encode_record(withdrawals)) < MAXIMUM_VALUE_BYTES * 0.9
     assert len(encode_record([2**15] * records.MAXIMUM_BATCH_COUNT)) < MAXIMUM_VALUE_BYTES * 0.1
 

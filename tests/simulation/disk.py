@@ -14,6 +14,8 @@ DISK_STATES = ("hung", "hung writes", "read-only", "unreadable")
 class SimulatedDisk:
     """`on_write` observes the name and the data of each object that becomes durable."""
 
+    is_listing_incomplete = False
+
     def __init__(self, on_write):
         self.objects = {}
         """The data of each object, or None if its checksum is wrong."""

@@ -71,19 +71,21 @@ def test_complete_upload_of_a_cancelled_job_survives_successive_disk_losses():
         cluster.assert_result(job_id, "ab")
 
 
-def test_healthy_worker_with_a_last_share_of_a_complete_upload_is_not_replaced():
+@pytest.mark.parametrize("stopped_count", [0, 1])
+def test_healthy_worker_with_a_last_share_of_a_complete_upload_is_not_replaced(stopped_count):
     with start_recovery_cluster(spare_count=4) as cluster:
         with delay_validation(cluster, job_id := cluster.create_job()):
             cluster.call("admin", "seal_job", job_id)
-            with (
-                mock.patch.object(GroupRepairer, "_is_blocked", return_value=False),
-                pytest.raises(RefusedError, match="would lose complete uploads"),
-            ):
-                for index in range(4):
+            with mock.patch.object(GroupRepairer, "_is_blocked", return_value=False):
+                for index in range(3):
                     cluster.call("admin", "replace_worker", index)
                     cluster.advance_time(8)
+                with cluster.stop_machines(cluster.workers[5:][:stopped_count]):
+                    cluster.advance_time(5)
+                    with pytest.raises(RefusedError, match="could lose uploads"):
+                        cluster.call("admin", "replace_worker", 3)
         cluster.advance_time(8)
-        cluster.call("admin", "replace_worker", index)
+        cluster.call("admin", "replace_worker", 3)
         cluster.assert_result(job_id, "ab")
 
 

@@ -37,7 +37,7 @@ def fail_calls(monkeypatch, function_name, name, error_number):
 
     def call_or_fail(path, *arguments, **options):
         if str(path).endswith(name):
-            raise OSError(error_number, os.strerror(error_number))
+            raise OSError(error_number, os.strerror(error_number), path)
         return function(path, *arguments, **options)
 
     monkeypatch.setattr(os, function_name, call_or_fail)
@@ -209,3 +209,17 @@ def test_directory_error_is_reported_for_as_long_as_the_inventory_lacks_the_obje
 
     ObjectStore(tmp_path / "other", "worker-1").close()
     asyncio.run(exchange_volumes())
+
+
+@pytest.mark.parametrize(("name", "is_expected"), [("job", True), ("data", True), ("lost+found", False)])
+def test_unlistable_directory_counts_as_unreadable_objects(disk, tmp_path, monkeypatch, name, is_expected):
+    async def start_worker():
+        with monkeypatch.context() as faults:
+            fail_calls(faults, "scandir", name, errno.EIO)
+            store = ShareStore(disk, lambda _: None)
+            assert store.has_unreadable_objects == is_expected
+        await scan_until(store, lambda: store.names)
+        assert not store.has_unreadable_objects
+
+    (tmp_path / "data/lost+found").mkdir()
+    asyncio.run(start_worker())

@@ -439,3 +439,20 @@ def test_rows_that_were_uploaded_again_after_their_withdrawal_enter_a_replacemen
     job_id = cluster.create_job(holders="b", name=name)
     participate_and_seal(cluster, job_id, ROWS["a"])
     assert {each.holder for each in cluster.admin.get_status(job_id).uploads} == {"a", "b"}
+
+
+@pytest.mark.parametrize("is_withdrawn", [False, True])
+def test_rows_that_may_be_stale_are_refused_after_the_loss_of_the_key(cluster, monkeypatch, is_withdrawn):
+    job_id = cluster.create_job(name=(name := f"lost-key-{is_withdrawn}".lower()))
+    if is_withdrawn:
+        cluster.clients["a"].withdraw_upload(job_id, "rows")
+    else:
+        cluster.admin.seal_job(job_id)
+        cluster.admin.wait_for_job(job_id)
+        job_id = cluster.create_job(holders="b", name=name)
+    monkeypatch.setattr("coded_kmeans.client.async_client.load_fingerprint_key", lambda _: b"new key")
+    with Client(cluster.directory / "profiles/a.toml") as client:
+        options = {"on_receipt": lambda _: cluster.admin.seal_job(job_id), "timeout_seconds": TIMEOUT_SECONDS}
+        with pytest.raises(InvalidInputError, match="under another key"):
+            client.participate(job_id, ROWS["a"], **options)
+        assert_result(client.participate(job_id, NEW_ROWS, **options), job_id, NEW_ROWS)

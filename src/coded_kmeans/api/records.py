@@ -46,6 +46,7 @@ class Withdrawal(msgspec.Struct, frozen=True, omit_defaults=True):
     is_excluded: bool = False
     """The seal has removed the upload, because the job does not meet its `minimums`."""
     content_digest: str | None = None
+    key_id: str | None = None
 
     @classmethod
     def create(cls, manifest: "Manifest", is_superseded: bool = False, is_excluded: bool = False) -> "Withdrawal":
@@ -57,6 +58,7 @@ class Withdrawal(msgspec.Struct, frozen=True, omit_defaults=True):
             is_superseded,
             is_excluded,
             manifest.content_digest,
+            manifest.key_id,
         )
 
 

@@ -141,6 +141,8 @@ class UploadList(Message, frozen=True):
     """The `content_digest` of each upload that the caller has withdrawn, or else its `fingerprint`."""
     excluded_digests: tuple[str, ...] = ()
     """The same for the caller's uploads that the seal has removed."""
+    keyed_row_counts: tuple[tuple[str, int], ...] = ()
+    """The `key_id` and the row count of the caller's saved and removed uploads."""
 
 
 class WithdrawUpload(Message, frozen=True):

@@ -236,6 +236,11 @@ class Participation:
         rows, name = await self._scan_job_rows(job_id), select_upload_name(self.data, self.name)
         return not self.uploader.compute_digests(job_id, name, rows).isdisjoint(digests)
 
+    async def _has_incomparable_rows(self, job_id: str, row_count: int) -> bool:
+        """Return whether the holder's uploads to the job were made with a lost key, and one had `row_count` rows."""
+        entries, key_id = (await self._get_upload_list(job_id)).keyed_row_counts, self.uploader.compute_key_id(job_id)
+        return all(other_id != key_id for other_id, _ in entries) and any(count == row_count for _, count in entries)
+
     async def _has_saved_rows(self, jobs: list[JobStatus], job_name: str | None) -> bool:
         """Return whether one of `jobs` has the name `job_name` and a saved upload of these rows."""
         for job in jobs:
@@ -289,6 +294,13 @@ class Participation:
                     and not await self._has_saved_rows(jobs[jobs.index(job) :], status.name)
                 ):
                     cause = "this holder has withdrawn these rows from"
+                elif (
+                    job.name == status.name
+                    and (job in previous_jobs or job.withdrawal_count)
+                    and not is_resumed
+                    and await self._has_incomparable_rows(job.job_id, rows.row_count)
+                ):
+                    cause = "the rows cannot be compared with an upload of as many rows under another key to"
             except InvalidInputError as error:
                 # Otherwise that job has just been deleted, or has other features or bounds.
                 if not isinstance(error, NotFoundError) and not self._is_input_at_fault(error):

@@ -66,6 +66,8 @@ class ObjectStore:
         self._descriptor: int | None = None
         self._opened_status: os.stat_result | None = None
         """Of the directory whose lock is held and whose owner has been checked."""
+        self.is_listing_incomplete = False
+        """Whether the latest listing could not read a job's directory."""
         self._mount_point = find_mount_point(directory)
         try:
             self._open_directory()
@@ -122,11 +124,16 @@ class ObjectStore:
         return [] if self.find_directory_error() else self._list_files()
 
     def _list_files(self) -> list[str]:
-        names = (
+        errors: list[OSError] = []
+        names = [
             f"{os.path.basename(job_directory)}/{file_name}"
-            for job_directory, _, file_names in os.walk(self._directory)
+            for job_directory, _, file_names in os.walk(self._directory, onerror=errors.append)
             if os.path.dirname(job_directory) == str(self._directory)
             for file_name in file_names
+        ]
+        failed_paths = (Path(error.filename) for error in errors if error.errno != errno.ENOENT)
+        self.is_listing_incomplete = any(
+            path == self._directory or _NAME_PATTERN.fullmatch(f"{path.name}/name") for path in failed_paths
         )
         return sorted(filter(_NAME_PATTERN.fullmatch, names))
 

@@ -96,7 +96,7 @@ class ShareStore:
 
     @property
     def has_unreadable_objects(self) -> bool:
-        return bool(self._unreadable_names)
+        return bool(self._unreadable_names) or self._objects.is_listing_incomplete
 
     @property
     def mask_bytes(self) -> int:

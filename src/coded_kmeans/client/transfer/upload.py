@@ -83,7 +83,7 @@ class Uploader:
             allow_duplicate,
             self.minimums,
             has_explicit_name,
-            key_id=compute_mac(self.fingerprint_key, "key", job_id),
+            key_id=self.compute_key_id(job_id),
         )
         if not allow_duplicate and all(each.name != name for each in settings.uploads_without_digest):
             for other in settings.uploads_without_digest:
@@ -91,6 +91,9 @@ class Uploader:
                     raise InvalidInputError(request.describe_duplicate(other.name))
         layout = ShareLayout(self.session.cluster.get_group(settings.surplus_count), settings.parameters)
         return ScannedUpload(request, rows, layout)
+
+    def compute_key_id(self, job_id: str) -> str:
+        return compute_mac(self.fingerprint_key, "key", job_id)
 
     def _compute_array_name(self, job_id: str, rows: ScannedRows) -> str:
         return f"array-{compute_mac(self.fingerprint_key, 'name', job_id, rows.digests[-1])}"

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from coded_kmeans.api.control import HUNG_MESSAGE
 from coded_kmeans.api.objects import parse_object_name
 from coded_kmeans.api.records import CLUSTER_SCOPE, is_record_name
 from coded_kmeans.coordinator.context import Context
@@ -26,21 +27,19 @@ def _iterate_confirmed_objects(context: Context, group_index: int) -> Iterator[t
                 yield job_id, context.registry.location_masks.get(name, 0), needed_count
 
 
-def _list_endangered_upload_jobs(context: Context, group_index: int, worker_index: int) -> set[str]:
-    """Return the jobs with a complete upload that a repair or its validation will protect, but not without the worker.
+def _iterate_complete_objects(context: Context, group_index: int, worker_index: int) -> Iterator[tuple[str, int, int]]:
+    """The same for each segment of a complete upload whose share the worker can provide to a repair.
 
-    An upload that waits for an absent worker, or whose validation keeps failing, delays no replacement.
+    A replacement must end the wait for an absent worker or for a failing validation, so those protect no upload.
     """
-    usable, locations = build_mask(context.list_usable_workers(group_index)), context.registry.location_masks
-    return {
-        job_id
-        for job_id, progress in context.view.jobs.items()
-        for staging in progress.complete_stagings
-        if context.has_quorum(group_index) and not is_validation_failing(context, staging)
-        for name, each in list_upload_objects(progress, staging).items()
-        if (holders := locations.get(name, 0) & usable) >> worker_index & 1
-        and holders.bit_count() == count_required_shares(context, name, each)
-    }
+    link = context.registry.links[worker_index] if worker_index in context.list_usable_workers(group_index) else None
+    if link is None or link.heartbeat.write_error == HUNG_MESSAGE:
+        return
+    for job_id, progress in context.view.jobs.items():
+        for staging in (each for each in progress.complete_stagings if not is_validation_failing(context, each)):
+            for name, each in list_upload_objects(progress, staging).items():
+                if name in link.objects:
+                    yield job_id, context.registry.location_masks[name], count_required_shares(context, name, each)
 
 
 def _check_jobs_are_known(context: Context) -> None:
@@ -90,23 +89,19 @@ async def check_redundancy(context: Context, placement: Placement, worker_index:
     spares = members & ~build_mask(Placement.create_initial(context.cluster).groups[group_index])
     is_healthy = usable & worker_mask and not links[worker_index].heartbeat.write_error
     job_ids, awaited_workers = set(), 0
-    for job_id, locations, needed_count in _iterate_confirmed_objects(context, group_index):
+    objects = [(*each, True) for each in _iterate_confirmed_objects(context, group_index)]
+    objects += [(*each, False) for each in _iterate_complete_objects(context, group_index, worker_index)]
+    for job_id, locations, needed_count, is_confirmed in objects:
         possible_holders, lacking_workers = members & (locations | unknown), members & ~(locations & usable)
         if not possible_holders & worker_mask or possible_holders.bit_count() < needed_count:
             continue
         if (locations & usable & ~worker_mask).bit_count() < needed_count:
             job_ids.add(job_id)
             awaited_workers |= lacking_workers
-        elif is_healthy and (unrepaired_spares := lacking_workers & spares & usable):
+        elif is_confirmed and is_healthy and (unrepaired_spares := lacking_workers & spares & usable):
             job_ids.add(job_id)
             awaited_workers |= unrepaired_spares
     if not job_ids:
-        if is_healthy and (job_ids := _list_endangered_upload_jobs(context, group_index, worker_index)):
-            raise RefusedError(
-                f"without worker {worker_index}, group {group_index} would lose complete uploads of {len(job_ids)} "
-                f"jobs ({', '.join(sorted(job_ids)[:LISTED_JOB_COUNT])}); wait until they are validated and repaired, "
-                "then repeat the replacement"
-            )
         return conditions
     remedies = []
     if repaired_workers := awaited_workers & ~unknown:

@@ -1,6 +1,6 @@
 """What responses say about a job's uploads and lost shares. A holder sees only its own names."""
 
-from coded_kmeans.api.records import Manifest
+from coded_kmeans.api.records import Manifest, Withdrawal
 from coded_kmeans.api.upload_requests import BeginUpload, StoredUpload, UnfinishedUpload, UploadList, UploadSettings
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.progress import JobProgress
@@ -28,12 +28,14 @@ def list_own_uploads(progress: JobProgress, peer: Identity) -> UploadList:
     manifests = [each for each in progress.manifests if each.holder == peer.name]
     manifests.sort(key=Manifest.get_receipt_order)
     withdrawals = [each for each in progress.job.withdrawals if each.holder == peer.name and not each.is_superseded]
+    recorded: list[Manifest | Withdrawal] = [*manifests, *withdrawals]
     return UploadList(
         tuple(_describe_upload(each.upload_id, each) for each in manifests),
         list_unfinished_uploads(progress, peer),
         tuple(_describe_upload(each.upload_id, each.upload) for each in stagings if each.holder == peer.name),
         tuple(each.content_digest or each.fingerprint for each in withdrawals if not each.is_excluded),
         tuple(each.content_digest or each.fingerprint for each in withdrawals if each.is_excluded),
+        tuple(sorted({(each.key_id, each.row_count) for each in recorded if each.key_id})),
     )
 
 

@@ -51,7 +51,7 @@ async def withdraw_upload(context: Context, holder: str, request: WithdrawUpload
         if staging := progress.find_staging(holder, name):
             upload = staging.upload
             withdrawal = Withdrawal(staging.upload_id, holder, upload.fingerprint, upload.row_count)
-            job = job.add_withdrawal(replace(withdrawal, content_digest=upload.content_digest))
+            job = job.add_withdrawal(replace(withdrawal, content_digest=upload.content_digest, key_id=upload.key_id))
             records |= discard_staging(staging)
         if await end_stagings(context, progress, job, [staging] if staging else [], records, fence.conditions):
             return
