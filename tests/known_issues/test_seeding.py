@@ -1,21 +1,11 @@
-"""The smallest start tasks, and the limits of the perturbation."""
+"""The limits of the perturbation."""
 
 import numpy as np
 import pytest
 
-from coded_kmeans.api.tasks import PerturbTask
-from coded_kmeans.coding.group import GroupParameters
 from experiments.perturbation_quality import DATA_SETS, measure_job
-from tests.planning.test_task_memory import check_task_size
 from tests.privacy.test_seed_leaks import measure_inertia_ratio
-from tests.starts.support import create_job
 from tests.starts.test_reseeding import count_exchanged_indexes
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a task compares one center with the whole sample")
-def test_smallest_perturbation_fits_512_mib_in_a_large_group_with_one_slot():
-    task = PerturbTask(create_job(64, 64, 16).parameters, 2**15, (), "", 0, 1, None, 10**6)
-    check_task_size(GroupParameters(27, 8, 8, 2), task, 512 << 20)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the offset of a small cell is about its radius")

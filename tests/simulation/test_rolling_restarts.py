@@ -154,6 +154,14 @@ def test_sample_is_the_same_if_only_short_attempts_keep_their_quorum(monkeypatch
     assert all(undivided_counts[kind] == 1 and task_counts[kind] >= 4 for kind in kinds)
 
 
+def test_large_sort_without_surplus_answers_runs_in_parts(monkeypatch):
+    with start_recovery_cluster(group_size=4) as cluster:
+        expected_centers, undivided_counts = run_job_with_tied_uploads(cluster, (5,) * 4)
+        monkeypatch.setattr("coded_kmeans.planning.seeding.SORTED_VALUES_PER_SCORE", 0)
+        centers, task_counts = run_job_with_tied_uploads(cluster, (5,) * 4)
+    assert centers == expected_centers and undivided_counts["order"] == 1 and task_counts["order"] >= 4
+
+
 def test_seeding_has_one_result_although_the_size_of_its_tasks_changes(monkeypatch):
     def choose_part(_, ready):
         return ready.select_part(next(fractions)) if isinstance(ready.task, SeedTask) else ready

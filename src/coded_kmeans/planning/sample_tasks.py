@@ -10,7 +10,7 @@ from coded_kmeans.api.tasks import OrderTask, PackTask, SampledRows
 from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.lloyd.seeding.plan import SeedingPlan, list_tied_uploads
 from coded_kmeans.lloyd.seeding.rounds import get_sample_format
-from coded_kmeans.planning.seeding import choose_pack_column_count, choose_pair_count
+from coded_kmeans.planning.seeding import choose_order_fraction, choose_pack_column_count, choose_pair_count
 
 ORDER_PAIR_COUNT = 256
 """One task sorts several runs of equally long uploads while they have at most this many pairs in total."""
@@ -46,6 +46,7 @@ class SampleTasks:
         columns = range(get_sample_format(layout.group, self.plan).shape[1])
         step = choose_pack_column_count(layout, self.plan, batch_block_limit)
         self.pack_columns = [columns[start : start + step] for start in columns[::step]]
+        self.order_fraction = choose_order_fraction(layout, self.plan, batch_block_limit)
         self.compared_pairs: list[tuple[int, range]] = []
         """For each task that only compares: the index of the task that sorts its run, and its pairs."""
         for index, (run, *other_runs) in enumerate(self._run_groups):

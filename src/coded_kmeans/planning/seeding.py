@@ -56,6 +56,7 @@ SCORES_PER_CENTER_VALUE = 40
 """The cipher and the division of one coordinate, in each slot."""
 SCORES_PER_PAIR, PAIR_VALUES_PER_SCORE = 256, 64
 """The comparison of two uploads' samples has a fixed part, and one in proportion to the values of each."""
+SORTED_VALUES_PER_SCORE = 8
 
 
 def _count_batch_scores(layout: ShareLayout, batch_block_limit: int) -> int:
@@ -67,6 +68,17 @@ def _count_batch_scores(layout: ShareLayout, batch_block_limit: int) -> int:
 def _count_task_scores(layout: ShareLayout, batch_block_limit: int) -> int:
     """Return the size of a packing or a perturbation, in scores per slot."""
     return max(_count_batch_scores(layout, batch_block_limit) // layout.group.slot_count, MINIMUM_TASK_SCORE_COUNT)
+
+
+def batch_exceeds_smallest_tasks(layout: ShareLayout, batch_block_limit: int) -> bool:
+    """Return whether a batch is larger than one trial, one round of a reseeding, or the perturbation of one center."""
+    return _count_task_scores(layout, batch_block_limit) >= 4 * MINIMUM_TASK_SCORE_COUNT
+
+
+def choose_order_fraction(layout: ShareLayout, plan: SeedingPlan, batch_block_limit: int) -> float:
+    """Return the largest part of a sort that one task runs. Without surplus answers, a whole one can exceed 128 MiB."""
+    value_limit = SORTED_VALUES_PER_SCORE * _count_task_scores(layout, batch_block_limit)
+    return 1 if layout.group.surplus_count or plan.row_count * plan.parameters.feature_count <= value_limit else 0.25
 
 
 def choose_round_count(layout: ShareLayout, plan: SeedingPlan, batch_block_limit: int) -> int:

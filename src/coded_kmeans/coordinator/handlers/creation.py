@@ -30,6 +30,7 @@ from coded_kmeans.lloyd.parameters import SEEDING_VERSION
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
 from coded_kmeans.planning.sizing import choose_batch_block_limit, choose_segment_block_count
+from coded_kmeans.planning.start_memory import check_start_memory
 
 
 async def create_job(context: Context, creator: Identity, request: CreateJob) -> None:
@@ -94,6 +95,8 @@ async def _build_record(context: Context, creator: Identity, request: CreateJob)
             raise UnavailableError(f"too few workers of groups {missing} are responsive to confirm the initial centers")
         raise RefusedError(f"groups {missing} do not hold initial center shares of {byte_count} bytes on a quorum")
     batch_block_limit = await asyncio.to_thread(choose_batch_block_limit, cluster, parameters)
+    if not encodings:
+        await asyncio.to_thread(check_start_memory, cluster, parameters, batch_block_limit, warm_start is not None)
     segment_block_count = await asyncio.to_thread(choose_segment_block_count, layout, batch_block_limit)
     return JobRecord(
         job_id=job_id,

@@ -59,20 +59,22 @@ class SampleResults:
         names, pair_count = self._find_finished_parts(kind, number, task), count_unstored_pairs(task)
         return [name for end, name in names.items() if end > pair_count] if count_units(task) in names else []
 
-    def _select_part(self, placed: PlacedTask, names: Mapping[int, str], fraction: float) -> PlacedTask:
+    def _select_part(
+        self, placed: PlacedTask, names: Mapping[int, str], maximum_fraction: float, fraction: float
+    ) -> PlacedTask:
         task = cast(DivisibleTask, placed.task)
-        units = choose_units(task, max(names, default=0), fraction)
+        units = choose_units(task, max(names, default=0), maximum_fraction * fraction)
         comparisons = tuple(name for end, name in names.items() if end <= count_unstored_pairs(task))
         key = placed.key._replace(number=_encode_units(placed.key.number, units))
         return PlacedTask(key, placed.group_index, select_units(task, units, comparisons, self._segment_row_counts))
 
-    def find_pending_part(self, placed: PlacedTask) -> PlacedTask | None:
-        """Return `placed`, or its largest next part if some have a result, or None if it is complete.
+    def find_pending_part(self, placed: PlacedTask, maximum_fraction: float = 1) -> PlacedTask | None:
+        """Return `placed`, or its next part if some have a result or `maximum_fraction` < 1, or None if it is complete.
 
         The key depends on the finished parts, so the scheduler replaces a running task if one of them is lost.
         """
         task = cast(DivisibleTask, placed.task)
         if count_units(task) in (names := self._find_finished_parts(placed.key.kind, placed.key.number, task)):
             return None
-        select_part = functools.partial(self._select_part, placed, names)
-        return (select_part(1.0) if names else placed)._replace(select_part=select_part)
+        select_part = functools.partial(self._select_part, placed, names, maximum_fraction)
+        return (select_part(1.0) if names or maximum_fraction < 1 else placed)._replace(select_part=select_part)

@@ -286,10 +286,13 @@ class JobStart:
             task = replace(task, counts=self._list_copies().get("counts"), large_cluster_size=size)
         return self._create_task("seed", cluster_count + end, task)
 
-    def _list_first_pending(self, kind: TaskKind, tasks: Sequence[DivisibleTask]) -> list[PlacedTask]:
+    def _list_first_pending(
+        self, kind: TaskKind, tasks: Sequence[DivisibleTask], fraction: float = 1
+    ) -> list[PlacedTask]:
         """These tasks run one at a time, because lockstep tasks reserve no memory."""
         placed = (self._create_task(kind, number, task) for number, task in enumerate(tasks))
-        return list(itertools.islice(filter(None, map(self._sample_results.find_pending_part, placed)), 1))
+        parts = (self._sample_results.find_pending_part(each, fraction) for each in placed)
+        return list(itertools.islice(filter(None, parts), 1))
 
     def _iterate_seeding_tasks(self) -> Iterator[PlacedTask]:
         tasks, later_tasks = self._sample
@@ -305,7 +308,7 @@ class JobStart:
             yield from self._list_first_pending("compare", later_tasks.list_compare_tasks(extracted))
             return
         orderings = later_tasks.list_order_tasks(extracted, compared)
-        yield from self._list_first_pending("order", orderings)
+        yield from self._list_first_pending("order", orderings, later_tasks.order_fraction)
         if (ordered := self._list_outputs("order")) is not None:
             yield from self._list_first_pending("pack", later_tasks.list_pack_tasks(extracted, ordered))
 
