@@ -4,6 +4,7 @@ from contextlib import ExitStack, contextmanager
 
 import pytest
 
+from coded_kmeans.api.objects import is_staged_name
 from coded_kmeans.coordinator.maintenance.jobs import BLOCKED_TIMEOUT_SECONDS
 from coded_kmeans.errors import RefusedError
 from tests.simulation.recovery import start_recovery_cluster
@@ -29,17 +30,38 @@ def test_worker_whose_shares_may_return_is_not_replaced(state):
         cluster.assert_result(job_id, "a")
 
 
-def test_complete_upload_outlasts_absent_volumes(monkeypatch):
+@pytest.mark.parametrize("state", ["unmounted", "unreadable"])
+def test_complete_upload_outlasts_disks_that_cannot_be_read(monkeypatch, state):
     monkeypatch.setattr(
         "coded_kmeans.coordinator.maintenance.jobs.BLOCKED_TIMEOUT_SECONDS", BLOCKED_TIMEOUT_SECONDS / 60
     )
     with start_recovery_cluster() as cluster, ExitStack() as stack:
         with delay_validation(cluster, job_id := cluster.create_job()):
             cluster.call("admin", "seal_job", job_id)
-            stack.enter_context(interrupt_disks(cluster, "unmounted"))
+            stack.enter_context(interrupt_disks(cluster, state))
         cluster.advance_time(20)
         reason = cluster.get_status(job_id).reason
         stack.close()
         cluster.assert_result(job_id, "ab")
         assert "waits for workers [0, 1, 2, 3]" in reason
         assert "lost" not in reason
+
+
+def test_replacement_in_another_group_ends_no_wait_for_a_disk():
+    with start_recovery_cluster(spare_count=1, group_count=2) as cluster:
+        job_id = cluster.create_job()
+        cluster.advance_time(3)  # The staged objects of that upload are deleted.
+        with delay_validation(cluster, job_id):
+            cluster.call("admin", "seal_job", job_id)
+            first_index = next(
+                index for index, disk in enumerate(cluster.disks) if any(map(is_staged_name, disk.objects))
+            )
+            saved_objects = {disk: dict(disk.objects) for disk in cluster.disks[first_index:][:4]}
+            for disk in saved_objects:
+                disk.objects = {name: data for name, data in disk.objects.items() if not is_staged_name(name)}
+            cluster.advance_time(15)
+        cluster.call("admin", "replace_worker", (first_index + 6) % 12)
+        cluster.advance_time(5)
+        for disk, objects in saved_objects.items():
+            disk.objects |= objects
+        cluster.assert_result(job_id, "ab")

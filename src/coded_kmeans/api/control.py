@@ -152,10 +152,8 @@ class Heartbeat(Message, frozen=True):
     """The worker's monotonic clock. It distinguishes a delayed heartbeat from a wall clock that was set back."""
     highest_rank: tuple[int, int] = (0, 0)
     """Of the plans that the worker runs for any coordinator."""
-    has_directory_error: bool = False
-    """Its volume is absent, so its inventory is no evidence of a loss."""
     has_unreadable_objects: bool = False
-    """Files that its inventory lacks may become readable again."""
+    """Its volume is absent, or some files cannot be read. They may return, so its inventory proves no loss."""
 
 
 class Reported(Message, frozen=True):

@@ -61,9 +61,9 @@ class Context:
         responsive = self.registry.get_responsive_workers(self.get_members(group_index))
         return [index for index in responsive if index not in self.suspects.excluded_workers]
 
-    def get_volumeless_mask(self) -> int:
-        """Return the workers whose volumes are absent. As with an unresponsive one, their shares may still exist."""
-        return build_mask(index for index, link in self.registry.links.items() if link.heartbeat.has_directory_error)
+    def get_unreadable_mask(self) -> int:
+        """Return the workers with read errors or without a volume. The shares that they lack may still exist."""
+        return build_mask(index for index, link in self.registry.links.items() if link.heartbeat.has_unreadable_objects)
 
     def list_dispensable_workers(self, group_index: int) -> list[int]:
         """Return the usable workers, or none if a quorum needs every one of them."""

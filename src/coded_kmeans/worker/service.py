@@ -144,7 +144,7 @@ class Worker:
             link.send(message)
 
     def _broadcast_change(self, change: InventoryChange) -> None:
-        if change.removed and self._store.directory_error:  # The coordinators must not take these for losses.
+        if change.removed and self._store.has_unreadable_objects:  # No coordinator must take these for losses.
             self._broadcast_heartbeat()
         self._broadcast_message(change)
         self._network.peer_certificates.add_revocations(list_revocation_ids(change.added))
@@ -171,7 +171,6 @@ class Worker:
                 now,
                 store.free_mask_bytes,
                 write_error=store.write_error,
-                has_directory_error=store.directory_error is not None,
                 has_unreadable_objects=store.has_unreadable_objects,
                 monotonic_time=asyncio.get_running_loop().time(),
                 highest_rank=max((each.plan.rank for each in self._router.attempts.values()), default=(0, 0)),

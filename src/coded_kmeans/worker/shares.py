@@ -96,7 +96,7 @@ class ShareStore:
 
     @property
     def has_unreadable_objects(self) -> bool:
-        return bool(self._unreadable_names) or self._objects.is_listing_incomplete
+        return bool(self.directory_error or self._unreadable_names) or self._objects.is_listing_incomplete
 
     @property
     def mask_bytes(self) -> int:
@@ -245,9 +245,9 @@ class ShareStore:
             data = await self._threads.run_operation(lambda: self._read_or_discard(name))
         if data is None and name in self.names:
             logger.warning("object %s is missing, unreadable or damaged", name)
-            self._record_missing([name])
             if not is_mask_name(name):
                 self._unreadable_names.add(name)
+            self._record_missing([name])
         elif data is not None and name in self._unreadable_names:
             self._record_added([name])
         return data

@@ -84,8 +84,7 @@ async def check_redundancy(context: Context, placement: Placement, worker_index:
     group_index = next(index for index, members in enumerate(placement.groups) if worker_index in members)
     members, worker_mask = build_mask(placement.groups[group_index]), 1 << worker_index
     usable, links = build_mask(context.list_usable_workers(group_index)) & members, context.registry.links
-    unreadable = build_mask(each for each in iterate_mask(usable) if links[each].heartbeat.has_unreadable_objects)
-    unknown = ~usable | unreadable | context.get_volumeless_mask()
+    unknown = ~usable | context.get_unreadable_mask()
     spares = members & ~build_mask(Placement.create_initial(context.cluster).groups[group_index])
     is_healthy = usable & worker_mask and not links[worker_index].heartbeat.write_error
     job_ids, awaited_workers = set(), 0

@@ -87,9 +87,9 @@ class JobMaintenance:
     async def _expire_stagings(self, staged_names: list[str], elapsed_seconds: float) -> None:
         """Only the owner of the lease on the group of an upload's first segment discards it."""
         context, object_counts, timers, expired = self._context, Counter(map(parse_staging_id, staged_names)), {}, []
-        follows_replacement = self._groups not in (None, context.view.placement.groups)  # That disk never returns.
-        self._groups = context.view.placement.groups
-        blocked_timeout_seconds = 0.0 if follows_replacement else BLOCKED_TIMEOUT_SECONDS
+        groups = context.view.placement.groups
+        changed_groups = {index for index, members in enumerate(self._groups or groups) if members != groups[index]}
+        self._groups = groups
         for progress in list(context.view.jobs.values()):
             is_closed = progress.job.is_closed
             for staging in progress.active_stagings:
@@ -102,7 +102,7 @@ class JobMaintenance:
                     seconds = 0.0
                 elif await self._needs_holder(progress, staging):
                     seconds += elapsed_seconds
-                    if seconds > (blocked_timeout_seconds if is_closed else IDLE_TIMEOUT_SECONDS):
+                    if seconds > self._get_timeout_seconds(progress, staging, changed_groups):
                         expired.append((progress, staging, {LEASE_PREFIX + resource: lease.revision}))
                 timers[staging.staging_id] = count, seconds
         self._idle_timers = timers
@@ -111,6 +111,13 @@ class JobMaintenance:
                 context, progress, progress.job, [staging], discard_staging(staging), fence
             ):
                 logger.info("job %s: an unfinished upload of holder %s expired", progress.job.job_id, staging.holder)
+
+    def _get_timeout_seconds(self, progress: JobProgress, staging: Staging, changed_groups: set[int]) -> float:
+        """`changed_groups` have just had a replacement. That worker's disk never returns."""
+        if not progress.job.is_closed:
+            return IDLE_TIMEOUT_SECONDS
+        objects = list_unrepairable_objects(self._context, progress, staging).values()
+        return 0.0 if any(each.group_index in changed_groups for each in objects) else BLOCKED_TIMEOUT_SECONDS
 
     async def _needs_holder(self, progress: JobProgress, staging: Staging) -> bool:
         """Return whether the inventories show that only new shares can advance `staging`."""

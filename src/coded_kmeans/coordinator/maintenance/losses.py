@@ -1,6 +1,6 @@
 """Finds the objects that no repair can restore.
 
-A worker that does not answer, or whose volume is absent, counts as holding its share, unless it has reported the
+A worker that does not answer, or cannot read its disk, counts as holding its share, unless it has reported the
 absence of a lost object.
 """
 
@@ -33,7 +33,7 @@ def count_required_shares(context: Context, name: str, live_object: LiveObject) 
 def _list_lost_names(context: Context, objects: Mapping[str, LiveObject], reporting_workers: int) -> set[str]:
     """Return the `objects` that are lost according to the inventories of the workers in the mask."""
     cluster, masks = context.cluster, list(map(build_mask, context.view.placement.groups))
-    reporting_workers &= ~context.get_volumeless_mask()
+    reporting_workers &= ~context.get_unreadable_mask()
     return {
         name
         for name, each in objects.items()
@@ -91,7 +91,7 @@ async def find_lost_objects(context: Context, objects: Mapping[str, LiveObject])
 
 
 def record_lost_objects(context: Context, names: set[str]) -> None:
-    responsive = context.registry.get_responsive_mask(list(context.registry.links)) & ~context.get_volumeless_mask()
+    responsive = context.registry.get_responsive_mask(list(context.registry.links)) & ~context.get_unreadable_mask()
     reporters = {name: _get_lacking_workers(context, name, responsive) for name in names}
     for collection in (context.lost_objects, context.loss_reporters):
         collection.clear()

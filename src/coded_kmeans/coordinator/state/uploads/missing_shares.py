@@ -52,11 +52,11 @@ def is_upload_blocked(context: Context, progress: JobProgress, staging: Staging)
 
 
 def list_awaited_workers(context: Context, progress: JobProgress, staging: Staging) -> list[int]:
-    """Return the unusable or volumeless workers that may hold the shares without which `staging` cannot advance."""
+    """Return the unusable or unreadable workers that may hold the shares without which `staging` cannot advance."""
     group_indexes = {each.group_index for each in list_unrepairable_objects(context, progress, staging).values()}
     return sorted(
         worker_index
         for index in group_indexes
         for worker_index in context.get_members(index)
-        if worker_index not in context.list_usable_workers(index) or context.get_volumeless_mask() >> worker_index & 1
+        if worker_index not in context.list_usable_workers(index) or context.get_unreadable_mask() >> worker_index & 1
     )
