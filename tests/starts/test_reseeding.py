@@ -119,11 +119,11 @@ def test_centers_of_large_clusters_never_change():
     assert reference.quantized_centers.tolist() == [[13238, 16300], [35816, 12184], [20271, 40444], [50000, 50000]]
 
 
-def count_exchanged_indexes(large_cluster_size):
+def count_exchanged_indexes(large_cluster_size, row_count=10_000):
     """Count the withheld centers, and the clusters whose rows mostly have another label after a warm start."""
     generator, parameters = np.random.default_rng(0), create_job(32, 16, 16, lower_bounds=-8, upper_bounds=8).parameters
     means = generator.normal(0, 0.7, (32, 16))
-    uploads = [generator.normal(means[generator.integers(32, size=count)]) for count in (10_000, 80)]
+    uploads = [generator.normal(means[generator.integers(32, size=count)]) for count in (row_count, 80)]
     reference = Reference(parameters, means)
     reference.run_iteration(*([rows] for rows in uploads), is_final=True)
     source_labels, withheld_count = reference.assign(uploads[0]), reference.is_withheld.sum()
@@ -134,8 +134,9 @@ def count_exchanged_indexes(large_cluster_size):
     return withheld_count, sum(np.bincount(labels[source_labels == index]).argmax() != index for index in range(32))
 
 
-def test_clusters_with_a_dominant_holder_keep_their_indexes():
-    withheld_count, exchanged_count = count_exchanged_indexes(large_cluster_size=10)
+@pytest.mark.parametrize("row_count", [6000, 10_000])
+def test_clusters_with_a_dominant_holder_keep_their_indexes(row_count):
+    withheld_count, exchanged_count = count_exchanged_indexes(10, row_count)
     assert withheld_count >= 10 and exchanged_count == 0
 
 

@@ -15,7 +15,7 @@ that has too few rows, its center is the mean of a ball around it plus `1 / sqrt
 The offset then hides each feature, while the center stays the nearest one of a rare, remote cluster.
 
 The mean of a source's large cluster is no row, and that much movement would exchange the indexes of overlapping
-clusters. It only gets an offset that hides any one of its rows, if that is the smaller offset.
+clusters. It only gets an offset that hides any one of its rows, if that is below twice its cell's offset.
 """
 
 import functools
@@ -122,8 +122,8 @@ def _compute_roots(values: Sharing, plan: SeedingPlan) -> Sharing:
 
 
 def compute_large_cluster_amplitudes(source_counts: Sharing, large_cluster_size: int, plan: SeedingPlan) -> Sharing:
-    """Return amplitudes[point]. Below `large_cluster_size` it is that of one row, which exceeds that of every cell."""
-    program, bit_counts = source_counts.program, range(1, plan.get_large_cluster_amplitude(0).bit_length() + 1)
+    """Return amplitudes[point]. Below `large_cluster_size` it is that of count 0, over twice that of any cell."""
+    program, bit_counts = source_counts.program, range(plan.get_large_cluster_amplitude(0).bit_length() + 1)
     amplitudes, program.stage = np.array(list(map(plan.get_large_cluster_amplitude, bit_counts))), "offsets"
     sizes = np.maximum(1 << np.array(bit_counts[:-1]), large_cluster_size)
     limits = generate_constants(program, PRIME_FIELD, lambda: sizes - 1)
@@ -132,9 +132,12 @@ def compute_large_cluster_amplitudes(source_counts: Sharing, large_cluster_size:
 
 
 def _choose_smaller_offsets(terms: Sharing, points: Sharing, large_amplitudes: Sharing, plan: SeedingPlan) -> Sharing:
-    """Return terms[point, feature + amplitude + count], with one row at the point where that has the smaller offset."""
-    program, bit_count = points.program, (plan.get_large_cluster_amplitude(1) * plan.row_count).bit_length()
-    gains = reshare(terms[:, -2] - large_amplitudes * terms[:, -1])
+    """Return terms[point, feature + amplitude + count], with one row at the point where that moves the center less.
+
+    A cell's offset counts twice, because its mean moves the center too.
+    """
+    program, bit_count = points.program, (plan.get_large_cluster_amplitude(0) * plan.row_count).bit_length()
+    gains = reshare(terms[:, -2] * 2 - large_amplitudes * terms[:, -1])
     is_smaller, program.stage = find_positive(gains, bit_count)[:, None], "offsets"
     ones = encode_constant(program, PRIME_FIELD, 1, len(points), 1)
     large_terms = concatenate([points * plan.offset_divisor, large_amplitudes[:, None], ones], axis=1)

@@ -194,7 +194,7 @@ def perturb_points(
             amplitude = count_root * gap_root if is_shrunk else error_root * (count_root + 3) + gap_root
             if large_counts is not None and large_counts[index]:
                 large_amplitude = plan.get_large_cluster_amplitude(int(large_counts[index]).bit_length())
-                if large_amplitude * len(cell) < amplitude:
+                if large_amplitude * len(cell) < 2 * amplitude:
                     cell, amplitude = point[None], large_amplitude
             divisor = len(cell) * plan.offset_divisor
             numerators = cell.sum(axis=0) * plan.offset_divisor + amplitude * factors[index]
