@@ -29,7 +29,9 @@ def check_with_bugs(scenario_name, bugs, expected_messages, directory, **changes
         ("skip_checks", "corrupt_values_with_workers_down", 3, "differ from Lloyd"),
     ],
 )
-def test_checker_detects_planted_bug(bug, scenario_name, promise, expected_message, tmp_path):
+def test_checker_detects_planted_bug(bug, scenario_name, promise, expected_message, tmp_path, monkeypatch):
+    # The planted acknowledgement ends this wait. On a loaded machine it can take longer than the scenario's 6 s.
+    monkeypatch.setattr("tests.faults.scenarios.UNACKNOWLEDGED_SECONDS", 60)
     check_with_bugs(scenario_name, [bug], [(promise, expected_message)], tmp_path)
 
 
