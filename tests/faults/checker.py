@@ -174,6 +174,9 @@ class JobChecker:
         for seal in select_operations(self._operations, "seal_job", "refused"):
             is_lost = "inputs are lost" in (seal.error or "")  # A job's inputs are its acknowledged centers and rows.
             self._check(1, not is_lost, f"acknowledged shares were lost: {seal.error}", seal)
+        for status in self._statuses:  # A repeated upload would conceal this loss from the seal.
+            if "must upload the same rows again" in (reason := status.response["reason"] or ""):
+                self._check(1, False, f"acknowledged shares were lost: {reason}", status)
         has_final_status = bool(self._statuses) and self._statuses[-1].started_at > self._final_time
         self._check(5, has_final_status, "no status was readable after the workload ended")
         if self._statuses:

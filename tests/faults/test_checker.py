@@ -183,3 +183,11 @@ def test_failed_job_needs_a_cause_in_the_history(reason, cutoff, is_explained, f
     steps = dict.fromkeys(STEPS, status) | {"final download": (*status[:2], status[2] | {"state": final_state})}
     report = check_steps(tmp_path / "history", steps, job=JOB | {"cutoff": cutoff})
     assert any("without a cause" in message for message in report.violations[5]) != is_explained
+
+
+def test_loss_is_a_violation_even_if_the_holder_uploads_the_rows_again(tmp_path):
+    status = create_status("open", 0)
+    status[2]["reason"] = "lost: upload 'first' of holder a; their holders must upload the same rows again"
+    first_status_step = next(name for name, step in STEPS.items() if step[0] == "get_status")
+    report = check_steps(tmp_path / "history", {first_status_step: status})
+    assert any("acknowledged shares were lost" in message for message in report.violations[1])
