@@ -28,11 +28,36 @@ A keyword search of the documents found no contradiction. Only the last point wa
 | Thresholds on centers | Its one hit is not pure chance. The seed row is among 168 rows of another cluster, whose exact mean yields it, and does not without that row. | The bound is 0 in the other 11 combinations of data set and iteration. |
 | Paused SQLite writer | It had no time bound. | The blocked call and the takeover each get 2 s, with a busy timeout of 1.1 s. Production's is 10 s. |
 
-## Adapted reproduction scripts
+## Fault tests that changed after c3c2588
 
-No copy changes its verdict. Each ran once on 94723cb and once on c3c2588.
+A third model-run review checked these, with each bug planted in the source. It also covers the four changes above.
 
-| Script | Change of the set-up | 94723cb | c3c2588 and its control |
-|---|---|---|---|
-| `returned_disk_ignored` | Removes 4 volumes, because 3 shares now suffice for a repair. | Fails | Pass |
-| `complete_upload_expires` | Accepts an unknown outcome of the seal without a quorum, and requires a closed job afterwards. | Fails | Pass |
+| Test | Planted bug, and the result | Verdict |
+|---|---|---|
+| Clocks that are ahead | Trust in the local clock fails all 10 seeds. The upper bound in place of the lower passes them, and fails `tests/scheduling/test_clock.py`. | Stricter. The split keeps the cross-check's seeds and message. |
+| Sweep without surplus answers | Without the checks, both variants fail. Without only the check of inputs, neither does. | Stricter |
+| Paused SQLite writer | No fence, or a doubled busy timeout, fails both cases. | Stricter. In 40 runs at a load average of 200, the two steps took at most 1.14 s and 0.14 s of their 2 s. A saturated disk was not tried. |
+| Thresholds on centers | None: the new bound implies the old one. | Stricter |
+| S failed links | Without the fix it fails at 8 s. With it, it fails at 1.9 s and passes at 2.2 s. | The old 0.3 s was wrong, because the arbiter waits 2 s. But 8 s was too loose. It now has 2.3 s, and checks the result. |
+| Loose sums at one position | None was needed: the old input was no longer refused. | **Weaker, and it hid a regression.** Of 120 uploads with a subtotal inside every part, b6fc472 refused 1 instead of all. The reader was fixed, and the old assertion is back. |
+| Further answers | Without that check, 13 of the original's 40 injections give a wrong result, and none with it. | As strict as at 94723cb again, see below. |
+| Advice of `replace-worker` | The original bug passed all three cases. | **It was vacuous,** because its faults never reached the check that gave the advice. That bug now fails three of four cases, and the fourth follows the advice to a finished job. |
+| Replacement of a stopped worker | One required share fewer fails it. | As strict. It stops 4 workers, because 3 shares now suffice. |
+| Token election with a crashing proposer | Proposals without sequence numbers fail all three cases. | As strict. `==` became `>=`, because the last member may now win too. |
+| Early acknowledgement | The test plants its own. | Removing the guard of encoding ids is right. But the test had two races, see below. |
+
+By reading only: the fence after a stall, the narrowed expected failure for old snapshots, the audits of the reseeding and the alerts' fixture are as strict.
+
+### Further answers
+
+Earlier attempts found no stage `release` in an update without its second computation. The harness had ended the attempt after 0.3 s without a message, even without an error.
+The test now uses the coordinator's 8 s, and requires a complete run. It disables the three later checks that would detect the same errors, in both halves:
+the second computation, the check of stripes, and the awaited surplus answer.
+
+### Early acknowledgement
+
+- The scenario restarts its workers after 6 s without an acknowledgement. The planted one took 2.7 to 7 s, and longer on saturated cores, so the test failed under load.
+  Only the planted run now waits up to 60 s. The scenario itself is unchanged.
+- In one run, the holders uploaded the lost rows again before the seal, and the checker named no loss. A status that asks for that is now a violation, in every scenario.
+
+[reproduction-scripts.md](reproduction-scripts.md) has the adapted scripts.

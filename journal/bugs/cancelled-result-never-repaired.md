@@ -9,5 +9,5 @@ State: fixed. Harm: lost data.
   inventories](commit-without-quorum.md). Rereading the results of stopped jobs would make the coordinator's periodic work grow with them.
 - **Cost:** Predicted: a batch that ends during a cancellation runs again, and a result that meets a commit takes a second transaction.
 - **Test:** `tests/simulation/test_disk_faults.py::test_no_result_is_recorded_after_a_cancellation`. Seen to fail without the fix, and to
-  pass with it. The reproduction script no longer finds its trigger in 240 s, and reports a failed set-up. A copy then accepts a
-  substitute trigger: a cancellation whose batch stored its labels without a result. It passes, but is weaker evidence than the original.
+  pass with it. The reproduction script no longer finds its trigger in 240 s, and reports a failed set-up. An [adapted
+  copy](../reproduction-scripts.md) shows the bug on 94723cb, and passes now.
