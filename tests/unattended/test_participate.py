@@ -456,3 +456,16 @@ def test_rows_that_may_be_stale_are_refused_after_the_loss_of_the_key(cluster, m
         with pytest.raises(InvalidInputError, match="under another key"):
             client.participate(job_id, ROWS["a"], **options)
         assert_result(client.participate(job_id, NEW_ROWS, **options), job_id, NEW_ROWS)
+
+
+def test_lost_key_refuses_no_rows_after_a_night_under_the_new_key(cluster, monkeypatch):
+    job_id = cluster.create_job(name="new-key")
+    cluster.clients["b"].withdraw_upload(job_id, "rows")
+    cluster.admin.seal_job(job_id)
+    monkeypatch.setattr("coded_kmeans.client.async_client.load_fingerprint_key", lambda _: b"new key")
+    with Client(cluster.directory / "profiles/a.toml") as client:
+        client.upload(job_id := cluster.create_job(holders="b", name="new-key"), NEW_ROWS)
+        cluster.admin.seal_job(job_id)
+        job_id, rows = cluster.create_job(holders="b", name="new-key"), ROWS["a"] // 2
+        options = {"on_receipt": lambda _: cluster.admin.seal_job(job_id), "timeout_seconds": TIMEOUT_SECONDS}
+        assert_result(client.participate(job_id, rows, **options), job_id, rows)

@@ -269,6 +269,7 @@ class Participation:
         jobs = await self.client.list_jobs()
         earlier_jobs = _list_earlier_jobs(jobs, status)
         previous_jobs = await self._list_previous_jobs(earlier_jobs)
+        previous_time = max((job.created_at for job in previous_jobs), default=0.0)
         for job in jobs:
             cause = None
             try:
@@ -296,7 +297,7 @@ class Participation:
                     cause = "this holder has withdrawn these rows from"
                 elif (
                     job.name == status.name
-                    and (job in previous_jobs or job.withdrawal_count)
+                    and (job in previous_jobs or (job.withdrawal_count and job.created_at > previous_time))
                     and not is_resumed
                     and await self._has_incomparable_rows(job.job_id, rows.row_count)
                 ):
