@@ -6,11 +6,9 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 
 | State | Bug |
 |---|---|
-| open | [A volume that is mounted late hides audit entries](bugs/late-volume-loses-audit-entries.md) |
-| open | [Replacements lose the complete upload of a cancelled job](bugs/replacement-loses-complete-upload.md) |
-| open | [A delayed cancellation overrides a later retry after a rollback of the store](bugs/rollback-revives-delayed-cancel.md) |
 | partly fixed | [An old etcd member joined a new store, and stopped or split it](bugs/old-etcd-member-returns.md) |
 | partly fixed | [A snapshot's unconfirmed change undid changes that were confirmed after a recovery](bugs/snapshot-revives-unconfirmed-change.md) |
+| fixed | [A bind mount defeated the check of a data volume](bugs/bind-mount-defeats-volume-check.md) |
 | fixed | [Seal, cancel and retry is refused if an upload was validating](bugs/cancel-after-seal-is-final.md) |
 | fixed | [A result that was recorded just after a cancellation got no repair](bugs/cancelled-result-never-repaired.md) |
 | fixed | [In a group of 3 S + 2, D + 1 right shares with checksums counted as lost](bugs/checksummed-shares-count-as-lost.md) |
@@ -29,6 +27,10 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [With more than S full disks, a withdrawal freed no space](bugs/full-disks-block-withdrawal.md) |
 | fixed | [A hidden part with a temporary suffix was skipped](bugs/hidden-temporary-part-is-skipped.md) |
 | fixed | [Repeating the interrupted upload of an Arrow stream saved a part of its rows](bugs/interrupted-stream-loses-rows.md) |
+| fixed | [A volume that was mounted late hid audit entries](bugs/late-volume-loses-audit-entries.md) |
+| fixed | [Later writes concealed a rollback from a running coordinator](bugs/later-writes-conceal-rollback.md) |
+| fixed | [Reconciliations that reached no quorum undid a later receipt](bugs/lost-activations-outrank-confirmed-fence.md) |
+| fixed | [A lost fence won against a confirmed one with the same number](bugs/lost-fence-ties-with-confirmed-fence.md) |
 | fixed | [Repeating a lost upload returned its receipt while a worker that lacked it was down](bugs/lost-upload-gets-receipt.md) |
 | fixed | [The repetition of a lost upload got a receipt after the cutoff](bugs/lost-upload-reported-saved-at-cutoff.md) |
 | fixed | [A loss of the metadata removed an upload that was complete before the seal](bugs/metadata-loss-refuses-complete-upload.md) |
@@ -37,16 +39,24 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A coordinator without the lease discards an upload](bugs/partitioned-coordinator-expires-upload.md) |
 | fixed | [An unconfirmed record that waited in a hung disk undid a later receipt](bugs/pending-record-write-undoes-receipt.md) |
 | fixed | [One read error deleted an intact share](bugs/read-error-deletes-share.md) |
+| fixed | [Read errors and a replacement in another group discarded a complete upload](bugs/read-errors-discard-complete-upload.md) |
+| fixed | [A record that arrived between a worker's report and its fence undid a receipt](bugs/record-arrives-between-report-and-fence.md) |
 | fixed | [A replaced worker completed the old placement's quorum, and a succeeded job was lost](bugs/replaced-worker-completes-quorum.md) |
 | fixed | [`replace-worker` loses committed results and acknowledged uploads](bugs/replacement-destroys-data.md) |
+| fixed | [Replacements of healthy workers lost an upload that was being validated](bugs/replacement-during-validation.md) |
 | fixed | [In a group of 3 S + 2, `replace-worker` took repairable objects for lost](bugs/replacement-ignores-linear-checksums.md) |
+| fixed | [Replacements lost the complete upload of a cancelled job](bugs/replacement-loses-complete-upload.md) |
+| fixed | [Replacements lost committed results while volumes were unmounted](bugs/replacement-with-absent-volumes.md) |
+| fixed | [With one worker down, replacing a healthy one lost a complete upload](bugs/replacement-with-one-worker-down.md) |
 | fixed | [After S + 1 replacements, a lost store was never recovered](bugs/replacements-block-reconciliation.md) |
 | fixed | [A restore, or one flipped bit in the store, made all workers delete a committed iteration](bugs/restore-deletes-committed-iteration.md) |
 | fixed | [A restore excluded a readmitted worker again](bugs/restore-undoes-readmission.md) |
 | fixed | [`reference` and `simulate` overwrote the job's initial centers](bugs/result-overwrites-initial-centers.md) |
 | fixed | [A running worker ignored a volume that returned](bugs/returned-disk-ignored.md) |
+| fixed | [A returning disk undid a receipt while another worker was down](bugs/returned-disk-trusted-without-quorum.md) |
 | fixed | [A change that was rolled back at once was confirmed](bugs/rollback-after-own-write.md) |
 | fixed | [A succeeded job was sealed again after a rollback, and every coordinator then crashed](bugs/rollback-reseals-succeeded-job.md) |
+| fixed | [A delayed cancellation overrode a later retry after a rollback of the store](bugs/rollback-revives-delayed-cancel.md) |
 | fixed | [After a rollback across the cutoff, a job succeeded without acknowledged uploads](bugs/rollback-seals-without-uploads.md) |
 | fixed | [A rolled-back store was trusted on one worker's report](bugs/rolled-back-store-drops-upload.md) |
 | fixed | [After a second wipe of the store, a divergent worker's records were trusted](bugs/second-wipe-trusts-divergent-worker.md) |
@@ -56,7 +66,9 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A coordinator accepted the store of another cluster](bugs/store-of-another-cluster.md) |
 | fixed | [An unconfirmed change returned from the network, a snapshot or a volume](bugs/unconfirmed-change-crosses-fence.md) |
 | fixed | [An unconfirmed change on an absent worker undid later confirmed ones](bugs/unconfirmed-change-returns.md) |
+| fixed | [Unconfirmed replacements of most members took effect after later receipts](bugs/unconfirmed-replacements-of-most-members-return.md) |
 | fixed | [Two unconfirmed replacements undid a confirmed one](bugs/unconfirmed-replacements-outrank-confirmed.md) |
+| fixed | [An unreadable directory was taken for a loss that permits replacements](bugs/unlistable-directory-permits-replacement.md) |
 | fixed | [An unreadable object counted as held](bugs/unreadable-object-never-repaired.md) |
 | fixed | [An upload that release 0.2.0 was validating was not resumed after the upgrade](bugs/upgrade-loses-validating-upload.md) |
 | fixed | [A zero-filled range of a CSV file removed rows](bugs/zero-filled-block-drops-csv-rows.md) |
@@ -65,13 +77,16 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 
 | State | Bug |
 |---|---|
-| open | [A returning holder changes the indexes of a warm start's clusters](bugs/returning-holder-reassigns-clusters.md) |
 | given up | [A summary line with few digits is read, and an address that reads as records is refused](bugs/csv-with-two-meanings.md) |
 | given up | [A CSV record of only delimiters was skipped, so later labels shifted](bugs/record-of-delimiters-is-skipped.md) |
 | given up | [In a group of 3 S + 1 workers, a repair from the last D + 1 shares spread a wrong one](bugs/repair-from-last-shares-spreads-wrong-share.md) |
 | given up | [Lines of totals that 0.3.0 refused are read](bugs/totals-of-0-3-0-are-read.md) |
 | partly fixed | [CSV summary lines that are no sums or means in most features are read](bugs/partial-summaries-are-read.md) |
 | partly fixed | [A few dense rows among sparse ones make the perturbation lose small clusters](bugs/perturbation-loses-sparse-clusters.md) |
+| partly fixed | [Clusters whose centers the source withheld exchange their indexes](bugs/withheld-centers-exchange-indexes.md) |
+| refuted | [`job cancel` leaves a job that failed at its cutoff sealable](bugs/cancel-leaves-failed-job-sealable.md) |
+| refuted | [Without surplus answers, an error might pass in a batch that is too large for a fresh sharing](bugs/large-batch-without-fresh-sharing.md) |
+| refuted | [Corruption in the rotation code was suspected to escape the checks](bugs/rotation-code-untested-under-corruption.md) |
 | fixed | [A cancelled job denied an upload that its retry included](bugs/cancelled-job-hides-complete-upload.md) |
 | fixed | [A cancelled verification went on and replaced a newer result](bugs/cancelled-verification-overwrites-result.md) |
 | fixed | [Empty records or a footer after centers added clusters](bugs/centers-footer-adds-clusters.md) |
@@ -92,6 +107,8 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A hidden file with a vector column is skipped](bugs/hidden-vector-file-is-skipped.md) |
 | fixed | [Stray quotes dropped rows, thousands points were misread, and summary lines became records](bugs/known-csv-misreads.md) |
 | fixed | [A holder's late second upload joined the next night's job](bugs/late-named-upload-joins-next-night.md) |
+| fixed | [After the loss of a holder's key, a repeated upload counted twice](bugs/lost-key-counts-rows-twice.md) |
+| fixed | [After the loss of a holder's key, `participate` accepted stale or withdrawn rows](bugs/lost-key-hides-stale-export.md) |
 | fixed | [Labelled subtotals of one feature among many were read as records](bugs/many-labelled-subtotals-are-read-as-records.md) |
 | fixed | [After a change of `compact_masks`, workers read stored masks in the wrong format](bugs/mask-setting-change-fails-checks.md) |
 | fixed | [An upload reported that nothing was saved, and was then saved](bugs/nothing-was-saved-is-false.md) |
@@ -112,9 +129,11 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A recovery made an earlier release's last job current again](bugs/recovery-makes-old-night-current.md) |
 | fixed | [A recovery reset a succeeded job's `ended_at`](bugs/recovery-resets-end-time.md) |
 | fixed | [`reference` missed values that changed between its iterations](bugs/reference-misses-changed-values.md) |
+| fixed | [`reference` could not reproduce a job in which a holder had two uploads](bugs/reference-takes-upload-for-holder.md) |
 | fixed | [A restore undid the extension and the excused holders of a succeeded job](bugs/restore-reverts-extension.md) |
 | fixed | [Storing a lost upload again changed the order of `labels.npy`](bugs/restored-upload-reorders-labels.md) |
 | fixed | [A resumed `participate` counts the old export beside its correction](bugs/resumed-participate-counts-twice.md) |
+| fixed | [A returning holder changes the indexes of a warm start's clusters](bugs/returning-holder-reassigns-clusters.md) |
 | fixed | [`reference` left an earlier run's labels beside new centers](bugs/reused-directory-keeps-stale-labels.md) |
 | fixed | [Masked values from a `RowSource` skip the bounds check and the scaling](bugs/row-source-ignores-masks.md) |
 | fixed | [`score` read `"25,000"` as 25.0](bugs/score-reads-outliers-as-small-amounts.md) |
@@ -132,21 +151,19 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [`participate` uploads withdrawn rows under another name, in another order or to a replacement job](bugs/withdrawn-rows-return.md) |
 | fixed | [A withheld center vanished from a CSV file of centers, and was refused in Parquet](bugs/withheld-center-in-a-table.md) |
 | fixed | [Without surplus answers and with S workers down, one wrong bit gave a wrong result with the state `succeeded`](bugs/wrong-share-gives-wrong-result.md) |
-| refuted | [`job cancel` leaves a job that failed at its cutoff sealable](bugs/cancel-leaves-failed-job-sealable.md) |
-| refuted | [Without surplus answers, an error might pass in a batch that is too large for a fresh sharing](bugs/large-batch-without-fresh-sharing.md) |
-| refuted | [Corruption in the rotation code was suspected to escape the checks](bugs/rotation-code-untested-under-corruption.md) |
 
 ## Leak
 
 | State | Bug |
 |---|---|
-| open | [The offsets of many jobs with one seed point cancel in their mean](bugs/offsets-cancel-over-many-jobs.md) |
-| open | [A record that occurs 10 times is released as a center](bugs/repeated-row-released-as-center.md) |
-| open | [Two jobs over nearly the same rows reveal the rows in which they differ](bugs/two-jobs-reveal-differing-rows.md) |
+| given up | [The offsets of many jobs with one seed point cancel in their mean](bugs/offsets-cancel-over-many-jobs.md) |
+| given up | [A record that occurs 10 times is released as a center](bugs/repeated-row-released-as-center.md) |
+| given up | [Two jobs over nearly the same rows reveal the rows in which they differ](bugs/two-jobs-reveal-differing-rows.md) |
 | partly fixed | [The centers of iteration 1 determine the rows that k-means++ chose](bugs/first-iteration-reveals-seed-rows.md) |
 | partly fixed | [`fit-centers` wrote a multiple of a record with 4 to 19 copies or near-copies](bugs/fit-centers-reveals-repeated-row.md) |
 | partly fixed | [Holders who know nearly the whole sample enumerate the remaining rows](bugs/offset-key-can-be-enumerated.md) |
 | partly fixed | [With 0/1 features, thresholds on the centers yield the rows that k-means++ chose](bugs/rounded-centers-reveal-seed-rows.md) |
+| refuted | [The privacy audits fail on the programs of a group without surplus answers](bugs/recomputed-tasks-fail-privacy-audits.md) |
 | fixed | [The administrator's client keeps using a coordinator that it has revoked](bugs/administrator-uses-revoked-coordinator.md) |
 | fixed | [One memory error in a lockstep decoding could give T colluders a further share](bugs/decoded-share-becomes-wrong-factor.md) |
 | fixed | [The administrator's first key cannot be revoked after its replacement](bugs/first-admin-key-not-revocable.md) |
@@ -163,21 +180,21 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [After an upgrade from 0.2.0, a replacement gives one operator T + 1 positions](bugs/upgrade-keeps-operator-spellings.md) |
 | fixed | [The only holder of a warm start solves for a foreign row that the source withheld](bugs/warm-start-known-offset-key.md) |
 | fixed | [A warm start reveals reseeded rows, and withheld centers of its source that are rows](bugs/warm-start-reveals-withheld-rows.md) |
-| refuted | [The privacy audits fail on the programs of a group without surplus answers](bugs/recomputed-tasks-fail-privacy-audits.md) |
 
 ## Hang or crash
 
 | State | Bug |
 |---|---|
-| open | [A start before the volume is mounted replaces the etcd member](bugs/late-volume-removes-etcd-member.md) |
+| given up | [A worker that first connected during a batch could not replace a paused one](bugs/late-worker-cannot-join-attempt.md) |
 | given up | [A pause abandons a batch that omits a worker without masks](bugs/pause-abandons-batch-with-masks.md) |
 | given up | [Workers with heartbeats but no peers can stall a batch](bugs/worker-without-peers-stalls-batch.md) |
 | given up | [With S workers down, one wrong copy paused a small group](bugs/wrong-copy-pauses-small-group.md) |
 | given up | [In a group of 4 with no worker down, one wrong share blocked a download or failed a job](bugs/wrong-share-blocks-group-of-four.md) |
 | partly fixed | [A coordinator that was paused inside a SQLite write blocked the others](bugs/paused-sqlite-writer-blocks-cluster.md) |
 | partly fixed | [Restarts in rotation stopped a job for as long as they lasted](bugs/rolling-restarts-stop-job.md) |
-| partly fixed | [A round of k-means++, a reseeding or a sort can exceed a small memory budget](bugs/start-task-memory.md) |
 | partly fixed | [Three unreliable fault tests might show bugs of the system](bugs/unreliable-fault-tests.md) |
+| refuted | [Batches might not be copied from group 0, or when the pauses move](bugs/batches-not-copied-from-home-group.md) |
+| refuted | [A conversion that runs out of pivot owners was suspected to stop its job](bugs/conversion-runs-out-of-pivot-owners.md) |
 | fixed | [Admission omitted the memory of updates and transfers](bugs/admission-omits-memory.md) |
 | fixed | [The copy of a batch could exceed the frame limit and the memory of a batch](bugs/batch-copy-exceeds-limits.md) |
 | fixed | [A blocked read defeated `--timeout`, SIGTERM and Ctrl-C](bugs/blocked-read-defeats-timeout.md) |
@@ -188,12 +205,14 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A suspect kept its wrong share of a committed object, so the job stayed paused](bugs/committed-wrong-share-is-kept.md) |
 | fixed | [The coordinator built circuits on its event loop](bugs/coordinator-builds-circuits-on-loop.md) |
 | fixed | [Coordinators kept aborting each other's reconciliation](bugs/coordinators-preempt-reconciliation.md) |
+| fixed | [Two crashing etcd members of five delayed a new store by minutes](bugs/crashing-members-delay-etcd-bootstrap.md) |
 | fixed | [Occasional late heartbeats abandoned an advancing attempt](bugs/degraded-time-never-resets.md) |
 | fixed | [A coordinator's stored record stayed outdated](bugs/delayed-write-restores-coordinator-record.md) |
 | fixed | [`job delete` was unavailable where `replace-worker` demanded it](bugs/delete-command-needs-read-quorum.md) |
 | fixed | [After a discarded interrupt, a command ignored all signals](bugs/discarded-interrupt-disables-signals.md) |
 | fixed | [An upgraded coordinator ended a coordinator of the earlier release](bugs/earlier-release-shares-store.md) |
 | fixed | [An early batch stalled on links that were already known to fail](bugs/early-batch-stalls-on-known-link.md) |
+| fixed | [The election of a new etcd store's token stayed at 2:2](bugs/etcd-token-election-ties.md) |
 | fixed | [A worker that could not connect to its group's coordinator got no repair](bugs/expired-coordinator-keeps-lease.md) |
 | fixed | [S failed links stopped a job that would finish if S of their workers were dead](bugs/failed-links-defeat-agreement.md) |
 | fixed | [`cluster up --restart` skips all later processes while one cannot start](bugs/failed-restart-blocks-others.md) |
@@ -202,6 +221,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A child that was forked after a `Client` had connected crashed at exit](bugs/forked-child-crashes-at-exit.md) |
 | fixed | [One full disk caused endless repair traffic](bugs/full-disk-repair-loop.md) |
 | fixed | [A partition between two groups was reported as a running job](bugs/group-partition-reports-running.md) |
+| fixed | [Every attempt omitted the healthy end of a broken link](bugs/healthy-end-of-link-is-omitted.md) |
 | fixed | [With many holders, the pass before the final update exceeds the memory budget](bugs/holder-count-memory.md) |
 | fixed | [The copy of a batch for its second computation could exceed the frame limit](bugs/holder-weights-exceed-frame-limit.md) |
 | fixed | [One hung disk kept a stalled attempt from timing out](bugs/hung-disk-attempt-never-ends.md) |
@@ -217,8 +237,10 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A record above 1 MiB ended the coordinator at every start](bugs/job-record-limit-ends-coordinator.md) |
 | fixed | [A seal above 8 MiB closed healthy workers' links](bugs/large-seal-closes-worker-links.md) |
 | fixed | [Large validations were abandoned while they stored their outputs](bugs/large-validations-abandoned.md) |
+| fixed | [A start before the volume was mounted replaced the etcd member](bugs/late-volume-removes-etcd-member.md) |
 | fixed | [A group stayed with a coordinator that reached no quorum of writable disks](bugs/lease-stays-without-writable-quorum.md) |
 | fixed | [After a loss of the metadata, the attempt of a paused coordinator blocked its group](bugs/lost-lease-blocks-group.md) |
+| fixed | [A job stayed paused after a part of a divided update was lost](bugs/lost-update-part-stalls-job.md) |
 | fixed | [The totals of earlier passes filled the disks of an admitted job](bugs/obsolete-totals-fill-disks.md) |
 | fixed | [A worker exited at its open-file limit](bugs/open-file-limit-ends-worker.md) |
 | fixed | [A job stopped while an overload kept expiring the leases](bugs/overload-expires-leases.md) |
@@ -232,6 +254,8 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A restore ended every coordinator if an unsealed job had a discarded upload](bugs/restore-after-discarded-upload.md) |
 | fixed | [An `AsyncClient` timed out on a second event loop](bugs/reused-async-client-times-out.md) |
 | fixed | [`cluster up` fails after a worker was revoked](bugs/revoked-worker-prevents-start.md) |
+| fixed | [A metadata command as root left SQLite files that belonged to root](bugs/root-command-leaves-root-sqlite-file.md) |
+| fixed | [A running batch waited its full timeout on links that were already known to fail](bugs/running-attempt-stalls-on-known-link.md) |
 | fixed | [The packing of the k-means++ sample exceeds the frame limit, and its job pauses for ever](bugs/seeding-frame-limit.md) |
 | fixed | [The packing of the k-means++ sample takes 6 to 7 times a worker's memory budget](bugs/seeding-pack-memory.md) |
 | fixed | [A shared client neither timed out nor replaced stalled tunnels](bugs/shared-client-keeps-stalled-tunnels.md) |
@@ -240,27 +264,27 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A partition during a lockstep hop was reported without its links](bugs/stalled-hop-names-no-links.md) |
 | fixed | [Stalled connections to workers were never replaced](bugs/stalled-worker-tunnels-never-replaced.md) |
 | fixed | [The expiry of one coordinator's lease cancelled the other's attempts](bugs/standby-coordinator-pauses-stop-job.md) |
+| fixed | [A round of k-means++, a reseeding or a sort can exceed a small memory budget](bugs/start-task-memory.md) |
+| fixed | [A stopped etcd member showed in neither `/health` nor the metrics](bugs/stopped-etcd-member-has-no-metric.md) |
 | fixed | [After failed checks, a worker with a hung or full disk stopped a task for ever](bugs/sweep-counts-unwritable-worker.md) |
 | fixed | [An unclosed `Client` sometimes aborted at exit](bugs/unclosed-client-aborts-at-exit.md) |
 | fixed | [One undeletable file blocked the deletions after it](bugs/undeletable-file-blocks-deletions.md) |
 | fixed | [10,000 undeletable files blocked the deletion of others](bugs/undeletable-files-fill-request.md) |
+| fixed | [A result of k-means++ that only an absent worker could repair was not recomputed](bugs/unreachable-sample-stalls-job.md) |
 | fixed | [One full or read-only disk stopped a validation](bugs/validation-never-repaired.md) |
 | fixed | [A worker wrote a line that was not JSON to its log](bugs/warning-is-not-logged-as-json.md) |
-| refuted | [Batches might not be copied from group 0, or when the pauses move](bugs/batches-not-copied-from-home-group.md) |
-| refuted | [A conversion that runs out of pivot owners was suspected to stop its job](bugs/conversion-runs-out-of-pivot-owners.md) |
-| refuted | [A stopped etcd member shows in neither `/health` nor the metrics](bugs/stopped-etcd-member-has-no-metric.md) |
 
 ## False refusal
 
 | State | Bug |
 |---|---|
 | open | [A last record of the merchant TOTAL is refused](bugs/last-merchant-total-is-refused.md) |
-| open | [After an upgrade on full disks, no record can be stored](bugs/upgrade-on-full-disks.md) |
 | given up | [Repayments that equal the preceding purchases were refused as subtotals](bugs/card-repayment-is-refused.md) |
 | given up | [Memory grows with categorical ids](bugs/categorical-ids-grow-memory.md) |
 | given up | [A feature with only values such as `1` and `1.085` is refused](bugs/exchange-rate-is-refused.md) |
 | given up | [A last CSV record with a word below numeric ids can be refused](bugs/last-word-id-is-refused.md) |
 | given up | [Small CSV uploads are refused as having totals](bugs/small-uploads-look-like-totals.md) |
+| given up | [After an upgrade on full disks, no record can be stored](bugs/upgrade-on-full-disks.md) |
 | fixed | [A quoted field that ended in a backslash turned permitted nulls into errors](bugs/backslash-and-null-are-refused.md) |
 | fixed | [A `Client` failed once the main thread had returned](bugs/client-fails-after-main-thread-returns.md) |
 | fixed | [After a restart, a job past its cutoff had no status while S + 1 workers were down](bugs/cutoff-hides-paused-status.md) |
@@ -272,6 +296,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [Ids are checked only at the start of the first file](bugs/id-column-fails-after-the-job.md) |
 | fixed | [Later requests of a command failed after 3 s](bugs/later-request-fails-after-3-seconds.md) |
 | fixed | [A file of list prices in several currencies was refused as having subtotals](bugs/list-prices-look-like-subtotals.md) |
+| fixed | [After the loss of a holder's key, `participate` refused new rows on every night](bugs/lost-key-refuses-every-night.md) |
 | fixed | [An export with imputed means was refused as having totals](bugs/mean-imputation-is-refused.md) |
 | fixed | [One merchant named `TOTAL` got an export refused](bugs/merchant-name-looks-like-totals.md) |
 | fixed | [A job that failed at its cutoff ended `participate` with status 3](bugs/outage-across-cutoff-gives-status-3.md) |
