@@ -1,6 +1,6 @@
 # A delayed cancellation overrode a later retry after a rollback of the store
 
-State: fixed. Harm: lost data.
+State: partly fixed. Harm: lost data.
 
 - **Found by:** an independent, model-run test of the core.
 - **Symptom:** The job was cancelled after its confirmed retry, in 2 of 2 runs and in neither control.
@@ -10,4 +10,4 @@ State: fixed. Harm: lost data.
   waits renews it. [request-order.md](../request-order.md#rollbacks) has the alternatives, and the assumption that remains.
 - **Cost:** Two more round trips for a change that moves to another coordinator, or crosses an interruption of the store. Not timed.
 - **Test:** All 8 cases of `tests/simulation/test_delayed_requests.py` failed before the fix, and pass. A script with a proxy showed both causes on processes
-  before the fix, and neither after it.
+  before the fix, and neither after it. `tests/known_issues/test_delayed_requests.py` shows the remainder, and is expected to fail.
