@@ -42,3 +42,7 @@ coordinator can be paused inside a request.
 This needs a coordinator that notices every rollback of a write that it has seen. Comparing versions [did not](bugs/later-writes-conceal-rollback.md).
 One assumption remains: if the later request and its rollback both fall between two of that coordinator's reads, the store has the same bytes as without them.
 Reads are 50 ms apart, and an error or a gap of 5 s starts a new epoch. So it takes a SQLite file that is overwritten in place during a shorter pause.
+
+Only a record on the workers can reveal that. A trial increased the job's `state_version` for each repeated upload, seal, cancellation, retry and extension. It passed
+`tests/known_issues/test_delayed_requests.py` and 52 simulated recovery tests, and was not run further or merged. By reading, it has three drawbacks. It leaves out succeeded jobs and
+readmissions, which have no such record. Every repetition needs Q writable workers. The tests of fences, whose later receipt is a repetition, would no longer depend on the fence.
