@@ -96,6 +96,49 @@ The rules above refused 1,323 and missed 286 of those. With the search for media
 they refuse 1,468 and miss 166. The changes against false refusals lost 8 earlier refusals. That run preceded two changes: `Subtotal` at an end of a file counts
 even with an id, and a median that repeats is no evidence.
 
+## Last lines named Total
+
+A labelled last line counted if a quarter of the records were as near to the means or the medians. It now gets a probability: a power law is fitted to the nearest quarter
+of the records, so that dependent and discrete features need no special case. The inverse magnitudes give the probability of a row above all others.
+
+| Limit | Refused of 2,700 ordinary files that end in `TOTAL` | Newly read of 1,064 refused uploads with summary lines |
+|---|---|---|
+| A quarter | 413 | 0 |
+| 1 in 100 | Not measured | 19 |
+| **1 in 400** | 15 | 21 |
+
+With the other changes of the next section, 23 of 1,530 are newly read and 21 others newly refused. Most of those that are newly read have one feature or sections of 3 or 6 rows.
+
+## Other statistics
+
+A file whose sections have summary lines starts with a section, so running extremes and moments find the first line at any length, and each match starts another section.
+Medians are exact in the first 2**19 values. Reversing the rows finds lines above their sections.
+
+| Attempt | Result |
+|---|---|
+| The spread of all records | 13 of 764 ordinary files of one amount, a quarter of them sorted, had an estimate below 1e-9. |
+| At most the median step between neighbors | None of 553 below 1e-2. But 20 of 13,454 files whose records repeat some values of their account were below 1e-6. |
+| **Also at least twice the frequency of such repetitions** | Chosen: none of 9,026 such files was below 1e-4, and none of 21,000 of 19 kinds below 1e-6 before this step. |
+| A sample's medians in a long file | Not used: they match a single record with imputed medians. A wrong guess was that exact medians would too. At 2 million rows, only 5 to 10 of 32 amounts had the same median in the first half as in the whole file. So another pass confirms a candidate. |
+
+Refusals before and after, of 25 files: five each with medians, minima, maxima, standard deviations and variances. Files marked + end in records.
+
+| Features | 20 sections of 3 | 1 of 5 | 20 of 5 + | 1 of 40 + | 3 of 40 + | 2 of 5,000 | 1 of 30,000 + |
+|---|---|---|---|---|---|---|---|
+| 32 mixed | 0, 25 | 20, 20 | 0, 25 | 0, 25 | 0, 25 | 0, 25 | 0, 25 |
+| Four amounts | 0, 21 | 20, 20 | 0, 25 | 0, 25 | 0, 25 | 1, 25 | 0, 25 |
+| Two amounts | 0, 10 | 7, 7 | 0, 14 | 0, 0 | 0, 24 | 4, 4 | 0, 0 |
+| 16 counts | 0, 15 | 9, 9 | 0, 16 | 0, 0 | 0, 7 | 0, 0 | 0, 0 |
+| An amount and a count | 0, 7 | 4, 4 | 0, 9 | 0, 0 | 0, 0 | 1, 1 | 0, 0 |
+
+CPU seconds of the first pass, alternating three times at a load average of about 110, with 4 threads:
+
+| File | Before | After |
+|---|---|---|
+| 300,000 rows of 32 amounts | 1.47, 1.56, 1.31 | 1.77, 1.56, 1.81 |
+| 300,000 rows of 32 counts | 0.57, 0.64, 0.61 | 1.18, 0.94, 1.12 |
+| 1 million rows of 2 amounts | 0.70, 0.67, 0.62 | 1.09, 1.12, 1.08 |
+
 ## Nights of 200 parts
 
 `experiments/false_refusals.py` uses nine kinds of features and four distributions of part sizes, without parsing. A base night has only common merchants, and tests the rules for values.
@@ -124,3 +167,6 @@ with a bound of 2.6e-4 (95%) if the variants count as independent. The one refus
 | `x,y\n12.5,1\n230.75,1.085\n` | The rates 1 and 1.085; the quantities 1 and 1085 | Refused |
 | `id,x\n1,10.25\n2,30.75\nalle,21.00\n` | A user named `alle`; a German margin with a weighted mean | Refused |
 | `id,x\n0,10.25\n...\n60,2043.17\n`, whose last value is the sum | A repayment; a total with a row number | Refused |
+| `shop,x\nALDI,5\n...\nTOTAL,31.40\n`, whose last value is nearer to the mean than 1 record in 400 | A fuel station; a weighted mean | Refused |
+| `id,x,y\n1,5.10,2\n2,9.95,0\n3,9.95,2\n4,1.20,1\n` | Four records; two, their maxima with a row number, and a third | Read |
+| `id,x,y\n1,5.10,2\n2,9.95,7\n3,15.05,1\n4,1.20,1\n` | Two purchases, their repayment and a third; a subtotal of `x` with a row number | Read |

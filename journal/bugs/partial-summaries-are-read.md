@@ -3,8 +3,10 @@
 State: partly fixed. Harm: wrong answer.
 
 - **Found by:** a model-run test of this release's fixes.
-- **Symptom:** Unlabelled subtotals with sums in half of the features and maxima in the others were read as records, and so was a last row of standard deviations. 0.3.0 reads them too.
+- **Symptom:** Unlabelled subtotals with sums in half of the features and maxima in the others were read as records, and so were rows of medians, extremes or standard deviations. 0.3.0 reads them too.
 - **Cause:** A section's match needed a majority of the features, and only sums and means were computed.
-- **Fix:** Two independent close sums count as a majority, and a section's maximum is no mismatch. A file's last four rows are compared with the extremes, variances and standard deviations. `csv_footers.py` also compares them with the medians of a bounded sample, and with the statistics of a last section of 10 to about 2,000 rows. Shorter sections match by chance too often. Longer ones, and files that end in records, are not searched; that was not tried. Given up is a subtotal with an id and one sum, which is also a [repayment](card-repayment-is-refused.md).
-- **Cost:** The first pass over 300,000 rows of 32 amounts took 1.23, 1.15 and 1.42 s of CPU, alternating with 0.98, 1.14 and 1.16 s before, on a loaded machine. The time of `csv_footers.py` was not measured. It keeps up to 5 MiB of rows.
-- **Test:** `tests/client/test_csv_summaries.py::test_subtotals_that_sum_half_of_the_features_are_refused` failed before the fix, and passes now. So does `test_last_row_of_another_statistic_is_refused`. So do `test_unlabelled_row_of_medians_is_refused` and `test_other_statistics_of_sections_are_refused`. `tests/known_issues/test_csv.py::test_subtotal_with_an_id_and_one_sum_is_refused` is expected to fail.
+- **Fix:** Two independent close sums count as a majority, and a section's maximum is no mismatch. The [other statistics](../csv-summary-lines.md#other-statistics) are searched for a first section of any length, for consecutive short ones, and for the last section, above or below it.
+  Given up are a subtotal with an id and one sum, which is also a [repayment](card-repayment-is-refused.md), and statistics with too few digits: they have [the bytes of records](../csv-summary-lines.md#same-bytes-two-meanings).
+  Two layouts could be told from their values, and are still read: a line whose rows neither start nor end the file, if no earlier section has such a line, and a line above a last section of over 2,000 rows in a file of over 500,000 values. The first needs a search over both ends of a section. Neither was tried.
+- **Cost:** The first pass over a CSV file takes [1.2 to 1.8 times the CPU time](../csv-summary-lines.md#other-statistics). It keeps a bounded number of rows.
+- **Test:** `tests/client/test_csv_summaries.py::test_subtotals_that_sum_half_of_the_features_are_refused` failed before the fix, and passes now. So do `test_last_row_of_another_statistic_is_refused`, `test_unlabelled_row_of_medians_is_refused`, `test_statistics_of_a_section_of_many_blocks_are_refused`, the three `test_other_statistics_*`, and uploads to a cluster. In `tests/known_issues/test_csv.py`, `test_subtotal_with_an_id_and_one_sum_is_refused` and `test_medians_of_a_section_without_a_known_end_are_refused` are expected to fail.

@@ -6,8 +6,9 @@ import pyarrow.csv
 import pytest
 
 from coded_kmeans import InvalidInputError
+from coded_kmeans.client.sources import csv_records, csv_sections
 from coded_kmeans.client.sources.source_files import open_sources
-from tests.client.test_csv_summaries import ROWS, count_rows, format_rows
+from tests.client.test_csv_summaries import ROWS, WIDE_ROWS, count_rows, format_rows
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a record equals the mean too often by chance")
@@ -63,3 +64,18 @@ def test_weighted_mean_with_an_id_and_the_name_of_a_merchant_is_refused(tmp_path
 @pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="a trailer with the row count has the same bytes")
 def test_last_count_that_equals_the_row_count_of_a_small_upload_is_read(tmp_path):
     assert count_rows(tmp_path, ["ALDI,3\nLIDL,0\nREWE,9\nALDI,1\nShell 24,4\n"], "merchant,x") == 5
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="a line of weighted means has the same bytes")
+def test_last_record_of_the_merchant_total_with_nearly_the_means_is_read(tmp_path):
+    assert count_rows(tmp_path, [format_rows(ROWS) + format_rows(ROWS.mean(axis=0) + 0.3, "TOTAL")]) == 61
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/partial-summaries-are-read.md")
+@pytest.mark.parametrize(("row_index", "section"), [(80, np.s_[40:80]), (0, np.s_[:])], ids=["inside", "above"])
+def test_medians_of_a_section_without_a_known_end_are_refused(tmp_path, monkeypatch, row_index, section):
+    monkeypatch.setattr(csv_records, "BLOCK_BYTES", 10_000)
+    monkeypatch.setattr(csv_sections, "MAXIMUM_HEAD_VALUE_COUNT", 1000)
+    rows = np.insert(WIDE_ROWS, row_index, np.median(WIDE_ROWS[section], axis=0), axis=0)
+    with pytest.raises(InvalidInputError):
+        count_rows(tmp_path, [format_rows(rows)], "id,v,w,x,y,z")
