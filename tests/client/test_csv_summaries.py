@@ -370,3 +370,35 @@ def test_records_that_repeat_values_of_their_account_are_read(tmp_path):
     rows = np.where(generator.random((300, 4)) < 0.3, other_values, account_values[account_indexes])
     rows[:3] = [[81.17, 5.23, 140.91, 9.35], [7.41, 63.29, 12.07, 218.53], [81.17, 63.29, 140.91, 218.53]]
     assert count_rows(tmp_path, [format_rows(rows)], "id,w,x,y,z") == 300
+
+
+def test_last_account_whose_last_amount_is_its_median_is_read(tmp_path):
+    rows = np.column_stack([LONG_ROWS[:6000, 0], np.repeat(WIDE_ROWS[:500], 12, axis=0)])
+    rows[-1, 0] = np.median(rows[-11:-1, 0])
+    assert count_rows(tmp_path, [format_rows(rows)], "id,u,v,w,x,y,z") == 6000
+
+
+def test_record_at_the_cap_of_every_correlated_feature_is_read(tmp_path):
+    rows = LONG_ROWS[:3000, :1] * np.random.default_rng(10).lognormal(0, 0.2, (3000, 5))
+    caps = np.quantile(rows, 0.998, axis=0)
+    rows = np.minimum(rows, caps)
+    rows = np.insert(rows[(rows < caps).any(axis=1)], 2900, caps, axis=0)
+    assert count_rows(tmp_path, [format_rows(rows)], "id,v,w,x,y,z") == len(rows)
+
+
+def test_drifting_prices_that_cross_their_means_are_read(tmp_path):
+    generator = np.random.default_rng(11)
+    for index in range(20):
+        rows = 100 + generator.normal(0, 0.2, (3000, 1)).cumsum(axis=0) + np.sort(generator.normal(0, 0.1, (3000, 4)))
+        assert count_rows(tmp_path, [format_rows(rows)], "id,w,x,y,z") == 3000
+        if not index:
+            with pytest.raises(InvalidInputError, match="row 3000 "):
+                count_rows(tmp_path, [format_sections([rows], np.mean)], "id,w,x,y,z")
+
+
+@pytest.mark.parametrize("row_index", [10, 60])
+def test_record_between_the_middle_values_of_correlated_features_is_read(tmp_path, row_index):
+    sizes = np.insert(ROWS[:, 0], row_index, np.median(ROWS[row_index - 10 : row_index, 0]))
+    rows = sizes[:, np.newaxis] * np.random.default_rng(12).lognormal(3, 0.2, (61, 32))
+    rows[row_index] = np.sort(rows[row_index - 10 : row_index], axis=0)[4:6].T @ [0.3, 0.7]
+    assert count_rows(tmp_path, [format_rows(rows)], ",".join(["id", *(f"f{index}" for index in range(32))])) == 61

@@ -50,7 +50,7 @@ def _list_section_statistics(row: Values, preceding_rows: Values) -> Iterator[tu
         row_count = int(is_complete[kind].argmax()) + MINIMUM_TERM_COUNT
         if kind < len(dispersions):
             yield dispersions[kind, row_count - 1], row_count
-        else:
+        elif kind != len(dispersions) + 1 or is_median(row, preceding_rows[-row_count:]):
             yield compute_quantiles(preceding_rows[-row_count:], (kind - len(dispersions)) / 2), row_count
 
 
@@ -71,14 +71,9 @@ def _estimate_probability(row: Values, statistics: Values, records: Values) -> f
 
 
 def estimate_inner_probability(row: Values, statistics: Values, records: Values) -> float:
-    """For a row inside a file, whose neighbors may be more like it than other records are.
-
-    A sorted or drifting feature has small steps, and a feature of an account repeats among that account's records.
-    """
-    steps = abs(np.diff(records, axis=0))
-    spreads = np.minimum(_compute_median_deviations(records), compute_quantiles(steps, 0.5))
-    repetition_counts = np.count_nonzero((steps == 0) & (records[1:] != 0), axis=0)
-    return estimate_match_probability(row, statistics, records, spreads, 2 * repetition_counts / len(records))
+    """For a row inside a file. A sorted or drifting feature varies less within a section than within the file."""
+    spreads = np.minimum(_compute_median_deviations(records), compute_quantiles(abs(np.diff(records, axis=0)), 0.5))
+    return estimate_match_probability(row, statistics, records, spreads)
 
 
 def find_copies(row: Values, rows: Values) -> NDArray[np.bool_]:
@@ -96,6 +91,17 @@ def count_ranks(row: Values, rows: Values) -> NDArray[np.intp]:
 def has_median_ranks(row: Values, sample: Values, rank_deviation: float) -> bool:
     counts, *side_counts = count_ranks(row, sample)
     return bool((2 * np.max(side_counts, axis=0) <= counts + rank_deviation * np.sqrt(counts)).all())
+
+
+def is_median(row: Values, terms: Values) -> bool:
+    """Return whether each value rounds to a middle value of `terms`, or to their mean.
+
+    A record of correlated features is often between the two middle values in all of them.
+    """
+    ordered, counts = np.sort(terms, axis=0), np.count_nonzero(~np.isnan(terms), axis=0)
+    lower, upper = ordered[np.array([(counts - 1) // 2, counts // 2]), np.arange(len(row))]
+    deviations = abs(row - np.array([lower, (lower + upper) / 2, upper])).min(axis=0)
+    return not (deviations > ROUNDING_ERROR_UNITS * find_decimal_units(row[np.newaxis])).any()
 
 
 def create_match(row_index: int, probability: float, feature_count: int) -> Match:
@@ -144,7 +150,7 @@ class FooterSearch:
                 _estimate_probability(row, statistics, preceding_rows) * row_count
                 for statistics, row_count in _list_section_statistics(row, preceding_rows)
             ]
-            if has_median_ranks(row, sample, (self._stride > 1) * MAXIMUM_RANK_DEVIATION):
+            if has_median_ranks(row, sample, MAXIMUM_RANK_DEVIATION) and (self._stride > 1 or is_median(row, sample)):
                 probabilities.append(_estimate_probability(row, compute_quantiles(sample, 0.5), sample))
             if probabilities:
                 matches.append(create_match(row_index, min(probabilities) * -index, len(row)))

@@ -42,6 +42,8 @@ CLOSE_PROBABILITY = 1e-3
 """Sufficient together with a label or an unusual shape."""
 MAXIMUM_CONTROL_VALUE_COUNT = 3
 """The nonzero values of a trailer that are neither the row count nor their column's sum, such as a checksum."""
+MAXIMUM_STEP_RATIO = 6
+"""A record of a drifting feature is within this many median steps of its neighbor."""
 PROBE_FEATURE_COUNT = 4
 """Inside a file, candidates are ranked by this many features, those with the largest spread."""
 
@@ -156,9 +158,7 @@ def _is_imputed(row: Values, records: Values, value_probabilities: Values) -> ND
     return np.asarray(~(np.count_nonzero(records == row, axis=0) <= 2 + 10 * len(records) * value_probabilities))
 
 
-def estimate_match_probability(
-    row: Values, statistics: Values, records: Values, spreads: Values, minimum_probabilities: Values | float = 0
-) -> float:
+def estimate_match_probability(row: Values, statistics: Values, records: Values, spreads: Values) -> float:
     """Return the probability that a record is as close to `statistics` as `row` is, in every feature.
 
     Dependence is measured on ranks, because a monotonic function of a median or an extreme is one too.
@@ -166,7 +166,9 @@ def estimate_match_probability(
     deviations, divisors = abs(row - statistics), _find_resolutions(np.vstack([records[-KEPT_ROW_COUNT:], row]))[0]
     widths = np.max([2 * deviations, divisors, _estimate_grid_steps(records)], axis=0)
     frequencies = (np.sum(abs(records - statistics) <= deviations, axis=0) - 1) / np.isfinite(records).sum(axis=0)
-    frequencies = np.maximum(frequencies, minimum_probabilities)
+    # A feature of an account repeats among that account's records.
+    repetition_counts = np.count_nonzero((records[1:] == records[:-1]) & (records[1:] != 0), axis=0)
+    frequencies = np.maximum(frequencies, 2 * repetition_counts / len(records))
     is_evidence = (row != 0) & ~_is_imputed(row, np.vstack([records, row]), divisors / (2 * spreads))
     probabilities = np.where(is_evidence, np.fmin(np.maximum(widths / (2 * spreads), frequencies), 1), 1)
     columns = records[-REFERENCE_ROW_COUNT:].T
@@ -387,6 +389,21 @@ class SumSearch:
         """Return a sample of the last `term_count` rows up to the end of `new_rows`."""
         return np.concatenate([self._tail, new_rows[-SAMPLE_ROW_COUNT:]])[-min(term_count, SAMPLE_ROW_COUNT) :]
 
+    def _continues_series(self, match: Match, rows: Values, offset: int, direction: int) -> bool:
+        """Return whether a mean is near the adjacent row of its section in most features, and those drift as prices do.
+
+        Such a series crosses its means by chance. `rows` start at row `offset`.
+        """
+        if match.has_sum or match.probability > CLOSE_PROBABILITY:
+            return False
+        records, start = self.reference_rows, min(match.row_index, match.row_index + direction)
+        pair = rows[start - offset :][:2] if start >= offset else records[start:][:2]
+        if len(pair) < 2 or len(records) < KEPT_ROW_COUNT:
+            return False
+        steps = _compute_medians(abs(np.diff(records, axis=0)))
+        is_drifting = 2 * steps < _compute_medians(abs(records - _compute_medians(records)))
+        return bool(2 * np.sum(is_drifting & (abs(pair[1] - pair[0]) <= MAXIMUM_STEP_RATIO * steps)) > len(steps))
+
     def _search_sections(self, rows: Values, totals: Values, sample: Values, sums_need_majority: bool) -> list[Match]:
         """A match starts another section, so many small sections are as much evidence as a large one."""
         sections, offset, matches = self._sections, self.row_count, []
@@ -409,6 +426,8 @@ class SumSearch:
                     candidate = _mask_maxima(candidate, rows[max(section.start - offset, 0) : index + has_heading])
                     match = _evaluate_candidate(candidate, terms, self._other_rows, self.reference_rows)
                 if not (match.is_complete or match.is_majority or (match.has_sum and not sums_need_majority)):
+                    continue
+                if self._continues_series(match, rows, offset, 1 if has_heading else -1):
                     continue
                 matches.append(match._replace(probability=match.probability * section.probability))
                 start = index + 1 + has_heading
@@ -437,8 +456,12 @@ class SumSearch:
         candidates, matches = self.list_edge_candidates(), []
         for index in _rank_candidates(candidates, self.head, np.ones(1)):
             candidate, depth = candidates.select_rows(index), candidates.trial_counts[index]
-            terms = self.head[depth:] if 2 * index < len(candidates.rows) else self._tail[:-depth]
-            matches.append(_evaluate_candidate(candidate, terms, self._other_rows, self.reference_rows))
+            is_heading = 2 * index < len(candidates.rows)
+            terms = self.head[depth:] if is_heading else self._tail[:-depth]
+            match = _evaluate_candidate(candidate, terms, self._other_rows, self.reference_rows)
+            pair = np.vstack([candidate.rows, terms[:1] if is_heading else terms[-1:]])
+            if not self._continues_series(match, pair, match.row_index, 1):
+                matches.append(match)
         return matches
 
     def match_statistics(self, index: int, statistics: Values, counts: Values) -> list[Match]:
