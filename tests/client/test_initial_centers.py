@@ -199,3 +199,12 @@ def test_no_center_approximates_one_of_several_repeated_records():
     centers = fit_initial_centers(np.vstack([rows, np.repeat(records, 19, axis=0)]), cluster_count=8)
     norms = np.outer(np.linalg.norm(centers, axis=1), np.linalg.norm(records, axis=1))
     assert (centers @ records.T / norms).max() < 0.97
+
+
+@pytest.mark.parametrize("copy_count", [1, 3])
+def test_split_does_not_follow_the_direction_of_an_outlier(copy_count):
+    generator = np.random.default_rng(0)
+    rows, record = generator.normal(size=(100_000, 32)), generator.normal(0, 50 / copy_count**0.5, 32)
+    rows[:copy_count] = record
+    (difference,) = np.diff(fit_initial_centers(rows, cluster_count=2), axis=0)
+    assert abs(difference @ record) < 0.7 * np.linalg.norm(difference) * np.linalg.norm(record)

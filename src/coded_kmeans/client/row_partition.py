@@ -58,10 +58,17 @@ def _sum_errors(rows: Rows) -> float:
     return len(rows) * float(rows.var(axis=0).sum())
 
 
-def _project_rows(rows: Rows) -> Rows:
-    """Return the centered coordinates along the principal axis."""
+def _project_rows(rows: Rows, minimum_row_count: int) -> Rows:
+    """Return the centered coordinates on the principal axis, with norms clipped to the `minimum_row_count`-th highest.
+
+    The parts' means differ along that axis, so an outlier that determined it would reveal its direction (leak).
+    """
     centered = rows - rows.mean(axis=0)
-    axis = np.linalg.eigh(centered.T @ centered).eigenvectors[:, -1]
+    norms = np.linalg.norm(centered, axis=1, keepdims=True)
+    limit = np.sort(norms, axis=None)[-minimum_row_count:][0]
+    clipped = centered * np.divide(limit, norms, out=np.ones_like(norms), where=norms > limit)
+    clipped -= clipped.mean(axis=0)
+    axis = np.linalg.eigh(clipped.T @ clipped).eigenvectors[:, -1]
     return np.asarray((centered * axis).sum(axis=1))  # Unlike BLAS, this gives equal rows equal projections.
 
 
@@ -168,7 +175,7 @@ class _Splitter:
 
     def split_along_axis(self, rows: Rows) -> list[Rows]:
         """Return two parts without dominant rows, or no parts. Dominant rows are omitted, and the split is repeated."""
-        while parts := _bisect_rows(rows, _project_rows(rows), self._minimum_row_count):
+        while parts := _bisect_rows(rows, _project_rows(rows, self._minimum_row_count), self._minimum_row_count):
             remaining_rows = np.concatenate([self.drop_dominant_rows(part) for part in parts])
             if len(remaining_rows) == len(rows):
                 return parts
@@ -185,7 +192,7 @@ class _Splitter:
         rows = self._drop_surplus_copies(rows)
         if (capacity := len(rows) // self._minimum_row_count) < 2:
             return []
-        projections = _project_rows(rows)
+        projections = _project_rows(rows, self._minimum_row_count)
         deviations = projections.std() * np.geomspace(0.25, 16, RANDOM_SPLIT_COUNT)
         for may_drop_rows, deviation in product((False, True), deviations):
             order = np.argsort(self._generator.normal(projections, deviation))
