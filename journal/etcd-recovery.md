@@ -66,6 +66,16 @@ At first the lowest index won, and each follower excluded a proposer for 30 s af
 
 All members compute the same order, so the chosen rule needs no exclusions. Start times would give that order too, but depend on the clocks.
 
+## Blocked links
+
+Without exclusions, the followers stayed with [a first proposer that could not read their votes](bugs/etcd-election-follows-blocked-proposer.md).
+
+| Option | Result |
+|---|---|
+| Skip a proposer that has had a visible quorum for 15 s | Not built. It misses a proposer that holds one vote of the three that another needs. |
+| A member proposes only while it reaches a quorum | Not built. It can reach two members while two others follow it. |
+| Count only links that work in both directions, and follow only a proposer that has a quorum of them | Chosen. Each neighbor of the first such proposer votes for it within 15 s. With two crashing members, the median is 18 s and the maximum 50 s. |
+
 ## Stores of earlier releases
 
 Two stores that releases before 0.4.0 bootstrapped on the same addresses have the same cluster and member ids. Only their contents differ.

@@ -13,3 +13,4 @@ Model-run tests and reviews of the fixes in 0.4.0 left these. [bugs.md](bugs.md)
 | A CSV id that starts with a byte order mark may lose it. | Seen, without a cluster |
 | A `pzstd` file that is cut at a frame boundary is accepted. | Seen, without a cluster |
 | A lost fingerprint key may disable the checks of `participate` for stale rows for one night. | Read |
+| An etcd member whose disk was rolled back votes under its old id if the leader has changed. If the only other copy of an entry is down then, the store might roll back. | Read |

@@ -8,7 +8,7 @@ State: fixed. Harm: hang or crash.
   returned files belonged to a removed id.
 - **Fix:** `cluster up` saves each member's mount point, and leaves a member without its volume alone. It also reads the member's id from the
   header of its write-ahead log. If a quorum of the others does not list that id, each after a linearizable read, the member rejoins empty. That
-  covers any returning disk, and a volume whose mount point was never saved. The lists on the peer ports need no quorum, but may be outdated
+  covers any returning disk of a removed id, and a volume whose mount point was never saved. The lists on the peer ports need no quorum, but may be outdated
   while a member replays its log.
 - **Cost:** If a quorum of the other members runs, `cluster up` waits until they have a leader, for three reads of up to 10 s.
 - **Test:** `test_member_is_not_replaced_while_its_volume_is_absent`, which needs root, and `test_member_rejoins_if_the_disk_of_its_removed_id_returns` in

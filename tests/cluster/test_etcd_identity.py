@@ -1,6 +1,7 @@
 """Real etcd members whose volume is absent, or whose files belong to a removed member or to a replaced store."""
 
 import shutil
+import sys
 
 import pytest
 
@@ -78,6 +79,38 @@ def test_member_rejoins_if_the_disk_of_its_removed_id_returns(cluster, tmp_path,
     (tmp_path / "disk").rename(member.data_directory)
     cluster.launcher.start(detach=False)
     assert read_keys(cluster, 2) == ["key"] and cluster.get_member_id(2) != removed_id
+
+
+def test_member_rejoins_if_an_earlier_state_of_its_disk_returns(cluster, tmp_path):
+    member, old_id = load_member(cluster, 2), cluster.get_member_id(2)
+    cluster.kill_member(2)
+    shutil.copytree(member.data_directory, tmp_path / "disk")
+    write_keys(cluster, "first")  # Another member is the leader from here on.
+    cluster.launcher.start(detach=False)
+    while not list(member.data_directory.glob("replaced-*")):
+        term = cluster.get_member_status(0)["raftTerm"]
+        write_keys(cluster, "second")
+        assert read_keys(cluster, 2) == ["first", "second"]
+        cluster.wipe_member(2)
+        shutil.copytree(tmp_path / "disk", member.data_directory)
+        cluster.launcher.start(detach=False)
+        # A new leader does not know what the member had acknowledged, so the rollback is repeated after an election.
+        assert list(member.data_directory.glob("replaced-*")) or cluster.get_member_status(0)["raftTerm"] != term
+    assert read_keys(cluster, 2) == ["first", "second"] and (new_id := cluster.get_member_id(2)) != old_id
+    cluster.kill_member(2)
+    cluster.launcher.start(detach=False)  # The panic of the earlier run is still in process.log.
+    assert cluster.get_member_id(2) == new_id
+
+
+def test_member_that_exits_after_it_listens_is_reported_and_keeps_its_files(cluster, monkeypatch):
+    member = load_member(cluster, 2)
+    cluster.kill_member(2)
+    host, port = member.listen_address.split(":")
+    script = f"import socket; server = socket.create_server(('{host}', {port})); server.accept(); server.accept()"
+    monkeypatch.setattr(launcher, "build_member_command", lambda _: [sys.executable, "-c", script])
+    with pytest.raises(MemberStartError, match="exited"):
+        cluster.launcher.start(detach=False)
+    assert member.has_write_ahead_log() and not list(member.data_directory.glob("replaced-*"))
 
 
 @pytest.mark.parametrize("new_keys", [[], ["restored", "new-0", "new-1"]])

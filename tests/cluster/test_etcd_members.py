@@ -220,9 +220,11 @@ def poll_peers(elections, index, peer_indexes, now):
 def test_follower_keeps_its_vote_while_the_proposer_may_be_starting():
     elections = late, proposer, follower = [TokenElection(index, quorum=2) for index in range(3)]
     assert [poll_peers(elections, index, [], 0) for index in range(3)] == [None] * 3
+    assert [poll_peers(elections, index, [1, 2], 0) for index in (2, 1)] == [None] * 2
     assert follower.update_vote({1: proposer.vote}, 0) is None
-    assert proposer.update_vote({2: follower.vote}, 0) == proposer.vote
-    for now, expected_token in ((PROPOSER_TIMEOUT_SECONDS, None), (PROPOSER_TIMEOUT_SECONDS + 1, late.vote)):
+    assert proposer.update_vote({2: follower.vote}, 0) == proposer.vote.token
+    assert [poll_peers(elections, index, [0, 2], 0) for index in (2, 0)] == [None] * 2
+    for now, expected_token in ((PROPOSER_TIMEOUT_SECONDS, None), (PROPOSER_TIMEOUT_SECONDS + 1, late.vote.token)):
         assert follower.update_vote({0: late.vote}, now) is None
         assert late.update_vote({2: follower.vote}, now) == expected_token
 
@@ -241,11 +243,28 @@ def test_majority_elects_a_token_while_the_first_proposer_keeps_crashing(last_st
 
 def test_tie_between_two_proposers_without_a_link_ends():
     elections, tokens = {index: TokenElection(index, quorum=3) for index in range(4)}, set()
-    for index, peer_indexes in ((0, []), (1, []), (3, [1])):
+    for index, peer_indexes in ((0, []), (1, []), (2, [1]), (3, [1]), (1, [2, 3]), (3, [1])):
         poll_peers(elections, index, peer_indexes, 0)
+    assert elections[3].vote.token == elections[1].vote.token
+    for index, peer_indexes in ((2, [0]), (3, [0, 1]), (0, [2, 3]), (2, [0, 1])):
+        poll_peers(elections, index, peer_indexes, 0)
+    assert [elections[index].vote.token for index in (2, 3)] == [elections[index].vote.token for index in (0, 1)]
     for now, index in itertools.product(range(int(PROPOSER_TIMEOUT_SECONDS) + 3), elections):
         tokens.add(poll_peers(elections, index, [each for each in elections if {each, index} != {0, 1}], now))
-    assert tokens == {None, elections[0].vote}
+    assert tokens == {None, elections[0].vote.token}
+
+
+@pytest.mark.parametrize("member_count, quorum", [(3, 2), (4, 3), (5, 3)])
+def test_majority_elects_a_token_whichever_other_links_are_blocked(member_count, quorum):
+    """A link has a direction. The case of 4 members is that of 5 with one host down."""
+    for seed in range(300):
+        random, elections = Random(seed), {index: TokenElection(index, quorum) for index in range(member_count)}
+        links = {link for link in itertools.permutations(elections, 2) if random.random() < 0.5}
+        links.update(itertools.permutations(random.sample(range(member_count), quorum), 2))
+        assert any(
+            poll_peers(elections, index, [each for each in elections if (index, each) in links], now)
+            for now, index in itertools.product(range(2 * int(PROPOSER_TIMEOUT_SECONDS)), elections)
+        ), f"no token with the links {sorted(links)}"
 
 
 def measure_election_seconds(seed, restart_delays):

@@ -20,11 +20,14 @@ from http.server import BaseHTTPRequestHandler
 from pathlib import Path
 from typing import Any
 
+import msgspec
+
 from coded_kmeans.api.config import load_config
 from coded_kmeans.cluster.addresses import get_host, get_port
 from coded_kmeans.cluster.etcd import REQUEST_TIMEOUT_SECONDS, MemberConfig, build_member_command
 from coded_kmeans.cluster.etcd_peers import (
     VOTE_HEADER,
+    Vote,
     fetch_peer_states,
     find_bootstrap_token,
     find_majority_cluster_id,
@@ -36,7 +39,7 @@ PROPOSER_TIMEOUT_SECONDS = 15.0
 
 
 class TokenElection:
-    """Each member votes for the first proposal that it reaches, in the order of their sequence numbers.
+    """Each member votes for the first proposal that can win with its vote, in the order of their sequence numbers.
 
     A member numbers its proposal after the votes that it finds at its start. One that keeps crashing therefore moves
     behind the others.
@@ -45,26 +48,39 @@ class TokenElection:
     def __init__(self, index: int, quorum: int) -> None:
         self._index, self._quorum = index, quorum
         self._chosen_at = self._answered_at = 0.0
-        self._proposal = self.vote = ""
-        """Empty until the first update."""
+        self._proposal = self._token = ""
+        self.vote: Vote | None = None
+        """None until the first update."""
 
-    def update_vote(self, votes: Mapping[int, str], now: float) -> str | None:
+    def update_vote(self, votes: Mapping[int, Vote], now: float) -> str | None:
         """`votes` has those of the reachable peers. Return this member's own proposal if a quorum supports it."""
+        tokens = {index: vote.token for index, vote in votes.items()}
         if not self._proposal:
-            sequence_number = 1 + max((_parse_token(vote)[0] for vote in votes.values()), default=0)
-            self._proposal = self.vote = f"{sequence_number}-{self._index}-{secrets.token_hex(16)}"
-        if (proposer := _parse_token(self.vote)[1]) != self._index:
-            if is_proposed := votes.get(proposer) == self.vote:
-                self._answered_at = now
-            # A proposer that still answers after the timeout has no quorum, and may not reach the others' proposer.
-            deadline = (self._chosen_at if is_proposed else self._answered_at) + PROPOSER_TIMEOUT_SECONDS
-            if now <= deadline and (is_proposed or proposer not in votes):
-                return None
-        proposals = [vote for index, vote in votes.items() if _parse_token(vote)[1] == index]
-        self.vote = min([self._proposal, *proposals], key=_parse_token)
-        self._chosen_at = self._answered_at = now
-        has_quorum = 1 + list(votes.values()).count(self._proposal) >= self._quorum
-        return self._proposal if has_quorum and self.vote == self._proposal else None
+            sequence_number = 1 + max((_parse_token(token)[0] for token in tokens.values()), default=0)
+            self._proposal = self._token = f"{sequence_number}-{self._index}-{secrets.token_hex(16)}"
+        # A follower must read the proposal, and the proposer must read the follower's vote.
+        linked_indexes = [index for index, vote in votes.items() if self._index in vote.reachable_indexes]
+        is_eligible = 1 + len(linked_indexes) >= self._quorum
+        if not self._should_keep_vote(tokens, now):
+            proposals = [self._proposal] if is_eligible else []
+            for index in linked_indexes:
+                if votes[index].is_eligible and _parse_token(tokens[index])[1] == index:
+                    proposals.append(tokens[index])
+            self._token = min(proposals, key=_parse_token, default=self._proposal)
+            self._chosen_at = self._answered_at = now
+        elif self._token == tokens.get(_parse_token(self._token)[1]):
+            self._answered_at = now
+        self.vote = Vote(self._token, frozenset(votes), is_eligible)
+        has_quorum = 1 + list(tokens.values()).count(self._proposal) >= self._quorum
+        return self._proposal if has_quorum and self._token == self._proposal else None
+
+    def _should_keep_vote(self, tokens: Mapping[int, str], now: float) -> bool:
+        if (proposer := _parse_token(self._token)[1]) == self._index:
+            return False
+        if proposer not in tokens:
+            return now <= self._answered_at + PROPOSER_TIMEOUT_SECONDS
+        # A proposer that still answers after the timeout has no quorum, and may not reach the others' proposer.
+        return tokens[proposer] == self._token and now <= self._chosen_at + PROPOSER_TIMEOUT_SECONDS
 
 
 def _parse_token(token: str) -> tuple[int, int]:
@@ -85,7 +101,7 @@ def _serve_votes(member: MemberConfig, election: TokenElection) -> None:
         def do_GET(self) -> None:
             self.rfile.read(int(self.headers.get("Content-Length", 0)))
             self.send_response_only(HTTPStatus.SERVICE_UNAVAILABLE)
-            self.send_header(VOTE_HEADER, election.vote)
+            self.send_header(VOTE_HEADER, msgspec.json.encode(election.vote).decode())
             self.send_header("Content-Length", str(len(body)))
             self.end_headers()
             self.wfile.write(body)

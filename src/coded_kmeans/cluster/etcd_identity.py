@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from coded_kmeans.cluster.etcd import DEFAULT_CLUSTER_TOKEN, MemberConfig, post_request
-from coded_kmeans.cluster.etcd_peers import PeerState, find_majority_cluster_id
+from coded_kmeans.cluster.etcd_peers import PeerState, find_majority_cluster_id, find_peer_quorum
 from coded_kmeans.errors import UnavailableError
 
 _COMPARED_KEY_COUNT = 256
@@ -59,18 +59,15 @@ def is_member_obsolete(member: MemberConfig, states: Mapping[int, PeerState], sh
         return False
     if identity.cluster_id != int(cluster_id, 16):
         return True
-    indexes = [index for index, state in states.items() if index != member.index and state.cluster_id == cluster_id]
-    if len(indexes) < member.quorum:
+    if not (indexes := find_peer_quorum(member, states)):
         return False
     records = _read_records(member) if should_compare_keys else set()
 
     def is_rejected_by(endpoint: str) -> bool:
-        first_key = b64encode(b"\0").decode()
-        request = {"key": first_key, "range_end": first_key, "limit": _COMPARED_KEY_COUNT, "keys_only": True}
         for _ in range(_READ_ATTEMPT_COUNT):
             with suppress(UnavailableError):
                 # After this linearizable read, the member list has every committed change.
-                response = post_request(member, endpoint, "kv/range", request)
+                response = _read_first_keys(member, endpoint)
                 entries = post_request(member, endpoint, "cluster/member/list", {})["members"]
                 is_removed = all(int(entry["ID"]) != identity.member_id for entry in entries)
                 return is_removed or _contradicts_records(response, records)
@@ -78,6 +75,26 @@ def is_member_obsolete(member: MemberConfig, states: Mapping[int, PeerState], sh
 
     with ThreadPoolExecutor(len(indexes)) as executor:
         return sum(executor.map(is_rejected_by, (member.endpoints[index] for index in indexes))) >= member.quorum
+
+
+def is_member_serving(member: MemberConfig) -> bool:
+    """Return whether `member` answers a linearizable read, for which it must have the leader's committed entries."""
+    try:
+        _read_first_keys(member, member.endpoints[member.index])
+    except UnavailableError:
+        return False
+    return True
+
+
+def has_rollback_panic(output: str) -> bool:
+    """Return whether etcd's `output` says that its log lacks entries that it had acknowledged to the leader."""
+    return bool(re.search(r"tocommit\(\d+\) is out of range", output))
+
+
+def _read_first_keys(member: MemberConfig, endpoint: str) -> Any:
+    first_key = b64encode(b"\0").decode()
+    request = {"key": first_key, "range_end": first_key, "limit": _COMPARED_KEY_COUNT, "keys_only": True}
+    return post_request(member, endpoint, "kv/range", request)
 
 
 def _read_records(member: MemberConfig) -> set[tuple[int, bytes]]:

@@ -7,6 +7,8 @@ from collections.abc import Collection, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
+import msgspec
+
 from coded_kmeans.cluster.etcd import MemberConfig, parse_cluster_token, send_request
 from coded_kmeans.errors import UnavailableError
 
@@ -14,10 +16,19 @@ PEER_TIMEOUT_SECONDS = 2.0
 VOTE_HEADER = "X-Bootstrap-Vote"
 
 
+class Vote(msgspec.Struct, frozen=True):
+    token: str
+    """The cluster token that the member supports."""
+    reachable_indexes: frozenset[int]
+    """The peers whose votes it has read."""
+    is_eligible: bool
+    """Whether it and the peers that are linked to it in both directions are a quorum."""
+
+
 @dataclass(frozen=True)
 class PeerState:
-    vote: str | None = None
-    """The cluster token that a peer supports while it waits for the bootstrap."""
+    vote: Vote | None = None
+    """That of a peer that waits for the bootstrap."""
     cluster_id: str | None = None
     """That of a running etcd. It is derived from the cluster token."""
     bootstrap_token: str | None = None
@@ -31,7 +42,8 @@ def fetch_peer_state(member: MemberConfig, index: int, timeout_seconds: float = 
     except UnavailableError:
         return PeerState()
     if response.status != http.HTTPStatus.OK:
-        return PeerState(vote=response.getheader(VOTE_HEADER))
+        header = response.getheader(VOTE_HEADER)
+        return PeerState(vote=msgspec.json.decode(header, type=Vote | None) if header else None)
     # A member publishes its client URLs once it has reached a quorum. One that was added later has no name until then.
     entry = next((each for each in json.loads(body) or () if member.peer_url in each["peerURLs"]), None)
     token = parse_cluster_token(entry["name"]) if entry and entry.get("name") and not entry.get("clientURLs") else None
@@ -47,6 +59,13 @@ def fetch_peer_states(member: MemberConfig, skipped_indexes: Collection[int]) ->
 def find_majority_cluster_id(member: MemberConfig, states: Mapping[int, PeerState]) -> str | None:
     counts = Counter(state.cluster_id for state in states.values() if state.cluster_id)
     return next((cluster_id for cluster_id, count in counts.items() if count >= member.quorum), None)
+
+
+def find_peer_quorum(member: MemberConfig, states: Mapping[int, PeerState]) -> list[int]:
+    """Return the indexes of the other members that run the majority's store, if they are a quorum without `member`."""
+    cluster_id = find_majority_cluster_id(member, states)
+    indexes = [index for index, state in states.items() if index != member.index and state.cluster_id == cluster_id]
+    return indexes if cluster_id and len(indexes) >= member.quorum else []
 
 
 def find_bootstrap_token(member: MemberConfig, states: Mapping[int, PeerState]) -> str | None:

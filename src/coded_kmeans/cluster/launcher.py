@@ -24,12 +24,18 @@ from coded_kmeans.cluster.etcd import (
     find_etcd,
     replace_member,
 )
-from coded_kmeans.cluster.etcd_identity import has_default_cluster_id, is_member_obsolete
+from coded_kmeans.cluster.etcd_identity import (
+    has_default_cluster_id,
+    has_rollback_panic,
+    is_member_obsolete,
+    is_member_serving,
+)
 from coded_kmeans.cluster.etcd_peers import (
     fetch_peer_state,
     fetch_peer_states,
     find_bootstrap_token,
     find_majority_cluster_id,
+    find_peer_quorum,
 )
 from coded_kmeans.cluster.process import LocalProcess, ProcessStatus
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
@@ -42,6 +48,7 @@ _CONFIG_TYPES: dict[str, type[WorkerConfig | CoordinatorConfig | MemberConfig]] 
 }
 REJOIN_TIMEOUT_SECONDS = 60.0
 _REJOIN_RETRY_SECONDS = 0.25
+_FIRST_READ_TIMEOUT_SECONDS = 20.0
 _POLL_INTERVAL_SECONDS = 0.02
 _START_TIMEOUT_SECONDS = 120.0
 _START_TIMEOUT_SECONDS_PER_PROCESS = 2.0
@@ -205,7 +212,7 @@ class LocalCluster:
         intact = {process: member for process, member in members.items() if process not in wiped}
         # etcd would not refuse the member of a replaced store with the same ids, so that one must not start.
         ambiguous = [each for each in intact if not each.is_alive() and has_default_cluster_id(intact[each])]
-        obsolete = _find_obsolete_members(intact, ambiguous, should_compare_keys=True)
+        obsolete = _find_obsolete_members(intact, ambiguous, {}, should_compare_keys=True)
         obsolete += self._start_intact_members(
             {each: intact[each] for each in intact if each not in obsolete}, process_group
         )
@@ -221,13 +228,18 @@ class LocalCluster:
     ) -> list[LocalProcess]:
         """Return the obsolete ones of `members`. One whose id was removed exits, before or after it listens."""
         candidates = [process for process in members if process.get_status().state != "paused"]
+        log_offsets = {each: each.get_log_size() for each in members if each.get_status().state == "stopped"}
         try:
             self._start_processes({each: build_member_command(members[each]) for each in members}, process_group)
         except CodedKMeansError:
-            if obsolete := _find_obsolete_members(members, candidates):
+            if obsolete := _find_obsolete_members(members, candidates, log_offsets):
                 return obsolete
             raise
-        return _find_obsolete_members(members, candidates)
+        obsolete = _find_obsolete_members(members, candidates, log_offsets)
+        exited = [each for each in log_offsets if each.get_status().state == "stopped"]
+        if exited and not obsolete:
+            raise _create_start_error(exited[0], "exited after its start")
+        return obsolete
 
     def _rejoin_member(self, process: LocalProcess, member: MemberConfig, process_group: int | None) -> None:
         """The start is retried too, because etcd exits if another host changed the membership after the addition."""
@@ -305,16 +317,37 @@ def _build_module_command(module: str, process: LocalProcess) -> list[str]:
 
 
 def _find_obsolete_members(
-    members: Mapping[LocalProcess, MemberConfig], candidates: Sequence[LocalProcess], should_compare_keys: bool = False
+    members: Mapping[LocalProcess, MemberConfig],
+    candidates: Sequence[LocalProcess],
+    log_offsets: Mapping[LocalProcess, int],
+    should_compare_keys: bool = False,
 ) -> list[LocalProcess]:
-    """Return those of `candidates` that must rejoin empty. `members` are the local ones, which may be starting."""
+    """Return those of `candidates` that must rejoin empty. `members` are the local ones, which may be starting.
+
+    `log_offsets` has the members that were just started, with the offset of that run's output in `process.log`.
+    """
     if not candidates:
         return []
     member = members[candidates[0]]
     running = [process for process in members if process.get_status().state == "running"]
     states = fetch_peer_states(member, [process.index for process in members])
     states |= {process.index: fetch_peer_state(member, process.index, REQUEST_TIMEOUT_SECONDS) for process in running}
-    return [process for process in candidates if is_member_obsolete(members[process], states, should_compare_keys)]
+
+    def is_rolled_back(process: LocalProcess) -> bool:
+        """A member with an earlier state of its disk listens, and then panics at the leader's first heartbeat."""
+        if process not in log_offsets or not find_peer_quorum(members[process], states):
+            return False
+        _wait_until(
+            lambda: process.get_status().state != "running" or is_member_serving(members[process]),
+            _FIRST_READ_TIMEOUT_SECONDS,
+        )
+        return has_rollback_panic(process.read_log(log_offsets[process]))
+
+    return [
+        process
+        for process in candidates
+        if is_member_obsolete(members[process], states, should_compare_keys) or is_rolled_back(process)
+    ]
 
 
 def _check_volumes(members: Mapping[LocalProcess, MemberConfig]) -> dict[LocalProcess, CodedKMeansError]:

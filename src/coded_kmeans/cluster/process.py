@@ -92,10 +92,18 @@ class LocalProcess:
             pass
         return ProcessStatus(self.index, None, "stopped", str(self.data_directory))
 
-    def read_log_tail(self) -> str:
+    def get_log_size(self) -> int:
+        return self.log_path.stat().st_size if self.log_path.exists() else 0
+
+    def read_log(self, offset: int) -> str:
+        if not self.log_path.exists():
+            return ""
         with self.log_path.open("rb") as log_file:
-            log_file.seek(max(0, self.log_path.stat().st_size - _LOG_TAIL_BYTES))
+            log_file.seek(offset)
             return log_file.read().decode(errors="replace").strip()
+
+    def read_log_tail(self) -> str:
+        return self.read_log(max(0, self.get_log_size() - _LOG_TAIL_BYTES))
 
 
 def _is_exiting(handle: psutil.Process) -> bool:
