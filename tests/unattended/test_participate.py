@@ -469,3 +469,14 @@ def test_lost_key_refuses_no_rows_after_a_night_under_the_new_key(cluster, monke
         job_id, rows = cluster.create_job(holders="b", name="new-key"), ROWS["a"] // 2
         options = {"on_receipt": lambda _: cluster.admin.seal_job(job_id), "timeout_seconds": TIMEOUT_SECONDS}
         assert_result(client.participate(job_id, rows, **options), job_id, rows)
+
+
+def test_stale_rows_are_refused_if_the_previous_job_has_uploads_under_the_lost_and_the_new_key(cluster, monkeypatch):
+    previous_id = cluster.create_job(name=(name := "two-keys"))
+    monkeypatch.setattr("coded_kmeans.client.async_client.load_fingerprint_key", lambda _: b"new key")
+    with Client(cluster.directory / "profiles/a.toml") as client:
+        client.upload(previous_id, NEW_ROWS, name="loans")
+        cluster.admin.seal_job(previous_id)
+        job_id = cluster.create_job(holders="b", name=name)
+        with pytest.raises(InvalidInputError, match="under another key"):
+            client.participate(job_id, ROWS["a"], name="rows", on_receipt=lambda _: pytest.fail("the rows were saved"))

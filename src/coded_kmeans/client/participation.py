@@ -237,9 +237,9 @@ class Participation:
         return not self.uploader.compute_digests(job_id, name, rows).isdisjoint(digests)
 
     async def _has_incomparable_rows(self, job_id: str, row_count: int) -> bool:
-        """Return whether the holder's uploads to the job were made with a lost key, and one had `row_count` rows."""
+        """Return whether an upload of the holder to the job was made with a lost key, and had `row_count` rows."""
         entries, key_id = (await self._get_upload_list(job_id)).keyed_row_counts, self.uploader.compute_key_id(job_id)
-        return all(other_id != key_id for other_id, _ in entries) and any(count == row_count for _, count in entries)
+        return any(other_id != key_id and count == row_count for other_id, count in entries)
 
     async def _has_saved_rows(self, jobs: list[JobStatus], job_name: str | None) -> bool:
         """Return whether one of `jobs` has the name `job_name` and a saved upload of these rows."""
