@@ -107,7 +107,7 @@ of the records, so that dependent and discrete features need no special case. Th
 | 1 in 100 | Not measured | 19 |
 | **1 in 400** | 15 | 21 |
 
-With the other changes of the next section, 23 of 1,530 are newly read and 21 others newly refused. Most of those that are newly read have one feature or sections of 3 or 6 rows.
+With the other changes of the next section, 23 of 1,530 are newly read and 20 others newly refused. Most of those that are newly read have one feature or sections of 3 or 6 rows.
 
 ## Other statistics
 
@@ -119,6 +119,7 @@ Medians are exact in the first 2**19 values. Reversing the rows finds lines abov
 | The spread of all records | 13 of 764 ordinary files of one amount, a quarter of them sorted, had an estimate below 1e-9. |
 | At most the median step between neighbors | None of 553 below 1e-2. But 20 of 13,454 files whose records repeat some values of their account were below 1e-6. |
 | **Also at least twice the frequency of such repetitions** | Chosen: none of 9,026 such files was below 1e-4, and none of 21,000 of 19 kinds below 1e-6 before this step. |
+| Any value between the two middle ones is a median, and any copy of the extremes is evidence | An independent test then found [correlated and capped features](bugs/correlated-records-look-like-statistics.md) refused. The table below precedes those fixes. |
 | A sample's medians in a long file | Not used: they match a single record with imputed medians. A wrong guess was that exact medians would too. At 2 million rows, only 5 to 10 of 32 amounts had the same median in the first half as in the whole file. So another pass confirms a candidate. |
 
 Refusals before and after, of 25 files: five each with medians, minima, maxima, standard deviations and variances. Files marked + end in records.

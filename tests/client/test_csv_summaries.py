@@ -310,13 +310,14 @@ def test_last_record_of_the_merchant_total_is_read(tmp_path, feature_count):
 
 
 WIDE_ROWS = np.random.default_rng(8).lognormal(3, 1, (6000, 5)).round(2)
+WIDE_HEADER = ",".join(["id", *(f"f{index}" for index in range(32))])
 
 
 @pytest.mark.parametrize("function", [np.median, np.min, np.max, np.std, partial(np.var, ddof=1)])
 @pytest.mark.parametrize(("section_count", "section_row_count"), [(1, 40), (1, 5000), (20, 5)])
 def test_other_statistics_inside_a_file_are_refused(tmp_path, function, section_count, section_row_count):
     sections = np.split(WIDE_ROWS[: section_count * section_row_count], section_count)
-    content = format_sections(sections, function) + format_rows(WIDE_ROWS[-9:])
+    content = format_sections(sections, function) + format_rows(WIDE_ROWS[-1000:])
     with pytest.raises(InvalidInputError, match="standard deviations"):
         count_rows(tmp_path, [content], "id,v,w,x,y,z")
 
@@ -401,4 +402,10 @@ def test_record_between_the_middle_values_of_correlated_features_is_read(tmp_pat
     sizes = np.insert(ROWS[:, 0], row_index, np.median(ROWS[row_index - 10 : row_index, 0]))
     rows = sizes[:, np.newaxis] * np.random.default_rng(12).lognormal(3, 0.2, (61, 32))
     rows[row_index] = np.sort(rows[row_index - 10 : row_index], axis=0)[4:6].T @ [0.3, 0.7]
-    assert count_rows(tmp_path, [format_rows(rows)], ",".join(["id", *(f"f{index}" for index in range(32))])) == 61
+    assert count_rows(tmp_path, [format_rows(rows)], WIDE_HEADER) == 61
+
+
+def test_single_record_of_imputed_medians_with_few_digits_is_read(tmp_path):
+    rows = np.random.default_rng(13).lognormal(0, 1, (3000, 32)).round(1)
+    rows[2700] = np.median(rows, axis=0)
+    assert count_rows(tmp_path, [format_rows(rows)], WIDE_HEADER) == 3000

@@ -79,3 +79,20 @@ def test_medians_of_a_section_without_a_known_end_are_refused(tmp_path, monkeypa
     rows = np.insert(WIDE_ROWS, row_index, np.median(WIDE_ROWS[section], axis=0), axis=0)
     with pytest.raises(InvalidInputError):
         count_rows(tmp_path, [format_rows(rows)], "id,v,w,x,y,z")
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="a line of maxima has the same bytes")
+def test_last_record_at_the_cap_of_every_feature_is_read(tmp_path):
+    rows = ROWS[:, :1] * np.random.default_rng(0).lognormal(0, 0.2, (60, 5))
+    caps = np.sort(rows, axis=0)[-2]
+    rows = np.minimum(rows[(rows < caps).any(axis=1)], caps)
+    assert count_rows(tmp_path, [format_rows([*rows, caps])], "id,v,w,x,y,z") == len(rows) + 1
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="journal/bugs/drifting-prices-look-like-means.md")
+def test_drifting_prices_that_end_in_the_statistics_of_their_last_rows_are_read(tmp_path):
+    generator = np.random.default_rng(12)
+    row_count = generator.choice([60, 300, 3000])
+    walk = 100 + generator.normal(0, 0.2, (row_count, 1)).cumsum(axis=0)
+    rows = np.sort(walk + generator.normal(0, 0.1, (row_count, 4)))
+    assert count_rows(tmp_path, [format_rows(rows)], "id,w,x,y,z") == row_count

@@ -39,6 +39,7 @@ MINIMUM_SECTION_ROW_COUNT = 2
 MAXIMUM_EVALUATION_COUNT = 8
 CORNER_FRACTION = 0.02
 MAXIMUM_CORNER_FRACTION = 0.1
+"""An extreme value that more records have is common."""
 EXHAUSTIVE_ROW_COUNT = 64
 """Each of this many first rows of a section is compared with the medians. Of the later ones, only the nearest are."""
 DISPERSION_UNIT = 0.01
@@ -133,8 +134,11 @@ def _list_median_indexes(rows: Values) -> Iterator[int]:
 
 
 def _list_medians(rows: Values) -> Iterator[Summary]:
+    """A row inside `rows` that also has the medians of all of them may have imputed ones."""
     for index in _list_median_indexes(rows):
         if index and is_median(rows[index], rows[:index]):
+            if index < len(rows) - 1 and is_median(rows[index], np.delete(rows, index, axis=0)):
+                continue
             yield index, compute_quantiles(rows[:index], 0.5)
 
 

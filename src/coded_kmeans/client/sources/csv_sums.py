@@ -394,7 +394,7 @@ class SumSearch:
 
         Such a series crosses its means by chance. `rows` start at row `offset`.
         """
-        if match.has_sum or match.probability > CLOSE_PROBABILITY:
+        if match.has_sum or match.probability >= 1:
             return False
         records, start = self.reference_rows, min(match.row_index, match.row_index + direction)
         pair = rows[start - offset :][:2] if start >= offset else records[start:][:2]
