@@ -84,6 +84,26 @@ The same commands compared 94723cb with d629bec, which adds the linear checksums
 
 With 48 workers, the rate lies within the old range, and the download is slower in every run. The small group's rate is as in the first comparison.
 
+## With the fixes to fences and replacements
+
+The same commands compared 94723cb with bda832a, with the seeds 84301 to 84303. **All 12 jobs matched centralized Lloyd.** The runs waited 69, 19 and 1 core-seconds
+for the host with 94723cb, and 37, 3 and 5 with bda832a.
+
+| | 94723cb | bda832a | Ratio of medians |
+|---|---|---|--:|
+| Both commands: wall time, s | 94.7; 87.7; 81.3 | 99.9; 91.2; 92.7 | 1.06 |
+| 48 workers: row-passes/s | 54,444; 60,299; 66,087 | 57,076; 62,904; 61,293 | 1.02 |
+| kB per row-pass | 34.9; 34.9; 34.9 | 34.9; 34.9; 34.9 | 1.00 |
+| Coordinators' core-seconds | 7.93; 6.99; 6.57 | 9.42; 8.49; 8.54 | 1.22 |
+| Upload and validation, s | 23.3; 22.1; 20.6 | 24.9; 23.6; 23.3 | 1.07 |
+| Download, s | 6.47; 6.64; 5.86 | 7.50; 6.57; 6.94 | 1.07 |
+| 7 workers: row-passes/s | 7,717; 8,164; 7,952 | 4,310; 4,863; 4,617 | 0.58 |
+| kB per row-pass | 70.0; 69.7; 69.8 | 146.7; 142.8; 143.6 | 2.06 |
+| Coordinators' core-seconds | 0.84; 0.77; 0.77 | 1.37; 1.16; 1.34 | 1.74 |
+| Upload and validation, s | 3.98; 3.94; 3.83 | 5.33; 4.83; 4.75 | 1.23 |
+
+With 48 workers, the rate again lies within the old range, and the coordinators need about a fifth more CPU time.
+
 ## Not measured
 
 Separate machines, several groups, stored masks, k-means++, rotating pauses, and the traffic of uploads.
