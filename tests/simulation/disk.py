@@ -62,6 +62,9 @@ class SimulatedDisk:
             return None
         return memoryview(data)
 
+    def is_missing(self, name):
+        return name not in self.objects
+
     def find_directory_error(self):
         return "Data volume is not mounted" if self.state_counts["unmounted"] else None
 

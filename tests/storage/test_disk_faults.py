@@ -223,3 +223,13 @@ def test_unlistable_directory_counts_as_unreadable_objects(disk, tmp_path, monke
 
     (tmp_path / "data/lost+found").mkdir()
     asyncio.run(start_worker())
+
+
+def test_deleted_file_is_no_unreadable_object(disk):
+    async def read_deleted_object():
+        store = ShareStore(disk, lambda _: None)
+        disk.delete(NAMES[:1])
+        assert await store.read(NAMES[0]) is None
+        assert (store.names, store.has_unreadable_objects) == (set(NAMES[1:]), False)
+
+    asyncio.run(read_deleted_object())

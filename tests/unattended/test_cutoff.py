@@ -9,6 +9,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from coded_kmeans.api.messages import GetRevision, Revision
 from coded_kmeans.api.records import JobRecord
 from coded_kmeans.api.requests import CreateJob, ExtendJob, JobStatus
 from coded_kmeans.client.connections.coordinators import CoordinatorPool
@@ -159,11 +160,12 @@ def prepare_creation(cluster):
 
 
 def send_creation(cluster, request, coordinator_index):
-    """Return the job's id, or None after a refusal."""
+    """Return the job's id, or None after a refusal. As a client does, it uses that coordinator's epoch."""
+    coordinator = Identity("coordinator", str(coordinator_index))
+    epoch_id = cluster.send_request(ADMIN, coordinator, GetRevision(), Revision)[0].epoch_id
+    request = replace(request, revision=replace(request.revision, epoch_id=epoch_id))
     try:
-        return cluster.send_request(ADMIN, Identity("coordinator", str(coordinator_index)), request, JobStatus)[
-            0
-        ].job_id
+        return cluster.send_request(ADMIN, coordinator, request, JobStatus)[0].job_id
     except RefusedError as error:
         assert f"is open and has the name {request.name!r}" in str(error)
         return None

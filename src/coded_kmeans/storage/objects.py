@@ -109,6 +109,14 @@ class ObjectStore:
         with self._get_name_lock(name):
             return self._read_or_remove(name, path)
 
+    def is_missing(self, name: str) -> bool:
+        """Return whether the object is known to have no file. An error proves nothing."""
+        try:
+            self._get_path(name).stat()
+        except OSError as error:
+            return error.errno == errno.ENOENT
+        return False
+
     def find_directory_error(self) -> str | None:
         """Return why the directory cannot be opened, as on an absent or foreign volume. Its objects may still exist."""
         try:

@@ -241,11 +241,16 @@ class ShareStore:
 
     async def read(self, name: str) -> memoryview | None:
         """Return None if the object is missing, unreadable or damaged."""
+
+        def read_and_classify() -> tuple[memoryview | None, bool]:
+            data = self._read_or_discard(name)
+            return data, data is None and self._objects.is_missing(name)
+
         async with self._get_lock(name):
-            data = await self._threads.run_operation(lambda: self._read_or_discard(name))
+            data, is_missing = await self._threads.run_operation(read_and_classify)
         if data is None and name in self.names:
             logger.warning("object %s is missing, unreadable or damaged", name)
-            if not is_mask_name(name):
+            if not (is_missing or is_mask_name(name)):
                 self._unreadable_names.add(name)
             self._record_missing([name])
         elif data is not None and name in self._unreadable_names:
