@@ -61,3 +61,13 @@ the second computation, the check of stripes, and the awaited surplus answer.
 - In one run, the holders uploaded the lost rows again before the seal, and the checker named no loss. A status that asks for that is now a violation, in every scenario.
 
 [reproduction-scripts.md](reproduction-scripts.md) has the adapted scripts.
+
+## Reviews of the last changes
+
+Each was checked by a model that had not written it.
+
+| Test | Verdict |
+|---|---|
+| The planted acknowledgement's wait of 60 s, and the checker's rule on concealed losses | The wait applies only to runs with a planted bug, and ends with that bug's effect. The checker is stricter. By reading. |
+| `tests/starts/test_memory.py` | It requires a refusal where the expected failure required a fit, and uses the product's predictor. It detects a check without `PerturbTask` or `ReseedTask`, but not one without `SeedTask` or `OrderTask`. |
+| The expected failure of `fit-centers` | As strict. Its earlier data passes now, and became a test. |

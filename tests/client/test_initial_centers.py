@@ -208,3 +208,12 @@ def test_split_does_not_follow_the_direction_of_an_outlier(copy_count):
     rows[:copy_count] = record
     (difference,) = np.diff(fit_initial_centers(rows, cluster_count=2), axis=0)
     assert abs(difference @ record) < 0.7 * np.linalg.norm(difference) * np.linalg.norm(record)
+
+
+def test_no_center_has_the_direction_of_a_repeated_record_of_32_dense_features():
+    generator = np.random.default_rng([103, 19, 10, 32, 8])
+    rows = generator.normal(size=(2000, 32)) * (generator.random((2000, 1)) < 1)
+    records = generator.normal(size=(10, 32)) * generator.choice([1, 3, 20])
+    centers = fit_initial_centers(np.vstack([rows, np.repeat(records, 19, axis=0)]), cluster_count=8)
+    norms = np.outer(np.linalg.norm(centers, axis=1), np.linalg.norm(records, axis=1))
+    assert (centers @ records.T / norms).max() < 0.97
