@@ -409,3 +409,19 @@ def test_single_record_of_imputed_medians_with_few_digits_is_read(tmp_path):
     rows = np.random.default_rng(13).lognormal(0, 1, (3000, 32)).round(1)
     rows[2700] = np.median(rows, axis=0)
     assert count_rows(tmp_path, [format_rows(rows)], WIDE_HEADER) == 3000
+
+
+@pytest.mark.parametrize("kind", ["sorted", "correlated", "accounts"])
+def test_line_without_an_id_is_refused_among_dependent_records(tmp_path, kind):
+    generator = np.random.default_rng(15)
+    rows = (np.sort(LONG_ROWS[:600, :1], axis=0) * generator.lognormal(0, 0.2, (600, 32))).round(2)
+    if kind == "sorted":
+        content = "".join(format_rows(each, "T{}") + format_rows(each.mean(axis=0), "") for each in np.split(rows, 3))
+    elif kind == "correlated":
+        content = format_rows(rows.max(axis=0), "") + format_rows(generator.permutation(rows), "T{}")
+    else:
+        rows = np.repeat(generator.lognormal(3, 1, (120, 32)).round(2), 5, axis=0)
+        rows[:, 0] = LONG_ROWS[:600, 0]
+        content = format_rows(rows, "T{}") + format_rows(np.median(rows, axis=0), "")
+    with pytest.raises(InvalidInputError, match="other rows"):
+        count_rows(tmp_path, [content], WIDE_HEADER)

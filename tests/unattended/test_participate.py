@@ -480,3 +480,16 @@ def test_stale_rows_are_refused_if_the_previous_job_has_uploads_under_the_lost_a
         job_id = cluster.create_job(holders="b", name=name)
         with pytest.raises(InvalidInputError, match="under another key"):
             client.participate(job_id, ROWS["a"], name="rows", on_receipt=lambda _: pytest.fail("the rows were saved"))
+
+
+def test_rows_withdrawn_under_a_lost_key_stay_refused_after_a_night_with_another_name(cluster, monkeypatch):
+    job_id = cluster.create_job(name=(name := "lost-withdrawal"))
+    cluster.clients["a"].withdraw_upload(job_id, "rows")
+    cluster.admin.seal_job(job_id)
+    monkeypatch.setattr("coded_kmeans.client.async_client.load_fingerprint_key", lambda _: b"new key")
+    with Client(cluster.directory / "profiles/a.toml") as client:
+        client.upload(job_id := cluster.create_job(holders="b", name=name), NEW_ROWS, name="loans")
+        cluster.admin.seal_job(job_id)
+        job_id = cluster.create_job(holders="b", name=name)
+        with pytest.raises(InvalidInputError, match="under another key"):
+            client.participate(job_id, ROWS["a"], name="rows", on_receipt=lambda _: pytest.fail("the rows were saved"))

@@ -269,7 +269,7 @@ class Participation:
         jobs = await self.client.list_jobs()
         earlier_jobs = _list_earlier_jobs(jobs, status)
         previous_jobs = await self._list_previous_jobs(earlier_jobs)
-        previous_time = max((job.created_at for job in previous_jobs), default=0.0)
+        previous_time = min((job.created_at for job in previous_jobs[1:]), default=0.0)  # Not any name's upload.
         for job in jobs:
             cause = None
             try:

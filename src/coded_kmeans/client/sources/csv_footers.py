@@ -67,7 +67,7 @@ def _compute_median_deviations(records: Values) -> Values:
 
 
 def _estimate_probability(row: Values, statistics: Values, records: Values) -> float:
-    return estimate_match_probability(row, statistics, records, _compute_median_deviations(records))
+    return estimate_match_probability(row, statistics, records, _compute_median_deviations(records), is_footer=True)
 
 
 def estimate_inner_probability(row: Values, statistics: Values, records: Values) -> float:

@@ -3,7 +3,7 @@
 The first section starts with the file, and each further one after a match, so only their ends are unknown.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Set
 from itertools import chain
 
 import numpy as np
@@ -160,8 +160,9 @@ def _shares_corner(row: Values, terms: Values, records: Values) -> bool:
 class SectionSearch:
     """The search in one file. Its memory does not depend on the row count."""
 
-    def __init__(self, feature_count: int, footers: FooterSearch) -> None:
-        """Each block must be added to `footers` first."""
+    def __init__(self, feature_count: int, footers: FooterSearch, keyless_row_indexes: Set[int]) -> None:
+        """Each block must be added to `footers` first. `keyless_row_indexes` is that of SumSearch."""
+        self._keyless_row_indexes = keyless_row_indexes
         self._row_count, self._head, self._footers = 0, np.empty((0, feature_count)), footers
         self._medians: MedianSearch | None = None
         self._statistics = _RunningStatistics(feature_count)
@@ -192,7 +193,8 @@ class SectionSearch:
     def _find_headings(self) -> list[Match]:
         """A line above its section follows it in reverse order. Only the last rows of a long file are known."""
         rows = self._footers.tail if self._medians else self._head
-        search = SectionSearch(rows.shape[1], self._footers)
+        keyless_row_indexes = {self._row_count - 1 - index for index in self._keyless_row_indexes}
+        search = SectionSearch(rows.shape[1], self._footers, keyless_row_indexes)
         search.add_rows(rows[::-1])
         return [each._replace(row_index=self._row_count - 1 - each.row_index) for each in search._follow_sections()]
 
@@ -206,12 +208,14 @@ class SectionSearch:
             if not len(rows := self._head[row_index + 1 :][:SECTION_SEARCH_ROW_COUNT]):
                 break
             summaries = _RunningStatistics(rows.shape[1]).add_rows(rows)
-            factor, index = self._find_closest_match(rows, chain(summaries, _list_medians(rows)))
+            factor, index = self._find_closest_match(rows, chain(summaries, _list_medians(rows)), start=row_index + 1)
             probability, row_index = probability * factor, row_index + 1 + index
         return matches
 
-    def _find_closest_match(self, rows: Values, summaries: Iterable[Summary], offset: int = 0) -> tuple[float, int]:
-        """Return a probability and an index in `rows`. Their section has `offset` rows before them."""
+    def _find_closest_match(
+        self, rows: Values, summaries: Iterable[Summary], offset: int = 0, start: int = 0
+    ) -> tuple[float, int]:
+        """Return a probability and an index in `rows`. Their section starts `offset` rows earlier, at row `start`."""
         matches = [(1.0, 0)]
         for index, statistics in summaries:
             row, records = rows[index], self._head[:REFERENCE_ROW_COUNT]
@@ -220,7 +224,8 @@ class SectionSearch:
             ):
                 continue
             terms = self._head[: offset + index] if offset else rows[:index]
-            if (terms == statistics).any() and _shares_corner(row, terms, self._head):
+            is_keyless = start + offset + index in self._keyless_row_indexes
+            if not is_keyless and (terms == statistics).any() and _shares_corner(row, terms, self._head):
                 continue
             probability = estimate_inner_probability(row, statistics, records[~find_copies(row, records)])
             matches.append((probability * (offset + index) * SECTION_TRIAL_COUNT, index))

@@ -158,7 +158,9 @@ def _is_imputed(row: Values, records: Values, value_probabilities: Values) -> ND
     return np.asarray(~(np.count_nonzero(records == row, axis=0) <= 2 + 10 * len(records) * value_probabilities))
 
 
-def estimate_match_probability(row: Values, statistics: Values, records: Values, spreads: Values) -> float:
+def estimate_match_probability(
+    row: Values, statistics: Values, records: Values, spreads: Values, is_footer: bool = False
+) -> float:
     """Return the probability that a record is as close to `statistics` as `row` is, in every feature.
 
     Dependence is measured on ranks, because a monotonic function of a median or an extreme is one too.
@@ -168,6 +170,8 @@ def estimate_match_probability(row: Values, statistics: Values, records: Values,
     frequencies = (np.sum(abs(records - statistics) <= deviations, axis=0) - 1) / np.isfinite(records).sum(axis=0)
     # A feature of an account repeats among that account's records.
     repetition_counts = np.count_nonzero((records[1:] == records[:-1]) & (records[1:] != 0), axis=0)
+    if is_footer:  # It follows `records`, so it shows which features repeat.
+        repetition_counts *= row == records[-1]
     frequencies = np.maximum(frequencies, 2 * repetition_counts / len(records))
     is_evidence = (row != 0) & ~_is_imputed(row, np.vstack([records, row]), divisors / (2 * spreads))
     probabilities = np.where(is_evidence, np.fmin(np.maximum(widths / (2 * spreads), frequencies), 1), 1)
@@ -344,6 +348,8 @@ class SumSearch:
         self.reference_rows = self.head = self._tail = np.empty((0, feature_count))
         self._sections = [_Section(0, None, self.totals, 1.0)]
         self._totals_at_label, self._label_end = self.totals, 0
+        self.keyless_row_indexes: set[int] = set()
+        """The first rows that lack the id or the date of the records. The caller adds them before their values."""
         self.label_matches: list[Match] = []
         """Those of the first labelled rows that match the rows since the preceding labelled row in any feature."""
         self.label_sum_counts = np.zeros(feature_count)
@@ -394,7 +400,7 @@ class SumSearch:
 
         Such a series crosses its means by chance. `rows` start at row `offset`.
         """
-        if match.has_sum or match.probability >= 1:
+        if match.has_sum or match.probability >= 1 or match.row_index in self.keyless_row_indexes:
             return False
         records, start = self.reference_rows, min(match.row_index, match.row_index + direction)
         pair = rows[start - offset :][:2] if start >= offset else records[start:][:2]

@@ -27,6 +27,7 @@ _MARGIN_PATTERN = "^All$"
 _INDEX_LABEL_PATTERN = rf"(?i)^\W*({_TOTAL_LABELS}|{_STATISTIC_LABELS})[\W\d]*$"
 MINIMUM_INDEX_ROW_COUNT = 10
 """A column with this many values, all distinct, is an index, like that of a pivot table."""
+MINIMUM_KEY_FRACTION = 0.9
 _DIGIT, _UPPER, _LOWER, _SPACE, _OTHER, _NON_ASCII = 1, 2, 4, 8, 16, 32
 _LETTER = _UPPER | _LOWER | _NON_ASCII
 _CLASS_MASK = 255
@@ -89,6 +90,13 @@ _IS_KEY_BY_CLASSES = np.array([_is_key(classes) for classes in range(_CLASS_MASK
 
 def has_key_column(shapes: NDArray[np.uint16]) -> bool:
     return bool(_IS_KEY_BY_CLASSES[remove_initials(shapes)].all(axis=0).any())
+
+
+def find_keyless_rows(shapes: NDArray[np.uint16]) -> NDArray[np.intp]:
+    """Return the indexes of the rows without an id or a date, if nearly all other rows have one."""
+    is_key = _IS_KEY_BY_CLASSES[remove_initials(shapes)]
+    is_key = is_key[:, is_key.mean(axis=0) >= MINIMUM_KEY_FRACTION]
+    return np.flatnonzero(~is_key.any(axis=1) & bool(is_key.size))
 
 
 def is_caption(row: RowShape) -> bool:

@@ -32,6 +32,7 @@ from coded_kmeans.client.sources.csv_texts import (
     RecordShapes,
     RowShape,
     Texts,
+    find_keyless_rows,
     has_key_column,
     is_caption,
     remove_initials,
@@ -342,7 +343,7 @@ class TotalsCheck:
         self._source_name, self._text_names, self._upload = source_name, text_names, upload
         self._search, self._shapes = SumSearch(feature_count, upload.sample), RecordShapes()
         self._statistics, self._footers = FileStatistics(feature_count), FooterSearch(feature_count)
-        self._sections = SectionSearch(feature_count, self._footers)
+        self._sections = SectionSearch(feature_count, self._footers, self._search.keyless_row_indexes)
         self._label_count, self._null_row_count, self._has_match = 0, 0, False
         self._ends_in_margin = self._ends_in_index_label = self._ends_in_whole_label = False
         self._pending_blocks: list[tuple[Values, Texts]] = []
@@ -372,6 +373,8 @@ class TotalsCheck:
             shape = tuple(zip(self._text_names, shapes[index].tolist(), strict=True))
             return _Suspect(self._source_name, offset + index, shape, bool(has_label[index]), bool(is_reserved[index]))
 
+        if len(keyless_indexes := self._search.keyless_row_indexes) < REFERENCE_ROW_COUNT:
+            keyless_indexes.update((offset + find_keyless_rows(shapes)).tolist())
         # One feature of a record may be a sum, as in a repayment. Only a text can show that the row is a subtotal.
         sums_need_majority = not self._text_names or has_key_column(shapes)
         matches, is_sum = self._search.add_rows(rows, label_indexes := np.flatnonzero(has_label), sums_need_majority)
