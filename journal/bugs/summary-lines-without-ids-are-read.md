@@ -7,4 +7,4 @@ State: fixed. Harm: wrong answer.
 - **Cause:** The exemptions for [correlated](correlated-records-look-like-statistics.md) and [drifting](drifting-prices-look-like-means.md) features ignored the texts, and whether the last line repeats any value.
 - **Fix:** The exemptions for means and extremes do not apply to a line that lacks the id or the date of 90% of the rows. For a last line, only the features that equal those of the preceding row count as repeated. A line with the texts of a record [keeps the exemptions](partial-summaries-are-read.md).
 - **Cost:** None seen.
-- **Test:** `tests/client/test_csv_summaries.py::test_line_without_an_id_is_refused_among_dependent_records` failed before the fix, and passes.
+- **Test:** `tests/client/test_csv_summaries.py::test_line_without_an_id_is_refused_among_dependent_records` failed before the fix, and passes. On a cluster, 1 of the 6 files is still read, as before those exemptions: medians in a file ordered by account. Its cause was not examined, and it is part of [that known issue](partial-summaries-are-read.md).

@@ -7,4 +7,4 @@ State: fixed. Harm: wrong answer.
 - **Cause:** Withdrawals under another key counted only since the newest job with any upload of the holder.
 - **Fix:** They count since the previous job with an upload of these rows' name.
 - **Cost:** None seen.
-- **Test:** `tests/unattended/test_participate.py::test_rows_withdrawn_under_a_lost_key_stay_refused_after_a_night_with_another_name` failed before the fix, and passes.
+- **Test:** `tests/unattended/test_participate.py::test_rows_withdrawn_under_a_lost_key_stay_refused_after_a_night_with_another_name` failed before the fix, and passes. So does the reproduction script.
