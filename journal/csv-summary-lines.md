@@ -153,6 +153,18 @@ Each of its variants adds new parts with merchants that are named like totals or
 For values, nights were refused at up to 11 times the rate that a looser limit states. If that holds at 1e-6, the rate is about 1e-5. For texts, the measured rate is 5.5e-5,
 with a bound of 2.6e-4 (95%) if the variants count as independent. The one refusal was a record of nulls in a sorted part. So the estimate meets the aim of 1e-4, but no bound shows it yet.
 
+Later runs used new seeds and 10 variants for each base night:
+
+| Commit | Base nights | Refused | Refused at 10, 100, 1,000 and 10,000 times the limit | Variants | Refused |
+|---|---|---|---|---|---|
+| f4decf3 | 6,242 | 0 | 1, 3, 36, 168 | 62,420 | 0 |
+| 0723417 | 309 | 0 | 0, 0, 1, 11 | 3,090 | 0 |
+
+For f4decf3, the 95% bounds are 4.8e-4 for values, and 4.8e-5 for texts if the variants count as independent. The looser limits predict about 2e-5 for values.
+So the aim is still not shown: that needs 30,000 base nights, and the shared machine gave a fifth of them. The later commits add exemptions for dependent records, and then narrow
+them; the last of those was not measured. An earlier run showed [one cause of refusals](bugs/mean-of-sorted-parts-is-refused.md).
+These nights have independent rows. Files of [drifting](bugs/drifting-prices-look-like-means.md) or [capped](bugs/correlated-records-look-like-statistics.md) features miss the aim.
+
 ## Same bytes, two meanings
 
 | Bytes | Meanings | Verdict |
