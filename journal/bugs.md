@@ -7,6 +7,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | State | Bug |
 |---|---|
 | partly fixed | [An old etcd member joined a new store, and stopped or split it](bugs/old-etcd-member-returns.md) |
+| partly fixed | [A delayed cancellation overrode a later retry after a rollback of the store](bugs/rollback-revives-delayed-cancel.md) |
 | partly fixed | [A snapshot's unconfirmed change undid changes that were confirmed after a recovery](bugs/snapshot-revives-unconfirmed-change.md) |
 | fixed | [A bind mount defeated the check of a data volume](bugs/bind-mount-defeats-volume-check.md) |
 | fixed | [Seal, cancel and retry is refused if an upload was validating](bugs/cancel-after-seal-is-final.md) |
@@ -56,7 +57,6 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A returning disk undid a receipt while another worker was down](bugs/returned-disk-trusted-without-quorum.md) |
 | fixed | [A change that was rolled back at once was confirmed](bugs/rollback-after-own-write.md) |
 | fixed | [A succeeded job was sealed again after a rollback, and every coordinator then crashed](bugs/rollback-reseals-succeeded-job.md) |
-| fixed | [A delayed cancellation overrode a later retry after a rollback of the store](bugs/rollback-revives-delayed-cancel.md) |
 | fixed | [After a rollback across the cutoff, a job succeeded without acknowledged uploads](bugs/rollback-seals-without-uploads.md) |
 | fixed | [A rolled-back store was trusted on one worker's report](bugs/rolled-back-store-drops-upload.md) |
 | fixed | [After a second wipe of the store, a divergent worker's records were trusted](bugs/second-wipe-trusts-divergent-worker.md) |
@@ -84,9 +84,6 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | partly fixed | [CSV summary lines that are no sums or means in most features are read](bugs/partial-summaries-are-read.md) |
 | partly fixed | [A few dense rows among sparse ones make the perturbation lose small clusters](bugs/perturbation-loses-sparse-clusters.md) |
 | partly fixed | [Clusters whose centers the source withheld exchange their indexes](bugs/withheld-centers-exchange-indexes.md) |
-| refuted | [`job cancel` leaves a job that failed at its cutoff sealable](bugs/cancel-leaves-failed-job-sealable.md) |
-| refuted | [Without surplus answers, an error might pass in a batch that is too large for a fresh sharing](bugs/large-batch-without-fresh-sharing.md) |
-| refuted | [Corruption in the rotation code was suspected to escape the checks](bugs/rotation-code-untested-under-corruption.md) |
 | fixed | [A cancelled job denied an upload that its retry included](bugs/cancelled-job-hides-complete-upload.md) |
 | fixed | [A cancelled verification went on and replaced a newer result](bugs/cancelled-verification-overwrites-result.md) |
 | fixed | [Empty records or a footer after centers added clusters](bugs/centers-footer-adds-clusters.md) |
@@ -104,6 +101,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A compressed part of 0 bytes counts as empty](bugs/empty-compressed-part-is-skipped.md) |
 | fixed | [An extension past midnight gave a job the next night's date](bugs/extension-changes-dated-name.md) |
 | fixed | [A full disk truncated `labels.npy` with status 0](bugs/full-disk-truncates-labels.md) |
+| fixed | [Hidden parts of a running or interrupted copy were still skipped](bugs/hidden-part-of-interrupted-copy-is-skipped.md) |
 | fixed | [A hidden file with a vector column is skipped](bugs/hidden-vector-file-is-skipped.md) |
 | fixed | [Stray quotes dropped rows, thousands points were misread, and summary lines became records](bugs/known-csv-misreads.md) |
 | fixed | [A holder's late second upload joined the next night's job](bugs/late-named-upload-joins-next-night.md) |
@@ -139,18 +137,28 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [`score` read `"25,000"` as 25.0](bugs/score-reads-outliers-as-small-amounts.md) |
 | fixed | [k-means++ depends on the holders' names if two sort keys collide](bugs/seeding-key-collision.md) |
 | fixed | [A correctly escaped Spark file lost rows](bugs/spark-quoted-null-drops-rows.md) |
+| fixed | [Nulls of a sparse integer column and masks in a vector column became values](bugs/sparse-integer-null-becomes-minimum.md) |
+| fixed | [A stale or withdrawn export without `--name` was refused once, and then joined the third night's job](bugs/stale-default-export-joins-later-job.md) |
+| fixed | [`participate` accepted the stale export of a holder that the previous seal had excluded](bugs/stale-export-of-excluded-holder.md) |
 | fixed | [An upload that begins after the cutoff is acknowledged](bugs/stale-heartbeats-admit-late-upload.md) |
 | fixed | [A stale export was refused once, and then joined the third night's job](bugs/stale-named-export-joins-later-job.md) |
+| fixed | [Subtotals of list prices at one position of most parts were read](bugs/subtotals-of-list-prices-are-read.md) |
+| fixed | [Summary lines without an id were read among dependent records](bugs/summary-lines-without-ids-are-read.md) |
 | fixed | [A trailer such as `T,2,5.0` became a record](bugs/trailer-becomes-a-record.md) |
 | fixed | [A TSV file that was truncated inside a quoted field was read without quoting](bugs/truncated-tsv-is-read.md) |
 | fixed | [A timed-out creation returned beside its repetition](bugs/unconfirmed-creation-returns.md) |
 | fixed | [A restart of `participate` uploaded withdrawn rows again](bugs/unit-restart-undoes-withdrawal.md) |
+| fixed | [A hidden part that the client may not read was skipped](bugs/unreadable-hidden-part-is-skipped.md) |
 | fixed | [After an upgrade from 0.1.0, saved rows could be added again](bugs/upgrade-counts-rows-twice.md) |
 | fixed | [After an upgrade, `participate` uploaded withdrawn rows again](bugs/upgrade-forgets-withdrawn-rows.md) |
 | fixed | [Parts that are written between an upload's two passes are omitted](bugs/upload-misses-parts-written-meanwhile.md) |
+| fixed | [After a lost key, a withdrawn export was refused once, and then saved](bugs/withdrawn-named-export-returns.md) |
 | fixed | [`participate` uploads withdrawn rows under another name, in another order or to a replacement job](bugs/withdrawn-rows-return.md) |
 | fixed | [A withheld center vanished from a CSV file of centers, and was refused in Parquet](bugs/withheld-center-in-a-table.md) |
 | fixed | [Without surplus answers and with S workers down, one wrong bit gave a wrong result with the state `succeeded`](bugs/wrong-share-gives-wrong-result.md) |
+| refuted | [`job cancel` leaves a job that failed at its cutoff sealable](bugs/cancel-leaves-failed-job-sealable.md) |
+| refuted | [Without surplus answers, an error might pass in a batch that is too large for a fresh sharing](bugs/large-batch-without-fresh-sharing.md) |
+| refuted | [Corruption in the rotation code was suspected to escape the checks](bugs/rotation-code-untested-under-corruption.md) |
 
 ## Leak
 
@@ -163,10 +171,10 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | partly fixed | [`fit-centers` wrote a multiple of a record with 4 to 19 copies or near-copies](bugs/fit-centers-reveals-repeated-row.md) |
 | partly fixed | [Holders who know nearly the whole sample enumerate the remaining rows](bugs/offset-key-can-be-enumerated.md) |
 | partly fixed | [With 0/1 features, thresholds on the centers yield the rows that k-means++ chose](bugs/rounded-centers-reveal-seed-rows.md) |
-| refuted | [The privacy audits fail on the programs of a group without surplus answers](bugs/recomputed-tasks-fail-privacy-audits.md) |
 | fixed | [The administrator's client keeps using a coordinator that it has revoked](bugs/administrator-uses-revoked-coordinator.md) |
 | fixed | [One memory error in a lockstep decoding could give T colluders a further share](bugs/decoded-share-becomes-wrong-factor.md) |
 | fixed | [The administrator's first key cannot be revoked after its replacement](bugs/first-admin-key-not-revocable.md) |
+| fixed | [`fit-centers` splits along the direction of one outlier](bugs/fit-centers-axis-reveals-row.md) |
 | fixed | [`fit-centers` reveals outliers that come in pairs or small groups](bugs/fit-centers-reveals-outlier-pair.md) |
 | fixed | [A killed download left a hidden file with ids](bugs/killed-download-leaves-ids.md) |
 | fixed | [A holder's labels determine rows that `minimum_cluster_size` keeps as centers](bugs/minimum-cluster-size-reveals-seed-rows.md) |
@@ -180,6 +188,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [After an upgrade from 0.2.0, a replacement gives one operator T + 1 positions](bugs/upgrade-keeps-operator-spellings.md) |
 | fixed | [The only holder of a warm start solves for a foreign row that the source withheld](bugs/warm-start-known-offset-key.md) |
 | fixed | [A warm start reveals reseeded rows, and withheld centers of its source that are rows](bugs/warm-start-reveals-withheld-rows.md) |
+| refuted | [The privacy audits fail on the programs of a group without surplus answers](bugs/recomputed-tasks-fail-privacy-audits.md) |
 
 ## Hang or crash
 
@@ -193,8 +202,6 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | partly fixed | [A coordinator that was paused inside a SQLite write blocked the others](bugs/paused-sqlite-writer-blocks-cluster.md) |
 | partly fixed | [Restarts in rotation stopped a job for as long as they lasted](bugs/rolling-restarts-stop-job.md) |
 | partly fixed | [Three unreliable fault tests might show bugs of the system](bugs/unreliable-fault-tests.md) |
-| refuted | [Batches might not be copied from group 0, or when the pauses move](bugs/batches-not-copied-from-home-group.md) |
-| refuted | [A conversion that runs out of pivot owners was suspected to stop its job](bugs/conversion-runs-out-of-pivot-owners.md) |
 | fixed | [Admission omitted the memory of updates and transfers](bugs/admission-omits-memory.md) |
 | fixed | [The copy of a batch could exceed the frame limit and the memory of a batch](bugs/batch-copy-exceeds-limits.md) |
 | fixed | [A blocked read defeated `--timeout`, SIGTERM and Ctrl-C](bugs/blocked-read-defeats-timeout.md) |
@@ -212,6 +219,8 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [After a discarded interrupt, a command ignored all signals](bugs/discarded-interrupt-disables-signals.md) |
 | fixed | [An upgraded coordinator ended a coordinator of the earlier release](bugs/earlier-release-shares-store.md) |
 | fixed | [An early batch stalled on links that were already known to fail](bugs/early-batch-stalls-on-known-link.md) |
+| fixed | [A proposer that could not reach its voters blocked a new etcd store](bugs/etcd-election-follows-blocked-proposer.md) |
+| fixed | [An etcd member with an earlier state of its disk exited at every start](bugs/etcd-member-with-earlier-disk.md) |
 | fixed | [The election of a new etcd store's token stayed at 2:2](bugs/etcd-token-election-ties.md) |
 | fixed | [A worker that could not connect to its group's coordinator got no repair](bugs/expired-coordinator-keeps-lease.md) |
 | fixed | [S failed links stopped a job that would finish if S of their workers were dead](bugs/failed-links-defeat-agreement.md) |
@@ -273,18 +282,22 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A result of k-means++ that only an absent worker could repair was not recomputed](bugs/unreachable-sample-stalls-job.md) |
 | fixed | [One full or read-only disk stopped a validation](bugs/validation-never-repaired.md) |
 | fixed | [A worker wrote a line that was not JSON to its log](bugs/warning-is-not-logged-as-json.md) |
+| refuted | [Batches might not be copied from group 0, or when the pauses move](bugs/batches-not-copied-from-home-group.md) |
+| refuted | [A conversion that runs out of pivot owners was suspected to stop its job](bugs/conversion-runs-out-of-pivot-owners.md) |
 
 ## False refusal
 
 | State | Bug |
 |---|---|
-| open | [A last record of the merchant TOTAL is refused](bugs/last-merchant-total-is-refused.md) |
 | given up | [Repayments that equal the preceding purchases were refused as subtotals](bugs/card-repayment-is-refused.md) |
 | given up | [Memory grows with categorical ids](bugs/categorical-ids-grow-memory.md) |
 | given up | [A feature with only values such as `1` and `1.085` is refused](bugs/exchange-rate-is-refused.md) |
 | given up | [A last CSV record with a word below numeric ids can be refused](bugs/last-word-id-is-refused.md) |
 | given up | [Small CSV uploads are refused as having totals](bugs/small-uploads-look-like-totals.md) |
 | given up | [After an upgrade on full disks, no record can be stored](bugs/upgrade-on-full-disks.md) |
+| partly fixed | [Records of correlated features were refused as medians or extremes](bugs/correlated-records-look-like-statistics.md) |
+| partly fixed | [Drifting prices were refused as the means of other rows](bugs/drifting-prices-look-like-means.md) |
+| partly fixed | [A last record of the merchant TOTAL is refused](bugs/last-merchant-total-is-refused.md) |
 | fixed | [A quoted field that ended in a backslash turned permitted nulls into errors](bugs/backslash-and-null-are-refused.md) |
 | fixed | [A `Client` failed once the main thread had returned](bugs/client-fails-after-main-thread-returns.md) |
 | fixed | [After a restart, a job past its cutoff had no status while S + 1 workers were down](bugs/cutoff-hides-paused-status.md) |
@@ -298,6 +311,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A file of list prices in several currencies was refused as having subtotals](bugs/list-prices-look-like-subtotals.md) |
 | fixed | [After the loss of a holder's key, `participate` refused new rows on every night](bugs/lost-key-refuses-every-night.md) |
 | fixed | [An export with imputed means was refused as having totals](bugs/mean-imputation-is-refused.md) |
+| fixed | [A record with the mean of an upload of sorted parts was refused](bugs/mean-of-sorted-parts-is-refused.md) |
 | fixed | [One merchant named `TOTAL` got an export refused](bugs/merchant-name-looks-like-totals.md) |
 | fixed | [A job that failed at its cutoff ended `participate` with status 3](bugs/outage-across-cutoff-gives-status-3.md) |
 | fixed | [The output directory's lock fails a writer of another user](bugs/output-lock-fails-other-user.md) |
