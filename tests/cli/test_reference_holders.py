@@ -7,6 +7,9 @@ import sys
 import numpy as np
 import pytest
 
+from coded_kmeans.client.job_file import load_job
+from coded_kmeans.lloyd.reference import Reference
+
 JOB = 'initial_centers = "centers.npy"\niteration_count = 1\nlower_bounds = 0\nupper_bounds = 100\n'
 
 
@@ -39,3 +42,22 @@ def test_each_path_needs_a_holder(tmp_path, holder_list):
     completed = run_reference(tmp_path, "--holders", holder_list)
     assert completed.returncode == 2
     assert "one name for each of the 3 paths" in completed.stderr
+
+
+def test_more_than_128_equally_long_uploads_are_ordered_by_holder_and_name(tmp_path):
+    (tmp_path / "job.toml").write_text(
+        "cluster_count = 4\nfeature_count = 1\niteration_count = 1\nlower_bounds = 0\nupper_bounds = 100\n"
+    )
+    generator = np.random.default_rng(0)
+    uploads = [(f"h{index % 3}", f"u{index}.npy", generator.uniform(0, 100, (2, 1))) for index in range(129)]
+    for _, name, rows in uploads:
+        np.save(tmp_path / name, rows)
+    holders, names, _ = zip(*uploads, strict=True)
+    arguments = ["reference", "job.toml", *names, "--holders", ",".join(holders), "--output-directory", "out"]
+    subprocess.run([sys.executable, "-m", "coded_kmeans", *arguments], cwd=tmp_path, check=True)
+
+    ordered = [rows for _, _, rows in sorted(uploads)]
+    parameters = load_job(tmp_path / "job.toml").parameters
+    expected = Reference.create_from_uploads(parameters, [(len(rows), [rows]) for rows in ordered], 3)
+    expected.run_iteration(ordered[:43], ordered[43:86], ordered[86:], is_final=True)
+    assert np.load(tmp_path / "out/quantized_centers.npy").tolist() == expected.released_quantized_centers.tolist()

@@ -21,7 +21,7 @@ from coded_kmeans.client.result import (
 from coded_kmeans.client.sources.chunking import rechunk_rows
 from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sources.scanned_rows import count_upload_rows
-from coded_kmeans.client.sources.source_files import CsvFiles, check_column_names, open_job_sources
+from coded_kmeans.client.sources.source_files import CsvFiles, check_column_names, get_default_name, open_job_sources
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.evaluation.comparison import read_chunks
 from coded_kmeans.evaluation.progress import ProgressDisplay
@@ -101,6 +101,15 @@ def group_inputs(inputs: Sequence[HolderInput], holder_list: str | None) -> dict
     for name, holder_input in zip(names, inputs, strict=True):
         inputs_by_holder.setdefault(name, []).append(holder_input)
     return inputs_by_holder
+
+
+def sort_inputs(inputs_by_holder: dict[str, list[HolderInput]]) -> list[HolderInput]:
+    """Return the inputs by holder and default upload name, which is how the service breaks ties in a sample."""
+    return [
+        holder_input
+        for holder in sorted(inputs_by_holder)
+        for holder_input in sorted(inputs_by_holder[holder], key=lambda each: get_default_name(each.name) or "")
+    ]
 
 
 def compute_column_digest(job: JobSpec, inputs: Sequence[HolderInput]) -> str | None:

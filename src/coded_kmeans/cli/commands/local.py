@@ -48,10 +48,17 @@ def simulate_job(
     from coded_kmeans.cli.output.progress import show_progress
     from coded_kmeans.evaluation.comparison import check_comparisons
     from coded_kmeans.evaluation.local_cluster import simulate_holders
-    from coded_kmeans.evaluation.local_files import create_output_directory, load_inputs, save_results
+    from coded_kmeans.evaluation.local_files import (
+        create_output_directory,
+        group_inputs,
+        load_inputs,
+        save_results,
+        sort_inputs,
+    )
 
     cluster = cluster_options.create_local_options()
     job, inputs = load_inputs(job_file, data_paths, output_directory, show_progress, csv_options.describe_files)
+    inputs = sort_inputs(group_inputs(inputs, None))
     cluster.check_job(job, sum(holder_input.row_count for holder_input in inputs))
     create_output_directory(output_directory)
     results, comparisons = simulate_holders(cluster, job, inputs, show_progress)
@@ -91,6 +98,7 @@ def compute_reference(
         group_inputs,
         load_inputs,
         save_results,
+        sort_inputs,
     )
     from coded_kmeans.evaluation.reference_state import load_state, save_state
 
@@ -102,10 +110,10 @@ def compute_reference(
     holders = list(inputs_by_holder)
     column_digest = compute_column_digest(job, inputs)
     if source_file:
-        uploads = list_uploads(job, inputs)
+        uploads = list_uploads(job, sort_inputs(inputs_by_holder))
         reference, column_digest = load_state(source_file, job.parameters, holders, uploads, column_digest)
     else:
-        reference = create_reference(job, inputs, len(holders))
+        reference = create_reference(job, sort_inputs(inputs_by_holder), len(holders))
     create_output_directory(output_directory)
     iteration_count = job.parameters.iteration_count
     with show_progress("Running centralized Lloyd") as progress:
