@@ -23,7 +23,19 @@ State: partly fixed. Harm: leak.
   On 144 new sparse data sets with 3 or 10 repeated records, no fit has such a cosine, instead of 17, and none is refused. On 144 small ones with 2 to 8 features, the inertia rose by 0.7% on average and 74% at worst.
   **Still open:** without a common row, 3 of 144 fits have a cosine of 0.970 to 0.977, at 0.3 to 0.5 of the record's length. The same rule from the sample's mean left 1, but raised the inertia of small data sets by 4% on average and threefold at worst, so it was rejected.
   [A robust axis](fit-centers-axis-reveals-row.md) then left 1 of those 144, at 0.978. With 19 copies among 200 rows, the difference of two centers reaches 0.981.
-  A further model-run test found 3 to 8 degrees in 7 of 9 fits with 8 to 19 copies and 25 other outliers, which raise the clipping norm. Clipping at a quantile of the norms
-  **has not been tried**. It would probably also hide a small, remote cluster from the split. `test_split_does_not_follow_a_repeated_record_among_outliers` is expected to fail.
+  A further model-run test found 3 to 8 degrees in 7 of 9 fits with 8 to 19 copies and 25 other outliers, which raise the clipping norm.
+  Two rules now cover outliers, which are beyond twice the median distance. An axis that points at a few of them is computed again without them, up to 16 times.
+  And the rule for a set's direction applies to them without a common row too, from the sample's median.
+
+  | Of 216 fits with a repeated outlier among others, the difference of two centers has a cosine above 0.97 | Fits | Highest |
+  |---|--:|--:|
+  | Before | 37 | 0.999 |
+  | Norms clipped at their 95th percentile | 18 | 0.998 |
+  | The same, and the axis computed again. Rejected: three groups of 10 outliers formed a set. | 4 | 0.998 |
+  | Only the axis computed again | 7 | 0.999 |
+  | Both rules | 0 | 0.958 |
+
+  On 120 other data sets the inertia rose by 0.3% on average and 14% at worst, and of 60 sparse or heavy-tailed ones the same 15 are refused. 512 sparse features took 3.5 s of CPU instead of 1.0 s.
+  Records of ordinary size are unaffected: 12 of 48 new fits with 3 or 10 such records have a cosine of 0.973 to 0.991, before and after.
 - **Cost:** After 10 iterations, the inertia is that of 0.3.0 at the median and 11% higher at the 90th percentile (7% before). For 30,000 rows, 32 features and 64 clusters, one run each took 0.7 s of CPU in place of 0.5 s on normal rows, and 15 s in place of 11 s on Cauchy rows. The 600 data sets took 224 s in place of 16 s.
-- **Test:** `tests/client/test_initial_centers.py::test_no_center_is_a_multiple_of_a_repeated_record` failed in 6 of 12 cases before the fix, and passes now. So does `test_no_center_approximates_one_of_several_repeated_records`, which was an expected failure. `tests/known_issues/test_fitted_centers.py::test_no_center_has_the_direction_of_a_repeated_record_among_dense_rows` is one.
+- **Test:** `tests/client/test_initial_centers.py::test_no_center_is_a_multiple_of_a_repeated_record` failed in 6 of 12 cases before the fix, and passes now. So does `test_no_center_approximates_one_of_several_repeated_records`, which was an expected failure, as was `test_split_does_not_follow_a_repeated_record_among_outliers`. `tests/known_issues/test_fitted_centers.py::test_no_center_has_the_direction_of_a_repeated_record_among_dense_rows` is one.

@@ -217,3 +217,22 @@ def test_no_center_has_the_direction_of_a_repeated_record_of_32_dense_features()
     centers = fit_initial_centers(np.vstack([rows, np.repeat(records, 19, axis=0)]), cluster_count=8)
     norms = np.outer(np.linalg.norm(centers, axis=1), np.linalg.norm(records, axis=1))
     assert (centers @ records.T / norms).max() < 0.97
+
+
+def test_split_does_not_follow_a_repeated_record_among_outliers():
+    generator = np.random.default_rng(0)
+    rows, record = generator.normal(0, 1, (100_000, 32)), generator.normal(0, 10, 32)
+    rows[100:125] *= 10
+    rows[:19] = record
+    (difference,) = np.diff(fit_initial_centers(rows, cluster_count=2), axis=0)
+    assert abs(difference @ record) < 0.97 * np.linalg.norm(difference) * np.linalg.norm(record)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_no_center_has_the_direction_of_a_repeated_outlier_among_few_rows(seed):
+    generator = np.random.default_rng([300, 8, 8, seed])
+    rows, record = generator.normal(size=(300, 8)), generator.normal(0, 10, 8)
+    rows[100:125] *= 10
+    rows[:8] = record
+    (difference,) = np.diff(fit_initial_centers(rows, cluster_count=2), axis=0)
+    assert abs(difference @ record) < 0.97 * np.linalg.norm(difference) * np.linalg.norm(record)

@@ -15,6 +15,11 @@ DOMINANT_ROW_COUNT = 3
 """Up to this many rows, and up to a sixth of their set, count as few wherever they are."""
 REMOTE_DISTANCE_RATIO = 4
 """A group is remote if its distance from the other rows is this multiple of the deviations that hide it."""
+OUTLIER_NORM_RATIO = 2
+"""An outlier is farther from its set's mean than this multiple of the median distance."""
+MAXIMUM_AXIS_COSINE = 0.8
+MAXIMUM_AXIS_COUNT = 16
+"""Per split. With sparse rows, every feature could otherwise cost an eigendecomposition."""
 GROUP_SEED_COUNT = 16
 RANDOM_SPLIT_COUNT = 32
 ROUNDING_TOLERANCE = 1e-6
@@ -61,14 +66,23 @@ def _sum_errors(rows: Rows) -> float:
 def _project_rows(rows: Rows, minimum_row_count: int) -> Rows:
     """Return the centered coordinates on the principal axis, with norms clipped to the `minimum_row_count`-th highest.
 
-    The parts' means differ along that axis, so an outlier that determined it would reveal its direction (leak).
+    The parts' means differ along that axis, so outliers that determined it would reveal their direction (leak).
+    If it points at fewer than `minimum_row_count` outliers, it is therefore computed again without them.
     """
     centered = rows - rows.mean(axis=0)
     norms = np.linalg.norm(centered, axis=1, keepdims=True)
     limit = np.sort(norms, axis=None)[-minimum_row_count:][0]
     clipped = centered * np.divide(limit, norms, out=np.ones_like(norms), where=norms > limit)
     clipped -= clipped.mean(axis=0)
-    axis = np.linalg.eigh(clipped.T @ clipped).eigenvectors[:, -1]
+    scatter = clipped.T @ clipped
+    outliers = np.flatnonzero(norms > OUTLIER_NORM_RATIO * np.median(norms))
+    for _ in range(MAXIMUM_AXIS_COUNT):
+        axis = np.linalg.eigh(scatter).eigenvectors[:, -1]
+        is_aligned = np.abs(centered[outliers] @ axis) > MAXIMUM_AXIS_COSINE * norms[outliers, 0]
+        if not 0 < is_aligned.sum() < minimum_row_count:
+            break
+        aligned, outliers = clipped[outliers[is_aligned]], outliers[~is_aligned]
+        scatter -= aligned.T @ aligned
     return np.asarray((centered * axis).sum(axis=1))  # Unlike BLAS, this gives equal rows equal projections.
 
 
@@ -133,19 +147,23 @@ class _Splitter:
         self._minimum_row_count, self._generator = minimum_row_count, np.random.default_rng(0)
         self._default_spread = _compute_default_spread(sample, minimum_row_count)
         self._distinct_rows, self._copy_counts = np.unique(sample, axis=0, return_counts=True)
+        self._origin, self._outlier_norm = self._distinct_rows[self._copy_counts.argmax()], 0.0
+        if self._copy_counts.max() < minimum_row_count:
+            self._origin = np.median(sample, axis=0)
+            self._outlier_norm = OUTLIER_NORM_RATIO * float(np.median(np.linalg.norm(sample - self._origin, axis=1)))
 
     def _find_aligned_copies(self, rows: Rows) -> Indexes:
         """Return the similar rows of a record in whose direction the mean lies, seen from the most common row.
 
+        Without a common row, the sample's median is the origin, and only outliers are returned.
         A direction is no secret if `minimum_row_count` rows of the whole sample are as close to it.
         """
-        if self._copy_counts.max() < self._minimum_row_count:
-            return np.empty(0, np.intp)
-        origin = self._distinct_rows[self._copy_counts.argmax()]
-        direction = rows.mean(axis=0) - origin
-        indexes = np.flatnonzero(_test_alignment(rows - origin, direction))
+        direction = rows.mean(axis=0) - self._origin
+        vectors = rows - self._origin
+        is_outlier = np.linalg.norm(vectors, axis=1) > self._outlier_norm
+        indexes = np.flatnonzero(_test_alignment(vectors, direction) & is_outlier)
         if 1 < len(indexes) < self._minimum_row_count:
-            is_aligned = _test_alignment(self._distinct_rows - origin, direction)
+            is_aligned = _test_alignment(self._distinct_rows - self._origin, direction)
             if self._copy_counts[is_aligned].sum() < self._minimum_row_count:
                 return indexes
         return indexes[:0]
