@@ -241,6 +241,13 @@ def test_float_objects_beside_integers_keep_their_fractions(library, float_type)
     assert next(source.read_chunks(2)).tolist() == [[3, 0], [1.5, 1]]
 
 
+@pytest.mark.parametrize("float_type", [np.float16, np.longdouble])
+def test_float_arrays_beside_integer_lists_keep_their_fractions(float_type):
+    frame = pd.DataFrame({"vector": [np.array([1.5, 1], float_type), [3, 0]]})
+    (source,) = open_job_sources(frame, create_parameters())
+    assert next(source.read_chunks(2)).tolist() == [[1.5, 1], [3, 0]]
+
+
 @pytest.mark.parametrize("library", [pd, pl])
 @pytest.mark.parametrize("other_id", [datetime(2027, 1, 2, 3, 4), 7])
 def test_id_objects_beside_dates_become_text(tmp_path, library, other_id):

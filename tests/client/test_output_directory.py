@@ -13,6 +13,8 @@ from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from coded_kmeans import CodedKMeansError, Result
@@ -149,3 +151,14 @@ def test_interrupt_during_the_renames_leaves_a_whole_result(tmp_path, monkeypatc
         result.save(tmp_path)
     signal.signal(signal.SIGUSR1, previous_handler)
     np.testing.assert_array_equal(Result.load(tmp_path).labels_, result.labels_)
+
+
+@pytest.mark.parametrize("has_earlier_result", [False, True])
+@pytest.mark.parametrize("metadata", [None, {"job_id": "0" * 16, "iteration": "1"}])
+def test_download_deletes_only_a_label_table_of_a_job(tmp_path, has_earlier_result, metadata):
+    result = create_result([], {"rows": [1]})
+    if has_earlier_result:
+        result.save(tmp_path)
+    pq.write_table(pa.table({"cluster_label": [1]}, metadata=metadata), tmp_path / "labels.parquet")
+    result.save(tmp_path)
+    assert (tmp_path / "labels.parquet").exists() == (metadata is None)

@@ -260,7 +260,7 @@ def replace_result_files(
         arrays[INPUT_UNIT_CENTERS_NAME] = invert_transforms(centers, parameters.transforms)
     with (
         report_write_errors(directory),
-        replace_files(directory, lambda: _list_previous_names(directory, "uploads" in details), cancellation) as files,
+        replace_files(directory, lambda: _list_previous_names(directory), cancellation) as files,
     ):
         yield files
         for name, array in arrays.items():
@@ -270,15 +270,29 @@ def replace_result_files(
             file.write(f"{json.dumps(summary | details, indent=2)}\n".encode())
 
 
-def _list_previous_names(directory: Path, is_download: bool) -> list[str]:
+def _is_label_table(path: Path) -> bool:
+    """Every release writes the job's id into that table's metadata."""
+    if not path.is_file():
+        return False
+    import pyarrow as pa
+    import pyarrow.parquet as pq
+
+    try:
+        with path.open("rb") as file:
+            return b"job_id" in (pq.read_schema(file).metadata or {})
+    except pa.ArrowInvalid:
+        return False
+
+
+def _list_previous_names(directory: Path) -> list[str]:
     """Return the files of the result in `directory` that the next one may lack. The user's own files must stay."""
-    names = [INPUT_UNIT_CENTERS_NAME, *([LABEL_TABLE_NAME] if is_download else [])]
+    names = [INPUT_UNIT_CENTERS_NAME, *([LABEL_TABLE_NAME] if _is_label_table(directory / LABEL_TABLE_NAME) else [])]
     try:
         summary = read_summary(directory)
     except InvalidInputError:
         return names
     if summary.uploads:
-        return [*names, LABELS_NAME, LABEL_TABLE_NAME]
+        return [*names, LABELS_NAME]
     for path in directory.glob(f"{LABEL_DIRECTORY_NAME}/*.npy"):
         if summary.iteration and (summary.label_files is None or escape_file_name(path.name) in summary.label_files):
             names.append(str(path.relative_to(directory)))

@@ -68,7 +68,7 @@ def _convert_objects(values: Any, from_pandas: bool) -> pa.Array:
 
 
 def _convert_numpy_floats(value: object) -> object:
-    if isinstance(value, (list, tuple)):
+    if isinstance(value, (list, tuple)) or (isinstance(value, np.ndarray) and value.dtype.kind in "fO"):
         return list(map(_convert_numpy_floats, value))
     return float(value) if isinstance(value, np.floating) else value
 
