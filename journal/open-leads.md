@@ -9,8 +9,5 @@ Model-run tests and reviews of the fixes in 0.4.0 left these. [bugs.md](bugs.md)
 | Replacing workers with full disks does not wait for earlier repairs, so an object can drop to the fewest copies that a repair needs. | Read |
 | One history logged 21 timeouts of attempts on an overloaded machine. | Seen once |
 | A center differed from a checker's in a history with warm starts. That checker probably lacks their perturbation. | Seen once |
-| `--id-column` is refused for a Parquet file whose pandas index has consecutive ids, which pandas stores only as a range in the metadata. That range survives a later sort, so it may give wrong ids. | Seen, without a cluster |
-| A CSV id that starts with a byte order mark may lose it. | Seen, without a cluster |
-| A `pzstd` file that is cut at a frame boundary is accepted. | Seen, without a cluster |
 | A lost fingerprint key may disable the checks of `participate` for stale rows for one night. | Read |
 | An etcd member whose disk was rolled back votes under its old id if the leader has changed. If the only other copy of an entry is down then, the store might roll back. | Read |

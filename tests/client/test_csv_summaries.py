@@ -425,3 +425,30 @@ def test_line_without_an_id_is_refused_among_dependent_records(tmp_path, kind):
         content = format_rows(rows, "T{}") + format_rows(np.median(rows, axis=0), "")
     with pytest.raises(InvalidInputError, match="other rows"):
         count_rows(tmp_path, [content], WIDE_HEADER)
+
+
+@pytest.mark.parametrize("function", [np.sum, np.mean, np.median, np.min, np.max, np.std, np.var])
+@pytest.mark.parametrize(
+    ("row_index", "section"), [(80, np.s_[40:80]), (2000, np.s_[2000:2500]), (0, np.s_[:]), (0, np.s_[:5000])]
+)
+def test_statistics_of_a_section_without_a_known_end_are_refused(tmp_path, monkeypatch, row_index, section, function):
+    monkeypatch.setattr(csv_records, "BLOCK_BYTES", 10_000)
+    monkeypatch.setattr(csv_sections, "MAXIMUM_HEAD_VALUE_COUNT", 1000)
+    rows = WIDE_ROWS if function is np.median else np.random.default_rng(16).gamma(2, 20, (6000, 10)).round(2)
+    rows = np.insert(rows, row_index, function(rows[section], axis=0), axis=0)
+    with pytest.raises(InvalidInputError, match=f"row {row_index} "):
+        count_rows(tmp_path, [format_rows(rows)], ",".join(["id", *"qrstuvwxyz"[: rows.shape[1]]]))
+
+
+def test_repayment_of_an_inner_section_in_two_currencies_is_read(tmp_path):
+    amounts = np.random.default_rng(16).lognormal(15, 1, 300).round(2)
+    amounts[140] = amounts[100:140].sum()
+    assert count_rows(tmp_path, [format_rows(np.outer(amounts, [1, 161]), "T{}")]) == 300
+
+
+@pytest.mark.parametrize("seed", [27, 137, 152, 195])
+def test_drifting_records_with_optional_ids_are_read(tmp_path, seed):
+    generator = np.random.default_rng(seed)
+    rows = 100 + generator.normal(0, 0.3, (1500, 1)).cumsum(axis=0) + generator.normal(0, 0.03, (1500, 4))
+    ids = np.where(generator.random(1500) < 0.07, "", [f"C{index}" for index in range(1500)])
+    assert count_rows(tmp_path, ["".join(map(format_rows, rows, ids))], "id,w,x,y,z") == 1500

@@ -2,6 +2,7 @@
 
 import bz2
 import json
+import struct
 import uuid
 from datetime import date, datetime
 
@@ -12,9 +13,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from coded_kmeans import FeatureTransform, InvalidInputError, JobSpec
+from coded_kmeans import CsvFiles, FeatureTransform, InvalidInputError, JobSpec
 from coded_kmeans.client.score_tables import create_score_tables, write_score_tables
 from coded_kmeans.client.scoring import Scorer
+from coded_kmeans.client.sources import csv_records
 from coded_kmeans.client.sources.scanned_rows import count_upload_rows
 from coded_kmeans.client.sources.source_files import open_job_sources, open_sources
 from tests.support.inputs import NAMES, read_rows
@@ -253,3 +255,43 @@ def test_float_arrays_beside_integer_lists_keep_their_fractions(float_type):
 def test_id_objects_beside_dates_become_text(tmp_path, library, other_id):
     frame = create_object_frame(library, {"id": [date(2027, 1, 2), other_id], **FEATURES})
     assert save_ids(frame, tmp_path) == ["2027-01-02", str(other_id)]
+
+
+@pytest.mark.parametrize("options", [{}, {"index": False}, {"quoting": 1, "encoding": "utf-8-sig", "sep": ";"}])
+@pytest.mark.parametrize("block_bytes", [100, 10_000])
+def test_repeated_header_of_numeric_names_is_refused(tmp_path, monkeypatch, options, block_bytes):
+    monkeypatch.setattr(csv_records, "BLOCK_BYTES", block_bytes)
+    pd.DataFrame(np.random.default_rng(0).normal(size=(30, 3))).to_csv(path := tmp_path / "a.csv", **options)
+    path.write_bytes(2 * path.read_bytes())
+    with pytest.raises(InvalidInputError, match=r"row 30 .*repeats the header"):
+        list(open_sources(path, ["0", "1", "2"])[0].read_chunks(100))
+
+
+@pytest.mark.parametrize(
+    ("content", "allow_totals"),
+    [("id,0,1\na,4,7\nb,0,1\n", False), ("0,1\n4.5,7.0\n0.0,1.0\n", False), ("0,1\n4,7\n0,1\n", True)],
+)
+def test_record_with_the_values_of_numeric_names_is_read(tmp_path, content, allow_totals):
+    (path := tmp_path / "a.csv").write_text(content)
+    (rows,) = open_sources(CsvFiles(path, allow_totals=allow_totals), ["0", "1"])[0].read_chunks(10)
+    assert rows[1].tolist() == [0, 1]
+
+
+def test_first_id_of_a_block_keeps_its_byte_order_mark(tmp_path):
+    (path := tmp_path / "a.csv").write_text("\ufeffid,x,y\n\ufeffA,1,2\n\ufeffB,3,5\n")
+    assert save_ids(path, tmp_path) == ["\ufeffA", "\ufeffB"]
+
+
+def compress_pzstd_frame(data):
+    frame = pa.compress(data, "zstd", asbytes=True)
+    return struct.pack("<III", 0x184D2A50, 4, len(frame)) + frame
+
+
+def test_pzstd_file_that_ends_in_the_header_of_a_frame_is_refused(tmp_path):
+    first_frame, second_frame = map(compress_pzstd_frame, (b"x,y\n1,2\n", b"3,5\n"))
+    (path := tmp_path / "a.csv.zst").write_bytes(first_frame + second_frame)
+    assert len(next(open_sources(path, ["x", "y"])[0].read_chunks(10))) == 2
+    for byte_count in range(1, len(second_frame)):
+        path.write_bytes(first_frame + second_frame[:byte_count])
+        with pytest.raises(InvalidInputError, match=r"(?i)truncated"):
+            list(open_sources(path, ["x", "y"])[0].read_chunks(10))

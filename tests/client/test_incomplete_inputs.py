@@ -190,3 +190,15 @@ def test_concatenation_with_a_larger_last_part_is_refused(tmp_path):
             file.write(sink.getvalue())
     with pytest.raises(InvalidInputError, match="concatenation of several files"):
         count_rows(tmp_path)
+
+
+@pytest.mark.parametrize(("name", "content"), [("part-0.csv", "3,5\n"), (".part-1.csv.Xa12bC", "x,y\n3,5\n")])
+def test_rows_that_are_appended_or_hidden_after_the_last_read_are_refused(tmp_path, name, content):
+    (tmp_path / "part-0.csv").write_text("x,y\n1,2\n")
+    sources = open_sources(tmp_path)
+    (tmp_path / "_SUCCESS").touch()
+    sources.check_listing()
+    with (tmp_path / name).open("a") as file:
+        file.write(content)
+    with pytest.raises(InvalidInputError, match=name):
+        sources.check_listing()

@@ -6,9 +6,13 @@ import pyarrow.csv
 import pytest
 
 from coded_kmeans import InvalidInputError
-from coded_kmeans.client.sources import csv_records, csv_sections
 from coded_kmeans.client.sources.source_files import open_sources
 from tests.client.test_csv_summaries import ROWS, WIDE_ROWS, count_rows, format_rows
+from tests.client.test_exports import compress_pzstd_frame
+
+CORRELATED_ROWS = (WIDE_ROWS[:600, :1] * WIDE_ROWS[-600:] ** 0.2).round(2)
+DRIFTING_ROWS = (100 + np.random.default_rng(0).normal(0, 2, (600, 5)).cumsum(axis=0)).round(2)
+ACCOUNT_ROWS = np.column_stack([WIDE_ROWS[:600, 0], np.repeat(WIDE_ROWS[:120, 1:], 5, axis=0)])
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a record equals the mean too often by chance")
@@ -72,13 +76,22 @@ def test_last_record_of_the_merchant_total_with_nearly_the_means_is_read(tmp_pat
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/partial-summaries-are-read.md")
-@pytest.mark.parametrize(("row_index", "section"), [(80, np.s_[40:80]), (0, np.s_[:])], ids=["inside", "above"])
-def test_medians_of_a_section_without_a_known_end_are_refused(tmp_path, monkeypatch, row_index, section):
-    monkeypatch.setattr(csv_records, "BLOCK_BYTES", 10_000)
-    monkeypatch.setattr(csv_sections, "MAXIMUM_HEAD_VALUE_COUNT", 1000)
-    rows = np.insert(WIDE_ROWS, row_index, np.median(WIDE_ROWS[section], axis=0), axis=0)
+@pytest.mark.parametrize(
+    ("rows", "start", "end", "function"),
+    [
+        pytest.param(ROWS, 20, 40, np.mean, id="inner section of two features"),
+        pytest.param(WIDE_ROWS[:300], 100, 105, np.sum, id="short inner section"),
+        pytest.param(WIDE_ROWS, 1000, 5000, np.sum, id="long inner section"),
+        pytest.param(CORRELATED_ROWS, 0, 300, np.max, id="correlated"),
+        pytest.param(CORRELATED_ROWS[CORRELATED_ROWS[:, 0].argsort()], 0, 20, np.mean, id="sorted"),
+        pytest.param(DRIFTING_ROWS, 0, 20, np.mean, id="drifting"),
+        pytest.param(ACCOUNT_ROWS, 0, 305, np.median, id="ordered by account"),
+    ],
+)
+def test_summary_line_with_the_texts_of_a_record_is_refused(tmp_path, rows, start, end, function):
+    rows = np.insert(rows, end, function(rows[start:end], axis=0), axis=0)
     with pytest.raises(InvalidInputError):
-        count_rows(tmp_path, [format_rows(rows)], "id,v,w,x,y,z")
+        count_rows(tmp_path, [format_rows(rows)], ",".join(["id", *"vwxyz"[: rows.shape[1]]]))
 
 
 @pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="a line of maxima has the same bytes")
@@ -96,3 +109,17 @@ def test_drifting_prices_that_end_in_the_statistics_of_their_last_rows_are_read(
     walk = 100 + generator.normal(0, 0.2, (row_count, 1)).cumsum(axis=0)
     rows = np.sort(walk + generator.normal(0, 0.1, (row_count, 4)))
     assert count_rows(tmp_path, [format_rows(rows)], "id,w,x,y,z") == row_count
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="a repeated header has the same bytes")
+def test_record_that_equals_a_header_of_numeric_names_is_read(tmp_path):
+    (path := tmp_path / "a.csv").write_text("0,1\n4,7\n0,1\n2,9\n")
+    assert len(next(open_sources(path, ["0", "1"])[0].read_chunks(10))) == 3
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a shorter export has the same bytes")
+def test_compressed_file_that_is_truncated_between_frames_is_refused(tmp_path):
+    frames = list(map(compress_pzstd_frame, (b"x,y\n1,2\n", b"3,5\n")))
+    (path := tmp_path / "a.csv.zst").write_bytes(b"".join(frames)[: len(frames[0])])
+    with pytest.raises(InvalidInputError):
+        list(open_sources(path, ["x", "y"])[0].read_chunks(10))

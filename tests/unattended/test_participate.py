@@ -8,13 +8,16 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
 from coded_kmeans import (
+    AsyncClient,
     Client,
     CodedKMeansError,
     InvalidInputError,
@@ -493,3 +496,65 @@ def test_rows_withdrawn_under_a_lost_key_stay_refused_after_a_night_with_another
         job_id = cluster.create_job(holders="b", name=name)
         with pytest.raises(InvalidInputError, match="under another key"):
             client.participate(job_id, ROWS["a"], name="rows", on_receipt=lambda _: pytest.fail("the rows were saved"))
+
+
+def participate_under_new_key_and_name(cluster, monkeypatch, withdrawing_holder):
+    job_id = cluster.create_job(name=(name := "dated-uploads"))
+    cluster.clients[withdrawing_holder].withdraw_upload(job_id, "rows")
+    cluster.admin.seal_job(job_id)
+    monkeypatch.setattr("coded_kmeans.client.async_client.load_fingerprint_key", lambda _: b"new key")
+    with Client(cluster.directory / "profiles/a.toml") as client:
+        client.upload(job_id := cluster.create_job(holders="b", name=name), ROWS["a"] // 3, name="rows-2")
+        cluster.admin.seal_job(job_id)
+        job_id, rows = cluster.create_job(holders="b", name=name), ROWS["a"] // 2
+        options = {"on_receipt": lambda _: cluster.admin.seal_job(job_id), "timeout_seconds": TIMEOUT_SECONDS}
+        assert_result(client.participate(job_id, rows, name="rows-3", **options), job_id, rows)
+
+
+def test_withdrawal_of_another_holder_refuses_no_new_name_after_the_loss_of_the_key(cluster, monkeypatch):
+    participate_under_new_key_and_name(cluster, monkeypatch, withdrawing_holder="b")
+
+
+def test_withdrawn_rows_are_refused_if_an_unconfirmed_seal_is_undone(cluster, monkeypatch):
+    job_id, get_status, stale_states = cluster.create_job(), AsyncClient.get_status, ["paused"]
+    cluster.clients["a"].withdraw_upload(job_id, "rows")
+
+    async def get_stale_status(*arguments, **options):
+        status = await get_status(*arguments, **options)
+        return msgspec.structs.replace(status, state=stale_states.pop()) if stale_states else status
+
+    monkeypatch.setattr(AsyncClient, "get_status", get_stale_status)
+    with pytest.raises(InvalidInputError, match="has withdrawn"):
+        participate(cluster, job_id, on_receipt=lambda _: pytest.fail("the rows were saved"))
+
+
+def test_replacement_may_be_created_before_the_running_job_is_deleted(cluster, caplog):
+    create_spec = partial(JobSpec.create, cluster_count=2, lower_bounds=[0, 0], upper_bounds=255, name="deleted-early")
+    running_id = cluster.admin.create_job(create_spec(iteration_count=1000))
+    cluster.clients["a"].upload(running_id, ROWS["a"])
+    cluster.admin.seal_job(running_id)
+    job_id = cluster.admin.create_job(create_spec(iteration_count=1))
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(participate_and_seal, cluster, job_id)
+        wait_until(lambda: future.done() or "waiting for its end" in caplog.text)
+        cluster.admin.delete_job(running_id)
+    assert future.result().job_id == job_id
+
+
+def test_rows_of_the_previous_night_are_refused_if_its_job_is_cancelled_late(cluster):
+    spec = JobSpec.create(cluster_count=2, lower_bounds=[0, 0], upper_bounds=255, iteration_count=1000, name="overdue")
+    cluster.clients["a"].upload(previous_id := cluster.admin.create_job(spec), ROWS["a"])
+    cluster.admin.seal_job(previous_id)
+    cluster.admin.cancel_job(previous_id)
+    age_job(cluster, previous_id, hours=16)
+    cluster.admin.retry_job(previous_id)
+    job_id = cluster.create_job(holders="b", name="overdue")
+    cluster.admin.cancel_job(previous_id)
+    with pytest.raises(InvalidInputError, match="the rows equal"):
+        participate(cluster, job_id, on_receipt=lambda _: pytest.fail("the rows were saved"))
+
+
+def test_failed_stat_of_a_path_raises_a_documented_error(cluster):
+    with pytest.raises(CodedKMeansError, match="cannot read the path") as error:
+        participate(cluster, "nightly", "x" * 300 + ".csv")
+    assert not isinstance(error.value, InvalidInputError)

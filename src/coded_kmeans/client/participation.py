@@ -14,7 +14,7 @@ from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime
 from itertools import chain
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NoReturn
 
 import msgspec
 
@@ -28,7 +28,7 @@ from coded_kmeans.client.output_directory import check_output_directory
 from coded_kmeans.client.result import Result, check_result_directory
 from coded_kmeans.client.scoring import read_blocks
 from coded_kmeans.client.sources.frames import convert_frame
-from coded_kmeans.client.sources.row_source import RowSource
+from coded_kmeans.client.sources.row_source import RowSource, read_file_mode
 from coded_kmeans.client.sources.scanned_rows import ScannedRows, format_source_names
 from coded_kmeans.client.sources.source_files import UploadData, list_paths, open_job_sources
 from coded_kmeans.client.transfer.upload import ScannedUpload, Uploader, select_upload_name
@@ -98,13 +98,11 @@ class Participation:
                         return await self._run_remaining_steps()
                     except UnavailableError as error:
                         logger.warning("%s; trying again", error)
-                    except InvalidInputError as error:
-                        if self._is_input_at_fault(error):
-                            raise
-                        raise CodedKMeansError(
-                            f"failed while {self._activity}: {error}; a repetition is safe"
-                        ) from error
                     await asyncio.sleep(next(delays))
+        except InvalidInputError as error:
+            if self._is_input_at_fault(error):
+                raise
+            raise CodedKMeansError(f"failed while {self._activity}: {error}; a repetition is safe") from error
         except TimeoutError:
             if not timeout.expired():
                 raise
@@ -114,7 +112,7 @@ class Participation:
 
     def _check_paths(self) -> None:
         check_result_directory(self.output_directory, paths := list_paths(self.data))
-        if missing_paths := [str(path) for path in paths if not path.exists()]:
+        if missing_paths := [str(path) for path in paths if not read_file_mode(path)]:
             raise InvalidInputError(f"{', '.join(missing_paths)}: no such file or directory")
         if unreadable_paths := [str(path) for path in paths if not os.access(path, os.R_OK, effective_ids=True)]:
             raise InvalidInputError(f"{', '.join(unreadable_paths)}: the path is not readable")
@@ -222,8 +220,14 @@ class Participation:
         if equal_upload and self.name is None and equal_upload.name != upload.request.name:
             upload = await self.uploader.scan_rows(job_id, self.data, equal_upload.name, self.allow_duplicate)
         is_saved = equal_upload and any(each.name == equal_upload.name for each in status.uploads)
-        if status.state == "open" and not is_saved and not self.allow_unchanged:
-            await self._check_rows_are_new(status, upload.rows, is_resumed=equal_upload is not None)
+        if not is_saved and not self.allow_unchanged:  # In any state, because a restore can undo an unconfirmed seal.
+            try:
+                await self._check_rows_are_new(status, upload.rows, is_resumed=equal_upload is not None)
+            except InvalidInputError as error:
+                if status.state == "open":
+                    raise
+                if equal_upload is None:
+                    _raise_closed_job_error(status, error)
         if self.output_directory is not None:
             await asyncio.to_thread(check_output_directory, self.output_directory)
         return replace(upload, request=msgspec.structs.replace(upload.request, is_exclusive=self.name is None))
@@ -236,10 +240,15 @@ class Participation:
         rows, name = await self._scan_job_rows(job_id), select_upload_name(self.data, self.name)
         return not self.uploader.compute_digests(job_id, name, rows).isdisjoint(digests)
 
-    async def _has_incomparable_rows(self, job_id: str, row_count: int) -> bool:
-        """Return whether an upload of the holder to the job was made with a lost key, and had `row_count` rows."""
-        entries, key_id = (await self._get_upload_list(job_id)).keyed_row_counts, self.uploader.compute_key_id(job_id)
-        return any(other_id != key_id and count == row_count for other_id, count in entries)
+    async def _has_incomparable_rows(self, job_id: str, row_count: int, needs_withdrawal: bool) -> bool:
+        """Return whether an upload of the holder to the job was made with a lost key, and had `row_count` rows.
+
+        With `needs_withdrawal`, this holder must also have withdrawn an upload from the job.
+        """
+        listing, key_id = await self._get_upload_list(job_id), self.uploader.compute_key_id(job_id)
+        if needs_withdrawal and not listing.withdrawn_digests:
+            return False
+        return any(other_id != key_id and count == row_count for other_id, count in listing.keyed_row_counts)
 
     async def _has_saved_rows(self, jobs: list[JobStatus], job_name: str | None) -> bool:
         """Return whether one of `jobs` has the name `job_name` and a saved upload of these rows."""
@@ -271,7 +280,7 @@ class Participation:
         previous_jobs = await self._list_previous_jobs(earlier_jobs)
         previous_time = min((job.created_at for job in previous_jobs[1:]), default=0.0)  # Not any name's upload.
         for job in jobs:
-            cause = None
+            cause, is_replaced = None, False
             try:
                 if job in previous_jobs and (
                     upload := await self._find_equal_upload(job.job_id, await self.client.list_uploads(job.job_id))
@@ -284,9 +293,7 @@ class Participation:
                 ):
                     cause = "the rows equal those of an upload that was excluded from"
                 if cause:
-                    if await self._wait_for_replacement(job, status):
-                        await self._check_rows_are_new(status, rows, is_resumed)
-                        return
+                    is_replaced = await self._wait_for_replacement(job, status)
                 elif (
                     job.name == status.name
                     and job.withdrawal_count
@@ -299,13 +306,16 @@ class Participation:
                     job.name == status.name
                     and (job in previous_jobs or (job.withdrawal_count and job.created_at > previous_time))
                     and not is_resumed
-                    and await self._has_incomparable_rows(job.job_id, rows.row_count)
+                    and await self._has_incomparable_rows(job.job_id, rows.row_count, job not in previous_jobs)
                 ):
                     cause = "the rows cannot be compared with an upload of as many rows under another key to"
             except InvalidInputError as error:
                 # Otherwise that job has just been deleted, or has other features or bounds.
                 if not isinstance(error, NotFoundError) and not self._is_input_at_fault(error):
                     raise
+            if is_replaced:
+                await self._check_rows_are_new(status, rows, is_resumed)
+                return
             if cause:
                 raise InvalidInputError(
                     f"{format_source_names(rows.sources)}: {cause} {describe_job(job)}; export the current rows, "
@@ -313,7 +323,7 @@ class Participation:
                 )
 
     async def _wait_for_replacement(self, job: JobStatus, current: JobStatus) -> bool:
-        """Return whether `job`, if it is of the same night and has not ended, fails or is cancelled.
+        """Return whether `job`, if it is of the same night and has not ended, fails, is cancelled or is deleted.
 
         An operator may create the replacement `current` first.
         """
@@ -323,8 +333,9 @@ class Participation:
         logger.warning("%s has these rows; waiting for its end, since a newer job may replace it", describe_job(job))
         activity, self._activity = self._activity, f"waiting for the end of job {job.job_id}, which has these rows"
         delays = generate_backoff_delays(MAXIMUM_POLL_INTERVAL_SECONDS, POLL_BACKOFF_FACTOR)
-        while (job := await self.client.get_status(job.job_id)).state not in ENDED_STATES:
-            await asyncio.sleep(next(delays))
+        with contextlib.suppress(NotFoundError):
+            while (job := await self.client.get_status(job.job_id)).state not in ENDED_STATES:
+                await asyncio.sleep(next(delays))
         self._activity = activity
         return job.state != "succeeded"
 
@@ -340,15 +351,7 @@ class Participation:
             uploads = await self.client.list_uploads(status.job_id)
             if status.state == "open" or await self._find_equal_upload(status.job_id, uploads):
                 raise
-            _check_not_excluded(status)
-            # The cutoff is missed only once the job has started. One that fails instead may get a replacement.
-            if status.state in ("failed", "cancelled"):
-                raise RefusedError(
-                    f"job {status.job_id} lacks these rows, and ended in state {describe_state(status)}"
-                ) from error
-            if status.sealed_at is None:
-                raise UnavailableError(f"{describe_job(status)} is closed and has not started yet") from error
-            raise MissedCutoffError(f"missed the cutoff: {describe_job(status)} closed without these rows") from error
+            _raise_closed_job_error(status, error)
 
     async def _wait_for_success(self, upload: ScannedUpload) -> None:
         previous_status = None
@@ -383,14 +386,34 @@ def _check_not_excluded(status: JobStatus) -> None:
         )
 
 
-def _list_earlier_jobs(jobs: list[JobStatus], current: JobStatus) -> list[JobStatus]:
-    """Return the earlier jobs of the same name, newest first. `jobs` is ordered oldest first.
+def _raise_closed_job_error(status: JobStatus, error: CodedKMeansError) -> NoReturn:
+    """Report that the job is not open and lacks the rows."""
+    _check_not_excluded(status)
+    # The cutoff is missed only once the job has started. One that fails instead may get a replacement.
+    if status.state in ("failed", "cancelled"):
+        raise RefusedError(
+            f"job {status.job_id} lacks these rows, and ended in state {describe_state(status)}"
+        ) from error
+    if status.sealed_at is None:
+        raise UnavailableError(f"{describe_job(status)} is closed and has not started yet") from error
+    raise MissedCutoffError(f"missed the cutoff: {describe_job(status)} closed without these rows") from error
 
-    A job that failed or was cancelled less than NIGHT_SECONDS before `current` was created is replaced by it.
+
+def _is_replaced(job: JobStatus, current: JobStatus) -> bool:
+    """Return whether `job` failed or was cancelled less than NIGHT_SECONDS before `current` was created.
+
+    If it ended after that creation, its start counts instead, because it may be an overdue job of the previous night.
     """
+    reference_time = job.ended_at or 0
+    if reference_time > current.created_at:
+        reference_time = job.sealed_at or job.cutoff or reference_time
+    return job.state in ("failed", "cancelled") and current.created_at < reference_time + NIGHT_SECONDS
+
+
+def _list_earlier_jobs(jobs: list[JobStatus], current: JobStatus) -> list[JobStatus]:
+    """Return the earlier jobs of the same name that `current` does not replace, in the reverse order of `jobs`."""
     return [
         job
         for job in reversed(jobs)
-        if job.name == current.name and job.created_at < current.created_at
-        if not (job.state in ("failed", "cancelled") and current.created_at < (job.ended_at or 0) + NIGHT_SECONDS)
+        if job.name == current.name and job.created_at < current.created_at and not _is_replaced(job, current)
     ]

@@ -1,6 +1,7 @@
 """Parsing and validation of one block of CSV records. Blocks are independent, so threads parse several at once."""
 
 import re
+from codecs import BOM_UTF8
 from collections.abc import Set
 from contextlib import suppress
 from itertools import takewhile
@@ -10,12 +11,13 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.csv
 
-from coded_kmeans.client.sources.csv_header import NUMBER_PATTERN, Header
+from coded_kmeans.client.sources.csv_header import NUMBER_PATTERN, VALUE_PATTERN, Header
 from coded_kmeans.client.sources.csv_records import Block, RecordError, RecordSplitter
 from coded_kmeans.client.sources.csv_texts import Texts, describe_texts, has_key_column
 from coded_kmeans.client.sources.csv_values import (
     FALSE_VALUES,
     NULL_MARKERS,
+    REPEATED_HEADER_CAUSE,
     TRUE_VALUES,
     Mask,
     convert_features,
@@ -60,6 +62,7 @@ class BlockParser:
         if isinstance(block, RecordError):
             raise block
         try:
+            self._check_repeated_header(block.data)
             typed_table = self._parse_typed_records(block.data, id_indexes)
             records = typed_table or self._parse_records(block.data, id_indexes)
             table = typed_table or self._remove_empty_records(records)
@@ -84,6 +87,8 @@ class BlockParser:
     def _read_table(self, data: bytes, types: dict[int, pa.DataType], decimal_point: str = ".") -> pa.Table:
         """Columns without an entry in `types` are binary."""
         column_types = {str(index): types.get(index, pa.binary()) for index in range(len(self._header.names))}
+        if data.startswith(BOM_UTF8):  # It is part of a field, and pyarrow removes one.
+            data = BOM_UTF8 + data
         return pa.csv.read_csv(
             pa.BufferReader(data),
             pa.csv.ReadOptions(use_threads=False, block_size=len(data) + 1, column_names=list(column_types)),
@@ -126,6 +131,24 @@ class BlockParser:
         if table.num_columns == 1:
             self._check_blank_lines(b"" in data.splitlines())
         return table
+
+    def _check_repeated_header(self, data: bytes) -> None:
+        """Refuse a repeated header whose feature names are valid values, such as 0 and 1. Others fail to convert."""
+        may_be_record = not self._text_indexes
+        if not all(re.fullmatch(VALUE_PATTERN, name) for name in self._feature_names) or (
+            may_be_record and (self._context.allow_totals or not self._context.has_options)
+        ):
+            return
+        fields = [
+            r'(\xef\xbb\xbf)?[ "]*' + "".join(rf"\x{byte:02x}" for byte in name.encode()) + '[ "]*'
+            for name in self._header.names
+        ]
+        if match_fields(pa.array([data]), rf"(^|[\r\n]){'.'.join(fields)}[\r\n]").any():
+            columns = zip(self._parse_records(data, []).columns, fields, strict=True)
+            is_header = np.all([match_fields(column, f"^{field}$") for column, field in columns], axis=0)
+            advice = ", or pass --allow-totals (allow_totals of CsvFiles) if it is a record" if may_be_record else ""
+            for row_index in np.flatnonzero(is_header).tolist():
+                raise RecordError(REPEATED_HEADER_CAUSE + advice, row_index)
 
     def _check_blank_lines(self, has_blank_line: bool) -> None:
         """Refuse a blank line if every column is a nullable feature, because it may then be a row of nulls."""

@@ -3,7 +3,8 @@
 A file whose sections each end in a summary line also ends in one, so only the length of that section is unknown.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -25,33 +26,51 @@ MINIMUM_TERM_COUNT = 10
 """Among fewer rows, a record that repeats their values has the medians or the extremes too often."""
 MAXIMUM_RANK_DEVIATION = 4
 """In standard deviations, for the rank that a file's median has in a sample."""
+CORNER_FRACTION = 0.02
+MAXIMUM_CORNER_FRACTION = 0.1
+"""An extreme value that more records have is common."""
+SUM_KIND, MEAN_KIND, MEDIAN_KIND = 0, 1, 7
+"""Indexes among the statistics of `compare_totals`."""
+
+
+def compute_terms(differences: Values, tolerances: Values) -> list[NDArray[Any]]:
+    """Return the terms of the totals that `compare_totals` needs. `differences` are a section's rows less one row."""
+    is_value = ~np.isnan(differences)
+    terms = np.where(is_value, differences, 0)
+    return [is_value, differences > tolerances, differences < -tolerances, terms, terms**2]
+
+
+def compare_totals(row: Values, tolerances: Values, totals: Iterable[Values]) -> tuple[NDArray[np.bool_], Values]:
+    """Return where `row` has each statistic of the sections with `totals`, and the values of the first statistics.
+
+    Those are the sum, the mean, two variances and two standard deviations. The minimum, median and maximum follow.
+    """
+    counts, above_counts, below_counts, sums, squares = totals
+    has_value = above_counts + below_counts < counts
+    variances = np.maximum(squares - sums**2 / counts, 0) / np.array([counts, counts - 1])
+    statistics = np.array([sums + counts * row, sums / counts + row, *variances, *np.sqrt(variances)])
+    is_match = [
+        *(abs(statistics - row) <= np.maximum(tolerances, RELATIVE_TOLERANCE * row)),
+        has_value & (below_counts == 0),
+        2 * np.maximum(above_counts, below_counts) <= counts,
+        has_value & (above_counts == 0),
+    ]
+    return np.array(is_match) | np.isnan(row), statistics
 
 
 def _list_section_statistics(row: Values, preceding_rows: Values) -> Iterator[tuple[Values, int]]:
     """Yield statistics of the last `preceding_rows` that round to `row`, each with the smallest such row count."""
     tolerances = ROUNDING_ERROR_UNITS * find_decimal_units(row[np.newaxis])
-    differences = preceding_rows[::-1] - row
-    counts, above_counts, below_counts = (
-        each.cumsum(axis=0) for each in (~np.isnan(differences), differences > tolerances, differences < -tolerances)
-    )
-    has_value = above_counts + below_counts < counts
-    terms = np.where(np.isnan(differences), 0, differences)
-    squared_errors = np.maximum((terms**2).cumsum(axis=0) - terms.cumsum(axis=0) ** 2 / counts, 0)
-    variances = squared_errors / np.array([counts, counts - 1])
-    dispersions = np.concatenate([variances, np.sqrt(variances)])
-    is_match = [
-        *(abs(dispersions - row) <= np.maximum(tolerances, RELATIVE_TOLERANCE * row)),
-        has_value & (below_counts == 0),
-        2 * np.maximum(above_counts, below_counts) <= counts,
-        has_value & (above_counts == 0),
-    ]
-    is_complete = (np.array(is_match) | np.isnan(row)).all(axis=2)[:, MINIMUM_TERM_COUNT - 1 :]
+    totals = (each.cumsum(axis=0) for each in compute_terms(preceding_rows[::-1] - row, tolerances))
+    is_match, statistics = compare_totals(row, tolerances, totals)
+    is_complete = np.asarray(is_match.all(axis=2))[:, MINIMUM_TERM_COUNT - 1 :]
+    is_complete[[SUM_KIND, MEAN_KIND]] = False  # SumSearch compares those.
     for kind in np.flatnonzero(is_complete.any(axis=1)).tolist():
         row_count = int(is_complete[kind].argmax()) + MINIMUM_TERM_COUNT
-        if kind < len(dispersions):
-            yield dispersions[kind, row_count - 1], row_count
-        elif kind != len(dispersions) + 1 or is_median(row, preceding_rows[-row_count:]):
-            yield compute_quantiles(preceding_rows[-row_count:], (kind - len(dispersions)) / 2), row_count
+        if kind < len(statistics):
+            yield statistics[kind, row_count - 1], row_count
+        elif kind != MEDIAN_KIND or is_median(row, preceding_rows[-row_count:]):
+            yield compute_quantiles(preceding_rows[-row_count:], (kind - len(statistics)) / 2), row_count
 
 
 def compute_quantiles(rows: Values, fraction: float | Values) -> Values:
@@ -102,6 +121,21 @@ def is_median(row: Values, terms: Values) -> bool:
     lower, upper = ordered[np.array([(counts - 1) // 2, counts // 2]), np.arange(len(row))]
     deviations = abs(row - np.array([lower, (lower + upper) / 2, upper])).min(axis=0)
     return not (deviations > ROUNDING_ERROR_UNITS * find_decimal_units(row[np.newaxis])).any()
+
+
+def shares_corner(row: Values, terms: Values, records: Values) -> bool:
+    """Return whether `row` is among the most extreme `records` in every feature, and one of `terms` in most of them.
+
+    The features are then correlated, and one record may reach all of their caps. Common values do not count.
+    """
+    lower, upper = compute_quantiles(records, np.array([[CORNER_FRACTION], [1 - CORNER_FRACTION]]))
+    for compare, limits in ((np.less_equal, lower), (np.greater_equal, upper)):
+        if (compare(row, limits) | np.isnan(row)).all():
+            is_rare = (compare(records, limits).mean(axis=0) <= MAXIMUM_CORNER_FRACTION) & ~np.isnan(row)
+            minimum_count = max(1, min(is_rare.sum(), is_rare.sum() // 2 + 2))
+            if ((compare(terms, limits) & is_rare).sum(axis=1) >= minimum_count).any():
+                return True
+    return False
 
 
 def create_match(row_index: int, probability: float, feature_count: int) -> Match:

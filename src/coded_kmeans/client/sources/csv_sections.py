@@ -17,6 +17,7 @@ from coded_kmeans.client.sources.csv_footers import (
     find_copies,
     has_median_ranks,
     is_median,
+    shares_corner,
 )
 from coded_kmeans.client.sources.csv_medians import DECILES_AND_MEDIAN, MedianSearch, sort_by_median_distance
 from coded_kmeans.client.sources.csv_sums import (
@@ -37,9 +38,6 @@ MAXIMUM_HEAD_VALUE_COUNT = 2**19
 """The first blocks are kept until they have this many values, because exact medians need every row."""
 MINIMUM_SECTION_ROW_COUNT = 2
 MAXIMUM_EVALUATION_COUNT = 8
-CORNER_FRACTION = 0.02
-MAXIMUM_CORNER_FRACTION = 0.1
-"""An extreme value that more records have is common."""
 EXHAUSTIVE_ROW_COUNT = 64
 """Each of this many first rows of a section is compared with the medians. Of the later ones, only the nearest are."""
 DISPERSION_UNIT = 0.01
@@ -142,21 +140,6 @@ def _list_medians(rows: Values) -> Iterator[Summary]:
             yield index, compute_quantiles(rows[:index], 0.5)
 
 
-def _shares_corner(row: Values, terms: Values, records: Values) -> bool:
-    """Return whether `row` is among the most extreme `records` in every feature, and one of `terms` in most of them.
-
-    The features are then correlated, and one record may reach all of their caps. Common values do not count.
-    """
-    lower, upper = compute_quantiles(records, np.array([[CORNER_FRACTION], [1 - CORNER_FRACTION]]))
-    for compare, limits in ((np.less_equal, lower), (np.greater_equal, upper)):
-        if (compare(row, limits) | np.isnan(row)).all():
-            is_rare = (compare(records, limits).mean(axis=0) <= MAXIMUM_CORNER_FRACTION) & ~np.isnan(row)
-            minimum_count = max(1, min(is_rare.sum(), is_rare.sum() // 2 + 2))
-            if ((compare(terms, limits) & is_rare).sum(axis=1) >= minimum_count).any():
-                return True
-    return False
-
-
 class SectionSearch:
     """The search in one file. Its memory does not depend on the row count."""
 
@@ -225,7 +208,7 @@ class SectionSearch:
                 continue
             terms = self._head[: offset + index] if offset else rows[:index]
             is_keyless = start + offset + index in self._keyless_row_indexes
-            if not is_keyless and (terms == statistics).any() and _shares_corner(row, terms, self._head):
+            if not is_keyless and (terms == statistics).any() and shares_corner(row, terms, self._head):
                 continue
             probability = estimate_inner_probability(row, statistics, records[~find_copies(row, records)])
             matches.append((probability * (offset + index) * SECTION_TRIAL_COUNT, index))

@@ -26,9 +26,17 @@ from coded_kmeans.client.thread_pool import ThreadPool
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
 
 MAXIMUM_THREAD_COUNT = 16
+PZSTD_HEADER_PREFIX, PZSTD_HEADER_BYTES = b"\x50\x2a\x4d\x18\x04\0\0\0", 12
+"""pzstd writes each frame's size before it, in a skippable frame that decoders accept at the end of a file."""
 EMPTY_TABLE_CAUSE = "the table is empty: it has a header and 0 rows"
 
 logger = logging.getLogger(__name__)
+
+
+def _ends_in_pzstd_header(file: pa.OSFile) -> bool:
+    prefix: bytes = file.read_at(len(PZSTD_HEADER_PREFIX), max(0, file.size() - PZSTD_HEADER_BYTES))
+    file.seek(0)  # pyarrow requires that after `read_at`.
+    return prefix == PZSTD_HEADER_PREFIX
 
 
 class CsvSource(TableSource):
@@ -81,6 +89,8 @@ class CsvSource(TableSource):
             # OSFile prevents pyarrow from interpreting the path as the URI of a remote file system.
             with pa.OSFile(os.fsencode(self.name)) as file, decompress(file) as stream:
                 if self._compression and not file.size():  # Even an empty stream has a header.
+                    raise EOFError
+                if self._compression == "zstd" and _ends_in_pzstd_header(file):
                     raise EOFError
                 yield io.BufferedReader(stream)
         except EOFError as error:

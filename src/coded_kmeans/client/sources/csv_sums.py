@@ -400,7 +400,7 @@ class SumSearch:
 
         Such a series crosses its means by chance. `rows` start at row `offset`.
         """
-        if match.has_sum or match.probability >= 1 or match.row_index in self.keyless_row_indexes:
+        if match.has_sum or match.probability >= 1:
             return False
         records, start = self.reference_rows, min(match.row_index, match.row_index + direction)
         pair = rows[start - offset :][:2] if start >= offset else records[start:][:2]
@@ -409,6 +409,16 @@ class SumSearch:
         steps = _compute_medians(abs(np.diff(records, axis=0)))
         is_drifting = 2 * steps < _compute_medians(abs(records - _compute_medians(records)))
         return bool(2 * np.sum(is_drifting & (abs(pair[1] - pair[0]) <= MAXIMUM_STEP_RATIO * steps)) > len(steps))
+
+    def _is_delimited(self, match: Match, section: range, new_row_count: int) -> bool:
+        """Return whether `match` lacks the records' id or date, and `section` ends at the next such row, if any.
+
+        Records with an optional id lack it at arbitrary positions.
+        """
+        if match.row_index not in self.keyless_row_indexes:
+            return False
+        later_indexes = (index for index in self.keyless_row_indexes if index >= section.start)
+        return section.stop == min(later_indexes, default=self.row_count + new_row_count)
 
     def _search_sections(self, rows: Values, totals: Values, sample: Values, sums_need_majority: bool) -> list[Match]:
         """A match starts another section, so many small sections are as much evidence as a large one."""
@@ -433,7 +443,8 @@ class SumSearch:
                     match = _evaluate_candidate(candidate, terms, self._other_rows, self.reference_rows)
                 if not (match.is_complete or match.is_majority or (match.has_sum and not sums_need_majority)):
                     continue
-                if self._continues_series(match, rows, offset, 1 if has_heading else -1):
+                is_delimited = self._is_delimited(match, range(section.start, offset + index + has_heading), len(rows))
+                if not is_delimited and self._continues_series(match, rows, offset, 1 if has_heading else -1):
                     continue
                 matches.append(match._replace(probability=match.probability * section.probability))
                 start = index + 1 + has_heading
@@ -466,7 +477,8 @@ class SumSearch:
             terms = self.head[depth:] if is_heading else self._tail[:-depth]
             match = _evaluate_candidate(candidate, terms, self._other_rows, self.reference_rows)
             pair = np.vstack([candidate.rows, terms[:1] if is_heading else terms[-1:]])
-            if not self._continues_series(match, pair, match.row_index, 1):
+            is_keyless = match.row_index in self.keyless_row_indexes
+            if is_keyless or not self._continues_series(match, pair, match.row_index, 1):
                 matches.append(match)
         return matches
 

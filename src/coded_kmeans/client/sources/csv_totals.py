@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from coded_kmeans.client.sources.csv_candidates import CandidateSearch
 from coded_kmeans.client.sources.csv_footers import FooterSearch
 from coded_kmeans.client.sources.csv_records import RecordError
 from coded_kmeans.client.sources.csv_sections import SectionSearch
@@ -64,6 +65,7 @@ UPLOAD_EDGE_ROW_COUNT = 3
 """This many rows at each end of a file are also compared with the rows of all files."""
 _SUM_CAUSE = "equals the mean or the sum of other rows, like a line of totals"
 _STATISTIC_CAUSE = "has the medians, extremes, variances or standard deviations of other rows, like a summary line"
+_SECTION_CAUSE = "has the sums, means, medians, extremes or dispersions of other rows, like a summary line"
 _LABEL_CAUSE = "has the label of a line of totals and also its values or its missing fields"
 _SHAPE_CAUSE = "has a count, a sum or a mean of other rows and a text unlike theirs, like a trailer or a line of totals"
 _CAPTION_CAUSE = "has a word in place of an id or a date and no other text, like a line of totals"
@@ -344,6 +346,7 @@ class TotalsCheck:
         self._search, self._shapes = SumSearch(feature_count, upload.sample), RecordShapes()
         self._statistics, self._footers = FileStatistics(feature_count), FooterSearch(feature_count)
         self._sections = SectionSearch(feature_count, self._footers, self._search.keyless_row_indexes)
+        self._candidates = CandidateSearch(feature_count, self._search)
         self._label_count, self._null_row_count, self._has_match = 0, 0, False
         self._ends_in_margin = self._ends_in_index_label = self._ends_in_whole_label = False
         self._pending_blocks: list[tuple[Values, Texts]] = []
@@ -382,6 +385,7 @@ class TotalsCheck:
         self._statistics.add_rows(rows)
         self._footers.add_rows(rows)
         self._sections.add_rows(rows)
+        self._candidates.add_rows(rows)
         self._null_row_count += int(np.isnan(rows[np.isnan(rows[:, 0])]).all(axis=1).sum())
         self._has_match |= any(match.is_complete for match in matches)
         self._shapes.add_rows(self._text_names, shapes[~has_label])
@@ -408,6 +412,7 @@ class TotalsCheck:
         statistic_matches = self._statistics.find_matches(search) + self._footers.find_matches()
         self._upload.check_matches(self._source_name, statistic_matches, _STATISTIC_CAUSE)
         self._upload.check_matches(self._source_name, self._sections.find_matches(blocks), _STATISTIC_CAUSE)
+        self._upload.check_matches(self._source_name, self._candidates.find_matches(), _SECTION_CAUSE)
         label_matches = {match.row_index: match for match in search.label_matches}
         for match in matches:
             row = rows[match.row_index]

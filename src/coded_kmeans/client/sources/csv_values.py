@@ -23,6 +23,7 @@ WORD_VALUES = dict.fromkeys(TRUE_VALUES, 1.0) | dict.fromkeys(FALSE_VALUES, 0.0)
 SUFFICIENT_DECISIVE_COUNT = 10
 """Fewer values with an unambiguous decimal separator may be typing errors among values with thousands separators.
 For the standard format, a point in a comma-delimited file, one such value is sufficient."""
+REPEATED_HEADER_CAUSE = "repeats the header; pass concatenated files separately"
 _FLOAT_PATTERN = r"(?i)^[-+]?((\d+\.?\d*|\.\d+)(e[-+]?\d+)?|inf|infinity|nan)$"
 _SEPARATOR_NAMES = {".": "point", ",": "comma"}
 
@@ -57,7 +58,7 @@ def convert_features(
         is_invalid = np.asarray(texts.is_valid()) & ~match_fields(texts, _FLOAT_PATTERN)
         cause = f"is not a number such as -1234.5; remove units, and for thousands separators {context.format_advice}"
         if (is_name := is_invalid & np.asarray(pc.is_in(fields, pa.array(names[-1:])))).any():
-            is_invalid, cause = is_name, "repeats the header; pass concatenated files separately"
+            is_invalid, cause = is_name, REPEATED_HEADER_CAUSE
         raise _locate_error(is_invalid, names, cause) from None
     columns = [values.slice(start, len(batch)) for start in range(0, len(values), len(batch))]
     return pa.record_batch(columns + batch.columns[len(names) :], batch.column_names), fields

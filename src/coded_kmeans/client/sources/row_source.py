@@ -108,11 +108,17 @@ def open_source(
 
 
 def read_file_mode(path: Path) -> int:
-    """Return 0 for a missing file. `os.path.isdir` and `os.path.exists` would also discard an error of the storage."""
+    """Return 0 for a missing file."""
+    status = read_file_status(path)
+    return status.st_mode if status else 0
+
+
+def read_file_status(path: Path) -> os.stat_result | None:
+    """Return None for a missing file. `os.path.isdir` and `os.path.exists` would also discard a storage error."""
     try:
-        return path.stat().st_mode
+        return path.stat()
     except (FileNotFoundError, NotADirectoryError, ValueError):
-        return 0
+        return None
     except OSError as error:
         raise InvalidInputError(f"{path}: cannot read the path: {error.strerror}") from error
 

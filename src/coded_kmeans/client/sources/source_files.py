@@ -20,6 +20,7 @@ from coded_kmeans.client.sources.row_source import (
     SourceData,
     open_source,
     read_file_mode,
+    read_file_status,
 )
 from coded_kmeans.client.sources.table_directories import check_directory, check_enclosing_directories
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
@@ -85,15 +86,29 @@ class FileSources(list[RowSource]):
     def __init__(self, paths: list[Path]) -> None:
         self._paths = paths
         self.files, self.hidden_paths = _list_files(paths)
-        self.empty_file_sizes: dict[Path, int] = {}
+        self._file_sizes = list(map(_read_file_size, self.files))
+        self.column_names: Sequence[str] = ()
+        """The features of the visible tables, if there are any."""
+
+    def check_hidden_paths(self) -> None:
+        real_paths = set(map(os.path.realpath, self.files))
+        for path in self.hidden_paths:
+            check_hidden_path(path, self.column_names, real_paths)
 
     def check_listing(self) -> None:
-        """Refuse files that have appeared or got their first rows. The second pass reads only the listed sources."""
-        changed_files = set(_list_files(self._paths)[0]).symmetric_difference(self.files) or [
-            file for file, size in self.empty_file_sizes.items() if file.stat().st_size != size
+        """Refuse files that have appeared or changed their size. The second pass reads each listed source once."""
+        files, self.hidden_paths = _list_files(self._paths)
+        changed_files = set(files).symmetric_difference(self.files) or [
+            file for file, size in zip(self.files, self._file_sizes, strict=True) if _read_file_size(file) != size
         ]
         if changed_files:
             raise InvalidInputError(f"{min(changed_files)}: the file was written or removed during the upload")
+        self.check_hidden_paths()
+
+
+def _read_file_size(path: Path) -> int | None:
+    status = read_file_status(path)
+    return status.st_size if status else None
 
 
 def _list_files(paths: list[Path]) -> tuple[list[Path], list[Path]]:
@@ -123,12 +138,9 @@ def _open_files(
         except EmptySourceError:
             if len(sources.files) == 1:
                 raise
-            sources.empty_file_sizes[file] = file.stat().st_size
     tables = (each for each in sources if not getattr(each, "has_vector_column", True))
-    column_names = feature_names or getattr(next(tables, None), "column_names", ())
-    real_paths = set(map(os.path.realpath, sources.files))
-    for path in sources.hidden_paths:
-        check_hidden_path(path, column_names, real_paths)
+    sources.column_names = feature_names or getattr(next(tables, None), "column_names", ())
+    sources.check_hidden_paths()
     if not sources:
         raise EmptySourceError(f"{', '.join(map(str, paths))}: there are no rows")
     csv_context.has_later_source = sources[-1].name not in csv_context.source_names

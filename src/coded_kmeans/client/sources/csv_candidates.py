@@ -1,0 +1,183 @@
+"""Search for summary lines whose section has no known end: it neither starts nor ends its CSV file, or is very long.
+
+A few candidate rows of each block are compared with the sections of every length that are adjacent to them.
+"""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from coded_kmeans.client.sources.csv_footers import (
+    MINIMUM_TERM_COUNT,
+    SUM_KIND,
+    compare_totals,
+    compute_quantiles,
+    compute_terms,
+    create_match,
+    estimate_inner_probability,
+    find_copies,
+    is_median,
+    shares_corner,
+)
+from coded_kmeans.client.sources.csv_medians import DECILES_AND_MEDIAN
+from coded_kmeans.client.sources.csv_sums import (
+    EVALUATED_CANDIDATE_COUNT,
+    RELATIVE_TOLERANCE,
+    ROUNDING_ERROR_UNITS,
+    SECTION_SEARCH_ROW_COUNT,
+    SECTION_TRIAL_COUNT,
+    Match,
+    SumSearch,
+    Values,
+    find_decimal_units,
+)
+
+SECOND_FEATURE_PROBABILITY = 1e-2
+"""The limit for a match without its closest feature. One feature of a record may be a sum, as in a repayment."""
+MINIMUM_COMPLETE_FRACTION = 0.5
+MINIMUM_DISTANCE_RATIO = 10
+"""A match is no evidence if a record is within this multiple of its deviation or tolerance in every feature."""
+
+SectionMatch = tuple[int, int, Values]
+"""The kind of a statistic (see `compare_totals`), the section's row count, and the statistic's values."""
+
+
+class _SectionScan:
+    """Compares `row` with a growing section. Its memory does not depend on the row count."""
+
+    def __init__(self, row: Values) -> None:
+        self._row, self._tolerances = row.copy(), ROUNDING_ERROR_UNITS * find_decimal_units(row[np.newaxis])
+        self._row_count, self._totals = 0, np.zeros((5, 1, len(row)))
+        self._gaps = np.full((2, len(row)), np.inf)
+        """By feature, the distances to the nearest values of the section that are at most and at least `row`."""
+
+    def _find_gaps(self, differences: Values) -> Values:
+        gaps = [np.where(each >= 0, each, np.inf).min(axis=0) for each in (-differences, differences)]
+        return np.asarray(np.minimum(self._gaps, gaps))
+
+    def add_rows(self, rows: Values) -> None:
+        differences = rows - self._row
+        self._totals[:, 0] += [each.sum(axis=0) for each in compute_terms(differences, self._tolerances)]
+        self._row_count, self._gaps = self._row_count + len(rows), self._find_gaps(differences)
+
+    def list_matches(self, rows: Values) -> Iterator[SectionMatch]:
+        """Yield the closest section for each kind of statistic. It has the added rows, and ends in `rows`."""
+        row, tolerances, start = self._row, self._tolerances, 0
+        indexes = np.arange(max(0, MINIMUM_TERM_COUNT - 1 - self._row_count), len(rows))
+        deviations = np.zeros((1, len(indexes)))  # By kind and section. They are infinite for a mismatch.
+        while len(indexes) and start < len(row):  # A few features usually exclude all sections.
+            features = slice(start, start := 2 * start + 1)
+            terms = compute_terms(rows[: indexes[-1] + 1, features] - row[features], tolerances[features])
+            totals = self._totals[..., features] + [each.cumsum(axis=0)[indexes] for each in terms]
+            is_match, statistics = compare_totals(row[features], tolerances[features], totals)
+            deviations = np.where(is_match.all(axis=2), deviations, np.inf)
+            deviations[: len(statistics)] += np.nansum(abs(statistics - row[features]), axis=2)
+            has_match = np.isfinite(deviations).any(axis=0)
+            indexes, deviations = indexes[has_match], deviations[:, has_match]
+        for kind in np.flatnonzero(np.isfinite(deviations).any(axis=1)).tolist():
+            differences = rows[: indexes[deviations[kind].argmin()] + 1] - row
+            totals = self._totals[:, 0] + [each.sum(axis=0) for each in compute_terms(differences, tolerances)]
+            _, statistics = compare_totals(row, tolerances, totals)
+            below, above = self._find_gaps(differences)
+            gaps = np.fmin.reduce([below, above, abs(above - below) / 2])
+            values = statistics[kind] if kind < len(statistics) else row + gaps
+            if not (abs(values - row) > np.maximum(tolerances, RELATIVE_TOLERANCE * row)).any():
+                yield kind, self._row_count + len(differences), values
+
+
+def _select_candidates(rows: Values, records: Values) -> set[int]:
+    """Return the indexes of the largest and the smallest of `rows`, and of those nearest to statistics of `records`."""
+    lower, medians, upper = compute_quantiles(records, DECILES_AND_MEDIAN)
+    weights = np.where(upper > lower, 1 / (upper - lower), 0)
+    records = np.where(np.isnan(records), medians, records)
+    values = np.where(np.isnan(rows), np.nan_to_num(lower), rows)
+    sizes = np.einsum("ij,j->i", values, weights)
+    indexes = {int(sizes.argmin()), int(sizes.argmax())}
+    for statistics in np.nan_to_num([medians, records.mean(axis=0), records.std(axis=0)]):
+        distances = np.einsum("ij,j->i", abs(values - statistics), weights)
+        indexes.update(distances.argpartition(EVALUATED_CANDIDATE_COUNT)[:EVALUATED_CANDIDATE_COUNT].tolist())
+    return indexes
+
+
+def _remove_nulls(row: Values, records: Values) -> tuple[Values, Values]:
+    """Return `row` with zeros for the features with most nulls, and the `records` that have all its other features.
+
+    Nulls would make dependent features look independent.
+    """
+    features = np.flatnonzero(np.nan_to_num(row))
+    features = features[np.isnan(records[:, features]).sum(axis=0).argsort(kind="stable")]
+    is_complete = np.logical_and.accumulate(~np.isnan(records[:, features]), axis=1)
+    features = features[is_complete.mean(axis=0) >= MINIMUM_COMPLETE_FRACTION]
+    return np.where(np.isin(range(len(row)), features), row, 0), records[~np.isnan(records[:, features]).any(axis=1)]
+
+
+class CandidateSearch:
+    """The search in one file. Its memory does not depend on the row count."""
+
+    def __init__(self, feature_count: int, search: SumSearch) -> None:
+        """Each block must be added to `search` first."""
+        self._search, self._tail = search, np.empty((0, feature_count))
+        self._first_row_scan: _SectionScan | None = None
+        self._matches: dict[int, tuple[Values, float]] = {}
+        """By row index, the row and its probability."""
+
+    @np.errstate(all="ignore")
+    def add_rows(self, rows: Values) -> None:
+        self._matches = {index: each for index, each in self._matches.items() if not find_copies(each[0], rows).any()}
+        if is_first_block := not len(self._tail):
+            self._first_row_scan = _SectionScan(rows[0])
+        self._compare_first_row(rows[1:] if is_first_block else rows)
+        rows = np.concatenate([self._tail, rows])
+        self._tail, offset = rows[-SECTION_SEARCH_ROW_COUNT:].copy(), self._search.row_count - len(rows)
+        if len(rows) <= MINIMUM_TERM_COUNT:
+            return
+        keyless_indexes = sorted(index - offset for index in self._search.keyless_row_indexes if index >= offset)
+        for index in _select_candidates(rows, self._tail).union(keyless_indexes[:EVALUATED_CANDIDATE_COUNT]):
+            start, end = max(0, index - SECTION_SEARCH_ROW_COUNT), index + 1 + SECTION_SEARCH_ROW_COUNT
+            scan = _SectionScan(rows[index])
+            for section in (rows[start:index][::-1], rows[index + 1 : end]):
+                for match in scan.list_matches(section):
+                    self._add_match(offset + index, rows[index], section, rows[start:end], match)
+
+    def _compare_first_row(self, rows: Values) -> None:
+        """Its section may have any length."""
+        records = self._search.reference_rows
+        if self._first_row_scan and find_copies(records[0], rows).any():
+            self._first_row_scan = None
+        if self._first_row_scan and len(rows):
+            for match in self._first_row_scan.list_matches(rows):
+                self._add_match(0, records[0], records[1:], records, match)
+            self._first_row_scan.add_rows(rows)
+
+    def _add_match(self, row_index: int, row: Values, section: Values, neighbors: Values, match: SectionMatch) -> None:
+        """`section` starts beside `row`, and may be incomplete or too long. `neighbors` include both."""
+        kind, row_count, statistics = match
+        terms, records = section[:row_count], neighbors[~find_copies(row, neighbors)]
+        if len(records) < len(neighbors) - 1 or len(self._matches) >= SECTION_SEARCH_ROW_COUNT:
+            return  # A repeated row is a record.
+        if row_index and is_median(row, records):
+            return  # It may have imputed medians.
+        is_keyless = row_index in self._search.keyless_row_indexes
+        if not is_keyless and kind != SUM_KIND and shares_corner(row, terms, records):
+            return
+        # A zero is no evidence. The values of an account repeat together, in every feature.
+        evidence = np.where((terms[0] == row) | (np.count_nonzero(terms == row, axis=0) > 2), 0, row)
+        evidence, records = _remove_nulls(evidence, records)
+        tolerances = np.maximum(ROUNDING_ERROR_UNITS * find_decimal_units(records), RELATIVE_TOLERANCE * abs(row))
+        deviations = np.fmax(abs(row - statistics), tolerances)
+        if ((abs(records - row) <= MINIMUM_DISTANCE_RATIO * deviations) | (evidence == 0)).all(axis=1).any():
+            return
+        probability = estimate_inner_probability(evidence, statistics, records)
+        # Few rows are as large as a sum, and only one section's length fits each.
+        trial_count = self._search.row_count * (1 / row_count if kind == SUM_KIND else row_count * SECTION_TRIAL_COUNT)
+        trial_count = trial_count if row_index else row_count * SECTION_TRIAL_COUNT
+        if probability * trial_count < self._matches.get(row_index, (row, 1))[1] and all(
+            probability
+            <= SECOND_FEATURE_PROBABILITY
+            * estimate_inner_probability(evidence[[index]], statistics[[index]], records[:, [index]])
+            for index in range(len(row))
+        ):
+            self._matches[row_index] = row.copy(), probability * trial_count
+
+    def find_matches(self) -> list[Match]:
+        return [create_match(index, probability, len(row)) for index, (row, probability) in self._matches.items()]

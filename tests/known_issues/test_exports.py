@@ -1,0 +1,26 @@
+"""Exports that are refused because the client cannot tell them from wrong ones."""
+
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from coded_kmeans import InvalidInputError
+from tests.client.test_exports import save_ids
+from tests.coordinator.support import start_cluster
+from tests.unattended.test_participate import participate_under_new_key_and_name
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="journal/bugs/range-index-ids-are-refused.md")
+def test_consecutive_ids_of_a_pandas_index_are_read_from_parquet(tmp_path):
+    for name, values in (("a.parquet", [1.0, 2.0]), ("reordered.parquet", [2.0, 1.0])):
+        frame = pd.DataFrame({"x": values, "y": 0}, pd.RangeIndex(1000, 1002, name="id"))
+        pq.write_table(pa.Table.from_pandas(frame).sort_by("x"), tmp_path / name)
+    assert (tmp_path / "a.parquet").read_bytes() == (tmp_path / "reordered.parquet").read_bytes()
+    assert save_ids(tmp_path / "a.parquet", tmp_path) == [1000, 1001]
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="journal/bugs/lost-key-refuses-dated-names.md")
+def test_withdrawal_under_a_lost_key_refuses_no_other_rows_with_a_new_name(monkeypatch):
+    with start_cluster() as cluster:
+        participate_under_new_key_and_name(cluster, monkeypatch, withdrawing_holder="a")
