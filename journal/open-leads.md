@@ -9,5 +9,4 @@ Model-run tests and reviews of the fixes in 0.4.0 left these. [bugs.md](bugs.md)
 | Replacing workers with full disks does not wait for earlier repairs, so an object can drop to the fewest copies that a repair needs. | Read |
 | One history logged 21 timeouts of attempts on an overloaded machine. | Seen once |
 | A center differed from a checker's in a history with warm starts. That checker probably lacks their perturbation. | Seen once |
-| A lost fingerprint key may disable the checks of `participate` for stale rows for one night. | Read |
 | An etcd member whose disk was rolled back votes under its old id if the leader has changed. If the only other copy of an entry is down then, the store might roll back. | Read |
