@@ -2,7 +2,10 @@
 
 import pytest
 
+from coded_kmeans.api.tasks import TransferTask
 from coded_kmeans.coordinator.scheduling import mover
+from coded_kmeans.coordinator.scheduling.attempt import Attempt
+from coded_kmeans.coordinator.scheduling.attempt_state import Failure
 from coded_kmeans.coordinator.state.view import MetadataView
 from coded_kmeans.worker.shares import ShareStore
 from tests.balance.support import GROUP_SIZE, run_job
@@ -144,3 +147,21 @@ def test_batches_are_copied_while_the_pauses_move_from_the_home_group_to_the_oth
     assert any(copy.group_index == 1 for copy in history.copies)
     for seconds in map(history.measure_finish_seconds, range(2)):
         assert max(seconds) < 1.25 * min(seconds)
+
+
+def test_earlier_parts_of_an_abandoned_copy_are_deleted(monkeypatch):
+    async def fail_second_part(attempt, **options):
+        outcome, task = await run_attempt(attempt, **options), attempt.plan.task
+        if isinstance(task, TransferTask) and task.parts[0].kind == "rows":
+            names.append(f"{attempt.plan.job_id}/rows-{attempt.plan.attempt_id.hex()}")
+            return Failure("lost", "injected") if len(names) == 2 else outcome
+        return outcome
+
+    def prepare_cluster(cluster, injector, history):
+        call_after_write(cluster, "/update/", lambda: stored_names.update(*(disk.objects for disk in cluster.disks)))
+
+    names, stored_names, run_attempt = [], set(), Attempt.run
+    monkeypatch.setattr(Attempt, "run", fail_second_part)
+    monkeypatch.setattr(mover, "choose_copy_block_limit", lambda *_: 1)
+    history = run_job(3, (1, 4), BATCH_COUNT, iteration_count=1, prepare_cluster=prepare_cluster, block_count=3)
+    assert stored_names.isdisjoint(names[:2]) and stored_names.issuperset(history.copies[0].object_names)

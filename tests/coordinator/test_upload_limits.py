@@ -1,6 +1,7 @@
 """Duplicate rows, unfinished uploads and the limits on one holder."""
 
 import asyncio
+import dataclasses
 from unittest import mock
 
 import numpy as np
@@ -13,6 +14,7 @@ from coded_kmeans.api.upload_requests import BeginUpload, ListUploads, UploadLis
 from coded_kmeans.api.worker_requests import StoreShare
 from coded_kmeans.coordinator.handlers.admission import MAXIMUM_UNFINISHED_COUNT, allocate_segments, check_admission
 from coded_kmeans.coordinator.state.progress import JobProgress
+from coded_kmeans.coordinator.state.uploads.staging import Staging
 from coded_kmeans.coordinator.state.uploads.storage_checks import RESERVED_DISK_BYTES
 from coded_kmeans.errors import InvalidInputError, RefusedError, UnavailableError
 from coded_kmeans.worker.requests import RequestHandler
@@ -21,6 +23,8 @@ from tests.cli.support import wait_until
 from tests.coordinator.support import COORDINATOR, HOLDER_A, HOLDER_B, ROWS, start_cluster
 from tests.coordinator.test_view import CLUSTER, JOB
 from tests.simulation.disk import SimulatedDisk
+
+BLOCK_ROW_COUNT = CLUSTER.group.block_row_count
 
 
 @pytest.fixture(scope="module")
@@ -118,6 +122,49 @@ def test_holder_whose_rows_exceed_the_free_disk_is_refused_and_another_is_not():
     assert allocate_segments(context, progress, "b", 100) == ((0, 100),)
     with pytest.raises(RefusedError, match="one holder's rows"):
         allocate_segments(context, progress, "a", 100)
+
+
+def create_wide_progress(job_id, row_count, **changes):
+    """Each block is one batch, whose totals are much larger than its rows."""
+    parameters = replace(JOB.parameters, cluster_count=1024, lower_bounds=(0,) * 64, upper_bounds=(1,) * 64)
+    job = replace(JOB, job_id=job_id, parameters=parameters, segment_row_count=BLOCK_ROW_COUNT, **changes)
+    return dataclasses.replace(create_progress(["a"] if row_count else [], row_count), job=job)
+
+
+def create_context(jobs, free_bytes):
+    context = mock.Mock(cluster=replace(CLUSTER, group_count=1))
+    context.view.jobs = {each.job.job_id: each for each in jobs}
+    context.get_members.return_value = range(CLUSTER.group_size)
+    heartbeat = mock.Mock(free_bytes=RESERVED_DISK_BYTES + free_bytes)
+    context.registry.links = {index: mock.Mock(heartbeat=heartbeat) for index in range(CLUSTER.group_size)}
+    return context
+
+
+@pytest.mark.parametrize(("job_id", "state"), [("0", "open"), ("1", "open"), ("1", "running"), ("1", "cancelled")])
+def test_disk_check_counts_the_results_of_earlier_uploads(job_id, state):
+    jobs = [create_wide_progress("0", 0), create_wide_progress(job_id, 100 * BLOCK_ROW_COUNT, state=state)]
+    context = create_context(jobs, 150 * jobs[0].layout.get_format("totals").byte_count)
+    assert allocate_segments(context, context.view.jobs["0"], "b", 30 * BLOCK_ROW_COUNT)
+    with pytest.raises(RefusedError, match="MiB for earlier uploads"):
+        allocate_segments(context, context.view.jobs["0"], "b", 60 * BLOCK_ROW_COUNT)
+
+
+def test_disk_check_ignores_succeeded_and_empty_jobs():
+    jobs = [create_wide_progress(str(index), 0) for index in range(50)]
+    jobs.append(create_wide_progress("50", 100 * BLOCK_ROW_COUNT, state="succeeded"))
+    context = create_context(jobs, 150 * jobs[0].layout.get_format("totals").byte_count)
+    assert allocate_segments(context, jobs[0], "b", 100 * BLOCK_ROW_COUNT)
+
+
+def test_disk_check_counts_an_unfinished_upload_unless_it_is_replaced():
+    row_count = 100 * BLOCK_ROW_COUNT
+    upload, segments = BeginUpload("0", "rows", row_count, ""), ((0, BLOCK_ROW_COUNT),) * 100
+    staging = Staging(staging_id="0", holder="a", upload=upload, version=0, created_revision=1, segments=segments)
+    progress = dataclasses.replace(create_wide_progress("0", 0), stagings=(staging,))
+    context = create_context([progress], 150 * progress.layout.get_format("totals").byte_count)
+    assert allocate_segments(context, progress, "a", row_count, "rows")
+    with pytest.raises(RefusedError, match="MiB for earlier uploads"):
+        allocate_segments(context, progress, "b", row_count, "rows")
 
 
 def test_worker_keeps_half_of_its_disk_from_one_holder_across_a_restart():

@@ -174,6 +174,34 @@ def test_totals_of_earlier_passes_are_deleted_while_the_job_runs(monkeypatch):
     run_script(run_passes, iteration_count=3)
 
 
+def test_outputs_of_abandoned_attempts_are_deleted_while_the_job_is_paused(monkeypatch):
+    async def record_failure(attempt, **options):
+        if isinstance(outcome := await run_attempt(attempt, **options), Failure):
+            abandoned_names.add(f"{attempt.plan.job_id}/totals-{attempt.plan.attempt_id.hex()}")
+        return outcome
+
+    async def fill_disks(job):
+        def list_abandoned_names():
+            return {name for disk in job.cluster.disks for name in abandoned_names.intersection(disk.objects)}
+
+        await job.upload_rows()
+        with mock.patch.object(GroupDriver, "_can_start", return_value=False):
+            await job.admin.seal_job(job.job_id)
+        for disk in job.cluster.disks[:3]:
+            disk.full_count = 1
+        while not (names := list_abandoned_names()):
+            await asyncio.sleep(0.05)
+        await asyncio.sleep(2)
+        assert names.isdisjoint(list_abandoned_names())
+        for disk in job.cluster.disks[:3]:
+            disk.full_count = 0
+        await wait_until(lambda: job.read_job().state == "succeeded")
+
+    abandoned_names, run_attempt = set(), Attempt.run
+    monkeypatch.setattr(Attempt, "run", record_failure)
+    run_script(fill_disks)
+
+
 def hang_writes(monkeypatch, worker_index):
     """Block the worker's writes without a report in its heartbeats, as a lost mesh or a slow link would."""
     write = ShareStore.write

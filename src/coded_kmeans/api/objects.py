@@ -35,6 +35,16 @@ ObjectKind: TypeAlias = Literal[
     "readmission",
     "staging",
 ]
+VALIDATED_SHARE_KINDS: tuple[ObjectKind, ...] = (
+    "rows",
+    "centers",
+    "release",
+    "counts",
+    "labels",
+    "totals",
+    "sample",
+    "seeding",
+)
 
 
 def compute_token(*parts: str | int) -> str:
@@ -86,8 +96,7 @@ def is_staged_name(name: str) -> bool:
 
 def is_validated_share_name(name: str) -> bool:
     """Return False for records, masks and staged shares."""
-    kind = parse_object_name(name)[1]
-    return kind in ("rows", "centers", "release", "counts", "labels", "totals", "sample", "seeding")
+    return parse_object_name(name)[1] in VALIDATED_SHARE_KINDS
 
 
 def is_mask_name(name: str) -> bool:

@@ -40,15 +40,17 @@ _MAXIMUM_SHRINK_SCALE = 0.95
 """Bounds the iteration count where most of a batch's memory does not depend on its size."""
 
 
-def count_disk_bytes(layout: ShareLayout, block_count: int, batch_count: int) -> int:
-    """Return the size of one worker's shares of `block_count` blocks, their results, and the totals of one pass."""
+def count_result_bytes(layout: ShareLayout, block_count: int, batch_count: int, iteration_count: int) -> int:
+    """Return the size of one worker's shares of the results of `block_count` blocks, and of the totals of one pass."""
     result_kinds: tuple[ShareKind, ...] = ("labels", "centers", "release")
     result_bytes = sum(layout.get_format(kind, block_count).byte_count for kind in result_kinds)
-    return (
-        layout.get_format("rows", block_count).byte_count
-        + layout.parameters.iteration_count * result_bytes
-        + batch_count * layout.get_format("totals").byte_count
-    )
+    return iteration_count * result_bytes + batch_count * layout.get_format("totals").byte_count
+
+
+def count_disk_bytes(layout: ShareLayout, block_count: int, batch_count: int) -> int:
+    """Return the size of one worker's shares of `block_count` blocks, their results, and the totals of one pass."""
+    result_bytes = count_result_bytes(layout, block_count, batch_count, layout.parameters.iteration_count)
+    return layout.get_format("rows", block_count).byte_count + result_bytes
 
 
 @functools.lru_cache(64)

@@ -6,7 +6,11 @@ from coded_kmeans.api.records import Manifest, check_column_digest, describe_exc
 from coded_kmeans.api.upload_requests import BeginUpload
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.progress import JobProgress
-from coded_kmeans.coordinator.state.uploads.storage_checks import check_free_disk
+from coded_kmeans.coordinator.state.uploads.storage_checks import (
+    check_free_disk,
+    count_pending_result_bytes,
+    count_staged_rows,
+)
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.lloyd.limits import check_job_limits
 from coded_kmeans.planning.sizing import count_batches
@@ -106,8 +110,20 @@ def _count_held_bytes(context: Context, holder: str, group_index: int) -> int:
     )
 
 
+def _count_added_bytes(progress: JobProgress, holder: str, name: str, group_index: int, row_count: int) -> int:
+    """Return the space for `row_count` rows and their results, less that of the upload `name` that they replace."""
+    staging, lost = progress.find_staging(holder, name), progress.find_manifest(holder, name)
+    added_count = max(row_count - count_staged_rows([staging] if staging else [], group_index), 0)
+    lost_count = sum(each.row_count for each in lost.segments if each.group_index == group_index) if lost else 0
+    return (
+        progress.layout.count_segment_bytes(added_count)
+        + count_pending_result_bytes(progress, group_index, added_count - lost_count)
+        - count_pending_result_bytes(progress, group_index)
+    )
+
+
 def allocate_segments(
-    context: Context, progress: JobProgress, holder: str, row_count: int
+    context: Context, progress: JobProgress, holder: str, row_count: int, name: str = ""
 ) -> tuple[tuple[int, int], ...]:
     """Give each segment to the group with the fewest rows. Return its group index and row count.
 
@@ -124,7 +140,6 @@ def allocate_segments(
     for group_index, (load, previous_load) in enumerate(zip(loads, previous_loads, strict=True)):
         if added_count := load - previous_load:
             held_bytes = _count_held_bytes(context, holder, group_index) + layout.count_segment_bytes(added_count)
-            block_count, segment_block_count = map(layout.count_blocks, (added_count, segment_row_count))
-            batch_count = count_batches(block_count, segment_block_count, progress.job.batch_block_limit)
-            check_free_disk(context, group_index, layout, block_count, held_bytes, batch_count)
+            added_bytes = _count_added_bytes(progress, holder, name, group_index, added_count)
+            check_free_disk(context, group_index, added_bytes, held_bytes)
     return tuple(segments)

@@ -29,7 +29,7 @@ from coded_kmeans.lloyd.limits import check_job_limits
 from coded_kmeans.lloyd.parameters import SEEDING_VERSION
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
-from coded_kmeans.planning.sizing import choose_batch_block_limit, choose_segment_block_count
+from coded_kmeans.planning.sizing import choose_batch_block_limit, choose_segment_block_count, count_disk_bytes
 from coded_kmeans.planning.start_memory import check_start_memory
 
 
@@ -76,7 +76,7 @@ async def _build_record(context: Context, creator: Identity, request: CreateJob)
             f"the initial centers need a quorum of receipts in each of {cluster.group_count} groups"
         )
     for group_index in range(cluster.group_count):
-        check_free_disk(context, group_index, layout, block_count=0)
+        check_free_disk(context, group_index, count_disk_bytes(layout, block_count=0, batch_count=1))
     byte_count = layout.get_format("centers").byte_count
     names = tuple(
         format_uploaded_name(job_id, "centers", creator, INITIAL_CENTERS_KEY, byte_count, each.encoding_id)

@@ -119,7 +119,7 @@ class UploadService:
             upload=upload,
             version=_find_version(used_ids, holder, upload),
             created_revision=progress.revision,
-            segments=allocate_segments(context, progress, holder, upload.row_count),
+            segments=allocate_segments(context, progress, holder, upload.row_count, upload.name),
         )
         tombstones = [each for each in progress.stagings if (each.holder, each.state) == (holder, "discarded")]
         records: dict[str, object | None] = {each.format_key(): None for each in tombstones[:-RETAINED_TOMBSTONE_COUNT]}

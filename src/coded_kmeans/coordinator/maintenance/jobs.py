@@ -54,6 +54,7 @@ class JobMaintenance:
             await self._expire_stagings(staged_names, min(elapsed_seconds, 2 * SCAN_SECONDS))
             await self._handle_losses()
             self._delete_objects("totals", await self._totals.find_names())
+            self._delete_objects("abandoned", context.registry.location_masks.keys() & context.registry.abandoned_names)
 
     async def _advance_open_job(self, progress: JobProgress) -> None:
         for staging in progress.validating_stagings:

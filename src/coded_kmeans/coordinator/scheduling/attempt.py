@@ -19,6 +19,7 @@ from coded_kmeans.api.control import (
     Reported,
 )
 from coded_kmeans.api.frames import ATTEMPT_ID_BYTES
+from coded_kmeans.api.objects import VALIDATED_SHARE_KINDS, format_object_name
 from coded_kmeans.api.tasks import Task
 from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.scheduling.admission import BatchLoad
@@ -250,6 +251,16 @@ class Attempt:
                 new_link.send(EndAttempt(self.plan.attempt_id))
         if self._awaited_positions:
             self._registry.missed_attempt_ids.append(self.plan.attempt_id)
+
+    def discard_outputs(self) -> None:
+        """Have the objects named after `attempt_id` deleted. No write of a record with that id may ever be started.
+
+        The id is random and only this process records it, so no other coordinator or restored store refers to them.
+        """
+        job_id, suffix = self.plan.job_id, self.plan.attempt_id.hex()
+        self._registry.abandoned_names.extend(
+            format_object_name(job_id, kind, suffix) for kind in VALIDATED_SHARE_KINDS
+        )
 
     def list_workers(self, positions: int) -> list[int]:
         return [self.plan.workers[position] for position in iterate_mask(positions)]

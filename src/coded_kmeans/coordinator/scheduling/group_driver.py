@@ -457,6 +457,7 @@ class GroupDriver:
             if not isinstance(outcome, Success):
                 self._context.view.own_claims.discard((key, self._group_index))
                 attempt.end()
+                attempt.discard_outputs()
         if isinstance(outcome, Success):
             self._tasks.create_task(self._finish_attempt(attempt, policy)).add_done_callback(lambda _: attempt.end())
         return outcome

@@ -5,6 +5,7 @@ The source keeps its rows, so a copy is optional: a failed transfer blames no wo
 
 import asyncio
 import bisect
+import contextlib
 import itertools
 import logging
 from collections import Counter, defaultdict
@@ -24,7 +25,12 @@ from coded_kmeans.coordinator.state.uploads.storage_checks import check_free_dis
 from coded_kmeans.coordinator.waiting import repeat_forever, retry_until_available
 from coded_kmeans.errors import RefusedError
 from coded_kmeans.mpc.runtime.messages import build_mask
-from coded_kmeans.planning.sizing import BATCHES_IN_FLIGHT, choose_batch_sizes, choose_copy_block_limit
+from coded_kmeans.planning.sizing import (
+    BATCHES_IN_FLIGHT,
+    choose_batch_sizes,
+    choose_copy_block_limit,
+    count_disk_bytes,
+)
 
 PERIOD_SECONDS = 1.0
 RETRY_DELAY_SECONDS = (1.0, 300.0)
@@ -117,8 +123,9 @@ class BatchMover:
         """As much must remain free as the job's rows occupy in the receiving group, which covers their results."""
         batches = [each for each in progress.batches if receiver_index in progress.get_batch_groups(each)]
         held_bytes = progress.layout.get_format("rows", sum(each.block_count for each in batches)).byte_count
+        added_bytes = count_disk_bytes(progress.layout, batch.block_count, batch_count=1)
         try:
-            check_free_disk(self._context, receiver_index, progress.layout, batch.block_count, held_bytes)
+            check_free_disk(self._context, receiver_index, added_bytes, held_bytes)
         except RefusedError:
             return False
         return True
@@ -130,25 +137,33 @@ class BatchMover:
                     await self._move_batch(progress, batch, index)
                     return
 
-    async def _move_batch(self, progress: JobProgress, batch: Batch, receiver_index: int) -> None:
+    async def _transfer_parts(self, progress: JobProgress, batch: Batch, receiver_index: int) -> bool:
+        """Return whether every part was transferred. Otherwise no record names the earlier parts."""
         job_id, parts, objects = progress.job.job_id, list_transfer_parts(progress, batch), []
-        for part in parts:
-            attempt = self._create_attempt(progress, part, receiver_index)
-            try:
-                if not isinstance(outcome := await attempt.run(), Success):
-                    logger.warning(
-                        "job %s: the transfer of batch %d was abandoned: %s", job_id, batch.index, outcome.reason
-                    )
-                    break
-                objects.append((format_object_name(job_id, "rows", attempt.plan.attempt_id.hex()), part.block_count))
-                if len(objects) == len(parts):
-                    await self._record_copy(
-                        job_id, BatchCopy(batch.index, receiver_index, objects[0][0], (*objects[1:],))
-                    )
-                await attempt.wait_for_stragglers()
-            finally:
-                attempt.end()
-        else:
+        with contextlib.ExitStack() as unrecorded_outputs:
+            for part in parts:
+                attempt = self._create_attempt(progress, part, receiver_index)
+                unrecorded_outputs.callback(attempt.discard_outputs)
+                try:
+                    if not isinstance(outcome := await attempt.run(), Success):
+                        logger.warning(
+                            "job %s: the transfer of batch %d was abandoned: %s", job_id, batch.index, outcome.reason
+                        )
+                        return False
+                    name = format_object_name(job_id, "rows", attempt.plan.attempt_id.hex())
+                    objects.append((name, part.block_count))
+                    if len(objects) == len(parts):
+                        unrecorded_outputs.pop_all()  # Before the write, which may take effect even if it is cancelled.
+                        await self._record_copy(
+                            job_id, BatchCopy(batch.index, receiver_index, objects[0][0], (*objects[1:],))
+                        )
+                    await attempt.wait_for_stragglers()
+                finally:
+                    attempt.end()
+        return True
+
+    async def _move_batch(self, progress: JobProgress, batch: Batch, receiver_index: int) -> None:
+        if await self._transfer_parts(progress, batch, receiver_index):
             self._delay_seconds = RETRY_DELAY_SECONDS[0]
             return
         await asyncio.sleep(self._delay_seconds)

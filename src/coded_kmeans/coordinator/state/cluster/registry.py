@@ -42,6 +42,7 @@ MAXIMUM_BACKLOG_BYTES = 8 * 2**20
 """A connection to a worker that has stopped reading is closed at this backlog."""
 MAXIMUM_DELETIONS = 10_000
 MISSED_ATTEMPT_LIMIT = 1024
+ABANDONED_NAME_LIMIT = 8192
 
 _decoder: msgspec.msgpack.Decoder[WorkerMessage] = msgspec.msgpack.Decoder(WorkerMessage)
 
@@ -142,6 +143,8 @@ class WorkerRegistry:
         """Of the generation that this coordinator's plans belong to."""
         self.missed_attempt_ids: deque[bytes] = deque(maxlen=MISSED_ATTEMPT_LIMIT)
         """Of the latest attempts that ended before such a worker joined. It may hold their frames."""
+        self.abandoned_names: deque[str] = deque(maxlen=ABANDONED_NAME_LIMIT)
+        """The possible outputs of this process's latest abandoned attempts. A worker may report one much later."""
         self.attempt_handlers: dict[bytes, Callable[[WorkerLink, Reported | Finished | Failed], None]] = {}
         self.changed = ChangeSignal()
         self.link_added = ChangeSignal()

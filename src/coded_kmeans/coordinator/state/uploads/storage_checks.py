@@ -1,15 +1,16 @@
 """Checks that a group has disk space for new shares, and holds those that a client claims to have stored."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.messages import Encoding
 from coded_kmeans.coordinator.context import Context
+from coded_kmeans.coordinator.state.job_records import JobRecords
+from coded_kmeans.coordinator.state.uploads.staging import Staging
 from coded_kmeans.errors import RefusedError
-from coded_kmeans.lloyd.layout import ShareLayout
 from coded_kmeans.mpc.runtime.messages import decode_mask
-from coded_kmeans.planning.sizing import count_disk_bytes
+from coded_kmeans.planning.sizing import count_batches, count_result_bytes
 
 RESERVED_DISK_BYTES = 24 * 2**20
 """In addition to the 8 MiB that each worker has allocated for records."""
@@ -17,20 +18,53 @@ INVENTORY_WAIT_SECONDS = 5.0
 """A worker's receipt may reach the client before its inventory change reaches the coordinator."""
 
 
-def check_free_disk(
-    context: Context, group_index: int, layout: ShareLayout, block_count: int, held_bytes: int = 0, batch_count: int = 1
-) -> None:
-    """Refuse `block_count` blocks and their results if more than S workers are known to lack the space.
+def count_pending_result_bytes(records: JobRecords, group_index: int, added_row_count: int = 0) -> int:
+    """Return the space that the job's remaining iterations need on each worker, with `added_row_count` more rows."""
+    job, layout = records.job, records.layout
+    row_count = added_row_count + sum(count for (_, index), count in records.row_counts.items() if index == group_index)
+    if not row_count:
+        return 0
+    # The last block of each upload may be incomplete.
+    upload_count = len(records.manifests) + len(records.active_stagings) + (added_row_count > 0)
+    block_count = layout.count_blocks(row_count) + upload_count - 1
+    segment_block_count = min(layout.count_blocks(job.segment_row_count), job.batch_block_limit)
+    batch_count = count_batches(block_count, segment_block_count, job.batch_block_limit)
+    iteration_count = job.parameters.iteration_count - job.committed_iteration
+    return count_result_bytes(layout, block_count, batch_count, iteration_count)
 
-    `held_bytes` is the size of all rows of their holder. As much must remain free, and it covers the staged copy.
+
+def count_staged_rows(stagings: Iterable[Staging], group_index: int) -> int:
+    return sum(row_count for each in stagings for index, row_count in each.segments if index == group_index)
+
+
+def _count_admitted_bytes(context: Context, group_index: int) -> int:
+    """Return what each worker has yet to store for the admitted uploads. A stopped job counts: it can be retried."""
+    return sum(
+        count_pending_result_bytes(each, group_index)
+        + each.layout.count_segment_bytes(count_staged_rows(each.active_stagings, group_index))
+        for each in context.view.jobs.values()
+        if each.job.state != "succeeded"
+    )
+
+
+def check_free_disk(context: Context, group_index: int, added_bytes: int, held_bytes: int = 0) -> None:
+    """Refuse `added_bytes` if more than S workers are known to lack the space beside that of the admitted uploads.
+
+    `held_bytes` is the size of all rows of one holder. As much must remain free, and it covers the staged copy.
     """
-    byte_count = count_disk_bytes(layout, block_count, batch_count) + held_bytes + RESERVED_DISK_BYTES
+    admitted_bytes = _count_admitted_bytes(context, group_index)
+    byte_count = added_bytes + admitted_bytes + held_bytes + RESERVED_DISK_BYTES
     links = [context.registry.links.get(index) for index in context.get_members(group_index)]
     full_workers = [link.index for link in links if link and link.heartbeat.free_bytes < byte_count]
     if len(full_workers) > context.cluster.fault_threshold:
         raise RefusedError(
             f"each worker of group {group_index} needs {byte_count / 2**20:.0f} MiB of free disk, "
             f"which workers {full_workers} lack"
+            + (
+                f"; that includes {admitted_bytes / 2**20:.0f} MiB for earlier uploads to jobs that have not succeeded"
+                if admitted_bytes >= 2**20
+                else ""
+            )
             + (
                 f"; one holder's rows ({held_bytes / 2**20:.0f} MiB) may not exceed the free space"
                 if held_bytes
