@@ -5,16 +5,17 @@ from contextlib import ExitStack, contextmanager
 import pytest
 
 from coded_kmeans.api.objects import is_staged_name
+from coded_kmeans.api.records import compute_upload_id
 from coded_kmeans.coordinator.maintenance.jobs import BLOCKED_TIMEOUT_SECONDS
-from coded_kmeans.errors import RefusedError
+from coded_kmeans.errors import RefusedError, UnavailableError
 from tests.simulation.recovery import start_recovery_cluster
 from tests.simulation.test_validating_uploads import delay_validation
 
 
 @contextmanager
-def interrupt_disks(cluster, state):
+def interrupt_disks(cluster, state, disk_count=4):
     with ExitStack() as stack:
-        for disk in cluster.disks[:4]:
+        for disk in cluster.disks[:disk_count]:
             stack.enter_context(disk.enter_state(state))
         cluster.advance_time(15)
         yield
@@ -65,3 +66,39 @@ def test_replacement_in_another_group_ends_no_wait_for_a_disk():
         for disk, objects in saved_objects.items():
             disk.objects |= objects
         cluster.assert_result(job_id, "ab")
+
+
+@pytest.mark.parametrize("state", ["unmounted", "unreadable"])
+def test_restored_store_is_not_used_while_workers_cannot_read_their_records(state):
+    with start_recovery_cluster() as cluster:
+        job_id = cluster.create_job()
+        saved_store = cluster.save_store()
+        cluster.upload_rows(job_id, "b")
+        with interrupt_disks(cluster, state, len(cluster.disks)):
+            cluster.restart_coordinators(saved_store)
+            with pytest.raises(UnavailableError, match=r"workers \[0, .*\] cannot read their records"):
+                cluster.get_status(job_id)
+        cluster.finish_job(job_id, "ab")
+
+
+@pytest.mark.parametrize("state", ["unmounted", "unreadable"])
+def test_store_is_recovered_without_one_worker_that_cannot_read_its_records(state):
+    with start_recovery_cluster() as cluster:
+        job_id = cluster.create_job("ab")
+        with cluster.disks[0].enter_state(state):
+            cluster.advance_time(15)
+            cluster.restart_coordinators(cluster.empty_store)
+            cluster.finish_job(job_id, "ab")
+
+
+def test_workers_refuse_a_seal_without_a_manifest_that_they_cannot_read(monkeypatch):
+    with start_recovery_cluster() as cluster:
+        job_id = cluster.create_job()
+        name = f"{job_id}/manifest-{compute_upload_id('b', 'rows', 0)}"
+        for disk in cluster.disks:
+            monkeypatch.setattr(disk, "read", lambda each, read=disk.read: None if each == name else read(each))
+            disk.objects[name] = b"manifest"
+        cluster.advance_time(15)
+        with pytest.raises(UnavailableError):
+            cluster.call("admin", "seal_job", job_id)
+        assert cluster.count_copies("/commit-0") == 0

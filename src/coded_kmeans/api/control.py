@@ -154,6 +154,8 @@ class Heartbeat(Message, frozen=True):
     """Of the plans that the worker runs for any coordinator."""
     has_unreadable_objects: bool = False
     """Its volume is absent, or some files cannot be read. They may return, so its inventory proves no loss."""
+    has_unread_records: bool = False
+    """Its disk may hold records whose digests it has not sent, so it does not count as having reported."""
 
 
 class Reported(Message, frozen=True):

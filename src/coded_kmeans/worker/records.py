@@ -123,9 +123,9 @@ class RecordStore:
         names, seal_name = list(self.digests.get(job_id, ())), format_commit_name(job_id, 0)
         if name == seal_name:
             seal = decode_record(data, Seal)
+            upload_ids = list_suffixes(names + self._store.list_unreadable_records(), job_id, "manifest")
             return not (
-                seal.list_upload_ids().issuperset(list_suffixes(names, job_id, "manifest"))
-                and await self._extends_latest_job(seal.job, names)
+                seal.list_upload_ids().issuperset(upload_ids) and await self._extends_latest_job(seal.job, names)
             )
         if kind not in ("job", "manifest"):
             return False

@@ -103,6 +103,7 @@ class Worker:
         self._handler = RequestHandler(cluster, self._store, self._stages, self.get_sent_bytes)
         self._step_order = StepOrder()
         self._tasks = asyncio.TaskGroup()
+        self._digest_tasks: set[asyncio.Task[None]] = set()
 
     def get_sent_bytes(self) -> int:
         return self._mesh.sent_bytes
@@ -150,7 +151,8 @@ class Worker:
         self._network.peer_certificates.add_revocations(list_revocation_ids(change.added))
         self._records.remove_digests(change.removed)
         if names := self._records.list_unread_names(change.added):
-            self._tasks.create_task(self._records.load_digests(names))
+            self._digest_tasks.add(task := self._tasks.create_task(self._records.load_digests(names)))
+            task.add_done_callback(self._digest_tasks.discard)
         if any(map(is_mask_name, change.added)):  # The next preparation must fit the remaining budget.
             self._broadcast_heartbeat()
 
@@ -172,6 +174,7 @@ class Worker:
                 store.free_mask_bytes,
                 write_error=store.write_error,
                 has_unreadable_objects=store.has_unreadable_objects,
+                has_unread_records=store.has_unreadable_records or bool(self._digest_tasks),
                 monotonic_time=asyncio.get_running_loop().time(),
                 highest_rank=max((each.plan.rank for each in self._router.attempts.values()), default=(0, 0)),
                 local_progress={attempt.plan.attempt_id: attempt.local_progress for attempt in attempts},

@@ -77,6 +77,8 @@ class ShareStore:
         """Set before the objects of an absent volume leave `names`, and cleared after they have returned."""
         self._unreadable_names: set[str] = set()
         """Files that exist, but return to `names` only after a successful read or write."""
+        self._has_unlisted_files = objects.is_listing_incomplete
+        """Cleared only after the files of a complete listing have returned to `names`."""
         self._unverified_names: list[str] = []
         self._retried_names: list[str] = []
         """What remains of the current round of the scrub, and of the retries of unreadable files."""
@@ -97,6 +99,13 @@ class ShareStore:
     @property
     def has_unreadable_objects(self) -> bool:
         return bool(self.directory_error or self._unreadable_names) or self._objects.is_listing_incomplete
+
+    def list_unreadable_records(self) -> list[str]:
+        return list(filter(is_record_name, self._unreadable_names))
+
+    @property
+    def has_unreadable_records(self) -> bool:
+        return bool(self.directory_error or self._has_unlisted_files or self.list_unreadable_records())
 
     @property
     def mask_bytes(self) -> int:
@@ -288,7 +297,9 @@ class ShareStore:
                 self._poll_directory()
             return names
 
-        return set(await self._threads.run_operation(list_and_poll))
+        names = set(await self._threads.run_operation(list_and_poll))
+        self._has_unlisted_files |= self._objects.is_listing_incomplete
+        return names
 
     async def delete(self, names: list[str]) -> None:
         """If this raises OSError, the objects that could not be deleted stay in the inventory."""
@@ -304,6 +315,7 @@ class ShareStore:
         """Report the files that were removed, and those that have returned, for example with their volume."""
         has_returned = self.directory_error and not await self._threads.run_operation(self._poll_directory)
         files = await self._list_files()
+        is_incomplete = self._objects.is_listing_incomplete
         for name in sorted(self.names - files):
             await self.read(name)
         self._unreadable_names &= files
@@ -313,6 +325,7 @@ class ShareStore:
             async with self._lock_names(returned_names):  # A deletion may have followed the first listing.
                 if added := sorted(returned_names & await self._list_files()):
                     self._record_added(added)
+        self._has_unlisted_files = is_incomplete or self._objects.is_listing_incomplete
         if has_returned:
             self.directory_error = await self._threads.run_operation(self._objects.find_directory_error)
         if old_masks := list(filter(is_mask_name, unknown_names)):

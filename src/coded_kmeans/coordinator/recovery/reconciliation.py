@@ -62,7 +62,7 @@ class Recovery:
         for link in links:
             if link not in self._reports:
                 self._reports[link] = link.request_report()
-        return build_mask(link.index for link in links if self._reports[link].done())
+        return build_mask(link.index for link in links if self._reports[link].done()) & self._get_connected_workers()
 
     async def _wait_for_reports(self) -> None:
         self._collect_reports()
@@ -228,12 +228,18 @@ class Recovery:
         return not self._describe_missing_reports(self._get_connected_workers(), self._context.cluster.group.quorum)
 
     def _get_connected_workers(self) -> int:
-        return build_mask(self._context.registry.links)
+        """Omit those that cannot report all of their records."""
+        return build_mask(self._context.registry.links) & ~build_mask(self._list_workers_with_unread_records())
+
+    def _list_workers_with_unread_records(self) -> list[int]:
+        return sorted(each.index for each in self._context.registry.links.values() if each.heartbeat.has_unread_records)
 
     def _describe_missing_reports(self, reporting: int, required_count: int) -> str | None:
         for group_index, count in enumerate(self._context.count_members(reporting)):
             if count < required_count:
-                return f"{count} workers of group {group_index} have reported, and {required_count} are needed"
+                reason = f"{count} workers of group {group_index} have reported, and {required_count} are needed"
+                workers = self._list_workers_with_unread_records()
+                return f"{reason}; workers {workers} cannot read their records" if workers else reason
         return None
 
     async def advance_recovery(self) -> None:
