@@ -1,5 +1,9 @@
 """An upload stays lost while a worker that lacks it is down. Of 6 workers, 4 have lost their shares of it."""
 
+import errno
+from contextlib import ExitStack
+from unittest import mock
+
 import pytest
 
 from coded_kmeans.errors import RefusedError, UnavailableError
@@ -36,5 +40,29 @@ def test_restarted_coordinator_repeats_no_receipt_for_shares_that_it_cannot_find
             cluster.advance_time(10)
             with pytest.raises(UnavailableError, match="may be lost"):
                 cluster.upload_rows(job_id, "a")
+        cluster.upload_rows(job_id, "a")
+        cluster.finish_job(job_id, "a")
+
+
+@pytest.mark.parametrize("is_sealed", [False, True], ids=["open", "sealed"])
+def test_receipt_waits_until_the_shares_survive_another_loss(is_sealed):
+    with start_recovery_cluster(group_size=4) as cluster:
+        job_id = cluster.create_job()
+        with ExitStack() as stack:
+            for disk in cluster.disks[:2]:
+
+                def write_without_rows(name, data, write=disk.write):
+                    if "/rows-" in name:
+                        raise OSError(errno.EIO, "Input/output error")
+                    write(name, data)
+
+                stack.enter_context(mock.patch.object(disk, "write", write_without_rows))
+                disk.objects = {name: data for name, data in disk.objects.items() if "/rows-" not in name}
+            cluster.advance_time(15)
+            if is_sealed:
+                cluster.call("admin", "seal_job", job_id)
+            with pytest.raises(UnavailableError, match=r"2 connected workers .* and 3 are needed"):
+                cluster.upload_rows(job_id, "a")
+        cluster.advance_time(60)
         cluster.upload_rows(job_id, "a")
         cluster.finish_job(job_id, "a")

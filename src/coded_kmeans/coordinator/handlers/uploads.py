@@ -81,25 +81,25 @@ class UploadService:
         if (job := progress.job).accepts_uploads:
             if await find_lost_objects(self._context, objects):
                 return True
-            self._check_known_copies(progress, manifest)
-            return False
-        if any(name in self._context.lost_objects and name in progress.live_objects for name in objects):
+        elif any(name in self._context.lost_objects and name in progress.live_objects for name in objects):
             raise CodedKMeansError(
                 f"the shares of upload {manifest.name!r} are lost, and job {job.job_id} is {job.describe_closure()}, "
                 "so they cannot be stored again"
             )
+        self._check_known_copies(progress, manifest)
         return False
 
     def _check_known_copies(self, progress: JobProgress, manifest: Manifest) -> None:
-        """A receipt needs inventories with enough shares for a repair. With at most S down, a saved upload has them."""
-        context, required_count = self._context, progress.layout.group.minimum_sender_count
+        """Any receipt may be the holder's first, so the inventories must allow a repair after S further losses."""
+        context = self._context
+        required_count = progress.layout.group.minimum_sender_count + context.cluster.fault_threshold
         members = list(map(build_mask, context.view.placement.groups))
         for segment in manifest.segments:
             holders = context.registry.location_masks.get(segment.object_name, 0) & members[segment.group_index]
-            if holders.bit_count() < required_count:
+            if holders.bit_count() < required_count and segment.object_name in progress.live_objects:
                 raise UnavailableError(
-                    f"upload {manifest.name!r} may be lost: {holders.bit_count()} connected workers of group "
-                    f"{segment.group_index} hold one of its segments, and {required_count} are needed"
+                    f"upload {manifest.name!r} awaits a repair, or may be lost: {holders.bit_count()} connected "
+                    f"workers of group {segment.group_index} hold one of its segments, and {required_count} are needed"
                 )
 
     async def _create_staging(
