@@ -1,12 +1,14 @@
 """Requests that are delayed across a rollback of the store which no worker's record reveals."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
 from coded_kmeans.api.requests import ChangeJob
 from coded_kmeans.api.upload_requests import WithdrawUpload
 from coded_kmeans.coordinator.handlers.requests import RequestHandler
+from coded_kmeans.coordinator.recovery.reconciliation import Recovery
 from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, Catalog, Generation
 from coded_kmeans.errors import UnavailableError
 from tests.simulation.recovery import start_recovery_cluster
@@ -56,6 +58,8 @@ def create_cancelled_job(cluster):
 @pytest.mark.parametrize("point", DELAY_POINTS)
 @pytest.mark.parametrize("method", ["withdraw_upload", "retry_job", "delete_job"])
 def test_rollback_of_a_request_without_a_change_revives_no_earlier_request(monkeypatch, method, point):
+    """The epoch alone must suffice. With the increases of the generation, the workers would reveal the rollback."""
+    monkeypatch.setattr(Recovery, "fence_earlier_requests", mock.AsyncMock())
     with start_recovery_cluster() as cluster:
         job_id = cluster.create_job() if method == "withdraw_upload" else create_cancelled_job(cluster)
         resume_request = delay_request(cluster, monkeypatch, point)

@@ -21,6 +21,7 @@ from coded_kmeans.api.records import (
     Seal,
     decode_record,
     format_commit_name,
+    format_generation_name,
     format_job_name,
     is_record_name,
 )
@@ -29,8 +30,18 @@ from coded_kmeans.net.interface import Buffer
 from coded_kmeans.worker.shares import ShareStore
 
 RESULT_KINDS = ("centers", "release", "labels", "counts")
+RETAINED_FENCE_COUNT = 3
+"""The latest fence may be unconfirmed. A reconciliation then uses the two before it."""
 
 logger = logging.getLogger(__name__)
+
+
+class _GenerationHeader(msgspec.Struct, frozen=True):
+    """Some fields of a coordinator's `Generation`."""
+
+    generation_id: str = ""
+    fence_count: int = 0
+    spare_count: int | None = None
 
 
 class RecordStore:
@@ -111,6 +122,23 @@ class RecordStore:
                 await self.read_record(name)
         finally:
             self._pending_names.pop(name).set()
+        if kind == "generation":
+            await self._delete_superseded_fences()
+
+    async def _delete_superseded_fences(self) -> None:
+        """Keep RETAINED_FENCE_COUNT of the fences that have the latest one's generation id and placement."""
+        async with self._locks.setdefault(CLUSTER_SCOPE, asyncio.Lock()):
+            names, latest_series = [], None
+            for name in map(format_generation_name, sorted(self._generation_numbers, reverse=True)):
+                if not (data := await self._store.read(name)):
+                    continue
+                record = decode_record(data, _GenerationHeader)
+                latest_series = latest_series or (record.generation_id, record.spare_count)
+                if not record.fence_count or (record.generation_id, record.spare_count) != latest_series:
+                    break
+                names.append(name)
+            if superseded_names := names[RETAINED_FENCE_COUNT:]:
+                await self._store.delete(superseded_names)
 
     async def wait_for_writes(self) -> None:
         """Wait until every record that is being stored now has been reported, or has failed."""

@@ -32,7 +32,7 @@ from coded_kmeans.coordinator.handlers.withdrawals import withdraw_upload
 from coded_kmeans.coordinator.recovery.confirmation import Confirmation
 from coded_kmeans.coordinator.recovery.reconciliation import Recovery
 from coded_kmeans.coordinator.state import audit, lifecycle
-from coded_kmeans.coordinator.state.request_fences import read_revision
+from coded_kmeans.coordinator.state.request_fences import format_job_fence_key, read_revision
 from coded_kmeans.errors import InvalidInputError, PermissionDeniedError, RefusedError, UnavailableError
 from coded_kmeans.net.interface import Buffer, Connection, Identity
 
@@ -53,6 +53,24 @@ def _find_changed_job_id(request: CoordinatorRequest) -> str | None:
     return change.job_id if isinstance(change, BeginUpload | WithdrawUpload | ChangeJob | ExtendJob) else None
 
 
+async def _may_follow_delayed_request(context: Context, peer: Identity, request: CoordinatorRequest) -> bool:
+    """Return whether only the fence key of `request` would keep an earlier request from undoing it.
+
+    The workers' records suffice for a deletion, a withdrawal, a replacement and the uploads of a closed job.
+    """
+    if isinstance(request, BeginUpload):
+        if not (progress := context.view.jobs.get(request.job_id)) or not progress.job.accepts_uploads:
+            return False
+        return bool(
+            progress.find_manifest(peer.name, request.name)
+            or progress.find_staging(peer.name, request.name)
+            or await context.catalog.store.get(format_job_fence_key(request.job_id, peer.name, request.name))
+        )
+    if isinstance(request, ChangeJob):
+        return request.action != "delete"
+    return isinstance(request, ExtendJob | ReadmitWorker) or (isinstance(request, CreateJob) and bool(request.name))
+
+
 class RequestHandler:
     def __init__(self, context: Context, recovery: Recovery, confirmation: Confirmation) -> None:
         self._context, self._recovery, self._confirmation = context, recovery, confirmation
@@ -70,6 +88,7 @@ class RequestHandler:
         if not needs_records:
             return await self._answer_request(peer, request), b""
         reset_count = view.reset_count
+        may_follow_request = await _may_follow_delayed_request(self._context, peer, request)
         try:
             response = await self._answer_request(peer, request)
         except (InvalidInputError, RefusedError):
@@ -79,6 +98,8 @@ class RequestHandler:
             await self._check_same_store(request, reset_count)
             raise
         await self._wait_for_record_copies(request, response)
+        if may_follow_request and not isinstance(response, ValidationPending):
+            await self._recovery.fence_earlier_requests(self._confirmation.confirm_generation)
         await self._check_same_store(request, reset_count)
         return response, b""
 

@@ -180,7 +180,23 @@ class Recovery:
         check_request_epoch(context, values)
         return conditions
 
-    async def fence_absent_workers(self, confirm_generation: Callable[[], Awaitable[None]]) -> None:
+    async def fence_earlier_requests(self, confirm_generation: Callable[[], Awaitable[None]]) -> None:
+        """Increase the generation number twice, so that the workers reveal a rollback of any write before this call.
+
+        A request's fence key has no copy on the workers. A store that has lost it has an earlier number, under which
+        a quorum stores nothing. The second increase makes the other workers stale. Concurrent calls share increases.
+        """
+        await self._context.view.refresh()
+        await self.fence_absent_workers(confirm_generation, self._context.view.generation.number + 2)
+        await confirm_generation()
+
+    def _is_fenced(self) -> bool:
+        view = self._context.view
+        return self._fenced_epoch == view.epoch and view.generation.spare_count == len(view.placement.spare_workers)
+
+    async def fence_absent_workers(
+        self, confirm_generation: Callable[[], Awaitable[None]], minimum_number: int = 0
+    ) -> None:
         """Increase the generation number, and mark the workers that have not reported as unverified.
 
         No quorum reveals a rollback of unconfirmed changes. Their copies on an absent worker, in the network or in a
@@ -191,19 +207,20 @@ class Recovery:
         context, view = self._context, self._context.view
         async with self._fence_lock:
             reported_epoch = None
-            while self._fenced_epoch != view.epoch or view.generation.spare_count != len(view.placement.spare_workers):
-                if reported_epoch != (epoch := view.epoch):
+            while (needs_reports := not self._is_fenced()) or view.generation.number < minimum_number:
+                epoch, placement = view.epoch, view.placement
+                if needs_reports and reported_epoch != epoch:
                     reported_epoch = epoch
                     await self._wait_for_reports()
                     await self._compare_records(counts_all_reports=True)
                 await self.check_reports(context.cluster.group.quorum, needs_every_group=True)
-                revision, placement = view.generation_revision, view.placement
+                revision = view.generation_revision
                 await confirm_generation()
                 if (view.epoch, view.generation_revision, view.placement) != (epoch, revision, placement):
                     continue
                 generation = view.generation
                 workers = {index for _, index in placement.former_members}.union(*placement.groups)
-                absent = workers.difference(iterate_mask(self._compared_workers))
+                absent = workers.difference(iterate_mask(self._compared_workers)) if needs_reports else set()
                 generation = replace(
                     generation,
                     number=generation.number + 1,

@@ -5,6 +5,7 @@ writes its subject's fence key. A request is stale once that key is newer than t
 
 A rollback can remove fence keys and repeat revisions without a reconciliation. A revision therefore permits a write
 only at the coordinator that has read it, and in the same epoch. A client that still waits renews it.
+`Recovery.fence_earlier_requests` covers a rollback that this coordinator has not noticed.
 """
 
 from collections.abc import Mapping
@@ -24,6 +25,10 @@ REQUEST_PREFIX = "request/"
 
 def format_fence_prefix(job_id: str) -> str:
     return f"{REQUEST_PREFIX}job/{job_id}/"
+
+
+def format_job_fence_key(job_id: str, holder: str, upload_name: str) -> str:
+    return format_fence_prefix(job_id) + compute_token(holder, upload_name)
 
 
 def format_name_fence_key(job_name: str) -> str:
@@ -77,9 +82,7 @@ async def read_job_fence(
     context: Context, job_id: str, revision: Revision | None, holder: str = "", upload_name: str = ""
 ) -> RequestFence:
     """Return the fence of one upload, or by default that of the administrator's changes. It ends with the job."""
-    fence = await read_request_fence(
-        context, format_fence_prefix(job_id) + compute_token(holder, upload_name), revision
-    )
+    fence = await read_request_fence(context, format_job_fence_key(job_id, holder, upload_name), revision)
     return replace(fence, conditions=fence.conditions | {TOMBSTONE_PREFIX + job_id: 0})
 
 
