@@ -29,14 +29,14 @@ _DATABASE_FIELDS = ("entries", "_revision", "_leases", "_key_leases")
 
 
 class RecoveryCluster(SimulatedCluster):
-    """T = S = 1. Its methods run the simulation until they have a result."""
+    """T = S = `threshold`. Its methods run the simulation until they have a result."""
 
-    def __init__(self, seed, group_size, spare_count, coordinator_count, group_count):
+    def __init__(self, seed, group_size, spare_count, coordinator_count, group_count, threshold):
         scenario = draw_scenario(0)
         config = msgspec.structs.replace(
             scenario.cluster,
-            privacy_threshold=1,
-            fault_threshold=1,
+            privacy_threshold=threshold,
+            fault_threshold=threshold,
             group_size=group_size,
             group_count=group_count,
             worker_addresses=tuple(f"worker-{index}:1" for index in range(group_count * group_size + spare_count)),
@@ -147,10 +147,10 @@ class RecoveryCluster(SimulatedCluster):
 
 
 @contextmanager
-def start_recovery_cluster(seed=0, group_size=6, spare_count=0, coordinator_count=1, group_count=1):
+def start_recovery_cluster(seed=0, group_size=6, spare_count=0, coordinator_count=1, group_count=1, threshold=1):
     read_random_bytes = Random(f"bytes {seed}").randbytes
     with mock.patch("os.urandom", read_random_bytes), mock.patch("secrets.token_bytes", read_random_bytes):
-        cluster = RecoveryCluster(seed, group_size, spare_count, coordinator_count, group_count)
+        cluster = RecoveryCluster(seed, group_size, spare_count, coordinator_count, group_count, threshold)
         try:
             yield cluster
         finally:

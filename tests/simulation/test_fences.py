@@ -211,3 +211,31 @@ def test_reconciliations_whose_generations_reach_no_quorum_undo_no_later_receipt
         else:
             restore_metadata(cluster, snapshot)
         assert_job_is_unchanged(cluster, job_id)
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+@pytest.mark.parametrize("method", ["withdraw_upload", "delete_job"])
+def test_unconfirmed_record_undoes_no_result_of_a_job_that_its_cutoff_has_sealed(method, is_wiped):
+    """No request follows the rollback. Of the workers that report, more have the unconfirmed record than the seal."""
+    with start_recovery_cluster(group_size=7, threshold=2) as cluster:
+        job_id = cluster.create_job("ab", 1 if is_wiped else 1000, cutoff=cluster.get_datetime(40))
+        cluster.advance_time(5)
+        saved = cluster.save_store()
+        with cluster.stop_machines(cluster.workers[2:]):
+            send_unconfirmed_request(cluster, *create_request(method, job_id))
+            for machine in cluster.workers[:2]:
+                machine.kill()
+            cluster.restart_coordinators(saved)
+        cluster.run_until(lambda: cluster.read_job(job_id).committed_iteration)
+        expected_centers = cluster.call("a", "download", job_id, iteration=1).quantized_centers.tolist()
+        with cluster.stop_machines(cluster.workers[4:6]):
+            with cluster.stop_machines(cluster.workers[2:4]):
+                for disk in cluster.disks[2:4]:
+                    disk.wipe()
+                if is_wiped:
+                    cluster.restart_coordinators(cluster.empty_store)
+            for machine in cluster.workers[:2]:
+                machine.start()
+            cluster.advance_time(3)
+        cluster.advance_time(3)
+        assert cluster.call("a", "download", job_id, iteration=1).quantized_centers.tolist() == expected_centers

@@ -59,8 +59,8 @@ class Coordinator:
         network.peer_certificates.revocations_loaded.clear()
         table = RecordTable(self._context)
         self._recovery, self._publisher = Recovery(self._context, table), RecordPublisher(self._context, table)
-        catalog.fence_write = self._recovery.fence_write
         self._confirmation = Confirmation(self._context, self._publisher)
+        catalog.fence_write = functools.partial(self._recovery.fence_write, self._confirmation.confirm_generation)
         self._handler = RequestHandler(self._context, self._recovery, self._confirmation)
         self._deleted_jobs: set[str] = set()
         self._last_creation_time = 0.0

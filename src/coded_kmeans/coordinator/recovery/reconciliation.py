@@ -46,6 +46,8 @@ class Recovery:
         self._fenced_epoch: object = None
         self._increased_epoch: object = None
         """The last epoch in which this coordinator has written any fence."""
+        self._writable_epoch: object = None
+        """The last epoch whose fences Q workers of each group have stored."""
         self._fence_lock = asyncio.Lock()
         self._reports: weakref.WeakKeyDictionary[WorkerLink, asyncio.Future[bytes]] = weakref.WeakKeyDictionary()
         self._compared_workers = self._compared_count = 0
@@ -170,12 +172,21 @@ class Recovery:
         is_applicable = remedy and minimum_count <= count < required_count and not registry.awaits_first_connections
         return f"; if the others are lost for good, {remedy}" if is_applicable else ""
 
-    async def fence_write(self, values: Mapping[str, bytes | None]) -> dict[str, int]:
-        """Return the further conditions of a transaction, or raise UnavailableError if it may not change jobs now."""
+    async def fence_write(
+        self, confirm_generation: Callable[[], Awaitable[None]], values: Mapping[str, bytes | None]
+    ) -> dict[str, int]:
+        """Return the further conditions of a transaction, or raise UnavailableError if it may not change jobs now.
+
+        Any coordinator may show a change to a job, so the fences of the epoch are confirmed before the change exists.
+        """
         context, conditions = self._context, {}
         if any(key.startswith((JOB_PREFIX, TOMBSTONE_PREFIX)) for key in values):
             is_deletion = any(key.startswith(TOMBSTONE_PREFIX) for key in values)
             await self.check_reports(0 if is_deletion else context.cluster.group.quorum, needs_every_group=True)
+            while not is_deletion and self._writable_epoch != (epoch := context.view.epoch):
+                await self.fence_absent_workers(confirm_generation)
+                await confirm_generation()
+                self._writable_epoch = epoch
             conditions[GENERATION_KEY] = context.view.generation_revision
         check_request_epoch(context, values)
         return conditions
