@@ -10,7 +10,7 @@ from coded_kmeans.api.records import encode_record
 from coded_kmeans.api.requests import ReplaceWorker
 from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
 from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, Generation
-from coded_kmeans.errors import RefusedError, UnavailableError
+from coded_kmeans.errors import CodedKMeansError, RefusedError, UnavailableError
 from tests.simulation.recovery import start_recovery_cluster
 
 
@@ -160,4 +160,43 @@ def test_lost_hosts_are_replaced_if_linear_checksums_can_repair_their_shares():
             cluster.call("admin", "replace_worker", 0)
         for index in (1, 2):
             cluster.call("admin", "replace_worker", index)
+        cluster.finish_job(job_id, "a")
+
+
+def fail_writes(cluster, indexes):
+    """Fill the disks, and make their workers notice that."""
+    for index in indexes:
+        cluster.disks[index].full_count = 1
+    with contextlib.suppress(CodedKMeansError):
+        cluster.create_job("")
+    cluster.advance_time(2)
+
+
+def test_worker_with_a_full_disk_is_replaced_only_after_the_earlier_repair():
+    with start_recovery_cluster(spare_count=3) as cluster:
+        job_id = cluster.create_job()
+        cluster.run_until(lambda: cluster.count_copies("/rows-") == 6)
+        fail_writes(cluster, range(3))
+        for index in range(3):
+            with mock.patch.object(GroupRepairer, "_choose_task", return_value=None):
+                with contextlib.suppress(UnavailableError):  # A simulated disk has no reserve for records.
+                    cluster.call("admin", "replace_worker", index)
+                if index < 2:
+                    with pytest.raises(RefusedError, match=rf"workers \[{6 + index}\] are repaired"):
+                        cluster.call("admin", "replace_worker", index + 1)
+            cluster.advance_time(30)
+        assert cluster.read_groups() == ((6, 7, 8, 3, 4, 5),)
+        cluster.finish_job(job_id, "a")
+
+
+def test_spare_with_a_full_disk_blocks_no_replacement_of_a_full_worker():
+    with start_recovery_cluster(spare_count=3) as cluster:
+        job_id = cluster.create_job()
+        cluster.run_until(lambda: cluster.count_copies("/rows-") == 6)
+        fail_writes(cluster, [0, 1, 6])
+        for index in (0, 1, 6):
+            with contextlib.suppress(UnavailableError):
+                cluster.call("admin", "replace_worker", index)
+            cluster.advance_time(30)
+        assert cluster.read_groups() == ((8, 7, 2, 3, 4, 5),)
         cluster.finish_job(job_id, "a")

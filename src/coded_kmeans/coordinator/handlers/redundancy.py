@@ -74,6 +74,24 @@ def check_not_isolated(context: Context) -> None:
                 raise UnavailableError(context.describe_missing_quorum(group_index))
 
 
+def _find_awaited_spares(context: Context, group_index: int, usable: int, worker_index: int) -> int:
+    """Return the mask of the former spares in `usable` whose repair must precede the replacement of `worker_index`.
+
+    A worker that cannot write still has shares to lose. It waits only for the repairs that can run without a further
+    replacement.
+    """
+    if not usable >> worker_index & 1:
+        return 0
+    spares = usable & ~build_mask(Placement.create_initial(context.cluster).groups[group_index])
+    links = context.registry.links
+    if not (write_error := links[worker_index].heartbeat.write_error):
+        return spares
+    if write_error == HUNG_MESSAGE or context.get_unreadable_mask() >> worker_index & 1:
+        return 0
+    writable_spares = build_mask(index for index in iterate_mask(spares) if not links[index].heartbeat.write_error)
+    return writable_spares if context.has_quorum(group_index) else 0
+
+
 async def check_redundancy(context: Context, placement: Placement, worker_index: int) -> dict[str, int]:
     """Raise RefusedError unless the group can do without `worker_index`. Return the conditions of that decision.
 
@@ -83,10 +101,9 @@ async def check_redundancy(context: Context, placement: Placement, worker_index:
     conditions = await _read_job_conditions(context)
     group_index = next(index for index, members in enumerate(placement.groups) if worker_index in members)
     members, worker_mask = build_mask(placement.groups[group_index]), 1 << worker_index
-    usable, links = build_mask(context.list_usable_workers(group_index)) & members, context.registry.links
+    usable = build_mask(context.list_usable_workers(group_index)) & members
     unknown = ~usable | context.get_unreadable_mask()
-    spares = members & ~build_mask(Placement.create_initial(context.cluster).groups[group_index])
-    is_healthy = usable & worker_mask and not links[worker_index].heartbeat.write_error
+    spares = _find_awaited_spares(context, group_index, usable, worker_index)
     job_ids, awaited_workers = set(), 0
     objects = [(*each, True) for each in _iterate_confirmed_objects(context, group_index)]
     objects += [(*each, False) for each in _iterate_complete_objects(context, group_index, worker_index)]
@@ -97,7 +114,7 @@ async def check_redundancy(context: Context, placement: Placement, worker_index:
         if (locations & usable & ~worker_mask).bit_count() < needed_count:
             job_ids.add(job_id)
             awaited_workers |= lacking_workers
-        elif is_confirmed and is_healthy and (unrepaired_spares := lacking_workers & spares & usable):
+        elif is_confirmed and (unrepaired_spares := lacking_workers & spares):
             job_ids.add(job_id)
             awaited_workers |= unrepaired_spares
     if not job_ids:
