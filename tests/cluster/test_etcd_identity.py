@@ -140,3 +140,36 @@ def test_lagging_member_of_an_earlier_releases_store_keeps_its_id(earlier_cluste
     write_keys(cluster, "rewritten", "later")
     cluster.launcher.start(detach=False)
     assert "later" in read_keys(cluster, 2) and cluster.get_member_id(2) == member_id
+
+
+def lose_entry_of_member_zero(cluster, tmp_path):
+    """Leave members 1 and 2 running, without an entry that the stopped member 0 has applied."""
+    directory = cluster.launcher.directory / "metadata"
+    for prefix in "abc":  # The first keys are the same in both histories.
+        writes = {f"{prefix}{index}": b"" for index in range(100)}
+        assert cluster.run_with_store(lambda store, writes=writes: store.transact({}, writes))
+    flush_and_kill_member(cluster, 2)
+    shutil.copytree(directory / "2/data", tmp_path / "disk")
+    cluster.launcher.start(detach=False)
+    flush_and_kill_member(cluster, 1)
+    write_keys(cluster, "lost")
+    flush_and_kill_member(cluster, 0)
+    cluster.wipe_member(2)
+    (tmp_path / "disk").rename(directory / "2/data")
+    (directory / "0/config.toml").rename(directory / "0/config.hidden")
+    cluster.launcher.start(detach=False)
+    write_keys(cluster, "new-0", "new-1")
+    (directory / "0/config.hidden").rename(directory / "0/config.toml")
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_member_with_entries_that_the_others_have_lost_rejoins_empty(cluster, tmp_path, monkeypatch, is_running):
+    old_ids = list(map(cluster.get_member_id, range(3)))
+    lose_entry_of_member_zero(cluster, tmp_path)
+    if is_running:
+        with monkeypatch.context() as patch:  # As during a partition.
+            patch.setattr(launcher, "find_peer_quorum", lambda *_: [])
+            cluster.launcher.start(detach=False)
+    cluster.launcher.start(detach=False)
+    assert read_keys(cluster, 0)[300:] == ["new-0", "new-1"]
+    assert [cluster.get_member_id(index) in old_ids for index in range(3)] == [False, True, True]

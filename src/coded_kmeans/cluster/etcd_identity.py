@@ -15,6 +15,7 @@ from coded_kmeans.cluster.etcd_peers import PeerState, find_majority_cluster_id,
 from coded_kmeans.errors import UnavailableError
 
 _COMPARED_KEY_COUNT = 256
+_NEWEST_FIRST = {"sort_target": "MOD", "sort_order": "DESCEND"}
 _READ_ATTEMPT_COUNT = 3
 """An election fails the reads that wait for it."""
 _LOG_HEADER_BYTES = 128
@@ -77,6 +78,35 @@ def is_member_obsolete(member: MemberConfig, states: Mapping[int, PeerState], sh
         return sum(executor.map(is_rejected_by, (member.endpoints[index] for index in indexes))) >= member.quorum
 
 
+def is_member_divergent(member: MemberConfig, states: Mapping[int, PeerState], is_serving: bool) -> bool:
+    """Return whether the newest keys of a quorum of the other members contradict those of `member`.
+
+    A member with an earlier state of its disk can form a quorum with a lagging one. Raft never repairs a third member
+    that has applied the lost entries: it serves other contents, or answers no read.
+    """
+    if not (indexes := find_peer_quorum(member, states)):
+        return False
+    records = set() if is_serving else _read_records(member)
+    try:
+        own = _read_first_keys(member, member.endpoints[member.index], **_NEWEST_FIRST) if is_serving else None
+    except UnavailableError:
+        return False
+
+    def is_contradicted_by(endpoint: str) -> bool:
+        for _ in range(_READ_ATTEMPT_COUNT if own or records else 0):
+            with suppress(UnavailableError):
+                if own:
+                    return _contradicts_response(member, endpoint, own)
+                response = _read_first_keys(member, endpoint, max_mod_revision=str(max(records)[0]), **_NEWEST_FIRST)
+                return _contradicts_records(response, records)
+        return False
+
+    with ThreadPoolExecutor(len(indexes)) as executor:
+        count = sum(executor.map(is_contradicted_by, (member.endpoints[index] for index in indexes)))
+    # A scan can miss records while the member writes its database.
+    return count >= member.quorum and (is_serving or _read_records(member) == records)
+
+
 def is_member_serving(member: MemberConfig) -> bool:
     """Return whether `member` answers a linearizable read, for which it must have the leader's committed entries."""
     try:
@@ -91,10 +121,10 @@ def has_rollback_panic(output: str) -> bool:
     return bool(re.search(r"tocommit\(\d+\) is out of range", output))
 
 
-def _read_first_keys(member: MemberConfig, endpoint: str) -> Any:
+def _read_first_keys(member: MemberConfig, endpoint: str, **options: str) -> Any:
     first_key = b64encode(b"\0").decode()
     request = {"key": first_key, "range_end": first_key, "limit": _COMPARED_KEY_COUNT, "keys_only": True}
-    return post_request(member, endpoint, "kv/range", request)
+    return post_request(member, endpoint, "kv/range", request | options)
 
 
 def _read_records(member: MemberConfig) -> set[tuple[int, bytes]]:
@@ -118,6 +148,15 @@ def _contradicts_records(response: Any, records: set[tuple[int, bytes]]) -> bool
     return last_revision > int(response["header"]["revision"]) or any(
         revision <= last_revision for revision, _ in expected - records
     )
+
+
+def _contradicts_response(member: MemberConfig, endpoint: str, response: Any) -> bool:
+    """A member of the same store has reached the revision of an earlier linearizable read, with the same keys."""
+    revision = response["header"]["revision"]
+    if int(_read_first_keys(member, endpoint)["header"]["revision"]) < int(revision):
+        return True
+    other = _read_first_keys(member, endpoint, revision=revision, **_NEWEST_FIRST)
+    return any(other.get(field) != response.get(field) for field in ("count", "kvs"))
 
 
 def _compute_id(data: bytes) -> bytes:

@@ -27,6 +27,7 @@ from coded_kmeans.cluster.etcd import (
 from coded_kmeans.cluster.etcd_identity import (
     has_default_cluster_id,
     has_rollback_panic,
+    is_member_divergent,
     is_member_obsolete,
     is_member_serving,
 )
@@ -210,9 +211,8 @@ class LocalCluster:
                 f"restore their data directories from an etcd snapshot"
             )
         intact = {process: member for process, member in members.items() if process not in wiped}
-        # etcd would not refuse the member of a replaced store with the same ids, so that one must not start.
-        ambiguous = [each for each in intact if not each.is_alive() and has_default_cluster_id(intact[each])]
-        obsolete = _find_obsolete_members(intact, ambiguous, {}, should_compare_keys=True)
+        # etcd would not refuse a member with the same ids and another history, so that one must not start.
+        obsolete = _find_obsolete_members(intact, [each for each in intact if not each.is_alive()], {})
         obsolete += self._start_intact_members(
             {each: intact[each] for each in intact if each not in obsolete}, process_group
         )
@@ -320,7 +320,6 @@ def _find_obsolete_members(
     members: Mapping[LocalProcess, MemberConfig],
     candidates: Sequence[LocalProcess],
     log_offsets: Mapping[LocalProcess, int],
-    should_compare_keys: bool = False,
 ) -> list[LocalProcess]:
     """Return those of `candidates` that must rejoin empty. `members` are the local ones, which may be starting.
 
@@ -334,19 +333,25 @@ def _find_obsolete_members(
     states |= {process.index: fetch_peer_state(member, process.index, REQUEST_TIMEOUT_SECONDS) for process in running}
 
     def is_rolled_back(process: LocalProcess) -> bool:
-        """A member with an earlier state of its disk listens, and then panics at the leader's first heartbeat."""
-        if process not in log_offsets or not find_peer_quorum(members[process], states):
-            return False
-        _wait_until(
-            lambda: process.get_status().state != "running" or is_member_serving(members[process]),
-            _FIRST_READ_TIMEOUT_SECONDS,
-        )
-        return has_rollback_panic(process.read_log(log_offsets[process]))
+        """A member with an earlier state of its disk listens, and then panics at the leader's first heartbeat.
 
+        If the other members were rolled back instead, it keeps running with entries that they have lost.
+        """
+        if not find_peer_quorum(members[process], states):
+            return False
+        is_settled = _wait_until(
+            lambda: process.get_status().state != "running" or is_member_serving(members[process]),
+            _FIRST_READ_TIMEOUT_SECONDS if process in log_offsets else 0,
+        )
+        if process in log_offsets and has_rollback_panic(process.read_log(log_offsets[process])):
+            return True
+        return is_member_divergent(members[process], states, is_settled and process.get_status().state == "running")
+
+    ambiguous = [each for each in candidates if not each.is_alive() and has_default_cluster_id(members[each])]
     return [
         process
         for process in candidates
-        if is_member_obsolete(members[process], states, should_compare_keys) or is_rolled_back(process)
+        if is_member_obsolete(members[process], states, process in ambiguous) or is_rolled_back(process)
     ]
 
 
