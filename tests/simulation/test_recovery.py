@@ -52,6 +52,9 @@ def test_rollback_across_the_cutoff_keeps_every_acknowledged_upload(seed):
 def test_workers_refuse_the_seal_of_a_coordinator_that_has_not_seen_their_latest_reports():
     with start_recovery_cluster(coordinator_count=2) as cluster:
         job_id, (current, stale) = cluster.create_job(), cluster.coordinators
+        for other in cluster.coordinators:  # Each writes the fences of its epoch.
+            with cluster.block_links([cluster.client_machines["admin"]], [other]):
+                cluster.create_job("")
         cluster.advance_time(1)
         saved = cluster.save_store()
         with cluster.block_links([*cluster.workers, cluster.client_machines["b"]], [stale]):
@@ -477,6 +480,7 @@ def test_damaged_sequence_of_an_upload_that_was_stored_again_hides_no_upload(clu
 def test_damaged_report_is_neither_shown_nor_blocks_the_seal(cluster, flip):
     job_id = cluster.create_job(name="nightly")
     restart_with_flipped_bits(cluster, "reported/", *flip)
+    cluster.create_job("")  # Without the fences of its epoch, the coordinator would not write the seal.
     with cluster.stop_machines(cluster.workers[:4]):
         for method in ("seal_job", "get_status"):
             with pytest.raises(UnavailableError, match="too few workers have stored"):

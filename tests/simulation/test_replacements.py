@@ -85,6 +85,8 @@ def test_replacement_suggests_a_deletion_only_if_that_would_allow_it(fault, expe
     with start_recovery_cluster(spare_count=5) as cluster, contextlib.ExitStack() as stack:
         job_id = cluster.create_job("")
         if fault == "store_outage":
+            # The default equals the client's timeout, so the message would depend on a random draw.
+            stack.enter_context(mock.patch("tests.simulation.metadata.REQUEST_TIMEOUT_SECONDS", 1.0))
             stack.enter_context(cluster.stop_store())
         else:
             for machine in cluster.workers[:5]:

@@ -42,6 +42,7 @@ def test_list_and_names_omit_an_unconfirmed_creation_and_withdrawal():
 @pytest.mark.parametrize("has_predecessor", [False, True])
 def test_upload_by_name_waits_for_an_unconfirmed_creation(has_predecessor):
     with start_recovery_cluster() as cluster:
+        cluster.create_job("")  # Without the fences of its epoch, the coordinator would not write the creation.
         if has_predecessor:
             cluster.call("admin", "cancel_job", cluster.create_job("", name="nightly"))
         with cluster.stop_machines(cluster.workers[:4]):
