@@ -6,7 +6,5 @@ Model-run tests and reviews of the fixes in 0.4.0 left these. [bugs.md](bugs.md)
 |---|---|
 | Workers that join late share one reserved incarnation. A restart between two joins might leave a stale pair key, and cost an attempt. | Read |
 | Correct clocks were reported as 12 to 18 s slow, on an overloaded machine. | Seen in 2 of 23 histories |
-| Replacing workers with full disks does not wait for earlier repairs, so an object can drop to the fewest copies that a repair needs. | Read |
 | One history logged 21 timeouts of attempts on an overloaded machine. | Seen once |
 | A center differed from a checker's in a history with warm starts. That checker probably lacks their perturbation. | Seen once |
-| An etcd member whose disk was rolled back votes under its old id if the leader has changed. If the only other copy of an entry is down then, the store might roll back. | Read |

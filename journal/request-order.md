@@ -40,9 +40,33 @@ duplicate of the renewed request could follow a later request whose revision rep
 coordinator can be paused inside a request.
 
 This needs a coordinator that notices every rollback of a write that it has seen. Comparing versions [did not](bugs/later-writes-conceal-rollback.md).
-One assumption remains: if the later request and its rollback both fall between two of that coordinator's reads, the store has the same bytes as without them.
+One assumption remained: if the later request and its rollback both fall between two of that coordinator's reads, the store has the same bytes as without them.
 Reads are 50 ms apart, and an error or a gap of 5 s starts a new epoch. So it takes a SQLite file that is overwritten in place during a shorter pause.
 
 Only a record on the workers can reveal that. A trial increased the job's `state_version` for each repeated upload, seal, cancellation, retry and extension. It passed
-`tests/known_issues/test_delayed_requests.py` and 52 simulated recovery tests, and was not run further or merged. By reading, it has three drawbacks. It leaves out succeeded jobs and
+the test of that case and 52 simulated recovery tests, and was not run further or merged. By reading, it has three drawbacks. It leaves out succeeded jobs and
 readmissions, which have no such record. Every repetition needs Q writable workers. The tests of fences, whose later receipt is a repetition, would no longer depend on the fence.
+
+## Rollbacks that no coordinator notices
+
+The generation record solves it, and has only the second drawback. After its write, a request increases the generation number twice, and waits for Q workers
+of each group. A store without the request's fence key then has an earlier number. Its coordinator either sees the workers' reports and reconciles, which makes
+the delayed request stale, or it writes the delayed change first. A quorum refuses that change's records, and the reconciliation drops it from the store.
+
+| Question | Answer |
+|---|---|
+| Why not `state_version`? | By reading, a delayed deletion that is written before the reports arrive would still win, since a tombstone supersedes every version. |
+| Why twice? | A reconciliation trusts a worker that is one number behind, and that worker can have stored the delayed change. |
+| Which requests? | Seals, cancellations, retries, extensions, readmissions, named creations, and uploads to an open job under a name that has been used. Those with a change need it too: in the simulation, a delayed deletion followed a confirmed extension. |
+| Why not every upload? | A first upload has no earlier request, and the record lists all uploads, so the traffic would be quadratic. |
+| What bounds the records? | A worker keeps three fences for each reconciliation and placement. Concurrent requests share their increases. |
+| Can a holder starve others? | In the simulation, with four loops of repeated uploads at two coordinators, another job was created, run and deleted within 9 s. |
+
+These increases distrust no worker. The epoch in the revision stays, for revisions that repeat.
+
+Medians on 12 workers with two coordinators and SQLite, in three alternating runs on a heavily loaded machine:
+
+| Request | Before | After |
+|---|---|---|
+| Repeated upload of 20,000 rows | 64, 36 and 61 ms | 141, 132 and 100 ms |
+| Cancellation | 46, 56 and 71 ms | 132, 129 and 128 ms |
