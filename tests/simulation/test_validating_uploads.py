@@ -6,6 +6,7 @@ from unittest import mock
 
 import pytest
 
+from coded_kmeans.coordinator.handlers import redundancy
 from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
 from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
 from coded_kmeans.errors import InvalidInputError, RefusedError
@@ -71,8 +72,22 @@ def test_complete_upload_of_a_cancelled_job_survives_successive_disk_losses():
         cluster.assert_result(job_id, "ab")
 
 
+def test_healthy_worker_is_not_replaced_while_an_earlier_spare_lacks_a_complete_upload():
+    with start_recovery_cluster(spare_count=2) as cluster:
+        with delay_validation(cluster, job_id := cluster.create_job()):
+            cluster.call("admin", "seal_job", job_id)
+            cluster.call("admin", "replace_worker", 0)
+            cluster.advance_time(8)
+            with pytest.raises(RefusedError, match=r"workers \[6\] are repaired"):
+                cluster.call("admin", "replace_worker", 1)
+        cluster.advance_time(8)
+        cluster.call("admin", "replace_worker", 1)
+        cluster.assert_result(job_id, "ab")
+
+
 @pytest.mark.parametrize("stopped_count", [0, 1])
-def test_healthy_worker_with_a_last_share_of_a_complete_upload_is_not_replaced(stopped_count):
+def test_healthy_worker_with_a_last_share_of_a_complete_upload_is_not_replaced(monkeypatch, stopped_count):
+    monkeypatch.setattr(redundancy, "_find_awaited_spares", lambda *_: 0)  # Permits the first three replacements.
     with start_recovery_cluster(spare_count=4) as cluster:
         with delay_validation(cluster, job_id := cluster.create_job()):
             cluster.call("admin", "seal_job", job_id)

@@ -105,16 +105,16 @@ async def check_redundancy(context: Context, placement: Placement, worker_index:
     unknown = ~usable | context.get_unreadable_mask()
     spares = _find_awaited_spares(context, group_index, usable, worker_index)
     job_ids, awaited_workers = set(), 0
-    objects = [(*each, True) for each in _iterate_confirmed_objects(context, group_index)]
-    objects += [(*each, False) for each in _iterate_complete_objects(context, group_index, worker_index)]
-    for job_id, locations, needed_count, is_confirmed in objects:
+    objects = list(_iterate_confirmed_objects(context, group_index))
+    objects += _iterate_complete_objects(context, group_index, worker_index)
+    for job_id, locations, needed_count in objects:
         possible_holders, lacking_workers = members & (locations | unknown), members & ~(locations & usable)
         if not possible_holders & worker_mask or possible_holders.bit_count() < needed_count:
             continue
         if (locations & usable & ~worker_mask).bit_count() < needed_count:
             job_ids.add(job_id)
             awaited_workers |= lacking_workers
-        elif is_confirmed and (unrepaired_spares := lacking_workers & spares):
+        elif unrepaired_spares := lacking_workers & spares:
             job_ids.add(job_id)
             awaited_workers |= unrepaired_spares
     if not job_ids:
