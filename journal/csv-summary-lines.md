@@ -140,6 +140,40 @@ CPU seconds of the first pass, alternating three times at a load average of abou
 | 300,000 rows of 32 counts | 0.57, 0.64, 0.61 | 1.18, 0.94, 1.12 |
 | 1 million rows of 2 amounts | 0.70, 0.67, 0.62 | 1.09, 1.12, 1.08 |
 
+## Sections without a known end
+
+Trying both ends of every section is quadratic. Instead, each block yields at most 14 candidates: its largest and its smallest row, those nearest to the medians, means and standard deviations,
+and rows without an id. Each is compared with the 10 to 2,048 rows before and after it. Running totals compare a file's first row with a section of any length. A match needs two independent features.
+
+`experiments/dependent_records.py` gives this search ordinary files of 11 kinds, such as correlated, capped, sorted, drifting and repeating features, list prices and repayments.
+
+| Attempt | Files | Newly refused |
+|---|---|---|
+| No evidence from a value that repeats in its section; files without nulls | 4,842 | At most 1: imputed medians in row 1 |
+| Also exempt the medians of all adjacent rows; half of the files with nulls | 15,239 | At most 10, 8 of them repayments in several currencies, whose dependence nulls hid |
+| Also measure dependence on complete records | 10,462 | 1: a periodic series at its average |
+| Also exempt a row if a record is within 10 times its deviation | 13,434 | 1: the same, with 12 decimals |
+| **Or within 10 times the tolerance** | 23,364, with new seeds | 0 |
+
+The last run also refused two files with a single record of imputed values, which the other searches refuse too. No other file had an estimate below 1e-2. None of 102 nights of 200 parts was refused.
+A record that is imputed in every feature with the means of the preceding rows has the bytes of a summary line, so it should now be refused. So should a first record with the medians of a long file.
+
+Refusals by this search among 70 files, ten for each of seven statistics:
+
+| Line | 2 amounts | 4 | 8 | 32 |
+|---|---|---|---|---|
+| Below 40 of 300 rows | 8 | 49 | 69 | 70 |
+| Above 500 of 30,000 rows | 0 | 37 | 69 | 70 |
+| First, above 20,000 of 30,000 rows | 0 | 70 | 70 | 70 |
+
+CPU seconds of reading a file, alternating three times at a load average of about 180:
+
+| File | Before | After |
+|---|---|---|
+| 300,000 rows of 32 amounts | 1.48, 1.43, 1.41 | 2.12, 1.77, 1.92 |
+| 300,000 rows of 32 counts | 1.34, 1.19, 2.07 | 1.97, 2.35, 2.79 |
+| 1 million rows of 2 amounts | 1.07, 1.24, 1.43 | 1.43, 1.57, 1.94 |
+
 ## Nights of 200 parts
 
 `experiments/false_refusals.py` uses nine kinds of features and four distributions of part sizes, without parsing. A base night has only common merchants, and tests the rules for values.

@@ -452,3 +452,11 @@ def test_drifting_records_with_optional_ids_are_read(tmp_path, seed):
     rows = 100 + generator.normal(0, 0.3, (1500, 1)).cumsum(axis=0) + generator.normal(0, 0.03, (1500, 4))
     ids = np.where(generator.random(1500) < 0.07, "", [f"C{index}" for index in range(1500)])
     assert count_rows(tmp_path, ["".join(map(format_rows, rows, ids))], "id,w,x,y,z") == 1500
+
+
+@pytest.mark.parametrize(("seed", "null_fraction"), [(0, 0.3), (3, 0.05), (4, 0.3)])
+def test_dependent_features_with_nulls_are_read(tmp_path, seed, null_fraction):
+    generator = np.random.default_rng(seed)
+    rows = 100 + generator.normal(0, 0.2, (60, 1)).cumsum(axis=0) + np.arange(32)
+    rows[generator.random(rows.shape) < null_fraction] = np.nan
+    assert count_rows(tmp_path, [format_rows(rows, "T{}")], WIDE_HEADER) == 60

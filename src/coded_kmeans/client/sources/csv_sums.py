@@ -8,6 +8,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from coded_kmeans.client.sources.csv_nulls import fill_dependent_nulls
+
 Values = NDArray[np.float64]
 
 EDGE_ROW_COUNT = 8
@@ -175,7 +177,7 @@ def estimate_match_probability(
     frequencies = np.maximum(frequencies, 2 * repetition_counts / len(records))
     is_evidence = (row != 0) & ~_is_imputed(row, np.vstack([records, row]), divisors / (2 * spreads))
     probabilities = np.where(is_evidence, np.fmin(np.maximum(widths / (2 * spreads), frequencies), 1), 1)
-    columns = records[-REFERENCE_ROW_COUNT:].T
+    columns = fill_dependent_nulls(records[-REFERENCE_ROW_COUNT:], records).T
     ranks = np.column_stack([np.searchsorted(np.sort(column), column) for column in columns])
     return _combine_probabilities(probabilities, ranks - ranks.mean(axis=0), 0)[0]
 
@@ -251,6 +253,9 @@ def _evaluate_candidate(
     copy_counts = repetition_counts + np.count_nonzero(other_rows == row, axis=0) - 2
     on_grid = np.maximum(on_grid, copy_counts / (len(reference_rows) + len(other_rows)))
     mismatch_count = int(np.count_nonzero(~(is_sum | is_mean | np.isnan(row))))
+    if is_evidence.sum() > 1:
+        sample = fill_dependent_nulls(sample, reference_rows)
+        means = _compute_means(sample)
     terms = np.where(np.isfinite(sample), sample, means) - np.where(is_sum, 0, means)
     sum_probabilities = np.where(is_sum, on_grid, 1)
     _, close_sum_count = _combine_probabilities(sum_probabilities, terms, mismatch_count)
