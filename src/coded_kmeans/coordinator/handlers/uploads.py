@@ -49,7 +49,8 @@ RETAINED_TOMBSTONE_COUNT = 16
 class UploadService:
     def __init__(self, context: Context) -> None:
         self._context = context
-        self._lock = asyncio.Lock()  # Only reduces conflicts: the transactions are conditional.
+        self._lock = asyncio.Lock()
+        """Only reduces conflicts: the transactions are conditional. A retry keeps it, or it could starve."""
 
     async def begin_upload(self, holder: str, upload: BeginUpload) -> UploadReceipt | UploadPlan:
         context, is_resumed = self._context, True
@@ -70,10 +71,13 @@ class UploadService:
                     return _create_receipt(manifest)
                 continue
             async with self._lock:
-                progress = await read_progress(context, upload.job_id)
-                if _find_upload(progress, holder, upload) == (manifest, None):
-                    await self._create_staging(progress, holder, upload, fence)
+                while fence == await read_job_fence(context, upload.job_id, upload.revision, holder, upload.name):
+                    progress = await read_progress(context, upload.job_id)
+                    if _find_upload(progress, holder, upload) != (manifest, None):
+                        break
                     is_resumed = False
+                    if await self._create_staging(progress, holder, upload, fence):
+                        break
 
     async def _is_lost(self, progress: JobProgress, manifest: Manifest) -> bool:
         """Return whether the upload must be stored again. Raise CodedKMeansError if it is too late for that."""
@@ -104,7 +108,7 @@ class UploadService:
 
     async def _create_staging(
         self, progress: JobProgress, holder: str, upload: BeginUpload, fence: RequestFence
-    ) -> None:
+    ) -> bool:
         context, job = self._context, progress.job
         _check_open(job, upload)
         check_before_cutoff(context, job)
@@ -125,7 +129,7 @@ class UploadService:
         records: dict[str, object | None] = {each.format_key(): None for each in tombstones[:-RETAINED_TOMBSTONE_COUNT]}
         replaced = progress.find_staging(holder, upload.name)
         records |= {staging.format_key(): staging, **(discard_staging(replaced) if replaced else {})}
-        await end_stagings(
+        return await end_stagings(
             context, progress, job, [replaced] if replaced else [], records | fence.create_records(), fence.conditions
         )
 
@@ -172,7 +176,9 @@ class UploadService:
             if indexes := self._list_new_segments(progress, staging, encodings):
                 if missing := await self._find_missing_segments(progress, staging, encodings, indexes):
                     return MissingSegments(missing)
-                await self._submit_segments(staging, encodings, indexes)
+                async with self._lock:
+                    while not await self._submit_segments(staging, encodings, indexes):
+                        pass
             elif loop.time() < deadline:
                 await context.view.changed.wait(deadline - loop.time(), seen_count)
             else:
@@ -207,31 +213,28 @@ class UploadService:
         minimum_count = progress.layout.group.degree + 1 + context.cluster.fault_threshold
         return tuple(indexes[each] for each in await find_missing_objects(context, objects, minimum_count))
 
-    async def _submit_segments(self, staging: Staging, encodings: Sequence[Encoding], indexes: list[int]) -> None:
-        """Start the validation of the segments `indexes`, unless `staging` has changed."""
+    async def _submit_segments(self, staging: Staging, encodings: Sequence[Encoding], indexes: list[int]) -> bool:
+        """Validate the segments `indexes`, unless `staging` has changed. Return False after a conflict."""
         context, submitted = self._context, set(indexes)
-        async with self._lock:
-            progress = await read_progress(context, staging.upload.job_id)
-            if staging not in progress.active_stagings or not progress.job.accepts_uploads:
-                return
-            check_before_cutoff(context, progress.job)
-            if staging.state == "storing":
-                try:
-                    check_admission(progress, staging.holder, staging.upload)
-                except InvalidInputError:
-                    if await end_stagings(context, progress, progress.job, [staging], discard_staging(staging)):
-                        raise
-                    return
-            encoding_ids = tuple(
-                each.encoding_id if index in submitted else staging.encoding_ids[index]
-                for index, each in enumerate(encodings)
-            )
-            staging = replace(staging, state="validating", encoding_ids=encoding_ids)
-            kept = [each for each in staging.validations if each.segment_indexes[0] not in submitted]
-            staging = replace(
-                staging, validations=(*kept, *await plan_validations(context, progress, staging, indexes))
-            )
-            await context.catalog.write_job(progress.job, progress.revision, {staging.format_key(): staging})
+        progress = await read_progress(context, staging.upload.job_id)
+        if staging not in progress.active_stagings or not progress.job.accepts_uploads:
+            return True
+        check_before_cutoff(context, progress.job)
+        if staging.state == "storing":
+            try:
+                check_admission(progress, staging.holder, staging.upload)
+            except InvalidInputError:
+                if await end_stagings(context, progress, progress.job, [staging], discard_staging(staging)):
+                    raise
+                return False
+        encoding_ids = tuple(
+            each.encoding_id if index in submitted else staging.encoding_ids[index]
+            for index, each in enumerate(encodings)
+        )
+        staging = replace(staging, state="validating", encoding_ids=encoding_ids)
+        kept = [each for each in staging.validations if each.segment_indexes[0] not in submitted]
+        staging = replace(staging, validations=(*kept, *await plan_validations(context, progress, staging, indexes)))
+        return await context.catalog.write_job(progress.job, progress.revision, {staging.format_key(): staging})
 
     async def is_seal_pending(self, job_id: str, excused_holders: Sequence[str]) -> bool:
         """Return whether, after a short wait, only the verdicts on complete uploads keep the job from being sealed.
