@@ -14,7 +14,7 @@ from coded_kmeans.api.upload_requests import BeginUpload, ListUploads, UploadLis
 from coded_kmeans.api.worker_requests import StoreShare
 from coded_kmeans.coordinator.handlers.admission import MAXIMUM_UNFINISHED_COUNT, allocate_segments, check_admission
 from coded_kmeans.coordinator.state.progress import JobProgress
-from coded_kmeans.coordinator.state.uploads.staging import Staging
+from coded_kmeans.coordinator.state.uploads.staging import Staging, Validation
 from coded_kmeans.coordinator.state.uploads.storage_checks import RESERVED_DISK_BYTES
 from coded_kmeans.errors import InvalidInputError, RefusedError, UnavailableError
 from coded_kmeans.worker.requests import RequestHandler
@@ -142,7 +142,8 @@ def create_context(jobs, free_bytes):
 
 @pytest.mark.parametrize(("job_id", "state"), [("0", "open"), ("1", "open"), ("1", "running"), ("1", "cancelled")])
 def test_disk_check_counts_the_results_of_earlier_uploads(job_id, state):
-    jobs = [create_wide_progress("0", 0), create_wide_progress(job_id, 100 * BLOCK_ROW_COUNT, state=state)]
+    changes = {"state": state, "sealed_at": None if state == "open" else 1.0}
+    jobs = [create_wide_progress("0", 0), create_wide_progress(job_id, 100 * BLOCK_ROW_COUNT, **changes)]
     context = create_context(jobs, 150 * jobs[0].layout.get_format("totals").byte_count)
     assert allocate_segments(context, context.view.jobs["0"], "b", 30 * BLOCK_ROW_COUNT)
     with pytest.raises(RefusedError, match="MiB for earlier uploads"):
@@ -165,6 +166,33 @@ def test_disk_check_counts_an_unfinished_upload_unless_it_is_replaced():
     assert allocate_segments(context, progress, "a", row_count, "rows")
     with pytest.raises(RefusedError, match="MiB for earlier uploads"):
         allocate_segments(context, progress, "b", row_count, "rows")
+
+
+def test_disk_check_ignores_a_cancelled_job_that_cannot_be_retried():
+    jobs = [create_wide_progress("0", 0), create_wide_progress("1", 100 * BLOCK_ROW_COUNT, state="cancelled")]
+    context = create_context(jobs, 150 * jobs[0].layout.get_format("totals").byte_count)
+    assert allocate_segments(context, jobs[0], "b", 100 * BLOCK_ROW_COUNT)
+
+
+def test_disk_check_omits_the_validated_segments_of_an_unfinished_upload():
+    row_count, validations = 2**22, (Validation(7, (0,)), Validation(8, (1,)))
+    staging = Staging(
+        staging_id="0",
+        holder="a",
+        upload=BeginUpload("0", "rows", 2 * row_count, ""),
+        version=0,
+        created_revision=1,
+        segments=((0, row_count),) * 2,
+        state="validating",
+        validations=validations,
+    )
+    job = replace(JOB, segment_row_count=row_count, batch_block_limit=row_count)
+    progress = dataclasses.replace(create_progress([]), job=job, stagings=(staging,))
+    free_bytes = 3 * progress.layout.count_segment_bytes(row_count) // 2
+    with pytest.raises(RefusedError, match="MiB for earlier uploads"):
+        allocate_segments(create_context([progress], free_bytes), progress, "b", 1)
+    progress = dataclasses.replace(progress, results={staging.get_task_key(validations[0]): mock.Mock()})
+    assert allocate_segments(create_context([progress], free_bytes), progress, "b", 1)
 
 
 def test_worker_keeps_half_of_its_disk_from_one_holder_across_a_restart():

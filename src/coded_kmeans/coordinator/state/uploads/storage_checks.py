@@ -5,6 +5,7 @@ from collections.abc import Iterable, Sequence
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.messages import Encoding
+from coded_kmeans.api.records import JobRecord
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.job_records import JobRecords
 from coded_kmeans.coordinator.state.uploads.staging import Staging
@@ -37,13 +38,32 @@ def count_staged_rows(stagings: Iterable[Staging], group_index: int) -> int:
     return sum(row_count for each in stagings for index, row_count in each.segments if index == group_index)
 
 
+def _count_unvalidated_rows(records: JobRecords, group_index: int) -> int:
+    validated_segments = (
+        staging.segments[index]
+        for staging in records.validating_stagings
+        for validation in staging.validations
+        if validation.number in records.finished_validations
+        for index in validation.segment_indexes
+    )
+    validated_count = sum(row_count for index, row_count in validated_segments if index == group_index)
+    return count_staged_rows(records.active_stagings, group_index) - validated_count
+
+
+def _can_store_results(job: JobRecord) -> bool:
+    """Return whether the job can still run, perhaps after a retry or a seal."""
+    if job.state == "cancelled":
+        return job.is_closed or job.sealed_at is not None
+    return job.state != "succeeded"
+
+
 def _count_admitted_bytes(context: Context, group_index: int) -> int:
-    """Return what each worker has yet to store for the admitted uploads. A stopped job counts: it can be retried."""
+    """Return what each worker has yet to store for the admitted uploads."""
     return sum(
         count_pending_result_bytes(each, group_index)
-        + each.layout.count_segment_bytes(count_staged_rows(each.active_stagings, group_index))
+        + each.layout.count_segment_bytes(_count_unvalidated_rows(each, group_index))
         for each in context.view.jobs.values()
-        if each.job.state != "succeeded"
+        if _can_store_results(each.job)
     )
 
 
