@@ -4,15 +4,17 @@ import shutil
 import ssl
 import urllib.error
 import urllib.request
+from datetime import timedelta
 
 import pytest
+from cryptography.hazmat.primitives.serialization import Encoding
 
 from coded_kmeans.api.config import CoordinatorConfig, load_config
 from coded_kmeans.client.sync_client import Client
 from coded_kmeans.cluster import readiness
-from coded_kmeans.cluster.certificates import load_certificates
+from coded_kmeans.cluster.certificates import CertificateAuthority, load_certificates, load_key
 from coded_kmeans.cluster.directory import initialize_cluster
-from coded_kmeans.cluster.enrollment import create_requests, install_certificates, sign_requests
+from coded_kmeans.cluster.enrollment import create_requests, install_certificates, list_credentials, sign_requests
 from coded_kmeans.errors import PermissionDeniedError
 from coded_kmeans.net.peer_certificates import compute_key_revocation_id
 from tests.cli.support import wait_until
@@ -62,6 +64,20 @@ def test_cluster_with_a_revoked_worker_becomes_ready(monkeypatch, is_replaced):
         revoke_certificate(cluster.directory, cluster.directory / "workers/0/identity.crt")
         cluster.launcher.stop()
         cluster.start_processes()
+        cluster.finish_job(cluster.create_job(1))
+
+
+def test_cluster_with_an_expired_worker_becomes_ready(monkeypatch):
+    monkeypatch.setattr(readiness, "BASE_TIMEOUT_SECONDS", 50)
+    with start_cluster(worker_count=5) as cluster:
+        worker = next(each for each in list_credentials(cluster.directory) if each.identity.role == "worker")
+        authority = CertificateAuthority.load(worker.ca_certificate, next(cluster.directory.glob("**/ca.key")))
+        public_key = load_key(worker.private_key).public_key()
+        certificate = authority.sign(worker.identity, public_key, worker.hosts, timedelta(hours=-1))
+        cluster.launcher.stop()
+        worker.certificate.write_bytes(certificate.public_bytes(Encoding.PEM))
+        cluster.start_processes()
+        assert int(worker.identity.name) not in cluster.admin.get_cluster_status().responsive_workers
         cluster.finish_job(cluster.create_job(1))
 
 

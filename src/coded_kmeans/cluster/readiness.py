@@ -1,7 +1,8 @@
 """Waiting until a cluster's workers are connected to a coordinator and to their group."""
 
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
+from datetime import UTC, datetime
 from pathlib import Path
 
 from coded_kmeans.api.cluster_requests import ClusterStatus
@@ -28,13 +29,15 @@ def wait_until_ready(directory: Path) -> None:
             raise UnavailableError(f"every coordinator of cluster {cluster.directory} has stopped")
         return {process.index for process in processes["workers"] if process.state == "running"}
 
-    workers_by_key = {
-        compute_key_revocation_id(load_certificates(each.certificate)[0].serial_number): int(each.identity.name)
+    certificates = {
+        int(each.identity.name): load_certificates(each.certificate)[0]
         for each in list_credentials(directory)
         if each.identity.role == "worker"
     }
+    workers_by_key = {compute_key_revocation_id(each.serial_number): index for index, each in certificates.items()}
+    expired_workers = [index for index, each in certificates.items() if each.not_valid_after_utc < datetime.now(UTC)]
     with Client(directory / "profiles" / "admin.toml") as client:
-        wait_for_workers(client, timeout_seconds, list_running_workers, workers_by_key)
+        wait_for_workers(client, timeout_seconds, list_running_workers, workers_by_key, expired_workers)
 
 
 def wait_for_workers(
@@ -42,10 +45,12 @@ def wait_for_workers(
     timeout_seconds: float,
     list_expected_workers: Callable[[], set[int]] | None = None,
     workers_by_key: Mapping[str, int] = {},
+    expired_workers: Collection[int] = (),
 ) -> ClusterStatus:
     """Return the first status in which every expected worker is ready: by default, every group member and spare.
 
     `workers_by_key` has worker indexes by the revocation id of their keys. A revoked one is not expected.
+    Neither are the `expired_workers`, as long as every group has a quorum without them.
     """
     deadline = time.monotonic() + timeout_seconds
     while True:
@@ -57,6 +62,8 @@ def wait_for_workers(
         else:
             expected_workers = status.worker_indexes if expected_workers is None else expected_workers
             expected_workers -= {workers_by_key[each] for each in status.revocation_ids if each in workers_by_key}
+            if all(margin >= 0 for margin in status.quorum_margins):
+                expected_workers.difference_update(expired_workers)
             if not (pending_workers := sorted(expected_workers.difference(status.ready_workers))):
                 return status
             if absent_workers := sorted(expected_workers.difference(status.responsive_workers)):
