@@ -1,41 +1,75 @@
 # The original reproduction scripts on release 0.4.0
 
-All 117 cases ran once on 198affe, at load averages of 100 to 230 on 32 cores. 109 passed unchanged. Controls were not run.
+A model-run review that wrote none of the fixes ran all 117 cases and their 117 controls on 15cbc14. About 15 ran at once, mostly on 8 to 10 of the
+machine's 32 cores, at load averages of 100 to 570. Every script belongs to a section. The table counts first runs of the unchanged scripts.
 
-| Script | Result | Reason | Further run on 198affe |
-|---|---|---|---|
-| `privacy/repeated_row_released_as_center` | Bug | It is [given up](bugs/repeated-row-released-as-center.md). | None |
-| `limits/job_record_limit_ends_coordinator` | Timeout | After 1,200 s it was still uploading. | Passes unchanged in 1,161 s |
-| `limits/large_seal_closes_worker_links` | Timeout | The same | Passes unchanged in 1,235 s |
-| `exactness/seeding_frame_limit` | Bug | The job succeeded, but the script's own k-means++ has no perturbation. | Its copy passes. |
-| `exactness/seeding_pack_memory` | Set-up failed | The same | Its copy exceeded the script's 300 s once, and passed at a lower load. |
-| `durability/returned_disk_ignored` | Set-up failed | The job no longer fails with 3 of 6 shares. | Its copy passes. |
-| `known/complete_upload_expires` | Set-up failed | A seal without a quorum is no longer confirmed. | Its copy passes. |
-| `durability/cancelled_result_never_repaired` | Set-up failed | None of 152 cancellations omitted a batch, which was the bug's first step. | Its copy passes. |
+| Section | Scripts and variants | Passed cases | Passed controls |
+|---|--:|--:|--:|
+| 1. Lost data | 38 | 34 | 35 |
+| 2. Wrong answers | 22 | 22 | 22 |
+| 3. Leaks and revocation | 10 | 9 | 10 |
+| 4. Hangs and crashes | 25 | 20 | 20 |
+| 5. A holder loses its night | 22 | 22 | 22 |
+| All | 117 | 107 | 109 |
+
+| Script | Case | Control | Reason | Further runs |
+|---|---|---|---|---|
+| `privacy/repeated_row_released_as_center` | Bug | Pass | It is [given up](bugs/repeated-row-released-as-center.md). | None |
+| `exactness/seeding_frame_limit` | Bug | Bug | The job succeeded, but the script's own k-means++ has no perturbation. | Its copy passes both. |
+| `exactness/seeding_pack_memory` | Set-up failed | Set-up failed | The control: the same. The case exceeded its 300 s on overloaded cores. | Its copy passes both on 2 cores. |
+| `durability/returned_disk_ignored` | Set-up failed | Set-up failed | The job no longer fails with 3 of 6 shares. | Its copy passes both. |
+| `known/complete_upload_expires` | Set-up failed | Set-up failed | A seal without a quorum is no longer confirmed. | Its copy passes both. |
+| `durability/cancelled_result_never_repaired` | Set-up failed | Pass | None of 116 cancellations omitted a batch, which was the bug's first step. | Its copy passes both. |
+| `liveness/validation_never_repaired_large_upload` | Pass | Bug | It allows 70 s for the first segment. In a traced run, the workers got 0.26 cores, computed steadily and needed about 105 s. | That run, with a limit of 600 s, and an unchanged one pass. |
+| `durability/obsolete_totals_fill_disks` | Set-up failed | Set-up failed | With under 0.5 cores, the job committed only 3 to 5 of 7 iterations in its 500 s. No disk was full. | The control failed again like that. With 1 core, both pass unchanged. |
+| `limits/job_history_saturates_coordinator` | Set-up failed | Pass | With about 1 core, its first job committed 10 of 20 iterations in its 600 s. | Passes unchanged with 3 cores. |
+| `operations/coordinators_preempt_reconciliation` | Set-up failed | Set-up failed | [An upload timed out.](#leads) | With an upload timeout of 600 s, the case passes: 6 s for 1 and for 5 coordinators. **The control has no verdict.** |
+| `limits/large_seal_closes_worker_links` | Set-up failed | Set-up failed | The same | Stopped for lack of time after 1,933 of 7,000 uploads. **Neither has a verdict.** |
+
+`limits/job_record_limit_ends_coordinator` passed only after 3,118 s, for which the runner's timeout of 2,400 s was suspended.
+
+Running so many at once was a mistake. The kernel divided the CPU among process sessions, and `cluster up --detach` starts one per process.
+A script that starts its processes itself therefore got only one share for its whole cluster.
+
+Later fixes are not covered by the table. On dfd57b6, 14 short cases about uploads, disks, inputs and local commands ran again, and passed.
+On the earlier 198affe, 109 cases passed at their first run, `large_seal_closes_worker_links` passed in 1,235 s, and no control ran.
+
+## Leads
+
+- In four runs with 48 concurrent uploads and a coordinator that lacked CPU, a `CommitUpload` got no answer for 60 s, once after only about 800 uploads.
+  The client reported an unknown outcome. The suspected cause was read, not measured: `_submit_segments` can lose its conditional write to an
+  acknowledgement, and then queues for the lock again, without a deadline. That function is the same in 94723cb.
+- `job_history_saturates_coordinator` counted 5 lease expiries while the restarted workers' 180 and 365 nights were recovered, and its control none.
+  Its verdict ignores them. They were not investigated.
 
 ## Adapted copies
 
-They were written by a model-run review that wrote none of the fixes. No copy changes its verdict. They had no second review.
+The reviewer wrote them again from their descriptions, because the first ones were lost. A second model read their differences, and found that no verdict changes.
+That review did not include the longer upload timeout above.
 
 | Script | Change of the set-up | On 94723cb |
 |---|---|---|
 | `returned_disk_ignored` | Removes 4 volumes instead of 3. | Bug |
 | `complete_upload_expires` | Accepts an unknown outcome of the seal, and then requires a closed job whose upload is still validating. | Bug |
-| `cancelled_result_never_repaired` | Pauses the workers for a few milliseconds, so that the cancellation meets the batch's result. Without an omitted batch in 240 s and 150 cancellations, it takes one whose labels are stored but not committed. | Bug, at the second cancellation |
+| `cancelled_result_never_repaired` | Pauses the workers when labels appear, and resumes them and cancels after independent delays of up to 10 ms. Without an omitted batch in 240 s and 150 cancellations, it takes one whose labels are stored but not committed. | Bug, at cancellation 26 |
 | `seeding_frame_limit`, `seeding_pack_memory` | The expected centers come from a new implementation of seeding version 2. | Not run: it has version 1 |
 
-On 198affe, the third copy's 163 cancellations came before the result 78 times, between it and the commit 19 times, and later 66 times. None omitted a batch.
-A first copy timed the cancellation from the preceding update. It passed on 94723cb too, and was discarded.
+On 15cbc14, 25 of the third copy's 246 cancellations came between the result and the commit. None omitted a batch.
+An earlier copy timed the cancellation from the preceding update. It passed on 94723cb too, and was discarded.
 
 ## The seeding from its document
 
-That implementation was written from `docs/protocol.md` alone, and compared with the product's reference as a black box. It agreed at the first attempt.
+Two reviewers each implemented it from `docs/protocol.md` without reading the source, and compared it with the product's reference as a black box.
+The second also had the scripts' implementation of version 1. The document sufficed. The first found five ambiguous points, which were reworded.
 
-| Comparison | Commit | Differences |
-|---|---|--:|
-| 400 random jobs, each with k-means++ and two warm starts | 198affe | 0 |
-| 400 chains of 4 jobs through the `reference` command, 633 of them with a new holder | After the change to large clusters | 0 |
-| 300 such chains | With the final condition `V count < 2 A` | 0 |
+| Implementation | Comparison | Commit | Differences |
+|---|---|---|--:|
+| First | 400 random jobs, each with k-means++ and two warm starts | 198affe | 0 |
+| First | 400 chains of 4 jobs through the `reference` command, 633 of them with a new holder | After the change to large clusters | 0 |
+| First | 300 such chains | With the final condition `V count < 2 A` | 0 |
+| Second | 30 chains of 4 jobs, each job's `C_0` included | 15cbc14 | 1 |
+| Second | Those and 120 more | dfd57b6 | 0 |
+| Second | 40 chains with heavy tails and a dominant holder: 92 shrunk seed points and 86 large clusters | dfd57b6 | 0 |
 
-The document sufficed. Five points were ambiguous, such as the "three leading ones" of `root(x)`, and were reworded.
-More than 128 equally long uploads were not compared.
+The difference was a bug of `reference`, which took more than 128 equally long uploads in the order of its arguments. A cluster with 129 such uploads
+agreed with the document, and with `reference` for sorted paths but not for reversed ones. On dfd57b6, both orders agree with the cluster.
