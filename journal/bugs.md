@@ -7,7 +7,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | State | Bug |
 |---|---|
 | partly fixed | [An old etcd member joined a new store, and stopped or split it](bugs/old-etcd-member-returns.md) |
-| partly fixed | [A delayed cancellation overrode a later retry after a rollback of the store](bugs/rollback-revives-delayed-cancel.md) |
+| partly fixed | [An etcd member with an earlier disk split the store](bugs/rolled-back-etcd-member-splits-store.md) |
 | partly fixed | [A snapshot's unconfirmed change undid changes that were confirmed after a recovery](bugs/snapshot-revives-unconfirmed-change.md) |
 | fixed | [A bind mount defeated the check of a data volume](bugs/bind-mount-defeats-volume-check.md) |
 | fixed | [Seal, cancel and retry is refused if an upload was validating](bugs/cancel-after-seal-is-final.md) |
@@ -23,8 +23,10 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A resumed coordinator executes an old `cancel` or `retry`](bugs/delayed-cancel-undoes-retry.md) |
 | fixed | [A delayed withdrawal removes a later, acknowledged upload](bugs/delayed-withdrawal-removes-later-upload.md) |
 | fixed | [A deleted SQLite file split two coordinators](bugs/deleted-sqlite-file-splits-cluster.md) |
+| fixed | [A download deleted the user's own `labels.parquet`](bugs/download-deletes-own-label-table.md) |
 | fixed | [One broken link between responsive workers blocked repairs](bugs/expired-worker-blocks-repair.md) |
 | fixed | [One faulty worker could get a valid upload refused, also after the cutoff](bugs/faulty-worker-gets-upload-refused.md) |
+| fixed | [Replacing workers with full disks left an upload without spare copies](bugs/full-disks-are-replaced-before-repair.md) |
 | fixed | [With more than S full disks, a withdrawal freed no space](bugs/full-disks-block-withdrawal.md) |
 | fixed | [A hidden part with a temporary suffix was skipped](bugs/hidden-temporary-part-is-skipped.md) |
 | fixed | [Repeating the interrupted upload of an Arrow stream saved a part of its rows](bugs/interrupted-stream-loses-rows.md) |
@@ -41,6 +43,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [An unconfirmed record that waited in a hung disk undid a later receipt](bugs/pending-record-write-undoes-receipt.md) |
 | fixed | [One read error deleted an intact share](bugs/read-error-deletes-share.md) |
 | fixed | [Read errors and a replacement in another group discarded a complete upload](bugs/read-errors-discard-complete-upload.md) |
+| fixed | [An upload's first receipt could come while its shares survived no further loss](bugs/receipt-without-redundancy.md) |
 | fixed | [A record that arrived between a worker's report and its fence undid a receipt](bugs/record-arrives-between-report-and-fence.md) |
 | fixed | [A replaced worker completed the old placement's quorum, and a succeeded job was lost](bugs/replaced-worker-completes-quorum.md) |
 | fixed | [`replace-worker` loses committed results and acknowledged uploads](bugs/replacement-destroys-data.md) |
@@ -50,6 +53,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [Replacements lost committed results while volumes were unmounted](bugs/replacement-with-absent-volumes.md) |
 | fixed | [With one worker down, replacing a healthy one lost a complete upload](bugs/replacement-with-one-worker-down.md) |
 | fixed | [After S + 1 replacements, a lost store was never recovered](bugs/replacements-block-reconciliation.md) |
+| fixed | [Replacements of healthy workers left a complete upload without spare copies](bugs/replacements-leave-complete-upload-without-spare-copies.md) |
 | fixed | [A restore, or one flipped bit in the store, made all workers delete a committed iteration](bugs/restore-deletes-committed-iteration.md) |
 | fixed | [A restore excluded a readmitted worker again](bugs/restore-undoes-readmission.md) |
 | fixed | [`reference` and `simulate` overwrote the job's initial centers](bugs/result-overwrites-initial-centers.md) |
@@ -57,12 +61,14 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A returning disk undid a receipt while another worker was down](bugs/returned-disk-trusted-without-quorum.md) |
 | fixed | [A change that was rolled back at once was confirmed](bugs/rollback-after-own-write.md) |
 | fixed | [A succeeded job was sealed again after a rollback, and every coordinator then crashed](bugs/rollback-reseals-succeeded-job.md) |
+| fixed | [A delayed cancellation overrode a later retry after a rollback of the store](bugs/rollback-revives-delayed-cancel.md) |
 | fixed | [After a rollback across the cutoff, a job succeeded without acknowledged uploads](bugs/rollback-seals-without-uploads.md) |
 | fixed | [A rolled-back store was trusted on one worker's report](bugs/rolled-back-store-drops-upload.md) |
 | fixed | [After a second wipe of the store, a divergent worker's records were trusted](bugs/second-wipe-trusts-divergent-worker.md) |
 | fixed | [A worker stored shares below the mount point of an absent volume](bugs/shares-below-mount-point.md) |
 | fixed | [A complete upload was dropped if the store was lost before its manifest had a copy](bugs/staged-shares-deleted-before-manifest-copy.md) |
 | fixed | [An old `BeginUpload` discards the corrected upload](bugs/stale-begin-discards-upload.md) |
+| fixed | [An unconfirmed withdrawal on S workers undid a cutoff's seal and its commits](bugs/stale-minority-undoes-commits.md) |
 | fixed | [A coordinator accepted the store of another cluster](bugs/store-of-another-cluster.md) |
 | fixed | [An unconfirmed change returned from the network, a snapshot or a volume](bugs/unconfirmed-change-crosses-fence.md) |
 | fixed | [An unconfirmed change on an absent worker undid later confirmed ones](bugs/unconfirmed-change-returns.md) |
@@ -70,6 +76,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [Two unconfirmed replacements undid a confirmed one](bugs/unconfirmed-replacements-outrank-confirmed.md) |
 | fixed | [An unreadable directory was taken for a loss that permits replacements](bugs/unlistable-directory-permits-replacement.md) |
 | fixed | [An unreadable object counted as held](bugs/unreadable-object-never-repaired.md) |
+| fixed | [A restore while workers could not read their records undid uploads and commits](bugs/unreadable-records-count-as-reports.md) |
 | fixed | [An upload that release 0.2.0 was validating was not resumed after the upgrade](bugs/upgrade-loses-validating-upload.md) |
 | fixed | [A zero-filled range of a CSV file removed rows](bugs/zero-filled-block-drops-csv-rows.md) |
 
@@ -81,6 +88,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | given up | [A CSV record of only delimiters was skipped, so later labels shifted](bugs/record-of-delimiters-is-skipped.md) |
 | given up | [In a group of 3 S + 1 workers, a repair from the last D + 1 shares spread a wrong one](bugs/repair-from-last-shares-spreads-wrong-share.md) |
 | given up | [Lines of totals that 0.3.0 refused are read](bugs/totals-of-0-3-0-are-read.md) |
+| partly fixed | [A compressed file that is truncated between frames is read](bugs/file-truncated-between-frames.md) |
 | partly fixed | [CSV summary lines that are no sums or means in most features are read](bugs/partial-summaries-are-read.md) |
 | partly fixed | [A few dense rows among sparse ones make the perturbation lose small clusters](bugs/perturbation-loses-sparse-clusters.md) |
 | partly fixed | [Clusters whose centers the source withheld exchange their indexes](bugs/withheld-centers-exchange-indexes.md) |
@@ -100,10 +108,13 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [Links that connect during a delay set the cluster's time back](bugs/delayed-first-heartbeat-moves-cutoff.md) |
 | fixed | [A compressed part of 0 bytes counts as empty](bugs/empty-compressed-part-is-skipped.md) |
 | fixed | [An extension past midnight gave a job the next night's date](bugs/extension-changes-dated-name.md) |
+| fixed | [A vector column with a `float16` array beside an integer list lost its fractions](bugs/float-array-beside-integer-list.md) |
 | fixed | [A full disk truncated `labels.npy` with status 0](bugs/full-disk-truncates-labels.md) |
 | fixed | [Hidden parts of a running or interrupted copy were still skipped](bugs/hidden-part-of-interrupted-copy-is-skipped.md) |
 | fixed | [A hidden file with a vector column is skipped](bugs/hidden-vector-file-is-skipped.md) |
+| fixed | [The first id of a CSV block lost its byte order mark](bugs/id-loses-byte-order-mark.md) |
 | fixed | [Stray quotes dropped rows, thousands points were misread, and summary lines became records](bugs/known-csv-misreads.md) |
+| fixed | [A late cancellation of the previous night's job let its rows into the next one](bugs/late-cancellation-hides-stale-export.md) |
 | fixed | [A holder's late second upload joined the next night's job](bugs/late-named-upload-joins-next-night.md) |
 | fixed | [After the loss of a holder's key, a repeated upload counted twice](bugs/lost-key-counts-rows-twice.md) |
 | fixed | [After the loss of a holder's key, `participate` accepted stale or withdrawn rows](bugs/lost-key-hides-stale-export.md) |
@@ -111,6 +122,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [After a change of `compact_masks`, workers read stored masks in the wrong format](bugs/mask-setting-change-fails-checks.md) |
 | fixed | [An upload reported that nothing was saved, and was then saved](bugs/nothing-was-saved-is-false.md) |
 | fixed | [A partition directory whose name starts with `_` is skipped](bugs/null-partition-is-dropped.md) |
+| fixed | [A repeated CSV header of numeric names became a record](bugs/numeric-header-becomes-a-record.md) |
 | fixed | [Object columns of data frames were truncated](bugs/object-columns-are-truncated.md) |
 | fixed | [`Client` uploaded while `on_job` was still running](bugs/on-job-callback-does-not-block-upload.md) |
 | fixed | [With several groups of 3 S + 1, the reports of one permitted changes of jobs](bugs/one-group-permits-changes.md) |
@@ -126,6 +138,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A named index replaces a column that differs in case](bugs/range-index-replaces-column.md) |
 | fixed | [A recovery made an earlier release's last job current again](bugs/recovery-makes-old-night-current.md) |
 | fixed | [A recovery reset a succeeded job's `ended_at`](bugs/recovery-resets-end-time.md) |
+| fixed | [`reference` depended on the order of more than 128 equally long paths](bugs/reference-depends-on-path-order.md) |
 | fixed | [`reference` missed values that changed between its iterations](bugs/reference-misses-changed-values.md) |
 | fixed | [`reference` could not reproduce a job in which a holder had two uploads](bugs/reference-takes-upload-for-holder.md) |
 | fixed | [A restore undid the extension and the excused holders of a succeeded job](bugs/restore-reverts-extension.md) |
@@ -147,10 +160,12 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A trailer such as `T,2,5.0` became a record](bugs/trailer-becomes-a-record.md) |
 | fixed | [A TSV file that was truncated inside a quoted field was read without quoting](bugs/truncated-tsv-is-read.md) |
 | fixed | [A timed-out creation returned beside its repetition](bugs/unconfirmed-creation-returns.md) |
+| fixed | [An unconfirmed seal let `participate` save stale or withdrawn rows](bugs/unconfirmed-seal-skips-stale-check.md) |
 | fixed | [A restart of `participate` uploaded withdrawn rows again](bugs/unit-restart-undoes-withdrawal.md) |
 | fixed | [A hidden part that the client may not read was skipped](bugs/unreadable-hidden-part-is-skipped.md) |
 | fixed | [After an upgrade from 0.1.0, saved rows could be added again](bugs/upgrade-counts-rows-twice.md) |
 | fixed | [After an upgrade, `participate` uploaded withdrawn rows again](bugs/upgrade-forgets-withdrawn-rows.md) |
+| fixed | [Rows that were appended or copied during an upload's second pass were omitted](bugs/upload-misses-appended-rows.md) |
 | fixed | [Parts that are written between an upload's two passes are omitted](bugs/upload-misses-parts-written-meanwhile.md) |
 | fixed | [After a lost key, a withdrawn export was refused once, and then saved](bugs/withdrawn-named-export-returns.md) |
 | fixed | [`participate` uploads withdrawn rows under another name, in another order or to a replacement job](bugs/withdrawn-rows-return.md) |
@@ -202,6 +217,8 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | partly fixed | [A coordinator that was paused inside a SQLite write blocked the others](bugs/paused-sqlite-writer-blocks-cluster.md) |
 | partly fixed | [Restarts in rotation stopped a job for as long as they lasted](bugs/rolling-restarts-stop-job.md) |
 | partly fixed | [Three unreliable fault tests might show bugs of the system](bugs/unreliable-fault-tests.md) |
+| fixed | [Outputs of abandoned attempts filled the healthy disks](bugs/abandoned-outputs-fill-disks.md) |
+| fixed | [The disk check omitted the results of earlier uploads](bugs/admission-omits-earlier-results.md) |
 | fixed | [Admission omitted the memory of updates and transfers](bugs/admission-omits-memory.md) |
 | fixed | [The copy of a batch could exceed the frame limit and the memory of a batch](bugs/batch-copy-exceeds-limits.md) |
 | fixed | [A blocked read defeated `--timeout`, SIGTERM and Ctrl-C](bugs/blocked-read-defeats-timeout.md) |
@@ -217,6 +234,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A coordinator's stored record stayed outdated](bugs/delayed-write-restores-coordinator-record.md) |
 | fixed | [`job delete` was unavailable where `replace-worker` demanded it](bugs/delete-command-needs-read-quorum.md) |
 | fixed | [After a discarded interrupt, a command ignored all signals](bugs/discarded-interrupt-disables-signals.md) |
+| fixed | [The disk check refused uploads that fit](bugs/disk-check-refuses-fitting-uploads.md) |
 | fixed | [An upgraded coordinator ended a coordinator of the earlier release](bugs/earlier-release-shares-store.md) |
 | fixed | [An early batch stalled on links that were already known to fail](bugs/early-batch-stalls-on-known-link.md) |
 | fixed | [A proposer that could not reach its voters blocked a new etcd store](bugs/etcd-election-follows-blocked-proposer.md) |
@@ -254,6 +272,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A worker exited at its open-file limit](bugs/open-file-limit-ends-worker.md) |
 | fixed | [A job stopped while an overload kept expiring the leases](bugs/overload-expires-leases.md) |
 | fixed | [`participate` raised `KeyError` after a correction under another name](bugs/participate-key-error-after-correction.md) |
+| fixed | [`participate` raised a bare `OSError` if `stat` failed](bugs/participate-raises-os-error.md) |
 | fixed | [One paused worker blocked the reconciliation, and a hung disk delayed it by 5 s per record](bugs/paused-worker-blocks-reconciliation.md) |
 | fixed | [After a failed check, a hung disk stopped a repair](bugs/repair-counts-hung-sender.md) |
 | fixed | [A replaced SQLite file was corrupted by its predecessor's log](bugs/replaced-file-keeps-old-log.md) |
@@ -280,6 +299,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [One undeletable file blocked the deletions after it](bugs/undeletable-file-blocks-deletions.md) |
 | fixed | [10,000 undeletable files blocked the deletion of others](bugs/undeletable-files-fill-request.md) |
 | fixed | [A result of k-means++ that only an absent worker could repair was not recomputed](bugs/unreachable-sample-stalls-job.md) |
+| fixed | [One of many concurrent uploads got no answer for 60 s](bugs/upload-starves-after-conflicts.md) |
 | fixed | [One full or read-only disk stopped a validation](bugs/validation-never-repaired.md) |
 | fixed | [A worker wrote a line that was not JSON to its log](bugs/warning-is-not-logged-as-json.md) |
 | refuted | [Batches might not be copied from group 0, or when the pauses move](bugs/batches-not-copied-from-home-group.md) |
@@ -293,17 +313,21 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | given up | [Memory grows with categorical ids](bugs/categorical-ids-grow-memory.md) |
 | given up | [A feature with only values such as `1` and `1.085` is refused](bugs/exchange-rate-is-refused.md) |
 | given up | [A last CSV record with a word below numeric ids can be refused](bugs/last-word-id-is-refused.md) |
+| given up | [Consecutive ids in a pandas index are no id column of a Parquet file](bugs/range-index-ids-are-refused.md) |
 | given up | [Small CSV uploads are refused as having totals](bugs/small-uploads-look-like-totals.md) |
 | given up | [After an upgrade on full disks, no record can be stored](bugs/upgrade-on-full-disks.md) |
 | partly fixed | [Records of correlated features were refused as medians or extremes](bugs/correlated-records-look-like-statistics.md) |
 | partly fixed | [Drifting prices were refused as the means of other rows](bugs/drifting-prices-look-like-means.md) |
 | partly fixed | [A last record of the merchant TOTAL is refused](bugs/last-merchant-total-is-refused.md) |
+| partly fixed | [After the loss of a key, `participate` refused every new upload name](bugs/lost-key-refuses-dated-names.md) |
 | fixed | [A quoted field that ended in a backslash turned permitted nulls into errors](bugs/backslash-and-null-are-refused.md) |
 | fixed | [A `Client` failed once the main thread had returned](bugs/client-fails-after-main-thread-returns.md) |
 | fixed | [After a restart, a job past its cutoff had no status while S + 1 workers were down](bugs/cutoff-hides-paused-status.md) |
 | fixed | [After a restart, one group's outage blocked downloads from the other](bugs/decodable-result-unavailable.md) |
 | fixed | [The default name of four Spark parts was too long](bugs/default-name-is-too-long.md) |
+| fixed | [Deleting a replaced job made `participate` exit with status 2](bugs/deleted-job-refuses-replacement.md) |
 | fixed | [`participate` refused a replacement job that preceded the cancellation](bugs/early-replacement-job-is-refused.md) |
+| fixed | [One expired worker certificate kept a local cluster from starting](bugs/expired-worker-prevents-start.md) |
 | fixed | [`fit-centers` refuses zero rows with a few rows near them](bugs/fit-centers-refuses-dormant-accounts.md) |
 | fixed | [`fit-centers` refuses sparse 0/1 features](bugs/fit-centers-refuses-sparse-flags.md) |
 | fixed | [Ids are checked only at the start of the first file](bugs/id-column-fails-after-the-job.md) |
@@ -313,6 +337,8 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [An export with imputed means was refused as having totals](bugs/mean-imputation-is-refused.md) |
 | fixed | [A record with the mean of an upload of sorted parts was refused](bugs/mean-of-sorted-parts-is-refused.md) |
 | fixed | [One merchant named `TOTAL` got an export refused](bugs/merchant-name-looks-like-totals.md) |
+| fixed | [Records of dependent features with nulls were refused as summary lines](bugs/nulls-hide-dependent-features.md) |
+| fixed | [Drifting records with optional ids were refused as means](bugs/optional-ids-look-like-headings.md) |
 | fixed | [A job that failed at its cutoff ended `participate` with status 3](bugs/outage-across-cutoff-gives-status-3.md) |
 | fixed | [The output directory's lock fails a writer of another user](bugs/output-lock-fails-other-user.md) |
 | fixed | [Ordinary pandas frames are refused with misleading messages](bugs/pandas-frames-are-refused.md) |
