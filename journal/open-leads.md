@@ -8,3 +8,10 @@ Model-run tests and reviews of the fixes in 0.4.0 left these. [bugs.md](bugs.md)
 | Correct clocks were reported as 12 to 18 s slow, on an overloaded machine. | Seen in 2 of 23 histories |
 | One history logged 21 timeouts of attempts on an overloaded machine. | Seen once |
 | A center differed from a checker's in a history with warm starts. That checker probably lacks their perturbation. | Seen once |
+| Concurrent tasks of k-means++ reserve no memory. Five jobs peaked at 433 of 512 MiB. | Seen, within the budget |
+| Uploads to different jobs that begin at the same moment may not count each other in the disk check. | Read |
+| Just after a full disk was freed and another one filled, three requests were refused, probably with an outdated free space. | Seen once |
+| An unacknowledged upload was shown as `validating`, and left the job after a disk loss and a rollback within 0.4 s. That is permitted only if no worker held its record. | Seen in 1 of 22 histories |
+| A status returned from `paused` to `open` when the cutoff had just passed without a quorum. | Seen in 2 of 22 histories |
+| The error of an upload can show an unconfirmed cancellation. | Read |
+| An old disk might revive a lost upload, and delay a seal by 10 minutes. | Read |

@@ -102,3 +102,9 @@ def test_workers_refuse_a_seal_without_a_manifest_that_they_cannot_read(monkeypa
         with pytest.raises(UnavailableError):
             cluster.call("admin", "seal_job", job_id)
         assert cluster.count_copies("/commit-0") == 0
+
+
+def test_spare_without_its_volume_is_the_last_choice():
+    with start_recovery_cluster(spare_count=2) as cluster, cluster.disks[6].enter_state("unmounted"):
+        cluster.advance_time(15)
+        assert cluster.call("admin", "replace_worker", 0).spare_workers == (6,)

@@ -44,13 +44,17 @@ def assign_spare(
 
 
 def _list_usable_spares(context: Context, placement: Placement) -> list[int]:
-    """A spare that holds shares had a position under a placement that was lost with the metadata."""
+    """Return the spares without shares, those with working disks first.
+
+    A spare that holds shares had a position under a placement that was lost with the metadata.
+    """
     registry, jobs = context.registry, context.view.jobs.values()
-    return [
+    spares = [
         index
         for index in registry.get_responsive_workers(placement.spare_workers)
         if all(registry.links[index].objects.isdisjoint(progress.live_objects) for progress in jobs)
     ]
+    return sorted(spares, key=lambda index: bool(registry.links[index].heartbeat.write_error))
 
 
 def _check_spares_are_reachable(context: Context, placement: Placement) -> None:
