@@ -71,3 +71,8 @@ Each was checked by a model that had not written it.
 | The planted acknowledgement's wait of 60 s, and the checker's rule on concealed losses | The wait applies only to runs with a planted bug, and ends with that bug's effect. The checker is stricter. By reading. |
 | `tests/starts/test_memory.py` | It requires a refusal where the expected failure required a fit, and uses the product's predictor. It detects a check without `PerturbTask` or `ReseedTask`, but not one without `SeedTask` or `OrderTask`. |
 | The expected failure of `fit-centers` | As strict. Its earlier data passes now, and became a test. |
+| `send_creation` in the test of concurrent creations | As strict, but it rarely meets the race: without the transaction's conditions it failed 0 of 5 runs. The test of interleavings fails 6 of 6. |
+| The timeouts of the token election | As strict. Three mutations fail them. |
+| The narrowed expected failure for old snapshots | As strict. Its earlier scenario is a passing test. |
+| Three recovery tests whose set-up now writes the epoch's fences, and two that disable a second defence | Every mutation that restores one of their bugs fails them. |
+| Advice of `replace-worker` during an outage of the store, with a store timeout of 1 s instead of 10 s | The test was wrong: the client's timeout is 10 s too, so it required a message that no client could get. The reviewer added a test with 0.1, 1 and 10 s. |

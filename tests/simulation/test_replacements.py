@@ -11,7 +11,8 @@ from coded_kmeans.api.requests import ReplaceWorker
 from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
 from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, Generation
 from coded_kmeans.errors import CodedKMeansError, RefusedError, UnavailableError
-from tests.simulation.recovery import start_recovery_cluster
+from tests.simulation import metadata
+from tests.simulation.recovery import CLIENT_TIMEOUT_SECONDS, start_recovery_cluster
 
 
 @pytest.mark.parametrize("replaced_index", [None, 0, 5])
@@ -202,3 +203,20 @@ def test_spare_with_a_full_disk_blocks_no_replacement_of_a_full_worker():
             cluster.advance_time(30)
         assert cluster.read_groups() == ((8, 7, 2, 3, 4, 5),)
         cluster.finish_job(job_id, "a")
+
+
+@pytest.mark.parametrize("delay_seconds", [0.1, 1.0, metadata.REQUEST_TIMEOUT_SECONDS])
+def test_replacement_during_a_store_outage_suggests_no_deletion(monkeypatch, delay_seconds):
+    fail_request = metadata.SimulatedStore._fail_request
+    monkeypatch.setattr(
+        metadata.SimulatedStore, "_fail_request", lambda store, future, _: fail_request(store, future, delay_seconds)
+    )
+    pattern = "store did not answer" if delay_seconds < CLIENT_TIMEOUT_SECONDS else "no response from coordinator"
+    with start_recovery_cluster(spare_count=5) as cluster:
+        cluster.create_job("")
+        with cluster.stop_store():
+            for request in send_replacement, lambda _: cluster.call("admin", "replace_worker", 0):
+                with pytest.raises(UnavailableError, match=pattern) as error:
+                    request(cluster)
+                assert "delete" not in str(error.value)
+            assert cluster.read_groups() == ((0, 1, 2, 3, 4, 5),)
