@@ -134,6 +134,7 @@ def create_wide_progress(job_id, row_count, **changes):
 def create_context(jobs, free_bytes):
     context = mock.Mock(cluster=replace(CLUSTER, group_count=1))
     context.view.jobs = {each.job.job_id: each for each in jobs}
+    context.registry.staged_names = {}
     context.get_members.return_value = range(CLUSTER.group_size)
     heartbeat = mock.Mock(free_bytes=RESERVED_DISK_BYTES + free_bytes)
     context.registry.links = {index: mock.Mock(heartbeat=heartbeat) for index in range(CLUSTER.group_size)}
@@ -193,6 +194,20 @@ def test_disk_check_omits_the_validated_segments_of_an_unfinished_upload():
         allocate_segments(create_context([progress], free_bytes), progress, "b", 1)
     progress = dataclasses.replace(progress, results={staging.get_task_key(validations[0]): mock.Mock()})
     assert allocate_segments(create_context([progress], free_bytes), progress, "b", 1)
+
+
+def test_disk_check_counts_the_staged_shares_that_have_not_arrived():
+    row_count = 2**22
+    upload, segments = BeginUpload("0", "rows", row_count, ""), ((0, row_count),)
+    staging = Staging(staging_id="0" * 16, holder="a", upload=upload, version=0, created_revision=1, segments=segments)
+    job = replace(JOB, segment_row_count=row_count, batch_block_limit=row_count)
+    progress = dataclasses.replace(create_progress([]), job=job, stagings=(staging,))
+    context = create_context([progress], 3 * progress.layout.count_segment_bytes(row_count) // 2)
+    with pytest.raises(RefusedError, match="MiB for earlier uploads"):
+        allocate_segments(context, progress, "b", 1)
+    name = staging.format_staged_name(progress.layout, 0, "0" * 44)
+    context.registry.staged_names = context.registry.location_masks = {name: 2**CLUSTER.group_size - 1}
+    assert allocate_segments(context, progress, "b", 1)
 
 
 def test_worker_keeps_half_of_its_disk_from_one_holder_across_a_restart():

@@ -141,5 +141,5 @@ def allocate_segments(
         if added_count := load - previous_load:
             held_bytes = _count_held_bytes(context, holder, group_index) + layout.count_segment_bytes(added_count)
             added_bytes = _count_added_bytes(progress, holder, name, group_index, added_count)
-            check_free_disk(context, group_index, added_bytes, held_bytes)
+            check_free_disk(context, group_index, added_bytes, held_bytes, holder)
     return tuple(segments)

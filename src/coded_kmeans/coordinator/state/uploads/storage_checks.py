@@ -5,12 +5,13 @@ from collections.abc import Iterable, Sequence
 
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.messages import Encoding
+from coded_kmeans.api.objects import parse_staged_byte_count
 from coded_kmeans.api.records import JobRecord
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.job_records import JobRecords
-from coded_kmeans.coordinator.state.uploads.staging import Staging
+from coded_kmeans.coordinator.state.uploads.staging import Staging, parse_staging_id
 from coded_kmeans.errors import RefusedError
-from coded_kmeans.mpc.runtime.messages import decode_mask
+from coded_kmeans.mpc.runtime.messages import build_mask, decode_mask
 from coded_kmeans.planning.sizing import count_batches, count_result_bytes
 
 RESERVED_DISK_BYTES = 24 * 2**20
@@ -67,12 +68,29 @@ def _count_admitted_bytes(context: Context, group_index: int) -> int:
     )
 
 
-def check_free_disk(context: Context, group_index: int, added_bytes: int, held_bytes: int = 0) -> None:
+def _count_unsent_bytes(context: Context, group_index: int, omitted_holder: str) -> int:
+    """Return the size of the staged shares that other holders have yet to send. They coexist with validated ones."""
+    sizes = {
+        staging.staging_id: each.layout.count_segment_bytes(count_staged_rows([staging], group_index))
+        for each in context.view.jobs.values()
+        for staging in each.active_stagings
+        if each.job.accepts_uploads and staging.state == "storing" and staging.holder != omitted_holder
+    }
+    members = build_mask(context.get_members(group_index))
+    for name in context.registry.staged_names if sizes else ():
+        if (staging_id := parse_staging_id(name)) in sizes and context.registry.location_masks[name] & members:
+            sizes[staging_id] -= parse_staged_byte_count(name)
+    return sum(max(each, 0) for each in sizes.values())
+
+
+def check_free_disk(
+    context: Context, group_index: int, added_bytes: int, held_bytes: int = 0, holder: str = ""
+) -> None:
     """Refuse `added_bytes` if more than S workers are known to lack the space beside that of the admitted uploads.
 
-    `held_bytes` is the size of all rows of one holder. As much must remain free, and it covers the staged copy.
+    `held_bytes` is the size of all rows of `holder`. As much must remain free, and it covers the staged copy.
     """
-    admitted_bytes = _count_admitted_bytes(context, group_index)
+    admitted_bytes = _count_admitted_bytes(context, group_index) + _count_unsent_bytes(context, group_index, holder)
     byte_count = added_bytes + admitted_bytes + held_bytes + RESERVED_DISK_BYTES
     links = [context.registry.links.get(index) for index in context.get_members(group_index)]
     full_workers = [link.index for link in links if link and link.heartbeat.free_bytes < byte_count]
