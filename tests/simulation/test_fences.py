@@ -239,3 +239,16 @@ def test_unconfirmed_record_undoes_no_result_of_a_job_that_its_cutoff_has_sealed
             cluster.advance_time(3)
         cluster.advance_time(3)
         assert cluster.call("a", "download", job_id, iteration=1).quantized_centers.tolist() == expected_centers
+
+
+def test_concurrent_statuses_show_a_pause_while_a_cutoff_waits_for_its_fence():
+    with start_recovery_cluster() as cluster:
+        job_id = cluster.create_job("ab", cutoff=cluster.get_datetime(40))
+        cluster.restart_coordinators(cluster.save_store())
+        cluster.advance_time(10)
+        with cluster.stop_machines(cluster.workers[:2]):
+            cluster.advance_time(40)
+            tasks = [cluster.start_call(holder, "get_status", job_id) for holder in "abc" * 4]
+            cluster.run_until(lambda: all(task.done() for task in tasks))
+            assert {task.exception() or task.result().state for task in tasks} == {"paused"}
+        cluster.assert_result(job_id, "ab")

@@ -6,10 +6,11 @@ Q to change a job. It also compares every later report before it next answers or
 """
 
 import asyncio
+import contextlib
 import logging
 import secrets
 import weakref
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 
 from msgspec.structs import replace
 
@@ -49,6 +50,7 @@ class Recovery:
         self._writable_epoch: object = None
         """The last epoch whose fences Q workers of each group have stored."""
         self._fence_lock = asyncio.Lock()
+        self._fence_error: UnavailableError | None = None
         self._reports: weakref.WeakKeyDictionary[WorkerLink, asyncio.Future[bytes]] = weakref.WeakKeyDictionary()
         self._compared_workers = self._compared_count = 0
         """The mask of the workers whose reports in this epoch agree with the store, and their number per group."""
@@ -205,6 +207,19 @@ class Recovery:
         view = self._context.view
         return self._fenced_epoch == view.epoch and view.generation.spare_count == len(view.placement.spare_workers)
 
+    @contextlib.asynccontextmanager
+    async def _lock_fences(self) -> AsyncIterator[None]:
+        """A failure also ends the calls that wait for the lock. Each would otherwise add its own timeout."""
+        previous_error = self._fence_error
+        async with self._fence_lock:
+            if self._fence_error is not previous_error:
+                raise UnavailableError(str(self._fence_error))
+            try:
+                yield
+            except UnavailableError as error:
+                self._fence_error = error
+                raise
+
     async def fence_absent_workers(
         self, confirm_generation: Callable[[], Awaitable[None]], minimum_number: int = 0
     ) -> None:
@@ -216,7 +231,7 @@ class Recovery:
         of which the first may be an activation. Each new placement needs a fence too.
         """
         context, view = self._context, self._context.view
-        async with self._fence_lock:
+        async with self._lock_fences():
             reported_epoch = None
             while (needs_reports := not self._is_fenced()) or view.generation.number < minimum_number:
                 epoch, placement = view.epoch, view.placement
