@@ -1,7 +1,6 @@
 """Whether the files of an etcd member belong to the store that a quorum of the other members runs."""
 
 import hashlib
-import mmap
 import re
 from base64 import b64decode, b64encode
 from collections.abc import Mapping
@@ -19,6 +18,9 @@ _NEWEST_FIRST = {"sort_target": "MOD", "sort_order": "DESCEND"}
 _READ_ATTEMPT_COUNT = 3
 """An election fails the reads that wait for it."""
 _LOG_HEADER_BYTES = 128
+_CHUNK_BYTES = 2**24
+_CHUNK_OVERLAP_BYTES = 2**15
+"""Exceeds a match of _RECORD_PATTERN with its key."""
 _VARINT = rb"[\x80-\xff]{0,9}[\0-\x7f]"
 _LOG_METADATA_PATTERN = re.compile(rb"\x08\x01\x10%b\x1a.\x08(%b)\x10(%b)" % (_VARINT, _VARINT, _VARINT), re.DOTALL)
 """The protobuf record at the start of each log segment: type 1, a checksum, the member id and the cluster id."""
@@ -128,16 +130,21 @@ def _read_first_keys(member: MemberConfig, endpoint: str, **options: str) -> Any
 
 
 def _read_records(member: MemberConfig) -> set[tuple[int, bytes]]:
-    """Return the revision and the key of each record in the database of the stopped `member`."""
-    records = set()
-    with (
-        suppress(OSError, ValueError),  # The file is missing or empty.
-        (member.data_directory / "member" / "snap" / "db").open("rb") as file,
-        mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as database,
-    ):
-        for match in _RECORD_PATTERN.finditer(database):
-            key_length = _decode_varint(match[2])
-            records.add((int.from_bytes(match[1]), database[match.end() : match.end() + key_length]))
+    """Return the revision and the key of each record in the database of the stopped `member`.
+
+    Return none if any part is unreadable, because missing records would contradict the other members.
+    The file is not mapped, since a read error would then raise SIGBUS.
+    """
+    records, data = set(), b""
+    try:
+        with (member.data_directory / "member" / "snap" / "db").open("rb") as file:
+            while chunk := file.read(_CHUNK_BYTES):
+                data = data[-_CHUNK_OVERLAP_BYTES:] + chunk
+                for match in _RECORD_PATTERN.finditer(data):
+                    if (key_end := match.end() + _decode_varint(match[2])) <= len(data):
+                        records.add((int.from_bytes(match[1]), data[match.end() : key_end]))
+    except OSError:
+        return set()
     return records
 
 
@@ -156,7 +163,17 @@ def _contradicts_response(member: MemberConfig, endpoint: str, response: Any) ->
     if int(_read_first_keys(member, endpoint)["header"]["revision"]) < int(revision):
         return True
     other = _read_first_keys(member, endpoint, revision=revision, **_NEWEST_FIRST)
-    return any(other.get(field) != response.get(field) for field in ("count", "kvs"))
+    return other.get("count") != response.get("count") or _index_entries(other) != _index_entries(response)
+
+
+def _index_entries(response: Any) -> dict[str, Any]:
+    """Return the entries by key, without those of the revision at which a newest-first `response` is truncated.
+
+    The order of the keys of one revision depends on the Go release that etcd was built with.
+    """
+    entries = response.get("kvs", ())
+    truncated_revision = entries[-1]["mod_revision"] if response.get("more") else None
+    return {entry["key"]: entry for entry in entries if entry["mod_revision"] != truncated_revision}
 
 
 def _compute_id(data: bytes) -> bytes:
