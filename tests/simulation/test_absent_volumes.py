@@ -108,3 +108,37 @@ def test_spare_without_its_volume_is_the_last_choice():
     with start_recovery_cluster(spare_count=2) as cluster, cluster.disks[6].enter_state("unmounted"):
         cluster.advance_time(15)
         assert cluster.call("admin", "replace_worker", 0).spare_workers == (6,)
+
+
+def test_former_spare_without_its_volume_stays_trusted():
+    with start_recovery_cluster(group_size=4, spare_count=2) as cluster, ExitStack() as volumes:
+        with cluster.stop_machines([cluster.workers[index] for index in (0, 1, 3)]):
+            cluster.advance_time(5)
+            with pytest.raises(UnavailableError):
+                cluster.call("admin", "replace_worker", 0)
+            cluster.call("admin", "replace_worker", 1)
+            cluster.finish_job(job_id := cluster.create_job(), "a")
+            cluster.coordinators[0].kill()
+            for index in (2, 4, 5):
+                volumes.enter_context(cluster.disks[index].enter_state("unmounted"))
+            cluster.advance_time(20)
+        cluster.load_store(cluster.empty_store)
+        cluster.coordinators[0].start()
+        cluster.advance_time(10)
+        cluster.create_job("", name="other")
+        volumes.close()
+        cluster.advance_time(20)
+        cluster.assert_result(job_id, "a")
+
+
+def test_worker_with_an_unreadable_obsolete_record_rejoins_the_quorum(monkeypatch):
+    with start_recovery_cluster(group_size=4) as cluster:
+        job_id, disk = cluster.create_job(), cluster.disks[0]
+        name = min(each for each in disk.objects if each.startswith("cluster/generation-"))
+        monkeypatch.setattr(disk, "read", lambda each, read=disk.read: None if each == name else read(each))
+        with cluster.stop_machines(cluster.workers):
+            cluster.restart_coordinators(cluster.save_store())
+        cluster.upload_rows(job_id, "b")
+        cluster.advance_time(15)
+        cluster.workers[3].kill()
+        cluster.finish_job(job_id, "ab")

@@ -7,7 +7,7 @@ from unittest import mock
 import pytest
 
 from coded_kmeans.coordinator.recovery.reconciliation import Recovery
-from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, Generation
+from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, JOB_PREFIX, Generation
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
@@ -121,3 +121,41 @@ def test_unverified_worker_gets_revocations_and_is_verified_without_a_deletion()
             assert cluster.count_copies("revocation-") == 6
         cluster.advance_time(2)
         assert cluster.read_record(GENERATION_KEY, Generation).unverified_workers == ()
+
+
+@pytest.mark.parametrize("change", ["cancellation", "revocation", "readmission", "upload"])
+def test_records_of_only_one_returning_worker_cause_no_endless_reconciliation(change):
+    revocation_id = compute_identity_revocation_id(Identity("holder", "c"))
+    with start_recovery_cluster(group_size=4) as cluster:
+        job_id, saved = cluster.create_job(), cluster.save_store()
+        other_id = cluster.create_job() if change == "upload" else "none"
+        with cluster.stop_machines(cluster.workers[1:]):
+            for disk in cluster.disks[1:]:
+                disk.delete([name for name in disk.objects if name.startswith(other_id)])
+            if change == "cancellation":
+                with pytest.raises(UnavailableError):
+                    cluster.create_job("", initial_centers="k-means++", cluster_count=2, feature_count=2)
+                [key] = [each.key for each in cluster.database.get_range(JOB_PREFIX) if job_id not in each.key]
+                with pytest.raises(UnavailableError):
+                    cluster.call("admin", "cancel_job", key.removeprefix(JOB_PREFIX))
+            elif change == "revocation":
+                with pytest.raises(UnavailableError):
+                    cluster.call("admin", "add_revocations", [revocation_id])
+            elif change == "readmission":
+                cluster.disks[0].write(f"cluster/readmission-1-{'0' * 16}", b"true")
+            cluster.workers[0].kill()
+            cluster.restart_coordinators(saved)
+        cluster.upload_rows(job_id, "b")
+        cluster.workers[0].start()
+        cluster.advance_time(10)
+        generation = cluster.read_record(GENERATION_KEY, Generation)
+        cluster.advance_time(10)
+        assert cluster.read_record(GENERATION_KEY, Generation) == generation
+        assert generation.unverified_workers == ((0,) if change == "upload" else ())
+        assert cluster.count_copies(revocation_id) == (4 if change == "revocation" else 0)
+        cluster.finish_job(job_id, "ab")
+        if change == "upload":
+            assert cluster.count_copies(f"{other_id}/manifest-") == 1
+            cluster.call("admin", "delete_job", other_id)
+            cluster.advance_time(5)
+            assert cluster.read_record(GENERATION_KEY, Generation).unverified_workers == ()

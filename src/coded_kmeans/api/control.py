@@ -107,6 +107,8 @@ class DeleteRecords(Message, frozen=True):
     digests: dict[str, str]
     """By name. A copy with another digest is kept."""
     generation_number: int
+    includes_unreadable: bool = False
+    """Whether the worker also deletes every record that it cannot read."""
 
 
 CoordinatorMessage: TypeAlias = (

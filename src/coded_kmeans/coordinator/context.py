@@ -61,6 +61,10 @@ class Context:
         responsive = self.registry.get_responsive_workers(self.get_members(group_index))
         return [index for index in responsive if index not in self.suspects.excluded_workers]
 
+    def get_unread_record_mask(self) -> int:
+        """Return the connected workers that cannot report all of their records."""
+        return build_mask(index for index, link in self.registry.links.items() if link.heartbeat.has_unread_records)
+
     def get_unreadable_mask(self) -> int:
         """Return the workers with read errors or without a volume. The shares that they lack may still exist."""
         return build_mask(index for index, link in self.registry.links.items() if link.heartbeat.has_unreadable_objects)

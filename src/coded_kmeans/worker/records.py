@@ -172,7 +172,9 @@ class RecordStore:
 
     async def delete_records(self, message: DeleteRecords) -> None:
         self._check_generation(message.generation_number)
-        await self._store.delete([name for name, digest in message.digests.items() if digest == self._get_digest(name)])
+        names = [name for name, digest in message.digests.items() if digest == self._get_digest(name)]
+        if names := names + (self._store.list_unreadable_records() if message.includes_unreadable else []):
+            await self._store.delete(names)
 
     async def delete_objects(self, message: DeleteObjects) -> None:
         """Keep the results that the worker's own commit records name, except for a tombstone or a repair."""

@@ -83,7 +83,7 @@ class Reconciler:
         reporting &= ~self._reader.failed_workers
         # A worker that disconnects later has still reported these records.
         masks = {scope: dict(each) for scope, each in context.registry.record_masks.items()}
-        connected = build_mask(context.registry.links)
+        connected = build_mask(context.registry.links) & ~context.get_unread_record_mask()
         generations = [each for each in self._table.iterate_generations() if each[2] & reporting]
         generation, revision = view.generation, view.generation_revision
         if (await catalog.read(RECONCILER_KEY, int))[0] not in (None, context.index):
@@ -111,6 +111,11 @@ class Reconciler:
             if latest_fence := await fetch_latest_fence(self._reader, cluster_masks):
                 for scope, each in votes.items():
                     accepted[scope] = latest_fence.remove_unconfirmed_records(context, scope, each)
+            # A revocation applies even if it was never confirmed, so it needs no trusted worker.
+            revocations = {
+                each: cluster_masks[each] for _, each in Votes(cluster_masks, {}).list_versions("revocation")
+            }
+            accepted[CLUSTER_SCOPE] = {**accepted.get(CLUSTER_SCOPE, {}), **revocations}
             if stored_number := generation.content_number:
                 has_other_fence = stored_number == previous.number and generation.fence_id != previous.fence_id
                 is_outdated = stored_number < previous.number or has_other_fence

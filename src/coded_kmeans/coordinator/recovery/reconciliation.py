@@ -49,6 +49,7 @@ class Recovery:
         """The last epoch in which this coordinator has written any fence."""
         self._writable_epoch: object = None
         """The last epoch whose fences Q workers of each group have stored."""
+        self._unknown_jobs: set[tuple[int, str]] = set()
         self._fence_lock = asyncio.Lock()
         self._fence_error: UnavailableError | None = None
         self._reports: weakref.WeakKeyDictionary[WorkerLink, asyncio.Future[bytes]] = weakref.WeakKeyDictionary()
@@ -272,16 +273,13 @@ class Recovery:
 
     def _get_connected_workers(self) -> int:
         """Omit those that cannot report all of their records."""
-        return build_mask(self._context.registry.links) & ~build_mask(self._list_workers_with_unread_records())
-
-    def _list_workers_with_unread_records(self) -> list[int]:
-        return sorted(each.index for each in self._context.registry.links.values() if each.heartbeat.has_unread_records)
+        return build_mask(self._context.registry.links) & ~self._context.get_unread_record_mask()
 
     def _describe_missing_reports(self, reporting: int, required_count: int) -> str | None:
         for group_index, count in enumerate(self._context.count_members(reporting)):
             if count < required_count:
                 reason = f"{count} workers of group {group_index} have reported, and {required_count} are needed"
-                workers = self._list_workers_with_unread_records()
+                workers = list(iterate_mask(self._context.get_unread_record_mask()))
                 return f"{reason}; workers {workers} cannot read their records" if workers else reason
         return None
 
@@ -308,7 +306,8 @@ class Recovery:
     def _list_unconfirmed_copies(self) -> dict[int, dict[str, str]]:
         """Return by worker the digests of the outvoted records, and of those that a reconciliation has omitted.
 
-        A worker has an empty entry if only a quorum's reports can decide that.
+        A worker has an empty entry if only a quorum's reports can decide that, or if it has the uploads of a job that
+        no trusted worker knows. No reconciliation would recover that job, so trusting it would start endless ones.
         """
         context, table = self._context, self._table
         untrusted = ~table.get_trusted_workers(context.view.generation)
@@ -316,18 +315,32 @@ class Recovery:
         copies: dict[int, dict[str, str]] = {}
         for scope, masks in context.registry.record_masks.items():
             for version, difference in table.list_differences(scope).items():
+                is_unknown = (
+                    difference == "missing" and scope != CLUSTER_SCOPE and scope not in context.view.stored_jobs
+                )
                 kind = parse_object_name(version.name)[1]
                 is_republished = scope in context.view.jobs or (
-                    kind in ("placement", "generation") and difference != "superseded"
+                    kind in ("placement", "generation", "readmission") and difference != "superseded"
                 )
                 # A creation that no trusted worker knows may have been repeated under the same name.
-                is_omitted = kind == "job" and len(masks) == 1 and not masks[version] & ~untrusted
-                workers = -1 if difference == "outvoted" else untrusted if is_republished or is_omitted else 0
+                is_omitted = (is_unknown or kind == "job") and all(
+                    parse_object_name(each.name)[1] in ("job", "tombstone") and not holders & ~untrusted
+                    for each, holders in masks.items()
+                )
+                is_suspect = is_republished or is_omitted or is_unknown
+                workers = -1 if difference == "outvoted" else untrusted if is_suspect else 0
                 for index in iterate_mask(masks[version] & workers):
                     digests = copies.setdefault(index, {})
-                    if has_quorums or is_republished or not is_omitted:
+                    if is_unknown and not is_omitted:
+                        self._report_unknown_job(index, scope)
+                    elif has_quorums or is_republished or not is_omitted:
                         digests[version.name] = version.digest
         return copies
+
+    def _report_unknown_job(self, worker_index: int, job_id: str) -> None:
+        if (worker_index, job_id) not in self._unknown_jobs:
+            self._unknown_jobs.add((worker_index, job_id))
+            logger.warning("worker %d is not trusted until job %s is recovered or deleted", worker_index, job_id)
 
     async def _verify_workers(self) -> None:
         """Delete the unconfirmed copies, and then trust the workers that missed a reconciliation again.
@@ -337,10 +350,16 @@ class Recovery:
         context, view = self._context, self._context.view
         copies, generation = self._list_unconfirmed_copies(), view.generation
         responsive = set(context.registry.get_responsive_workers(list(context.registry.links)))
-        if copies and self._loop.time() >= self._next_deletion_time:
+        # Such a worker receives no record that would replace an unreadable one, and its own copies count for nothing.
+        unreadable = context.get_unread_record_mask() & ~self._table.get_trusted_workers(generation)
+        if not self._is_compared(context.cluster.group.quorum):
+            unreadable = 0
+        if (copies or unreadable) and self._loop.time() >= self._next_deletion_time:
             self._next_deletion_time = self._loop.time() + SCAN_SECONDS / 2
-            for index in filter(copies.get, sorted(responsive)):
-                context.registry.links[index].send(DeleteRecords(copies[index], generation.number))
+            for index in sorted(responsive):
+                message = DeleteRecords(copies.get(index, {}), generation.number, bool(unreadable >> index & 1))
+                if message.digests or message.includes_unreadable:
+                    context.registry.links[index].send(message)
         verified = responsive.difference(copies).intersection(iterate_mask(self._collect_reports()))
         remaining = tuple(index for index in generation.unverified_workers if index not in verified)
         generation = replace(generation, unverified_workers=remaining, cluster_id=context.cluster.cluster_id)
