@@ -1,21 +1,22 @@
 """The replicated metadata store: etcd, through its JSON gateway.
 
-Idempotent requests are hedged: when a member fails or is slow, the next one gets the same request, and the first
-answer counts. A transaction is not idempotent. It is sent once, to a member that has just answered a linearizable
-read, so a member that was already stopped, paused or partitioned never makes its outcome unknown.
+Idempotent requests are hedged: when a member fails or is slow, the next one gets the same request. A read counts once a
+majority of the members has returned the same contents. A transaction is not idempotent. It is sent once, to a member
+that has just answered a read, so a member that was already stopped, paused or partitioned never makes its outcome
+unknown. Its outcome counts once a majority has its receipt.
 """
 
 import asyncio
+import secrets
 import ssl
 from base64 import b64decode, b64encode
-from collections import deque
-from collections.abc import Mapping, Sequence
-from typing import Any, TypeAlias
+from collections.abc import Iterable, Mapping, Sequence
 
 import aiohttp
 import msgspec
 
 from coded_kmeans.errors import UnavailableError
+from coded_kmeans.metadata.etcd_majority import MemberResponse, Message, find_majority, list_missing_reads
 from coded_kmeans.metadata.interface import SUPPORTED_ETCD_RELEASES, Entry
 from coded_kmeans.metadata.keys import check_transaction, get_key_range
 
@@ -30,8 +31,8 @@ _HTTP_HEADER_BYTES = 1024
 """An upper bound for the headers of a request and its response."""
 _RESERVED_KEY = b"\xff"
 """Not valid UTF-8, so it is outside every key range."""
-
-_Message: TypeAlias = dict[str, Any]
+_RECEIPT_REQUEST: Message = {"key": b64encode(_RESERVED_KEY + b"receipt").decode()}
+"""Each transaction writes a random value to this key, whether or not its conditions hold."""
 
 
 class _ResponseTooLargeError(Exception):
@@ -42,17 +43,17 @@ class EtcdStore:
     """Implements MetadataStore. `endpoints` are the members' `host:port` client addresses."""
 
     def __init__(self, endpoints: Sequence[str], ssl_context: ssl.SSLContext) -> None:
-        self._endpoints = deque(endpoints)
-        """Rotated so that the member that answered last is first."""
+        self._endpoints = list(endpoints)
+        """The members whose responses counted last are first."""
         self._ssl_context = ssl_context
         self._session: aiohttp.ClientSession | None = None
         self._session_bytes = 0
         self._closing_tasks: set[asyncio.Task[None]] = set()
         self._is_closed = False
-        self._requests: set[asyncio.Task[_Message]] = set()
+        self._requests: set[asyncio.Task[Message]] = set()
 
     async def get(self, key: str) -> Entry | None:
-        entries = await self._read_range(key.encode() or _RESERVED_KEY, key.encode() + b"\0")
+        entries = await self._read_range(*get_key_range(key, "", key + "\0")) if key else []
         return entries[0] if entries else None
 
     async def get_range(self, prefix: str, start: str = "", limit: int | None = None, end: str = "") -> list[Entry]:
@@ -65,7 +66,7 @@ class EtcdStore:
         operations = {key.encode(): value for key, value in writes.items()}
         if lease is not None and all(value is None for value in writes.values()):
             operations[_RESERVED_KEY] = b""  # etcd checks a lease only in a put.
-        request = {
+        request: Message = {
             "compare": [
                 {"key": _encode_bytes(key.encode()), "target": "MOD", "result": "EQUAL", "mod_revision": str(revision)}
                 for key, revision in conditions.items()
@@ -78,22 +79,29 @@ class EtcdStore:
                 }
                 for key, value in operations.items()
             ],
+            "failure": [],
         }
+        for branch in ("success", "failure"):
+            receipt = _RECEIPT_REQUEST | {"value": _encode_bytes(secrets.token_bytes(16))}
+            request[branch] += [{"request_put": receipt}, {"request_range": _RECEIPT_REQUEST}]
         endpoint, _ = await self._confirm_leader()
-        response = await self._post(endpoint, "kv/txn", request)
-        return int(response["header"]["revision"]) if response.get("succeeded") else None
+        if not (response := await self._post(endpoint, "kv/txn", request)):
+            return None
+        revision = int(response["header"]["revision"])
+        await self._confirm_receipt(MemberResponse(endpoint, revision, response["responses"][-1]["response_range"]))
+        return revision if response.get("succeeded") else None
 
     async def grant_lease(self, ttl_seconds: int) -> int:
         """Hedging may grant additional leases. They have no keys, and expire."""
         await self._confirm_leader()
-        _, response = await self._post_hedged("lease/grant", {"TTL": str(ttl_seconds)})
-        return int(response["ID"])
+        response = await self._post_hedged("lease/grant", {"TTL": str(ttl_seconds)})
+        return int(response.message["ID"])
 
     async def renew_lease(self, lease: int) -> bool:
         """A leader renews without asking the quorum, so its answer counts only if it was the leader throughout."""
         _, term = await self._confirm_leader()
         while True:
-            _, response = await self._post_hedged("lease/keepalive", {"ID": str(lease)})
+            response = (await self._post_hedged("lease/keepalive", {"ID": str(lease)})).message
             previous_term, (_, term) = term, await self._confirm_leader()
             if int(response["result"]["header"]["raft_term"]) == previous_term == term:
                 return int(response["result"].get("TTL", 0)) > 0
@@ -111,80 +119,124 @@ class EtcdStore:
         await asyncio.gather(*self._closing_tasks)
 
     async def probe_members(self) -> dict[str, bool]:
-        """Return by endpoint whether it answers a linearizable read."""
-        endpoints, request = sorted(self._endpoints), {"key": _encode_bytes(_RESERVED_KEY)}
-        results = await asyncio.gather(
-            *(self._post(each, "kv/range", request) for each in endpoints), return_exceptions=True
-        )
-        return {each: isinstance(result, dict) for each, result in zip(endpoints, results, strict=True)}
+        """Return by endpoint whether it answers a linearizable read, with the majority's contents if there is one."""
+
+        async def read_receipts(reads: Iterable[tuple[str, int]]) -> list[MemberResponse]:
+            queries = (self._query_member(each, "kv/range", _RECEIPT_REQUEST, revision) for each, revision in reads)
+            results = await asyncio.gather(*queries, return_exceptions=True)
+            return [result for result in results if isinstance(result, MemberResponse)]
+
+        responses = await read_receipts((each, 0) for each in self._endpoints)
+        responses += await read_receipts(list_missing_reads(responses))
+        healthy_endpoints = {each.endpoint for each in find_majority(responses, len(self._endpoints)) or responses}
+        return {each: each in healthy_endpoints for each in sorted(self._endpoints)}
+
+    async def _confirm_receipt(self, receipt: MemberResponse) -> None:
+        request = _RECEIPT_REQUEST | {"revision": str(receipt.revision)}
+        if receipt not in await self._collect_responses("kv/range", request, [receipt]):
+            raise UnavailableError(
+                f"etcd {receipt.endpoint} contradicts the other members; run `cluster up` on its host"
+            )
 
     async def _confirm_leader(self) -> tuple[str, int]:
-        """Return an endpoint whose leader has a quorum, and the Raft term.
+        """Return an endpoint that has the majority's last receipt and a leader with a quorum, and the Raft term.
 
         A member forwards writes to its leader and, if that one is lost, waits 7 seconds. Reads fail over sooner.
         """
-        endpoint, response = await self._post_hedged("kv/range", {"key": _encode_bytes(_RESERVED_KEY)})
-        return endpoint, int(response["header"]["raft_term"])
+        response = await self._post_hedged("kv/range", _RECEIPT_REQUEST)
+        return response.endpoint, int(response.message["header"]["raft_term"])
 
     async def _read_range(self, start: bytes, end: bytes, limit: int | None = None) -> list[Entry]:
         """Read in pages, all at the first page's revision."""
         entries: list[Entry] = []
         page_size = min(limit or _PAGE_ENTRY_COUNT, _PAGE_ENTRY_COUNT)
-        request: _Message = {"key": _encode_bytes(start), "range_end": _encode_bytes(end), "limit": page_size}
+        request: Message = {"key": _encode_bytes(start), "range_end": _encode_bytes(end), "limit": page_size}
         while True:
             try:
-                _, response = await self._post_hedged("kv/range", request)
+                response = await self._post_hedged("kv/range", request)
             except _ResponseTooLargeError:
                 request["limit"] = max(1, request["limit"] // 4)
                 continue
             entries += (
                 Entry(b64decode(item["key"]).decode(), b64decode(item.get("value", "")), int(item["mod_revision"]))
-                for item in response.get("kvs", ())
+                for item in response.message.get("kvs", ())
             )
-            if not response.get("more") or (limit and len(entries) >= limit):
+            if not response.message.get("more") or (limit and len(entries) >= limit):
                 return entries[:limit]
             request["key"] = _encode_bytes(entries[-1].key.encode() + b"\0")
-            request.setdefault("revision", response["header"]["revision"])
+            request.setdefault("revision", str(response.revision))
 
-    async def _post_hedged(self, path: str, request: _Message) -> tuple[str, _Message]:
-        """Return the first endpoint that answers, and its response."""
+    async def _post_hedged(self, path: str, request: Message) -> MemberResponse:
+        return (await self._collect_responses(path, request))[-1]
+
+    async def _collect_responses(
+        self, path: str, request: Message, known_responses: Sequence[MemberResponse] = ()
+    ) -> list[MemberResponse]:
+        """Return the equal responses of a majority to a read, oldest first, or the first one to a lease request."""
         if self._is_closed:
             raise UnavailableError("the etcd store is closed")
-        endpoints = list(self._endpoints)
-        start_events = [asyncio.Event() for _ in endpoints]
-        errors: dict[str, UnavailableError] = {}
+        member_count = len(self._endpoints) if path == "kv/range" else 1
+        responses = list(known_responses)
+        states = {each.endpoint: f"etcd {each.endpoint}: answered" for each in responses}
+        unused_endpoints = iter([each for each in self._endpoints if each not in states])
+        results: asyncio.Queue[MemberResponse | Exception] = asyncio.Queue()
+        tasks: dict[tuple[str, int], asyncio.Task[None]] = {}
 
-        async def post_until_answered(index: int) -> tuple[str, _Message]:
-            if index > 0:
-                await start_events[index].wait()
-            start_next = start_events[(index + 1) % len(endpoints)].set
-            timer = asyncio.get_running_loop().call_later(_HEDGE_DELAY_SECONDS, start_next)
-            try:
-                while True:
-                    try:
-                        return endpoints[index], await self._post(endpoints[index], path, request)
-                    except UnavailableError as error:
-                        errors[endpoints[index]] = error
-                        start_next()
-                        await asyncio.sleep(_RETRY_DELAY_SECONDS)
-            finally:
-                timer.cancel()
+        async def post_until_answered(endpoint: str, revision: int) -> None:
+            while True:
+                try:
+                    return results.put_nowait(await self._query_member(endpoint, path, request, revision))
+                except UnavailableError as error:
+                    states[endpoint] = str(error)
+                    start_next_endpoint()
+                    await asyncio.sleep(_RETRY_DELAY_SECONDS)
+                except Exception as error:
+                    return results.put_nowait(error)
 
-        tasks = [asyncio.create_task(post_until_answered(index)) for index in range(len(endpoints))]
+        def start_next_endpoint() -> None:
+            if endpoint := next(unused_endpoints, None):
+                states[endpoint] = f"etcd {endpoint}: no response"
+                tasks[endpoint, 0] = asyncio.create_task(post_until_answered(endpoint, 0))
+
+        for _ in range(member_count // 2 + 1 - len(responses)):
+            start_next_endpoint()
+        call_later = asyncio.get_running_loop().call_later
+        timers = [
+            call_later(index * _HEDGE_DELAY_SECONDS, start_next_endpoint) for index in range(1, len(self._endpoints))
+        ]
         try:
-            done, _ = await asyncio.wait(tasks, timeout=REQUEST_TIMEOUT_SECONDS, return_when=asyncio.FIRST_COMPLETED)
+            async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
+                while not (majority := find_majority(responses, member_count)):
+                    for read in list_missing_reads(responses) - tasks.keys():
+                        tasks[read] = asyncio.create_task(post_until_answered(*read))
+                    if len(responses) == len(known_responses) + len(tasks):
+                        start_next_endpoint()
+                    if isinstance(result := await results.get(), Exception):
+                        raise result
+                    responses.append(result)
+                    states[result.endpoint] = f"etcd {result.endpoint}: answered"
+        except TimeoutError:
+            raise UnavailableError(
+                f"no majority of the etcd members returned the same response within {REQUEST_TIMEOUT_SECONDS:g} "
+                f"seconds ({'; '.join(states.values())})"
+            ) from None
         finally:
-            for task in tasks:
+            for timer in timers:
+                timer.cancel()
+            for task in tasks.values():
                 task.cancel()
-            await asyncio.gather(*tasks, return_exceptions=True)
-        if not done:
-            details = "; ".join(str(errors.get(endpoint, f"etcd {endpoint}: no response")) for endpoint in endpoints)
-            raise UnavailableError(f"no etcd member answered within {REQUEST_TIMEOUT_SECONDS:g} seconds ({details})")
-        endpoint, response = done.pop().result()
-        self._endpoints.rotate(-self._endpoints.index(endpoint))
-        return endpoint, response
+            await asyncio.gather(*tasks.values(), return_exceptions=True)
+        self._endpoints.sort(key=lambda endpoint: all(each.endpoint != endpoint for each in majority))
+        return majority
 
-    async def _post(self, endpoint: str, path: str, request: _Message) -> _Message:
+    async def _query_member(self, endpoint: str, path: str, request: Message, revision: int) -> MemberResponse:
+        """A positive `revision` is the one to read."""
+        request = request | {"revision": str(revision)} if revision else request
+        response = await self._post(endpoint, path, request)
+        revision = int(request.get("revision") or response.get("header", {}).get("revision", 0))
+        return MemberResponse(endpoint, revision, response)
+
+    async def _post(self, endpoint: str, path: str, request: Message) -> Message:
         """The request outlives a cancelled caller, until its response or its timeout.
 
         Cancelling it would close its connection. If a TLS handshake has just ended, uvloop then writes to the closed
@@ -197,13 +249,13 @@ class EtcdStore:
         await asyncio.wait([task])
         return task.result()
 
-    async def _send_request(self, endpoint: str, path: str, request: _Message) -> _Message:
+    async def _send_request(self, endpoint: str, path: str, request: Message) -> Message:
         """Send `request` once. Return an empty response if it had no effect because its lease does not exist."""
         request_body = msgspec.json.encode(request)
         try:
             async with self._get_session().post(f"https://{endpoint}/v3/{path}", data=request_body) as http_response:
                 response_body = await http_response.read()
-            response: _Message = msgspec.json.decode(response_body)
+            response: Message = msgspec.json.decode(response_body)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             message = str(error) or type(error).__name__
             if "ALERT_PROTOCOL_VERSION" in message:
@@ -238,7 +290,7 @@ class EtcdStore:
         return self._session
 
 
-async def _close_session_after(session: aiohttp.ClientSession, requests: set[asyncio.Task[_Message]]) -> None:
+async def _close_session_after(session: aiohttp.ClientSession, requests: set[asyncio.Task[Message]]) -> None:
     await asyncio.wait(requests)
     await session.close()
 
