@@ -97,3 +97,32 @@ def test_majority_needs_distinct_endpoints_and_one_revision_for_later_pages():
     assert not find_majority([MemberResponse("a", 1, {}), MemberResponse("a", 2, {})], 3)
     assert find_majority([MemberResponse("a", 1, {}), MemberResponse("b", 2, {})], 3)
     assert not find_majority([MemberResponse("a", 1, {"more": True}), MemberResponse("b", 2, {"more": True})], 3)
+
+
+def test_lease_that_only_one_member_lacks_is_no_refusal(majority, monkeypatch):
+    post_request = EtcdStore._post
+
+    async def report_missing_lease(store, endpoint, path, request):
+        response = await post_request(store, endpoint, path, request)
+        return {} if path == "kv/txn" else response
+
+    lease = majority.run_with_store(lambda store: store.grant_lease(3600))
+    monkeypatch.setattr(EtcdStore, "_post", report_missing_lease)
+    with pytest.raises(UnavailableError, match="contradicts the other members"):
+        majority.run_with_store(lambda store: store.transact({}, {"applied": b""}, lease))
+
+
+def test_keys_of_a_lease_that_only_the_leader_lacks_are_deleted(majority, monkeypatch):
+    post_request = EtcdStore._post
+
+    async def renew_missing_lease(store, endpoint, path, request):
+        return await post_request(store, endpoint, path, {"ID": "1"} if path == "lease/keepalive" else request)
+
+    async def check_store(store):
+        lease = await store.grant_lease(3600)
+        assert await store.transact({}, {"leased": b""}, lease)
+        assert not await store.renew_lease(lease)
+        assert await store.get("leased") is None
+
+    monkeypatch.setattr(EtcdStore, "_post", renew_missing_lease)
+    majority.run_with_store(check_store)

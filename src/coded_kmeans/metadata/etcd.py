@@ -86,6 +86,8 @@ class EtcdStore:
             request[branch] += [{"request_put": receipt}, {"request_range": _RECEIPT_REQUEST}]
         endpoint, _ = await self._confirm_leader()
         if not (response := await self._post(endpoint, "kv/txn", request)):
+            if lease is not None and await self.renew_lease(lease):
+                raise _create_divergence_error(endpoint)
             return None
         revision = int(response["header"]["revision"])
         await self._confirm_receipt(MemberResponse(endpoint, revision, response["responses"][-1]["response_range"]))
@@ -104,7 +106,11 @@ class EtcdStore:
             response = (await self._post_hedged("lease/keepalive", {"ID": str(lease)})).message
             previous_term, (_, term) = term, await self._confirm_leader()
             if int(response["result"]["header"]["raft_term"]) == previous_term == term:
-                return int(response["result"].get("TTL", 0)) > 0
+                break
+        if int(response["result"].get("TTL", 0)) > 0:
+            return True
+        await self.revoke_lease(lease)  # A divergent leader never expires a lease that only the other members have.
+        return False
 
     async def revoke_lease(self, lease: int) -> None:
         await self._confirm_leader()
@@ -134,9 +140,7 @@ class EtcdStore:
     async def _confirm_receipt(self, receipt: MemberResponse) -> None:
         request = _RECEIPT_REQUEST | {"revision": str(receipt.revision)}
         if receipt not in await self._collect_responses("kv/range", request, [receipt]):
-            raise UnavailableError(
-                f"etcd {receipt.endpoint} contradicts the other members; run `cluster up` on its host"
-            )
+            raise _create_divergence_error(receipt.endpoint)
 
     async def _confirm_leader(self) -> tuple[str, int]:
         """Return an endpoint that has the majority's last receipt and a leader with a quorum, and the Raft term.
@@ -167,7 +171,7 @@ class EtcdStore:
             request.setdefault("revision", str(response.revision))
 
     async def _post_hedged(self, path: str, request: Message) -> MemberResponse:
-        return (await self._collect_responses(path, request))[-1]
+        return (await self._collect_responses(path, request))[0]
 
     async def _collect_responses(
         self, path: str, request: Message, known_responses: Sequence[MemberResponse] = ()
@@ -293,6 +297,10 @@ class EtcdStore:
 async def _close_session_after(session: aiohttp.ClientSession, requests: set[asyncio.Task[Message]]) -> None:
     await asyncio.wait(requests)
     await session.close()
+
+
+def _create_divergence_error(endpoint: str) -> UnavailableError:
+    return UnavailableError(f"etcd {endpoint} contradicts the other members; run `cluster up` on each member's host")
 
 
 def _encode_bytes(data: bytes) -> str:
