@@ -10,10 +10,19 @@ State: partly fixed. Harm: lost data.
   contents. That happened in 5 of 5 runs with etcd alone.
 - **Fix:** `cluster up` compares each local member's newest 256 keys with those of a quorum of the others: from its files before it starts or if it answers no read, and otherwise
   by a read at one revision. A member that contradicts them rejoins empty.
-  A third member that was only paused or cut off returns without `cluster up`. Until that is run, the audit log depended on the member that answered, in 1 of 1 runs.
+  A third member that was only paused or cut off returns without `cluster up`, and the audit log then depended on the member that answered. So a coordinator now accepts a read
+  only if a majority of the members returns the same contents. Each transaction writes a random receipt, and its outcome counts once a majority has that receipt. A lease that the
+  leader lacks is revoked on all members. No verdict is stored, so a repaired member counts again at once.
+  With etcd alone and a paused third member, the old client read wrong keys in 16 of 16 runs, and the new one in none. Its probe reported exactly that member in all 16.
+- **Given up:** The third member is not repaired until `cluster up` runs on its host, so one more failed member stops the store: of two members that disagree, neither can be preferred.
+  If it had been the leader, two leaders can share a term. Transactions timed out in 1 of 3 such runs.
+  Predicted only: a member that copies its state from it makes its history the majority's, which is a second rollback and loses the other history's audit entries.
   The first quorum cannot be refused: its two disks have the same bytes as after three successive crashes without a rollback, from which the store must recover.
   etcd's periodic corruption check was not tried, because its alarm stops the writes of all members.
-- **Cost:** Each comparison makes the members sort their keys. Not timed for a large store. If a quorum of the others runs without a leader, a member starts up to 60 s later.
+- **Cost:** A coordinator must reach a majority of the members, where one was enough. With all on one core, the median read took 3.1 to 3.9 ms instead of 1.5 to 1.8, and a
+  transaction 9 to 11 ms instead of 5 to 6. The failover from a paused leader stayed below 2 s. A failed transaction now writes a revision.
+  Each comparison of `cluster up` makes the members sort their keys. Not timed for a large store. If a quorum of the others runs without a leader, a member starts up to 60 s later.
   The comparison of files misses a short lost history whose revisions the store has since overwritten.
 - **Test:** `tests/cluster/test_etcd_identity.py::test_member_with_entries_that_the_others_have_lost_rejoins_empty` failed before the fix, and passes. So does the reproduction script.
+  In `tests/metadata/test_etcd_majority.py`, 13 tests failed before the change of the client, and pass.
   `tests/known_issues/test_etcd.py` shows the remainder, and is expected to fail.
