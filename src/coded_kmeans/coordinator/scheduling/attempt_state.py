@@ -38,6 +38,8 @@ PAUSED_STALL_SECONDS = 60.0
 """The same when a silent member may still resume and deliver what the others are waiting for."""
 BROKEN_LINK_STALL_SECONDS = 4.0
 """Replaces STALL_SECONDS if the attempt includes both ends of a broken link, and a new one would not."""
+REPEATED_VALIDATION_DEGRADED_SECONDS = 2.0
+"""How long a validation that has failed a check before waits for a silent member which an omitted one could replace."""
 DEGRADED_DECAY_RATE = 0.5
 """An attempt whose own members lack a quorum for under a third of the time is kept."""
 TAKEOVER_SECONDS = 1.5
@@ -115,6 +117,8 @@ class AttemptState:
         self.finished = self.failed = 0
         self.awaits_centers = isinstance(plan.task, AssignTask) and plan.task.centers is None
         self.has_avoidable_link = False
+        is_repeated_validation = isinstance(plan.task, ValidateTask) and plan.follows_failure
+        self._degraded_limit = REPEATED_VALIDATION_DEGRADED_SECONDS if is_repeated_validation else STALL_SECONDS
         self._ticked_at = now
         self._progress = -1
         self._timeout_fraction = self._degraded_seconds = self._collection_seconds = 0.0
@@ -165,7 +169,7 @@ class AttemptState:
         if self._has_lost_surplus_sender(live & tick.timely):
             return [Failure("lost", f"a sender of a repair in group {self._plan.group_index} stopped responding")]
         self._advance_timeouts(tick, elapsed_seconds, live)
-        if self._timeout_fraction > 1 or self._degraded_seconds > self._timeout_factor * STALL_SECONDS:
+        if self._timeout_fraction > 1 or self._degraded_seconds > self._timeout_factor * self._degraded_limit:
             disconnects = map(Disconnect, iterate_mask(responsive & ~build_mask(tick.progress)))
             return [*disconnects, self._describe_stall(responsive)]
         self._arbiter.load.live, self._arbiter.load.timely = live, tick.timely
