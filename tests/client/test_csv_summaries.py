@@ -1,12 +1,13 @@
 """Summary lines and footers are refused, and ordinary exports are not."""
 
+import tracemalloc
 from functools import partial
 
 import numpy as np
 import pytest
 
 from coded_kmeans import InvalidInputError
-from coded_kmeans.client.sources import csv_footers, csv_records, csv_sections
+from coded_kmeans.client.sources import csv_footers, csv_nulls, csv_records, csv_sections
 from coded_kmeans.client.sources.source_files import open_sources
 
 ROWS = np.random.default_rng(5).lognormal(3, 1, (60, 2)).round(2)
@@ -460,3 +461,14 @@ def test_dependent_features_with_nulls_are_read(tmp_path, seed, null_fraction):
     rows = 100 + generator.normal(0, 0.2, (60, 1)).cumsum(axis=0) + np.arange(32)
     rows[generator.random(rows.shape) < null_fraction] = np.nan
     assert count_rows(tmp_path, [format_rows(rows, "T{}")], WIDE_HEADER) == 60
+
+
+def test_memory_for_the_estimates_of_nulls_is_linear_in_the_features():
+    rows = np.random.default_rng(0).normal(size=(100, 1)) + np.arange(2048)
+    expected, rows[0, -1] = rows[0, -1], np.nan
+    tracemalloc.start()
+    try:
+        assert csv_nulls.fill_dependent_nulls(rows, rows)[0, -1] == pytest.approx(expected)
+        assert tracemalloc.get_traced_memory()[1] < 10 * rows.nbytes
+    finally:
+        tracemalloc.stop()

@@ -295,3 +295,10 @@ def test_pzstd_file_that_ends_in_the_header_of_a_frame_is_refused(tmp_path):
         path.write_bytes(first_frame + second_frame[:byte_count])
         with pytest.raises(InvalidInputError, match=r"(?i)truncated"):
             list(open_sources(path, ["x", "y"])[0].read_chunks(10))
+
+
+@pytest.mark.parametrize("name", ["Händler", "Größe", "ä°"])
+def test_repeated_numeric_header_in_another_encoding_is_refused(tmp_path, name):
+    (path := tmp_path / "a.csv").write_text(2 * f"{name},0,1\na,4,7\nb,5,9\n", encoding="cp1252")
+    with pytest.raises(InvalidInputError, match=r"row 2 .*repeats the header"):
+        list(open_sources(path, ["0", "1"])[0].read_chunks(100))

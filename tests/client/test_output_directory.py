@@ -19,6 +19,7 @@ import pytest
 
 from coded_kmeans import CodedKMeansError, Result
 from coded_kmeans.client.output_directory import LOCK_FILE_NAME
+from coded_kmeans.client.result import replace_result_files
 from tests.cli.support import CommandRunner, write_inputs
 from tests.client.test_result import create_result
 from tests.support.guides import ROOT
@@ -162,3 +163,17 @@ def test_download_deletes_only_a_label_table_of_a_job(tmp_path, has_earlier_resu
     pq.write_table(pa.table({"cluster_label": [1]}, metadata=metadata), tmp_path / "labels.parquet")
     result.save(tmp_path)
     assert (tmp_path / "labels.parquet").exists() == (metadata is None)
+
+
+def test_label_table_with_a_damaged_footer_blocks_no_download(tmp_path):
+    (tmp_path / "labels.parquet").write_bytes(b"PAR1" + b"\xff" * 16 + (16).to_bytes(4, "little") + b"PAR1")
+    create_result([], {"rows": [1]}).save(tmp_path)
+    assert list_files(tmp_path) == sorted([*RESULT_FILES, "labels.parquet"])
+
+
+def test_local_result_keeps_a_label_table_of_no_download(tmp_path):
+    pq.write_table(pa.table({"x": [1]}, metadata={"job_id": "0"}), tmp_path / "labels.parquet")
+    result = create_result([])
+    with replace_result_files(tmp_path, result.parameters, 1, result.cluster_centers_, result.quantized_centers):
+        pass
+    assert (tmp_path / "labels.parquet").exists()

@@ -260,7 +260,7 @@ def replace_result_files(
         arrays[INPUT_UNIT_CENTERS_NAME] = invert_transforms(centers, parameters.transforms)
     with (
         report_write_errors(directory),
-        replace_files(directory, lambda: _list_previous_names(directory), cancellation) as files,
+        replace_files(directory, lambda: _list_previous_names(directory, "uploads" in details), cancellation) as files,
     ):
         yield files
         for name, array in arrays.items():
@@ -280,19 +280,22 @@ def _is_label_table(path: Path) -> bool:
     try:
         with path.open("rb") as file:
             return b"job_id" in (pq.read_schema(file).metadata or {})
-    except pa.ArrowInvalid:
+    except (pa.ArrowException, OSError) as error:
+        if getattr(error, "errno", None):  # pyarrow's OSError for a damaged footer has none.
+            raise
         return False
 
 
-def _list_previous_names(directory: Path) -> list[str]:
+def _list_previous_names(directory: Path, is_download: bool) -> list[str]:
     """Return the files of the result in `directory` that the next one may lack. The user's own files must stay."""
-    names = [INPUT_UNIT_CENTERS_NAME, *([LABEL_TABLE_NAME] if _is_label_table(directory / LABEL_TABLE_NAME) else [])]
+    table_names = [LABEL_TABLE_NAME] if _is_label_table(directory / LABEL_TABLE_NAME) else []
+    names = [INPUT_UNIT_CENTERS_NAME, *(table_names if is_download else [])]
     try:
         summary = read_summary(directory)
     except InvalidInputError:
         return names
     if summary.uploads:
-        return [*names, LABELS_NAME]
+        return [*names, LABELS_NAME, *table_names]
     for path in directory.glob(f"{LABEL_DIRECTORY_NAME}/*.npy"):
         if summary.iteration and (summary.label_files is None or escape_file_name(path.name) in summary.label_files):
             names.append(str(path.relative_to(directory)))

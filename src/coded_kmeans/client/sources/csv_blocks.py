@@ -41,6 +41,12 @@ class ParsedBlock(NamedTuple):
     """How many of the last rows have only empty fields. Only a file of centers keeps such rows."""
 
 
+def _create_name_pattern(name: str) -> str:
+    """Return a pattern for the bytes of a header's field. U+FFFD in `name` stands for bytes that are not UTF-8."""
+    parts = ("".join(rf"\x{byte:02x}" for byte in part.encode()) for part in name.split("\ufffd"))
+    return r'(\xef\xbb\xbf)?[ "]*' + r"[\x80-\xff]{1,3}".join(parts) + '[ "]*'
+
+
 class BlockParser:
     def __init__(
         self,
@@ -139,10 +145,7 @@ class BlockParser:
             may_be_record and (self._context.allow_totals or not self._context.has_options)
         ):
             return
-        fields = [
-            r'(\xef\xbb\xbf)?[ "]*' + "".join(rf"\x{byte:02x}" for byte in name.encode()) + '[ "]*'
-            for name in self._header.names
-        ]
+        fields = list(map(_create_name_pattern, self._header.names))
         if match_fields(pa.array([data]), rf"(^|[\r\n]){'.'.join(fields)}[\r\n]").any():
             columns = zip(self._parse_records(data, []).columns, fields, strict=True)
             is_header = np.all([match_fields(column, f"^{field}$") for column, field in columns], axis=0)

@@ -7,13 +7,20 @@ FITTED_ROW_COUNT = 256
 MINIMUM_PAIR_COUNT = 5
 MINIMUM_SQUARED_CORRELATION = 0.9
 MAXIMUM_PREDICTOR_COUNT = 8
+COMPARED_FEATURE_COUNT = 256
+"""Features are compared in consecutive ranges of this length, because each pair costs time and memory."""
 
 
-@np.errstate(all="ignore")
 def fill_dependent_nulls(rows: NDArray[np.float64], records: NDArray[np.float64]) -> NDArray[np.float64]:
     """Replace each null of `rows` by a linear function of another feature, if they correlate strongly in `records`."""
     if not (is_null := np.isnan(rows)).any() or (is_null == is_null[:, :1]).all():
         return rows
+    starts = range(COMPARED_FEATURE_COUNT, rows.shape[1], COMPARED_FEATURE_COUNT)
+    return np.hstack(list(map(_fill_feature_range, np.hsplit(rows, starts), np.hsplit(records, starts))))
+
+
+@np.errstate(all="ignore")
+def _fill_feature_range(rows: NDArray[np.float64], records: NDArray[np.float64]) -> NDArray[np.float64]:
     records = records[:: max(1, len(records) // FITTED_ROW_COUNT)]
     origins, weights = np.fmin.reduce(records), np.isfinite(records).astype(float)
     values = np.where(weights, records - origins, 0)
