@@ -516,7 +516,7 @@ def test_withdrawal_of_another_holder_refuses_no_new_name_after_the_loss_of_the_
 
 
 def test_withdrawn_rows_are_refused_if_an_unconfirmed_seal_is_undone(cluster, monkeypatch):
-    job_id, get_status, stale_states = cluster.create_job(), AsyncClient.get_status, ["paused"]
+    job_id, get_status, stale_states = cluster.create_job(name="unsealed"), AsyncClient.get_status, ["paused"]
     cluster.clients["a"].withdraw_upload(job_id, "rows")
 
     async def get_stale_status(*arguments, **options):

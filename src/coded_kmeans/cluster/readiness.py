@@ -62,7 +62,7 @@ def wait_for_workers(
         else:
             expected_workers = status.worker_indexes if expected_workers is None else expected_workers
             expected_workers -= {workers_by_key[each] for each in status.revocation_ids if each in workers_by_key}
-            if all(margin >= 0 for margin in status.quorum_margins):
+            if expired_workers and min(status.quorum_margins) >= 0:
                 expected_workers.difference_update(expired_workers)
             if not (pending_workers := sorted(expected_workers.difference(status.ready_workers))):
                 return status
