@@ -7,6 +7,7 @@ import pytest
 from coded_kmeans.api.objects import is_staged_name
 from coded_kmeans.api.records import compute_upload_id
 from coded_kmeans.coordinator.maintenance.jobs import BLOCKED_TIMEOUT_SECONDS
+from coded_kmeans.coordinator.recovery.reconciler import Reconciler
 from coded_kmeans.errors import RefusedError, UnavailableError
 from tests.simulation.recovery import start_recovery_cluster
 from tests.simulation.test_validating_uploads import delay_validation
@@ -110,7 +111,8 @@ def test_spare_without_its_volume_is_the_last_choice():
         assert cluster.call("admin", "replace_worker", 0).spare_workers == (6,)
 
 
-def test_former_spare_without_its_volume_stays_trusted():
+def test_former_spare_without_its_volume_stays_trusted(monkeypatch):
+    monkeypatch.setattr(Reconciler, "_list_awaited_workers", lambda *_: [])  # It would prevent the reconciliation.
     with start_recovery_cluster(group_size=4, spare_count=2) as cluster, ExitStack() as volumes:
         with cluster.stop_machines([cluster.workers[index] for index in (0, 1, 3)]):
             cluster.advance_time(5)

@@ -159,3 +159,31 @@ def test_records_of_only_one_returning_worker_cause_no_endless_reconciliation(ch
             cluster.call("admin", "delete_job", other_id)
             cluster.advance_time(5)
             assert cluster.read_record(GENERATION_KEY, Generation).unverified_workers == ()
+
+
+def assert_former_members_form_no_quorum(is_wiped):
+    with start_recovery_cluster(group_size=4, spare_count=2) as cluster:
+        saved = cluster.empty_store if is_wiped else cluster.save_store()
+        former_quorum, new_quorum = ([cluster.workers[index] for index in each] for each in ((0, 1, 3), (2, 4, 5)))
+        with cluster.stop_machines(former_quorum):
+            cluster.advance_time(5)
+            with pytest.raises(UnavailableError):
+                cluster.call("admin", "replace_worker", 0)
+            cluster.call("admin", "replace_worker", 1)
+            cluster.finish_job(job_id := cluster.create_job(), "a")
+            for machine in new_quorum:
+                machine.kill()
+            cluster.restart_coordinators(saved)
+        cluster.advance_time(10)
+        with pytest.raises(UnavailableError, match=r"absent workers \[2, 4, 5\]"):
+            cluster.get_status(job_id)
+        new_quorum[1].start()
+        cluster.advance_time(10)
+        assert cluster.read_groups() == ((4, 5, 2, 3),)
+        for machine in new_quorum[::2]:
+            machine.start()
+        cluster.assert_result(job_id, "a")
+
+
+def test_replaced_workers_do_not_recover_the_store_alone():
+    assert_former_members_form_no_quorum(is_wiped=True)

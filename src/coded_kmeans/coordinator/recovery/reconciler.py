@@ -51,11 +51,21 @@ class Reconciler:
         self._context, self._table = context, table
         self._reader = RecordReader(context.registry)
         self._placements: dict[RecordVersion, Placement] = {}
+        self.awaited_workers: list[int] = []
+        """Those whose absence ended the latest reconciliation, although each group had a quorum."""
         self.activation_epoch: object = None
         """The view's epoch in which this coordinator last activated a generation."""
 
     def _has_quorums(self, workers: int, placement: Placement | None = None) -> bool:
         return min(self._context.count_members(workers, placement)) >= self._context.cluster.group.quorum
+
+    def _list_awaited_workers(self, reporting: int, placement: Placement) -> list[int]:
+        """Return the absent spares and members if they alone could have confirmed a later placement."""
+        for members in placement.groups:
+            absent = [index for index in (*members, *placement.spare_workers) if not reporting >> index & 1]
+            if len(absent) >= self._context.cluster.group.quorum:
+                return sorted(absent)
+        return []
 
     async def can_reconcile(self, reporting: int) -> bool:
         """Return whether the mask has Q members of each group, in the store's placement or in one that may win."""
@@ -195,6 +205,10 @@ class Reconciler:
         await view.refresh()
         if view.placement != placement:
             return None
+        is_new_cluster = not any(self._table.iterate_generations())
+        self.awaited_workers = [] if is_new_cluster else self._list_awaited_workers(reporting, placement)
+        if self.awaited_workers:
+            raise UnavailableError(f"workers {self.awaited_workers} may hold a later placement")
         if is_outdated:
             await self._remove_unconfirmed_jobs(masks, fence)
         merged_jobs: Writes = {}

@@ -160,6 +160,8 @@ class Recovery:
             count = report_count if state == "active" else context.cluster.group.quorum
             reason = self._describe_missing_reports(self._get_connected_workers(), count)
             if reason or state != "active" or self._loop.time() > deadline:
+                if not reason and state != "active" and (workers := self._reconciler.awaited_workers):
+                    reason = f"the absent workers {workers} may have replaced others; start them, if necessary empty"
                 reason = reason or self._describe_missing_reports(self._collect_reports(), count) or "in progress"
                 raise UnavailableError(
                     f"the coordinator is reconciling the metadata with the workers' records: {reason}"
@@ -267,7 +269,7 @@ class Recovery:
     def is_in_progress(self) -> bool:
         """Whether requests are unavailable now, but will become available without further workers or a restore."""
         view = self._context.view
-        if view.is_reconciled or view.generation.state == "restoring":
+        if view.is_reconciled or view.generation.state == "restoring" or self._reconciler.awaited_workers:
             return False
         return not self._describe_missing_reports(self._get_connected_workers(), self._context.cluster.group.quorum)
 
