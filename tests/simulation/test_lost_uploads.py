@@ -66,3 +66,25 @@ def test_receipt_waits_until_the_shares_survive_another_loss(is_sealed):
         cluster.advance_time(60)
         cluster.upload_rows(job_id, "a")
         cluster.finish_job(job_id, "a")
+
+
+def test_receipt_counts_no_share_of_a_silent_worker():
+    with start_recovery_cluster(group_size=4) as cluster:
+        with cluster.stop_machines(cluster.workers[:1]):
+            job_id = cluster.create_job()
+            cluster.workers[1].loop.pause()
+            cluster.advance_time(5)
+
+        def write_without_rows(name, data, write=cluster.disks[0].write):
+            if "/rows-" in name:
+                raise OSError(errno.EIO, "Input/output error")
+            write(name, data)
+
+        with (
+            mock.patch.object(cluster.disks[0], "write", write_without_rows),
+            pytest.raises(UnavailableError, match=r"awaits a repair.* and 3 are needed"),
+        ):
+            cluster.upload_rows(job_id, "a")
+        cluster.advance_time(60)
+        cluster.upload_rows(job_id, "a")
+        cluster.finish_job(job_id, "a")

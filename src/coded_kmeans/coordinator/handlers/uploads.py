@@ -97,7 +97,7 @@ class UploadService:
         """Any receipt may be the holder's first, so the inventories must allow a repair after S further losses."""
         context = self._context
         required_count = progress.layout.group.minimum_sender_count + context.cluster.fault_threshold
-        members = list(map(build_mask, context.view.placement.groups))
+        members = [build_mask(context.list_usable_workers(index)) for index in range(context.cluster.group_count)]
         for segment in manifest.segments:
             holders = context.registry.location_masks.get(segment.object_name, 0) & members[segment.group_index]
             if holders.bit_count() < required_count and segment.object_name in progress.live_objects:
