@@ -4,7 +4,7 @@ from contextlib import closing, suppress
 
 import pytest
 
-from coded_kmeans.api.records import format_commit_name, format_tombstone_name
+from coded_kmeans.api.records import format_commit_name, format_generation_name, format_tombstone_name
 from coded_kmeans.storage.objects import ObjectStore
 from coded_kmeans.storage.reserve import RESERVE_BYTES, RESERVE_FILE_NAME
 from coded_kmeans.worker.shares import get_reserve_fraction
@@ -63,3 +63,12 @@ def test_disk_without_free_inodes_stores_records_and_keeps_some_for_a_tombstone(
             store.write(format_tombstone_name(JOB_ID), b"data")
             assert store.read(format_commit_name(JOB_ID, 0)) == b"data"
             store.delete(store.list_names())
+
+
+def test_replaced_records_leave_no_reserved_space_to_another_writer(store, tmp_path):
+    for number in range(100):
+        store.write(format_generation_name(number + 1), b"record")
+        fill_disk(tmp_path)
+        store.delete([format_generation_name(number)])
+        fill_disk(tmp_path)
+    assert (tmp_path / RESERVE_FILE_NAME).stat().st_size >= RESERVE_BYTES - 2**14

@@ -157,6 +157,8 @@ class ObjectStore:
         for job_directory in {path.parent for path in paths}:
             with self._directory_lock, suppress(OSError):  # It is not empty, or does not exist.
                 job_directory.rmdir()
+        if self._get_reserve_fraction:
+            self._reserve.reclaim_space()
         if errors:
             raise errors[0]
 
@@ -176,8 +178,7 @@ class ObjectStore:
         """Refill the reserve, and return the space beside it."""
         self._restore_directory()
         if self._get_reserve_fraction:
-            with suppress(OSError):
-                self._reserve.allocate_space()
+            self._reserve.reclaim_space()
         return shutil.disk_usage(self._directory).free
 
     def close(self) -> None:

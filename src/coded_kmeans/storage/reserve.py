@@ -4,11 +4,13 @@ import errno
 import os
 import threading
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 RESERVE_BYTES = 8 * 2**20
 RESERVE_FILE_NAME = "records.reserve"
-_OVERHEAD_BYTES = 2**13
+_BLOCK_BYTES = 2**12
+_OVERHEAD_BYTES = 2 * _BLOCK_BYTES
 """For a file's last block and a new directory."""
 _BYTES_PER_INODE = 2**17
 """An empty file reserves one inode for each such part of the reserved space."""
@@ -34,21 +36,32 @@ class DiskReserve:
             with self._lock, open(os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600), "r+b") as file:
                 for offset in range(0, RESERVE_BYTES, _BYTES_PER_INODE)[self._get_size() // _BYTES_PER_INODE :]:
                     self._get_inode_path(offset).touch(0o600)
-                    os.posix_fallocate(file.fileno(), offset, _BYTES_PER_INODE)
+                    try:
+                        os.posix_fallocate(file.fileno(), offset, _BYTES_PER_INODE)
+                    except OSError:
+                        for start in range(offset, offset + _BYTES_PER_INODE, _BLOCK_BYTES):
+                            os.posix_fallocate(file.fileno(), start, _BLOCK_BYTES)
+
+    def reclaim_space(self) -> None:
+        """Take back what is free now, before another program on a full disk does."""
+        with suppress(OSError):
+            self.allocate_space()
 
     def run_write(self, write: Callable[[], None], byte_count: int, usable_fraction: float) -> None:
         """Call `write`, which needs `byte_count` bytes. At least 1 - `usable_fraction` of the reserve remains."""
         if not usable_fraction:
             self.allocate_space()
         try:
-            return write()
+            write()
+            return
         except OSError as error:
             if not (is_disk_full(error) and usable_fraction):
                 raise
         with self._lock:  # `allocate_space` must not take the released space back.
             while True:  # Another writer may take it.
                 try:
-                    return write()
+                    write()
+                    break
                 except OSError as error:
                     size = self._get_size() - byte_count - _OVERHEAD_BYTES
                     if not is_disk_full(error) or size < (1 - usable_fraction) * RESERVE_BYTES:
@@ -56,3 +69,4 @@ class DiskReserve:
                 os.truncate(self._path, size)
                 for offset in range(size, RESERVE_BYTES, _BYTES_PER_INODE):
                     self._get_inode_path(offset).unlink(missing_ok=True)
+        self.reclaim_space()
