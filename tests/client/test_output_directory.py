@@ -160,7 +160,7 @@ def test_download_deletes_only_a_label_table_of_a_job(tmp_path, has_earlier_resu
     result = create_result([], {"rows": [1]})
     if has_earlier_result:
         result.save(tmp_path)
-    pq.write_table(pa.table({"cluster_label": [1]}, metadata=metadata), tmp_path / "labels.parquet")
+    pq.write_table(pa.table({"x": [1]}, metadata=metadata), tmp_path / "labels.parquet")
     result.save(tmp_path)
     assert (tmp_path / "labels.parquet").exists() == (metadata is None)
 
@@ -177,3 +177,12 @@ def test_local_result_keeps_a_label_table_of_no_download(tmp_path):
     with replace_result_files(tmp_path, result.parameters, 1, result.cluster_centers_, result.quantized_centers):
         pass
     assert (tmp_path / "labels.parquet").exists()
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_download_deletes_the_previous_label_table_without_its_metadata(tmp_path, is_damaged):
+    result, path = create_result([], {"rows": [1]}), tmp_path / "labels.parquet"
+    result.save(tmp_path)
+    path.write_bytes(b"PAR1") if is_damaged else pq.write_table(pa.table({"cluster_label": [1]}), path)
+    result.save(tmp_path)
+    assert list_files(tmp_path) == RESULT_FILES

@@ -558,3 +558,17 @@ def test_failed_stat_of_a_path_raises_a_documented_error(cluster):
     with pytest.raises(CodedKMeansError, match="cannot read the path") as error:
         participate(cluster, "nightly", "x" * 300 + ".csv")
     assert not isinstance(error.value, InvalidInputError)
+
+
+def test_row_that_is_appended_during_the_transfer_is_not_omitted(cluster, tmp_path):
+    (path := tmp_path / "rows.csv").write_text("x,y\n1,2\n30,7\n")
+
+    def append_row(stored_row_count, _):
+        if stored_row_count:
+            with path.open("a") as file:
+                file.write("9,90\n")
+
+    job_id = cluster.create_job(holders="", name="appended")
+    with pytest.raises(InvalidInputError, match="during the upload"):
+        cluster.clients["a"].upload(job_id, path, on_progress=append_row)
+    assert cluster.admin.get_status(job_id).row_count == 0

@@ -5,7 +5,7 @@ import os
 import threading
 import warnings
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
@@ -270,32 +270,32 @@ def replace_result_files(
             file.write(f"{json.dumps(summary | details, indent=2)}\n".encode())
 
 
-def _is_label_table(path: Path) -> bool:
-    """Every release writes the job's id into that table's metadata."""
-    if not path.is_file():
-        return False
+def _list_label_table(directory: Path, has_download: bool) -> list[str]:
+    """Return LABEL_TABLE_NAME unless that file is the user's own. Every release writes `job_id` into its metadata.
+
+    Beside a download, it may also have been damaged, or saved again without that metadata.
+    """
+    if not (path := directory / LABEL_TABLE_NAME).is_file():
+        return []
     import pyarrow as pa
     import pyarrow.parquet as pq
 
-    try:
-        with path.open("rb") as file:
-            return b"job_id" in (pq.read_schema(file).metadata or {})
-    except (pa.ArrowException, OSError) as error:
-        if getattr(error, "errno", None):  # pyarrow's OSError for a damaged footer has none.
-            raise
-        return False
+    is_output = has_download
+    with suppress(pa.ArrowException, OSError), path.open("rb") as file:
+        schema = pq.read_schema(file)
+        is_output = b"job_id" in (schema.metadata or {}) or (has_download and "cluster_label" in schema.names)
+    return [LABEL_TABLE_NAME] if is_output else []
 
 
 def _list_previous_names(directory: Path, is_download: bool) -> list[str]:
     """Return the files of the result in `directory` that the next one may lack. The user's own files must stay."""
-    table_names = [LABEL_TABLE_NAME] if _is_label_table(directory / LABEL_TABLE_NAME) else []
-    names = [INPUT_UNIT_CENTERS_NAME, *(table_names if is_download else [])]
+    names = [INPUT_UNIT_CENTERS_NAME, *(_list_label_table(directory, has_download=False) if is_download else [])]
     try:
         summary = read_summary(directory)
     except InvalidInputError:
         return names
     if summary.uploads:
-        return [*names, LABELS_NAME, *table_names]
+        return [*names, LABELS_NAME, *_list_label_table(directory, has_download=True)]
     for path in directory.glob(f"{LABEL_DIRECTORY_NAME}/*.npy"):
         if summary.iteration and (summary.label_files is None or escape_file_name(path.name) in summary.label_files):
             names.append(str(path.relative_to(directory)))

@@ -5,6 +5,7 @@ import functools
 import hashlib
 import os
 from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -30,7 +31,13 @@ from coded_kmeans.client.callbacks import run_callback
 from coded_kmeans.client.connections.session import ProgressCallback, Session
 from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.client.sources.scanned_rows import ScannedRows, compute_fingerprint, compute_mac
-from coded_kmeans.client.sources.source_files import UploadData, check_column_names, get_default_name, open_job_sources
+from coded_kmeans.client.sources.source_files import (
+    FileSources,
+    UploadData,
+    check_column_names,
+    get_default_name,
+    open_job_sources,
+)
 from coded_kmeans.client.transfer.share_writer import ShareWriter, StoredEncoding
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError, PermissionDeniedError, UnavailableError
 from coded_kmeans.fields.field import Array
@@ -162,6 +169,9 @@ class _Upload:
                         raise
                     encodings = {}  # Workers were replaced. The next plan has the segments that are still stored.
                     continue
+                if isinstance(self._rows.sources, FileSources):  # The last segments may have waited for workers.
+                    with self._report_changed_input(plan):
+                        await asyncio.to_thread(self._rows.sources.check_listing)
                 self._is_submitted = True
                 outcome = await self._wait_for_verdict(
                     CommitUpload(self._request, tuple(filter(None, encodings.values())))
@@ -219,9 +229,14 @@ class _Upload:
         return {key: encoding.create_message() for key, encoding in stored_encodings.items()}
 
     async def _read_segment(self, segment_rows: Iterator[Array], plan: UploadPlan) -> Array | None:
+        with self._report_changed_input(plan):
+            return await asyncio.to_thread(lambda: next(segment_rows, None))
+
+    @contextmanager
+    def _report_changed_input(self, plan: UploadPlan) -> Iterator[None]:
         """InvalidInputError means that nothing was saved, which is unknown once any run has stored every segment."""
         try:
-            return await asyncio.to_thread(lambda: next(segment_rows, None))
+            yield
         except InvalidInputError as error:
             if not self._is_submitted and not all(segment.stored for segment in plan.segments):
                 raise
