@@ -2,7 +2,7 @@
 
 State: fixed. Harm: lost data.
 
-- **Found by:** an independent, model-run test of this release's recovery, in the simulation. It was never released.
+- **Found by:** an independent, model-run test of this release's recovery, on real processes. It was never released.
 - **Symptom:** A succeeded job was unknown after the volumes had returned.
 - **Cause:** [Such a worker does not report](unreadable-records-count-as-reports.md), but it counted as connected. Only an absent spare stayed trusted.
 - **Fix:** It counts as absent.

@@ -2,7 +2,7 @@
 
 State: fixed. Harm: hang or crash.
 
-- **Found by:** an independent, model-run test of this release's recovery, in the simulation. It was never released.
+- **Found by:** an independent, model-run test of this release's recovery, on real processes. It was never released.
 - **Symptom:** With one other worker down, seals and downloads stopped.
 - **Cause:** [The worker could not report](unreadable-records-count-as-reports.md), so it was never verified, and nothing replaced or deleted that file.
 - **Fix:** A coordinator with Q other reports lets an untrusted worker delete the records that it cannot read. It then gets the current ones.

@@ -161,7 +161,7 @@ def test_records_of_only_one_returning_worker_cause_no_endless_reconciliation(ch
             assert cluster.read_record(GENERATION_KEY, Generation).unverified_workers == ()
 
 
-def assert_former_members_form_no_quorum(is_wiped):
+def assert_former_members_form_no_quorum(is_wiped, has_empty_spare=False):
     with start_recovery_cluster(group_size=4, spare_count=2) as cluster:
         saved = cluster.empty_store if is_wiped else cluster.save_store()
         former_quorum, new_quorum = ([cluster.workers[index] for index in each] for each in ((0, 1, 3), (2, 4, 5)))
@@ -173,6 +173,9 @@ def assert_former_members_form_no_quorum(is_wiped):
             cluster.finish_job(job_id := cluster.create_job(), "a")
             for machine in new_quorum:
                 machine.kill()
+            if has_empty_spare:
+                cluster.disks[5].objects.clear()
+                cluster.workers[5].start()
             cluster.restart_coordinators(saved)
         cluster.advance_time(10)
         with pytest.raises(UnavailableError, match=r"absent workers \[2, 4, 5\]"):
@@ -187,3 +190,12 @@ def assert_former_members_form_no_quorum(is_wiped):
 
 def test_replaced_workers_do_not_recover_the_store_alone():
     assert_former_members_form_no_quorum(is_wiped=True)
+
+
+def test_recovery_waits_for_no_revoked_spare():
+    with start_recovery_cluster(group_size=4, spare_count=3) as cluster:
+        job_id, spares = cluster.create_job(), cluster.workers[4:]
+        cluster.call("admin", "add_revocations", [compute_identity_revocation_id(each.identity) for each in spares])
+        with cluster.stop_machines(spares):
+            cluster.restart_coordinators(cluster.empty_store)
+            cluster.finish_job(job_id, "a")

@@ -219,6 +219,8 @@ class UploadService:
         progress = await read_progress(context, staging.upload.job_id)
         if staging not in progress.active_stagings or not progress.job.accepts_uploads:
             return True
+        if await self._find_missing_segments(progress, staging, encodings, indexes):  # It may have waited for the lock.
+            return True
         check_before_cutoff(context, progress.job)
         if staging.state == "storing":
             try:

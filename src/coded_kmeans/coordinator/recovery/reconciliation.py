@@ -161,7 +161,7 @@ class Recovery:
             reason = self._describe_missing_reports(self._get_connected_workers(), count)
             if reason or state != "active" or self._loop.time() > deadline:
                 if not reason and state != "active" and (workers := self._reconciler.awaited_workers):
-                    reason = f"the absent workers {workers} may have replaced others; start them, if necessary empty"
+                    reason = f"the absent workers {workers} may have replaced others; start them with valid keys"
                 reason = reason or self._describe_missing_reports(self._collect_reports(), count) or "in progress"
                 raise UnavailableError(
                     f"the coordinator is reconciling the metadata with the workers' records: {reason}"
