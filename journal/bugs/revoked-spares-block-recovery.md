@@ -1,10 +1,10 @@
-# Revoked spares blocked every reconciliation
+# Revoked spares block a reconciliation
 
-State: fixed. Harm: hang or crash.
+State: open. Harm: hang or crash.
 
-- **Found by:** an independent, model-run test of restores. It was never released.
-- **Symptom:** After 3 spares of a group of 4 were revoked, a restore never ended.
-- **Cause:** [The reconciliation waited](replaced-workers-form-a-quorum.md) for workers that cannot connect.
-- **Fix:** A spare whose identity is revoked does not count. One with only a revoked key needs a new key.
+- **Found by:** an independent, model-run test of restores.
+- **Symptom:** After the keys of 3 spares of a group of 4 were revoked, a restore did not end.
+- **Cause:** [The reconciliation waits](replaced-workers-form-a-quorum.md) for workers that cannot connect. That rule is kept, because it prevents a loss of data.
+- **Fix:** None. The error now asks for valid keys. Omitting spares with a revoked identity was tried and removed: operators revoke a worker's key, and the store does not say whose key that is.
 - **Cost:** None.
-- **Test:** `tests/simulation/test_absent_workers.py::test_recovery_waits_for_no_revoked_spare` failed before the fix, and passes.
+- **Test:** `tests/known_issues/test_replacements.py::test_recovery_waits_for_no_spares_that_are_gone` is expected to fail.

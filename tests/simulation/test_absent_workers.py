@@ -190,12 +190,3 @@ def assert_former_members_form_no_quorum(is_wiped, has_empty_spare=False):
 
 def test_replaced_workers_do_not_recover_the_store_alone():
     assert_former_members_form_no_quorum(is_wiped=True)
-
-
-def test_recovery_waits_for_no_revoked_spare():
-    with start_recovery_cluster(group_size=4, spare_count=3) as cluster:
-        job_id, spares = cluster.create_job(), cluster.workers[4:]
-        cluster.call("admin", "add_revocations", [compute_identity_revocation_id(each.identity) for each in spares])
-        with cluster.stop_machines(spares):
-            cluster.restart_coordinators(cluster.empty_store)
-            cluster.finish_job(job_id, "a")

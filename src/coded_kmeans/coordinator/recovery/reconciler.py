@@ -38,8 +38,6 @@ from coded_kmeans.coordinator.state.cluster.leases import LEASE_SECONDS, RENEWAL
 from coded_kmeans.coordinator.waiting import wait_until
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.mpc.runtime.messages import build_mask
-from coded_kmeans.net.interface import Identity
-from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
 
 logger = logging.getLogger(__name__)
 
@@ -63,13 +61,8 @@ class Reconciler:
 
     def _list_awaited_workers(self, reporting: int, placement: Placement) -> list[int]:
         """Return the absent spares and members if they alone could have confirmed a later placement."""
-        spares = [
-            index
-            for index in placement.spare_workers
-            if compute_identity_revocation_id(Identity("worker", str(index))) not in self._context.view.revocation_ids
-        ]
         for members in placement.groups:
-            absent = [index for index in (*members, *spares) if not reporting >> index & 1]
+            absent = [index for index in (*members, *placement.spare_workers) if not reporting >> index & 1]
             if len(absent) >= self._context.cluster.group.quorum:
                 return sorted(absent)
         return []
