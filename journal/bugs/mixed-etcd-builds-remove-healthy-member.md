@@ -8,3 +8,4 @@ State: fixed. Harm: hang or crash.
 - **Fix:** The comparison ignores the order, and the oldest revision of a truncated list.
 - **Cost:** Up to one transaction's keys fewer are compared.
 - **Test:** `tests/cluster/test_etcd_comparison.py::test_order_of_the_keys_of_one_transaction_is_no_contradiction` failed before the fix, and passes.
+  In the reproduction script, 3 runs of `cluster up` replaced the member 3 times before the fix, and never after it.

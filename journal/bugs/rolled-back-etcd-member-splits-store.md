@@ -14,8 +14,11 @@ State: partly fixed. Harm: lost data.
   only if a majority of the members returns the same contents. Each transaction writes a random receipt, and its outcome counts once a majority has that receipt. A lease that the
   leader lacks is revoked on all members. No verdict is stored, so a repaired member counts again at once.
   With etcd alone and a paused third member, the old client read wrong keys in 16 of 16 runs, and the new one in none. Its probe reported exactly that member in all 16.
+  On a whole cluster, no audit entry vanished after that member's return, also while the others were paused in turn (1 run). With one of them stopped, requests failed as unavailable,
+  where 32 entries had vanished before.
 - **Given up:** The third member is not repaired until `cluster up` runs on its host, so one more failed member stops the store: of two members that disagree, neither can be preferred.
-  If it had been the leader, two leaders can share a term. Transactions timed out in 1 of 3 such runs.
+  If it had been the leader, two leaders can share a term. Transactions timed out in 1 of 3 such runs. A healthy member can then fail the probe too.
+  The first probe reported two members that disagreed as up; an independent, model-run test found that, and both now count as down.
   Predicted only: a member that copies its state from it makes its history the majority's, which is a second rollback and loses the other history's audit entries.
   The first quorum cannot be refused: its two disks have the same bytes as after three successive crashes without a rollback, from which the store must recover.
   etcd's periodic corruption check was not tried, because its alarm stops the writes of all members.

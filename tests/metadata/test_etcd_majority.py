@@ -126,3 +126,8 @@ def test_keys_of_a_lease_that_only_the_leader_lacks_are_deleted(majority, monkey
 
     monkeypatch.setattr(EtcdStore, "_post", renew_missing_lease)
     majority.run_with_store(check_store)
+
+
+def test_probe_prefers_neither_of_two_members_that_disagree(store, endpoints, monkeypatch):
+    monkeypatch.setattr(store, "_endpoints", endpoints[:2])
+    assert not any(run_with_store(store, EtcdStore.probe_members).values())

@@ -125,7 +125,7 @@ class EtcdStore:
         await asyncio.gather(*self._closing_tasks)
 
     async def probe_members(self) -> dict[str, bool]:
-        """Return by endpoint whether it answers a linearizable read, with the majority's contents if there is one."""
+        """Return by endpoint whether it answers a linearizable read. If a majority answers, one must also agree."""
 
         async def read_receipts(reads: Iterable[tuple[str, int]]) -> list[MemberResponse]:
             queries = (self._query_member(each, "kv/range", _RECEIPT_REQUEST, revision) for each, revision in reads)
@@ -133,8 +133,10 @@ class EtcdStore:
             return [result for result in results if isinstance(result, MemberResponse)]
 
         responses = await read_receipts((each, 0) for each in self._endpoints)
-        responses += await read_receipts(list_missing_reads(responses))
-        healthy_endpoints = {each.endpoint for each in find_majority(responses, len(self._endpoints)) or responses}
+        if 2 * len(responses) > len(self._endpoints):
+            responses += await read_receipts(list_missing_reads(responses))
+            responses = find_majority(responses, len(self._endpoints))
+        healthy_endpoints = {each.endpoint for each in responses}
         return {each: each in healthy_endpoints for each in sorted(self._endpoints)}
 
     async def _confirm_receipt(self, receipt: MemberResponse) -> None:
