@@ -7,6 +7,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | State | Bug |
 |---|---|
 | partly fixed | [An old etcd member joined a new store, and stopped or split it](bugs/old-etcd-member-returns.md) |
+| partly fixed | [Replaced workers recovered the store alone, and their new job was lost](bugs/replaced-workers-form-a-quorum.md) |
 | partly fixed | [An etcd member with an earlier disk split the store](bugs/rolled-back-etcd-member-splits-store.md) |
 | partly fixed | [A snapshot's unconfirmed change undid changes that were confirmed after a recovery](bugs/snapshot-revives-unconfirmed-change.md) |
 | fixed | [A bind mount defeated the check of a data volume](bugs/bind-mount-defeats-volume-check.md) |
@@ -43,6 +44,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [An unconfirmed record that waited in a hung disk undid a later receipt](bugs/pending-record-write-undoes-receipt.md) |
 | fixed | [One read error deleted an intact share](bugs/read-error-deletes-share.md) |
 | fixed | [Read errors and a replacement in another group discarded a complete upload](bugs/read-errors-discard-complete-upload.md) |
+| fixed | [A receipt counted the shares of a silent worker](bugs/receipt-counts-silent-worker.md) |
 | fixed | [An upload's first receipt could come while its shares survived no further loss](bugs/receipt-without-redundancy.md) |
 | fixed | [A record that arrived between a worker's report and its fence undid a receipt](bugs/record-arrives-between-report-and-fence.md) |
 | fixed | [A replaced worker completed the old placement's quorum, and a succeeded job was lost](bugs/replaced-worker-completes-quorum.md) |
@@ -75,6 +77,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [Unconfirmed replacements of most members took effect after later receipts](bugs/unconfirmed-replacements-of-most-members-return.md) |
 | fixed | [Two unconfirmed replacements undid a confirmed one](bugs/unconfirmed-replacements-outrank-confirmed.md) |
 | fixed | [An unreadable directory was taken for a loss that permits replacements](bugs/unlistable-directory-permits-replacement.md) |
+| fixed | [Former spares without their volumes lost a confirmed placement](bugs/unmounted-spare-loses-placement.md) |
 | fixed | [An unreadable object counted as held](bugs/unreadable-object-never-repaired.md) |
 | fixed | [A restore while workers could not read their records undid uploads and commits](bugs/unreadable-records-count-as-reports.md) |
 | fixed | [An upload that release 0.2.0 was validating was not resumed after the upgrade](bugs/upgrade-loses-validating-upload.md) |
@@ -141,11 +144,14 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [`reference` depended on the order of more than 128 equally long paths](bugs/reference-depends-on-path-order.md) |
 | fixed | [`reference` missed values that changed between its iterations](bugs/reference-misses-changed-values.md) |
 | fixed | [`reference` could not reproduce a job in which a holder had two uploads](bugs/reference-takes-upload-for-holder.md) |
+| fixed | [A repeated numeric header became a record if a name was not UTF-8](bugs/repeated-header-in-other-encoding.md) |
 | fixed | [A restore undid the extension and the excused holders of a succeeded job](bugs/restore-reverts-extension.md) |
 | fixed | [Storing a lost upload again changed the order of `labels.npy`](bugs/restored-upload-reorders-labels.md) |
 | fixed | [A resumed `participate` counts the old export beside its correction](bugs/resumed-participate-counts-twice.md) |
 | fixed | [A returning holder changes the indexes of a warm start's clusters](bugs/returning-holder-reassigns-clusters.md) |
 | fixed | [`reference` left an earlier run's labels beside new centers](bugs/reused-directory-keeps-stale-labels.md) |
+| fixed | [The previous night's `labels.parquet` stayed if it was damaged or saved again](bugs/rewritten-label-table-stays.md) |
+| fixed | [A row that was appended while the last segments were sent was omitted](bugs/row-appended-during-transfer.md) |
 | fixed | [Masked values from a `RowSource` skip the bounds check and the scaling](bugs/row-source-ignores-masks.md) |
 | fixed | [`score` read `"25,000"` as 25.0](bugs/score-reads-outliers-as-small-amounts.md) |
 | fixed | [k-means++ depends on the holders' names if two sort keys collide](bugs/seeding-key-collision.md) |
@@ -209,6 +215,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 
 | State | Bug |
 |---|---|
+| open | [Revoked spares block a reconciliation](bugs/revoked-spares-block-recovery.md) |
 | given up | [A worker that first connected during a batch could not replace a paused one](bugs/late-worker-cannot-join-attempt.md) |
 | given up | [A pause abandons a batch that omits a worker without masks](bugs/pause-abandons-batch-with-masks.md) |
 | given up | [Workers with heartbeats but no peers can stall a batch](bugs/worker-without-peers-stalls-batch.md) |
@@ -220,6 +227,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [Outputs of abandoned attempts filled the healthy disks](bugs/abandoned-outputs-fill-disks.md) |
 | fixed | [The disk check omitted the results of earlier uploads](bugs/admission-omits-earlier-results.md) |
 | fixed | [Admission omitted the memory of updates and transfers](bugs/admission-omits-memory.md) |
+| fixed | [The disk check omitted the staged shares that other holders had yet to send](bugs/admission-omits-unsent-shares.md) |
 | fixed | [The copy of a batch could exceed the frame limit and the memory of a batch](bugs/batch-copy-exceeds-limits.md) |
 | fixed | [A blocked read defeated `--timeout`, SIGTERM and Ctrl-C](bugs/blocked-read-defeats-timeout.md) |
 | fixed | [Under rotating pauses, a job reported `paused` while a repair waited](bugs/blocking-repair-reports-pause.md) |
@@ -244,6 +252,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [S failed links stopped a job that would finish if S of their workers were dead](bugs/failed-links-defeat-agreement.md) |
 | fixed | [`cluster up --restart` skips all later processes while one cannot start](bugs/failed-restart-blocks-others.md) |
 | fixed | [One etcd member that kept crashing blocked a new store](bugs/failing-proposer-blocks-etcd-bootstrap.md) |
+| fixed | [Repeated requests gave a full disk's reserve to another program](bugs/fences-drain-disk-reserve.md) |
 | fixed | [`fit-centers` stalled on rows that are nearly all zero](bugs/fit-centers-stalls-on-sparse-rows.md) |
 | fixed | [A child that was forked after a `Client` had connected crashed at exit](bugs/forked-child-crashes-at-exit.md) |
 | fixed | [One full disk caused endless repair traffic](bugs/full-disk-repair-loop.md) |
@@ -268,18 +277,22 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A group stayed with a coordinator that reached no quorum of writable disks](bugs/lease-stays-without-writable-quorum.md) |
 | fixed | [After a loss of the metadata, the attempt of a paused coordinator blocked its group](bugs/lost-lease-blocks-group.md) |
 | fixed | [A job stayed paused after a part of a divided update was lost](bugs/lost-update-part-stalls-job.md) |
+| fixed | [With mixed etcd builds, `cluster up` replaced a healthy member](bugs/mixed-etcd-builds-remove-healthy-member.md) |
+| fixed | [The estimates of nulls needed memory in the square of the features](bugs/null-estimates-are-quadratic.md) |
 | fixed | [The totals of earlier passes filled the disks of an admitted job](bugs/obsolete-totals-fill-disks.md) |
 | fixed | [A worker exited at its open-file limit](bugs/open-file-limit-ends-worker.md) |
 | fixed | [A job stopped while an overload kept expiring the leases](bugs/overload-expires-leases.md) |
 | fixed | [`participate` raised `KeyError` after a correction under another name](bugs/participate-key-error-after-correction.md) |
 | fixed | [`participate` raised a bare `OSError` if `stat` failed](bugs/participate-raises-os-error.md) |
 | fixed | [One paused worker blocked the reconciliation, and a hung disk delayed it by 5 s per record](bugs/paused-worker-blocks-reconciliation.md) |
+| fixed | [An upload became complete although its shares were lost while it waited](bugs/queued-upload-loses-shares.md) |
 | fixed | [After a failed check, a hung disk stopped a repair](bugs/repair-counts-hung-sender.md) |
 | fixed | [A replaced SQLite file was corrupted by its predecessor's log](bugs/replaced-file-keeps-old-log.md) |
 | fixed | [A disk without free inodes stored no record](bugs/reserve-lacks-inodes.md) |
 | fixed | [After a coordinator's restart, `replace-worker` demands the deletion of repairable jobs](bugs/restart-demands-deletion-for-replacement.md) |
 | fixed | [A restarting coordinator took the lease back each time, and blocked uploads](bugs/restarting-coordinator-blocks-uploads.md) |
 | fixed | [A restore ended every coordinator if an unsealed job had a discarded upload](bugs/restore-after-discarded-upload.md) |
+| fixed | [One returning worker's records started endless reconciliations](bugs/returning-worker-repeats-reconciliation.md) |
 | fixed | [An `AsyncClient` timed out on a second event loop](bugs/reused-async-client-times-out.md) |
 | fixed | [`cluster up` fails after a worker was revoked](bugs/revoked-worker-prevents-start.md) |
 | fixed | [A metadata command as root left SQLite files that belonged to root](bugs/root-command-leaves-root-sqlite-file.md) |
@@ -289,16 +302,20 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A shared client neither timed out nor replaced stalled tunnels](bugs/shared-client-keeps-stalled-tunnels.md) |
 | fixed | [One slow link delayed the repairs that tasks waited for](bugs/slow-link-blocks-repair.md) |
 | fixed | [Slow, healthy links abandoned attempts](bugs/slow-links-abandon-attempts.md) |
+| fixed | [`replace-worker` chose a spare without a working disk](bugs/spare-with-faulty-disk-is-chosen.md) |
 | fixed | [A partition during a lockstep hop was reported without its links](bugs/stalled-hop-names-no-links.md) |
 | fixed | [Stalled connections to workers were never replaced](bugs/stalled-worker-tunnels-never-replaced.md) |
 | fixed | [The expiry of one coordinator's lease cancelled the other's attempts](bugs/standby-coordinator-pauses-stop-job.md) |
 | fixed | [A round of k-means++, a reseeding or a sort can exceed a small memory budget](bugs/start-task-memory.md) |
+| fixed | [With more than S workers down at a cutoff, concurrent statuses timed out](bugs/statuses-queue-for-a-fence.md) |
 | fixed | [A stopped etcd member showed in neither `/health` nor the metrics](bugs/stopped-etcd-member-has-no-metric.md) |
 | fixed | [After failed checks, a worker with a hung or full disk stopped a task for ever](bugs/sweep-counts-unwritable-worker.md) |
 | fixed | [An unclosed `Client` sometimes aborted at exit](bugs/unclosed-client-aborts-at-exit.md) |
 | fixed | [One undeletable file blocked the deletions after it](bugs/undeletable-file-blocks-deletions.md) |
 | fixed | [10,000 undeletable files blocked the deletion of others](bugs/undeletable-files-fill-request.md) |
 | fixed | [A result of k-means++ that only an absent worker could repair was not recomputed](bugs/unreachable-sample-stalls-job.md) |
+| fixed | [An unreadable sector of an etcd database ended the launcher](bugs/unreadable-etcd-database-ends-launcher.md) |
+| fixed | [One unreadable, obsolete record kept a worker out of the quorum](bugs/unreadable-obsolete-record-costs-a-worker.md) |
 | fixed | [One of many concurrent uploads got no answer for 60 s](bugs/upload-starves-after-conflicts.md) |
 | fixed | [One full or read-only disk stopped a validation](bugs/validation-never-repaired.md) |
 | fixed | [A worker wrote a line that was not JSON to its log](bugs/warning-is-not-logged-as-json.md) |
@@ -323,6 +340,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A quoted field that ended in a backslash turned permitted nulls into errors](bugs/backslash-and-null-are-refused.md) |
 | fixed | [A `Client` failed once the main thread had returned](bugs/client-fails-after-main-thread-returns.md) |
 | fixed | [After a restart, a job past its cutoff had no status while S + 1 workers were down](bugs/cutoff-hides-paused-status.md) |
+| fixed | [A damaged `labels.parquet` blocked every result, and `reference` deleted one of no download](bugs/damaged-label-table-blocks-result.md) |
 | fixed | [After a restart, one group's outage blocked downloads from the other](bugs/decodable-result-unavailable.md) |
 | fixed | [The default name of four Spark parts was too long](bugs/default-name-is-too-long.md) |
 | fixed | [Deleting a replaced job made `participate` exit with status 2](bugs/deleted-job-refuses-replacement.md) |
