@@ -326,6 +326,8 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 
 | State | Bug |
 |---|---|
+| open | [A job that has failed permanently reserves disk for its results](bugs/failed-job-reserves-disk.md) |
+| open | [A local `cluster up` fails beside a worker whose certificate expired while it ran](bugs/worker-expires-while-running.md) |
 | given up | [Repayments that equal the preceding purchases were refused as subtotals](bugs/card-repayment-is-refused.md) |
 | given up | [Memory grows with categorical ids](bugs/categorical-ids-grow-memory.md) |
 | given up | [A feature with only values such as `1` and `1.085` is refused](bugs/exchange-rate-is-refused.md) |

@@ -122,3 +122,5 @@ The upload took 51 s, the job 181 s from the seal to the last download, and a wo
 One run of 45527e3 had the same cluster and pauses, and the main job's defaults: k-means++, the default release rule, 64 clusters, 32 features and 20 iterations, on 80,000 rows
 of 4 holders with seed 2027. It passed that job to `run_local_benchmark`. **All 20 iterations equal the reference**, and no worker restarted. The job took 1,357 s from the seal
 to the last download, of which about 970 s preceded the first commit. A worker needed at most 227 MiB. Other tests ran beside it.
+
+On 15cbc14, the first command with 100,000 rows matched the reference too. It took 550 s and 4,783 worker core-seconds, at a load average of up to 570.

@@ -31,14 +31,13 @@ machine's 32 cores, at load averages of 100 to 570. Every script belongs to a se
 Running so many at once was a mistake. The kernel divided the CPU among process sessions, and `cluster up --detach` starts one per process.
 A script that starts its processes itself therefore got only one share for its whole cluster.
 
-Later fixes are not covered by the table. On dfd57b6, 14 short cases about uploads, disks, inputs and local commands ran again, and passed.
+Later fixes are not covered by the table. On 8a2b1d4, all cases of sections 2 and 5 passed again, and so did 37 of section 1, with the adapted copies.
+The case and the control of `coordinators_preempt_reconciliation` shared four cores, and exceeded a timeout of 1,200 s. The case had measured 6 s for 1 coordinator and 8 s for 5.
 On the earlier 198affe, 109 cases passed at their first run, `large_seal_closes_worker_links` passed in 1,235 s, and no control ran.
 
 ## Leads
 
-- In four runs with 48 concurrent uploads and a coordinator that lacked CPU, a `CommitUpload` got no answer for 60 s, once after only about 800 uploads.
-  The client reported an unknown outcome. The suspected cause was read, not measured: `_submit_segments` can lose its conditional write to an
-  acknowledgement, and then queues for the lock again, without a deadline. That function is the same in 94723cb.
+- In four runs with 48 concurrent uploads and a coordinator that lacked CPU, [an upload got no answer for 60 s](bugs/upload-starves-after-conflicts.md).
 - `job_history_saturates_coordinator` counted 5 lease expiries while the restarted workers' 180 and 365 nights were recovered, and its control none.
   Its verdict ignores them. They were not investigated.
 
