@@ -31,8 +31,8 @@ machine's 32 cores, at load averages of 100 to 570. Every script belongs to a se
 Running so many at once was a mistake. The kernel divided the CPU among process sessions, and `cluster up --detach` starts one per process.
 A script that starts its processes itself therefore got only one share for its whole cluster.
 
-Later fixes are not covered by the table. On 8a2b1d4, all cases of sections 2 and 5 passed again, and so did 37 of section 1, with the adapted copies.
-The case and the control of `coordinators_preempt_reconciliation` shared four cores, and exceeded a timeout of 1,200 s. The case had measured 6 s for 1 coordinator and 8 s for 5.
+Later fixes are not covered by the table. On 8a2b1d4, all cases of sections 1, 2 and 5 passed, with the adapted copies. `coordinators_preempt_reconciliation` passed unchanged, in 1,126 s.
+A second run of it and its control shared four cores, and exceeded a timeout of 1,200 s.
 On the earlier 198affe, 109 cases passed at their first run, `large_seal_closes_worker_links` passed in 1,235 s, and no control ran.
 
 ## Leads

@@ -19,7 +19,7 @@ State: partly fixed. Harm: lost data.
 - **Given up:** The third member is not repaired until `cluster up` runs on its host, so one more failed member stops the store: of two members that disagree, neither can be preferred.
   If it had been the leader, two leaders can share a term. Transactions timed out in 1 of 3 such runs. A healthy member can then fail the probe too.
   The first probe reported two members that disagreed as up; an independent, model-run test found that, and both now count as down.
-  In one run of an independent, model-run test, the rolled-back member then exited, and copied that leader's state after `cluster up`. **No fix was tried for that.** A member that copies its state from it makes its history the majority's, which is a second rollback and loses the other history's audit entries.
+  If its lost history was the longer one, the store stopped in 3 of 3 runs of an independent, model-run test, and `cluster up` repaired one. In another, the rolled-back member then exited, and copied that leader's state after `cluster up`. **No fix was tried for that.** A member that copies its state from it makes its history the majority's, which is a second rollback and loses the other history's audit entries.
   The first quorum cannot be refused: its two disks have the same bytes as after three successive crashes without a rollback, from which the store must recover.
   etcd's periodic corruption check was not tried, because its alarm stops the writes of all members.
 - **Cost:** A coordinator must reach a majority of the members, where one was enough. With all on one core, the median read took 3.1 to 3.9 ms instead of 1.5 to 1.8, and a
