@@ -376,6 +376,7 @@ def acknowledge_before_quorum(set_attribute):
     wrap_attribute(set_attribute, worker_requests, "has_commitment")(lambda *_: True)
     wrap_attribute(set_attribute, uploads, "has_receipt_quorum")(lambda *_: True)
     wrap_attribute(set_attribute, storage_checks, "_is_stored")(lambda *_: True)
+    wrap_attribute(set_attribute, uploads.UploadService, "_check_known_copies")(lambda *_: None)
     wrap_attribute(set_attribute, uploads, "plan_validations")(lambda *_: asyncio.sleep(0, []))
     wrap_attribute(set_attribute, validation, "_is_on_quorum")(lambda *_: True)
     wrap_attribute(set_attribute, JobMaintenance, "_list_unused_names")(lambda *_: set())
