@@ -78,3 +78,5 @@ Each was checked by a model that had not written it.
 | Advice of `replace-worker` during an outage of the store, with a store timeout of 1 s instead of 10 s | The test was wrong: the client's timeout is 10 s too, so it required a message that no client could get. The reviewer added a test with 0.1, 1 and 10 s. |
 | The expected failures of `fit-centers` and of a section's medians that became tests | As strict. The originals pass unchanged. |
 | The test of a former spare without its volume, which now disables the wait for absent spares | It still fails without its fix. |
+| The planted acknowledgement, which now also disables the check of a receipt's copies | As strict. That check had prevented the planted bug, so the test failed. By reading. |
+| Another column name in the test of a user's own label table | Weaker: it lost one case, which is back. |

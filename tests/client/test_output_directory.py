@@ -160,7 +160,8 @@ def test_download_deletes_only_a_label_table_of_a_job(tmp_path, has_earlier_resu
     result = create_result([], {"rows": [1]})
     if has_earlier_result:
         result.save(tmp_path)
-    pq.write_table(pa.table({"x": [1]}, metadata=metadata), tmp_path / "labels.parquet")
+    column_name = "x" if has_earlier_result else "cluster_label"
+    pq.write_table(pa.table({column_name: [1]}, metadata=metadata), tmp_path / "labels.parquet")
     result.save(tmp_path)
     assert (tmp_path / "labels.parquet").exists() == (metadata is None)
 
