@@ -18,4 +18,3 @@ Model-run tests and reviews of the fixes in 0.4.0 left these. [bugs.md](bugs.md)
 | A holder that is late for a replacement job waits for the older, running job instead of exiting with 3. | Seen once |
 | Beside a growing file on a full disk, the reserve still lost up to 96 KiB in 789 repeated uploads. | Seen once |
 | `EMFILE` or `ENOMEM` while a worker reads its records may let it report without one. | Read |
-| The disk check omits the validating uploads of a cancelled, closed job, which `job retry` includes. | Read |

@@ -226,3 +226,27 @@ def test_worker_keeps_half_of_its_disk_from_one_holder_across_a_restart():
     assert asyncio.run(count_stored_shares(HOLDER_A, 0)) == 10
     assert asyncio.run(count_stored_shares(HOLDER_A, 100)) == 0
     assert asyncio.run(count_stored_shares(HOLDER_B, 0)) == 5
+
+
+def test_disk_check_counts_a_failed_job_only_if_it_has_enough_holders():
+    job = create_wide_progress("0", 0)
+    row_count, free_bytes = 100 * BLOCK_ROW_COUNT, 150 * job.layout.get_format("totals").byte_count
+    failed = create_wide_progress("1", row_count, state="failed", minimum_holder_count=2)
+    assert allocate_segments(create_context([job, failed], free_bytes), job, "b", row_count)
+    sealable = create_wide_progress("1", row_count, state="failed", required_holders=("c",))
+    with pytest.raises(RefusedError, match="MiB for earlier uploads"):
+        allocate_segments(create_context([job, sealable], free_bytes), job, "b", row_count)
+
+
+def test_disk_check_counts_the_validating_upload_of_a_cancelled_closed_job():
+    row_count = 100 * BLOCK_ROW_COUNT
+    upload, segments = BeginUpload("1", "rows", row_count, ""), ((0, BLOCK_ROW_COUNT),) * 100
+    staging = Staging(
+        staging_id="0", holder="a", upload=upload, version=0, created_revision=1, segments=segments, state="validating"
+    )
+    job, cancelled = create_wide_progress("0", 0), create_wide_progress("1", 0, state="cancelled", is_closed=True)
+    jobs = [job, dataclasses.replace(cancelled, stagings=(staging,))]
+    context = create_context(jobs, 150 * job.layout.get_format("totals").byte_count)
+    assert allocate_segments(context, job, "b", 30 * BLOCK_ROW_COUNT)
+    with pytest.raises(RefusedError, match="MiB for earlier uploads"):
+        allocate_segments(context, job, "b", row_count)

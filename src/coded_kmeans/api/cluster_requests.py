@@ -17,7 +17,10 @@ class ClusterStatus(Message, frozen=True):
     spare_workers: tuple[int, ...]
     responsive_workers: tuple[int, ...]
     ready_workers: tuple[int, ...]
-    """Responsive workers that are connected to every responsive member of their group. Empty during a recovery."""
+    """Responsive workers that are connected to every responsive member of their group. Empty during a recovery.
+
+    No link is required to a member whose certificate has expired, if the others are a quorum.
+    """
     quorum_margins: tuple[int, ...] = ()
     """For each group, the responsive, not excluded workers minus the quorum. Jobs pause while one is negative."""
     certificate_expiry_times: dict[str, float] = msgspec.field(default_factory=dict)

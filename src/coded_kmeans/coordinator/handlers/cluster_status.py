@@ -8,6 +8,14 @@ from coded_kmeans.mpc.runtime.messages import decode_mask
 from coded_kmeans.net.interface import Identity
 
 
+def _get_required_peer_mask(context: Context, members: tuple[int, ...]) -> int:
+    """A worker with an expired certificate keeps its links, but gets no new one. Omit it unless a quorum needs it."""
+    expiry_times, now = context.view.peer_certificates.get_expiry_times(), context.get_time()
+    valid_members = [index for index in members if expiry_times.get(f"worker {index}", now) >= now]
+    valid = context.registry.get_responsive_mask(valid_members)
+    return valid if valid.bit_count() >= context.cluster.group.quorum else context.registry.get_responsive_mask(members)
+
+
 async def get_cluster_status(context: Context, peer: Identity, recovery: Recovery) -> ClusterStatus:
     await context.view.refresh()
     await context.suspects.refresh()
@@ -15,9 +23,9 @@ async def get_cluster_status(context: Context, peer: Identity, recovery: Recover
     all_responsive = registry.get_responsive_workers(range(len(context.cluster.worker_addresses)))
     ready = list(set(all_responsive).difference(*placement.groups))  # Spares and replaced workers have no peers.
     for members in placement.groups:
-        responsive = registry.get_responsive_mask(members)
+        required = _get_required_peer_mask(context, members)
         for index in registry.get_responsive_workers(members):
-            if not responsive & ~decode_mask(registry.links[index].heartbeat.connected_peers) & ~(1 << index):
+            if not required & ~decode_mask(registry.links[index].heartbeat.connected_peers) & ~(1 << index):
                 ready.append(index)
     if recovery.is_in_progress:  # A client that waits for readiness sends its first request next.
         ready.clear()

@@ -67,7 +67,7 @@ class JobRecords:
     def row_counts(self) -> Counter[tuple[str, int]]:
         """By holder and group index, the unfinished uploads included."""
         counts = self.index.row_counts.copy()
-        for staging in self.active_stagings:
+        for staging in self.retained_stagings:
             for group_index, row_count in staging.segments:
                 counts[staging.holder, group_index] += row_count
         return counts

@@ -6,9 +6,9 @@ from collections.abc import Iterable, Sequence
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.messages import Encoding
 from coded_kmeans.api.objects import parse_staged_byte_count
-from coded_kmeans.api.records import JobRecord
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.job_records import JobRecords
+from coded_kmeans.coordinator.state.participants import select_participants
 from coded_kmeans.coordinator.state.uploads.staging import Staging, parse_staging_id
 from coded_kmeans.errors import RefusedError
 from coded_kmeans.mpc.runtime.messages import build_mask, decode_mask
@@ -27,7 +27,7 @@ def count_pending_result_bytes(records: JobRecords, group_index: int, added_row_
     if not row_count:
         return 0
     # The last block of each upload may be incomplete.
-    upload_count = len(records.manifests) + len(records.active_stagings) + (added_row_count > 0)
+    upload_count = len(records.manifests) + len(records.retained_stagings) + (added_row_count > 0)
     block_count = layout.count_blocks(row_count) + upload_count - 1
     segment_block_count = min(layout.count_blocks(job.segment_row_count), job.batch_block_limit)
     batch_count = count_batches(block_count, segment_block_count, job.batch_block_limit)
@@ -42,17 +42,20 @@ def count_staged_rows(stagings: Iterable[Staging], group_index: int) -> int:
 def _count_unvalidated_rows(records: JobRecords, group_index: int) -> int:
     validated_segments = (
         staging.segments[index]
-        for staging in records.validating_stagings
+        for staging in records.complete_stagings
         for validation in staging.validations
         if validation.number in records.finished_validations
         for index in validation.segment_indexes
     )
     validated_count = sum(row_count for index, row_count in validated_segments if index == group_index)
-    return count_staged_rows(records.active_stagings, group_index) - validated_count
+    return count_staged_rows(records.retained_stagings, group_index) - validated_count
 
 
-def _can_store_results(job: JobRecord) -> bool:
+def _can_store_results(records: JobRecords) -> bool:
     """Return whether the job can still run, perhaps after a retry or a seal."""
+    job = records.job
+    if job.state == "failed" and job.sealed_at is None:
+        return not select_participants(job, records.manifests).missing_count
     if job.state == "cancelled":
         return job.is_closed or job.sealed_at is not None
     return job.state != "succeeded"
@@ -64,7 +67,7 @@ def _count_admitted_bytes(context: Context, group_index: int) -> int:
         count_pending_result_bytes(each, group_index)
         + each.layout.count_segment_bytes(_count_unvalidated_rows(each, group_index))
         for each in context.view.jobs.values()
-        if _can_store_results(each.job)
+        if _can_store_results(each)
     )
 
 
