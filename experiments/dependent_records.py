@@ -30,6 +30,9 @@ KINDS = [
     "imputed",
     "running",
     "periodic",
+    "quantities",
+    "settlements",
+    "interpolated",
 ]
 STATISTICS: list[Callable[..., np.ndarray]] = [np.sum, np.mean, np.median, np.min, np.max, np.std, np.var]
 BLOCK_ROW_COUNT = 8000
@@ -72,17 +75,30 @@ def generate_rows(generator: Generator, kind: str, row_count: int) -> np.ndarray
         case "periodic":
             phases = np.arange(row_count)[:, np.newaxis] * 2 * np.pi / generator.choice([7, 24, 365])
             rows = 50 + np.sin(phases) * rows[0] + generator.normal(0, noise, shape)
-    rows[generator.random(shape) < generator.choice([0, 0, 0.02, 0.3])] = np.nan
+        case "quantities":
+            rows = rows[account_indexes[:row_count]].round(2) * generator.integers(1, 6, (row_count, 1))
+        case "settlements":
+            rows = rows[:, :2].round(2)
+            for end in range(30, row_count - 1, 40):
+                rows[end] = rows[end - generator.integers(2, 10) : end].sum(axis=0)
+            rows = np.column_stack([rows, rows.sum(axis=1)])
+        case "interpolated":
+            indexes = np.arange(row_count)
+            rows *= generator.random((row_count, 1)) < 0.8
+            positions = indexes / generator.choice([2, 3, 7, 30])
+            rows = np.column_stack([np.interp(positions, indexes, column) for column in rows.T])
+    rows[generator.random(rows.shape) < generator.choice([0, 0, 0.02, 0.3])] = np.nan
     return rows.round(generator.choice([1, 2, 2, 4, 12]))
 
 
 def find_probability(rows: np.ndarray) -> float:
     sums = SumSearch(rows.shape[1], np.empty(0))
     sums.reference_rows, search = rows[:REFERENCE_ROW_COUNT], CandidateSearch(rows.shape[1], sums)
-    for block in np.split(rows, range(BLOCK_ROW_COUNT, len(rows), BLOCK_ROW_COUNT)):
+    blocks = np.split(rows, range(BLOCK_ROW_COUNT, len(rows), BLOCK_ROW_COUNT))
+    for block in blocks:
         sums.row_count += len(block)
         search.add_rows(block)
-    return min((match.probability for match in search.find_matches()), default=1)
+    return min((match.probability for match in search.find_matches(lambda: blocks)), default=1)
 
 
 def count_summaries() -> None:
@@ -91,6 +107,11 @@ def count_summaries() -> None:
         "below 40 of 300": (300, 140, np.s_[100:140]),
         "above 500 of 30,000": (30_000, 15_800, np.s_[15_800:16_300]),
         "first, above 20,000 of 30,000": (30_000, 0, np.s_[:20_000]),
+        "below 2 of 300": (300, 102, np.s_[100:102]),
+        "below 5 of 300": (300, 105, np.s_[100:105]),
+        "above 8 of 3,000": (3000, 1000, np.s_[1000:1008]),
+        "below 10,000 of 20,000": (20_000, 15_000, np.s_[5000:15_000]),
+        "above 3,000 of 10,000": (10_000, 6000, np.s_[6000:9000]),
     }
     for name, (row_count, index, section) in layouts.items():
         for feature_count in (2, 4, 8, 32):

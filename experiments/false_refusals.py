@@ -102,7 +102,7 @@ def add_part(upload: UploadTotals, layout: Layout, rows: np.ndarray, texts: Text
     text_names = ["id", "merchant"] if layout.has_ids else ["merchant"]
     check = TotalsCheck(f"part-{len(upload.files)}", text_names, rows.shape[1], upload)
     check.add_block(rows, texts)
-    check.finish_file([rows])
+    check.finish_file(lambda: [rows])
 
 
 def simulate_night(seed: int, variant_count: int, has_outlier_filter: bool) -> tuple[Layout, Counter[str]]:

@@ -174,6 +174,39 @@ CPU seconds of reading a file, alternating three times at a load average of abou
 | 300,000 rows of 32 counts | 1.34, 1.19, 2.07 | 1.97, 2.35, 2.79 |
 | 1 million rows of 2 amounts | 1.07, 1.24, 1.43 | 1.43, 1.57, 1.94 |
 
+## Short and long inner sections
+
+Every row is compared with the 2 to 9 rows on each side. For sections of over 2,048 rows, up to three candidates of a file that approximately match their 1,024 neighbors cause two more passes:
+one extends the section after each, and one shrinks the section before it. Both searches need three independent features with many distinct values. Time is linear, and memory is bounded.
+
+| Attempt | Result |
+|---|---|
+| Independence by ranks | 22 of 350 files with settlements of an amount, a fee and their total were refused. |
+| **Also by the linear rank** | None of 31,748 files of 14 kinds had an estimate below 1e-4 from these two searches. |
+| Read again if the product of the features' frequencies is small | 1,422 of about 2,700 long ordinary files were read again, at up to 3.8 times the CPU time. |
+| **Correct that product by Fisher's method** | 298 of 1,848, mostly correlated ones. Some standard deviations are missed. |
+
+The whole candidate search then refused 1 of 6,009 files, for a last record with the means of the other 19, as before. A row that is a multiple of one in its short section is another quantity of a product, and is read.
+A record whose features are all imputed with the mean of the preceding rows has the bytes of a summary line, so it is now refused for a window of any length.
+
+Refusals among 70 files, ten for each of seven statistics. Two features are insufficient.
+
+| Line | 4 amounts | 8 | 32 | Missed |
+|---|---|---|---|---|
+| Below 2 of 300 rows | 50 | 50 | 50 | Extremes |
+| Below 5 of 300 rows | 53 | 66 | 70 | Extremes and medians |
+| Above 8 of 3,000 rows | 59 | 69 | 70 | Extremes |
+| Above 3,000 of 10,000 rows | 14 | 69 | 70 | No sums |
+| Below 10,000 of 20,000 rows | 10 | 65 | 70 | No sums |
+
+CPU seconds of reading a file, alternating three times on a loaded machine:
+
+| File | Before | After |
+|---|---|---|
+| 300,000 rows of 32 amounts | 1.75, 1.64, 2.10 | 2.42, 2.51, 2.50 |
+| The same, correlated | 1.40, 1.84, 2.02 | 3.18, 3.43, 3.20 |
+| 1 million rows of 4 amounts | 1.73, 1.55, 1.88 | 2.49, 3.21, 3.32 |
+
 ## Nights of 200 parts
 
 `experiments/false_refusals.py` uses nine kinds of features and four distributions of part sizes, without parsing. A base night has only common merchants, and tests the rules for values.

@@ -441,6 +441,37 @@ def test_statistics_of_a_section_without_a_known_end_are_refused(tmp_path, monke
         count_rows(tmp_path, [format_rows(rows)], ",".join(["id", *"qrstuvwxyz"[: rows.shape[1]]]))
 
 
+@pytest.mark.parametrize("function", [np.sum, np.mean, np.median, np.min, np.max, np.std, np.var])
+@pytest.mark.parametrize(
+    ("row_index", "start", "end"), [(106, 100, 106), (100, 100, 109), (3000, 700, 3000), (700, 700, 3000)]
+)
+def test_statistics_of_a_short_or_long_inner_section_are_refused(
+    tmp_path, monkeypatch, row_index, start, end, function
+):
+    monkeypatch.setattr(csv_records, "BLOCK_BYTES", 50_000)
+    rows = np.random.default_rng(16).lognormal(4, 1, (end + 500, 10)).round(2)
+    rows = np.insert(rows, row_index, function(rows[start:end], axis=0), axis=0)
+    with pytest.raises(InvalidInputError, match=f"row {row_index} "):
+        count_rows(tmp_path, [format_rows(rows)], ",".join(["id", *"qrstuvwxyz"]))
+
+
+@pytest.mark.parametrize("kind", ["settlement", "quantities", "interpolation", "imputed means"])
+def test_record_that_matches_an_inner_section_is_read(tmp_path, kind):
+    rows = np.random.default_rng(16).lognormal(8, 1, (3000, 5)).round(2)
+    if kind == "settlement":
+        rows[105] = rows[100:105].sum(axis=0)
+        rows[:, 2:] = rows[:, :2] @ [[1, 1, 2], [1, -1, 1]]
+    elif kind == "imputed means":
+        rows = np.vstack([rows[:2500], rows[:2500].mean(axis=0), rows[:2500][::-1]])
+        rows[:20] += 100
+        rows[-20:] -= 100
+        rows[[0, -1]] += [[2000], [-2000]]
+    else:
+        rows[80:100] *= kind == "quantities"
+        rows[100:103] = np.outer([1, 2, 3], rows.max(axis=0) + 1)
+    assert count_rows(tmp_path, [format_rows(rows, "T{}")], "id,v,w,x,y,z") == len(rows)
+
+
 def test_repayment_of_an_inner_section_in_two_currencies_is_read(tmp_path):
     amounts = np.random.default_rng(16).lognormal(15, 1, 300).round(2)
     amounts[140] = amounts[100:140].sum()

@@ -80,8 +80,8 @@ def test_last_record_of_the_merchant_total_with_nearly_the_means_is_read(tmp_pat
     ("rows", "start", "end", "function"),
     [
         pytest.param(ROWS, 20, 40, np.mean, id="inner section of two features"),
-        pytest.param(WIDE_ROWS[:300], 100, 105, np.sum, id="short inner section"),
-        pytest.param(WIDE_ROWS, 1000, 5000, np.sum, id="long inner section"),
+        pytest.param(WIDE_ROWS[:300, :2], 100, 105, np.sum, id="short inner section of two features"),
+        pytest.param(WIDE_ROWS[:300], 100, 102, np.max, id="maxima of two inner rows"),
         pytest.param(CORRELATED_ROWS, 0, 300, np.max, id="correlated"),
         pytest.param(CORRELATED_ROWS[CORRELATED_ROWS[:, 0].argsort()], 0, 20, np.mean, id="sorted"),
         pytest.param(DRIFTING_ROWS, 0, 20, np.mean, id="drifting"),

@@ -1,13 +1,17 @@
 """Search for summary lines whose section has no known end: it neither starts nor ends its CSV file, or is very long.
 
 A few candidate rows of each block are compared with the sections of every length that are adjacent to them.
+Every row is compared with the shortest sections. For the longest ones, the file is read again.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
+from typing import NamedTuple
 
 import numpy as np
 
 from coded_kmeans.client.sources.csv_footers import (
+    MEAN_KIND,
+    MEDIAN_KIND,
     MINIMUM_TERM_COUNT,
     SUM_KIND,
     compare_totals,
@@ -31,12 +35,24 @@ from coded_kmeans.client.sources.csv_sums import (
     Values,
     find_decimal_units,
 )
+from coded_kmeans.client.sources.csv_windows import (
+    MINIMUM_FEATURE_COUNT,
+    count_independent_features,
+    estimate_long_probability,
+    is_multiple,
+    list_short_sections,
+    select_features,
+)
 
 SECOND_FEATURE_PROBABILITY = 1e-2
 """The limit for a match without its closest feature. One feature of a record may be a sum, as in a repayment."""
 MINIMUM_COMPLETE_FRACTION = 0.5
 MINIMUM_DISTANCE_RATIO = 10
 """A match is no evidence if a record is within this multiple of its deviation or tolerance in every feature."""
+LONG_SAMPLE_ROW_COUNT = 1024
+"""The rows beside a candidate that represent a section of more than SECTION_SEARCH_ROW_COUNT rows."""
+LONG_CANDIDATE_PROBABILITY = 0.1
+"""The limit for an approximate match with those rows that causes two more passes."""
 
 SectionMatch = tuple[int, int, Values]
 """The kind of a statistic (see `compare_totals`), the section's row count, and the statistic's values."""
@@ -60,10 +76,21 @@ class _SectionScan:
         self._totals[:, 0] += [each.sum(axis=0) for each in compute_terms(differences, self._tolerances)]
         self._row_count, self._gaps = self._row_count + len(rows), self._find_gaps(differences)
 
-    def list_matches(self, rows: Values) -> Iterator[SectionMatch]:
+    def remove_rows(self, rows: Values) -> None:
+        """The gaps of the remaining rows are unknown, and count as the rounding error."""
+        self._totals[:, 0] -= [each.sum(axis=0) for each in compute_terms(rows - self._row, self._tolerances)]
+        self._row_count -= len(rows)
+        self._gaps[0], self._gaps[1] = self._tolerances / (2 * ROUNDING_ERROR_UNITS), np.inf
+
+    def has_joint_averages(self, other: "_SectionScan") -> bool:
+        """Return whether `row` has the means or the medians of both sections together."""
+        is_match, _ = compare_totals(self._row, self._tolerances, self._totals + other._totals)
+        return bool(is_match[MEAN_KIND].all() or is_match[MEDIAN_KIND].all())
+
+    def list_matches(self, rows: Values, minimum_row_count: int = MINIMUM_TERM_COUNT) -> Iterator[SectionMatch]:
         """Yield the closest section for each kind of statistic. It has the added rows, and ends in `rows`."""
         row, tolerances, start = self._row, self._tolerances, 0
-        indexes = np.arange(max(0, MINIMUM_TERM_COUNT - 1 - self._row_count), len(rows))
+        indexes = np.arange(max(0, minimum_row_count - 1 - self._row_count), len(rows))
         deviations = np.zeros((1, len(indexes)))  # By kind and section. They are infinite for a mismatch.
         while len(indexes) and start < len(row):  # A few features usually exclude all sections.
             features = slice(start, start := 2 * start + 1)
@@ -83,6 +110,55 @@ class _SectionScan:
             values = statistics[kind] if kind < len(statistics) else row + gaps
             if not (abs(values - row) > np.maximum(tolerances, RELATIVE_TOLERANCE * row)).any():
                 yield kind, self._row_count + len(differences), values
+
+
+class _LongCandidate(NamedTuple):
+    probability: float
+    row_index: int
+    row: Values
+    terms: Values
+    """The nearest rows on the side that matches approximately."""
+
+
+def _enumerate_blocks(blocks: Iterable[Values]) -> Iterator[tuple[int, Values]]:
+    """Yield each block with the index of its first row."""
+    offset = 0
+    for rows in blocks:
+        yield offset, rows
+        offset += len(rows)
+
+
+def _list_long_matches(
+    candidates: list[_LongCandidate], read_blocks: Callable[[], Iterable[Values]]
+) -> Iterator[tuple[_LongCandidate, SectionMatch]]:
+    """One pass extends the section after each candidate, and another one shrinks the section before it."""
+    scans = [(each, _SectionScan(each.row), _SectionScan(each.row)) for each in candidates]
+    copy_counts = {each.row_index: 0 for each in candidates}
+    matches: dict[tuple[int, int], tuple[float, _LongCandidate, SectionMatch]] = {}
+
+    def keep_closest_matches(candidate: _LongCandidate, scan: _SectionScan, rows: Values) -> None:
+        for match in scan.list_matches(rows, SECTION_SEARCH_ROW_COUNT + 1):
+            key, deviation = (candidate.row_index, match[0]), float(np.nansum(abs(match[2] - candidate.row)))
+            if key not in matches or deviation < matches[key][0]:
+                matches[key] = deviation, candidate, match
+
+    for offset, rows in _enumerate_blocks(read_blocks()):
+        for candidate, preceding, following in scans:
+            copy_counts[candidate.row_index] += int(find_copies(candidate.row, rows).sum())
+            if len(section := rows[: max(0, candidate.row_index - offset)]):
+                preceding.add_rows(section)
+            if len(section := rows[max(0, candidate.row_index + 1 - offset) :]):
+                keep_closest_matches(candidate, following, section)
+                following.add_rows(section)
+    # A repeated row is a record, and one with the averages of the whole file may have imputed ones.
+    scans = [each for each in scans if copy_counts[each[0].row_index] == 1 and not each[1].has_joint_averages(each[2])]
+    for offset, rows in _enumerate_blocks(read_blocks() if scans else ()):
+        for candidate, preceding, _ in scans:
+            if len(section := rows[: max(0, candidate.row_index - offset)]):
+                preceding.remove_rows(section)
+                keep_closest_matches(candidate, preceding, section[::-1])
+    row_indexes = {candidate.row_index for candidate, _, _ in scans}
+    return ((candidate, match) for _, candidate, match in matches.values() if candidate.row_index in row_indexes)
 
 
 def _select_candidates(rows: Values, records: Values) -> set[int]:
@@ -120,6 +196,7 @@ class CandidateSearch:
         self._first_row_scan: _SectionScan | None = None
         self._matches: dict[int, tuple[Values, float]] = {}
         """By row index, the row and its probability."""
+        self._long_candidates: list[_LongCandidate] = []
 
     @np.errstate(all="ignore")
     def add_rows(self, rows: Values) -> None:
@@ -129,6 +206,9 @@ class CandidateSearch:
         self._compare_first_row(rows[1:] if is_first_block else rows)
         rows = np.concatenate([self._tail, rows])
         self._tail, offset = rows[-SECTION_SEARCH_ROW_COUNT:].copy(), self._search.row_count - len(rows)
+        features = select_features(rows)
+        if has_enough_features := len(features) >= MINIMUM_FEATURE_COUNT:
+            self._compare_short_sections(rows, rows[:, features], offset)
         if len(rows) <= MINIMUM_TERM_COUNT:
             return
         keyless_indexes = sorted(index - offset for index in self._search.keyless_row_indexes if index >= offset)
@@ -138,6 +218,26 @@ class CandidateSearch:
             for section in (rows[start:index][::-1], rows[index + 1 : end]):
                 for match in scan.list_matches(section):
                     self._add_match(offset + index, rows[index], section, rows[start:end], match)
+                if has_enough_features and len(section) >= LONG_SAMPLE_ROW_COUNT:
+                    row, terms = rows[index], section[:LONG_SAMPLE_ROW_COUNT]
+                    probability = estimate_long_probability(row[features], terms[:, features])
+                    if probability * self._search.row_count <= LONG_CANDIDATE_PROBABILITY:
+                        self._add_long_candidate(_LongCandidate(probability, offset + index, row.copy(), terms.copy()))
+
+    def _compare_short_sections(self, rows: Values, selected_values: Values, offset: int) -> None:
+        """`rows` start at row `offset`, and `selected_values` has their features of `select_features`."""
+        for index, section in list_short_sections(selected_values):
+            if not is_multiple(selected_values[index], selected_values[section]):
+                neighbors = rows[max(0, index - SECTION_SEARCH_ROW_COUNT) : index + 1 + SECTION_SEARCH_ROW_COUNT]
+                for match in _SectionScan(rows[index]).list_matches(rows[section], len(section)):
+                    self._add_match(offset + index, rows[index], rows[section], neighbors, match, is_strict=True)
+
+    def _add_long_candidate(self, candidate: _LongCandidate) -> None:
+        if not find_copies(candidate.row, candidate.terms).any():
+            by_row_index: dict[int, _LongCandidate] = {}
+            for each in sorted([*self._long_candidates, candidate], key=lambda each: each.probability):
+                by_row_index.setdefault(each.row_index, each)
+            self._long_candidates = list(by_row_index.values())[:EVALUATED_CANDIDATE_COUNT]
 
     def _compare_first_row(self, rows: Values) -> None:
         """Its section may have any length."""
@@ -149,8 +249,19 @@ class CandidateSearch:
                 self._add_match(0, records[0], records[1:], records, match)
             self._first_row_scan.add_rows(rows)
 
-    def _add_match(self, row_index: int, row: Values, section: Values, neighbors: Values, match: SectionMatch) -> None:
-        """`section` starts beside `row`, and may be incomplete or too long. `neighbors` include both."""
+    def _add_match(
+        self,
+        row_index: int,
+        row: Values,
+        section: Values,
+        neighbors: Values,
+        match: SectionMatch,
+        is_strict: bool = False,
+    ) -> None:
+        """`section` starts beside `row`, and may be incomplete or too long. `neighbors` include both.
+
+        With `is_strict`, MINIMUM_FEATURE_COUNT independent features must match instead of two.
+        """
         kind, row_count, statistics = match
         terms, records = section[:row_count], neighbors[~find_copies(row, neighbors)]
         if len(records) < len(neighbors) - 1 or len(self._matches) >= SECTION_SEARCH_ROW_COUNT:
@@ -160,9 +271,13 @@ class CandidateSearch:
         is_keyless = row_index in self._search.keyless_row_indexes
         if not is_keyless and kind != SUM_KIND and shares_corner(row, terms, records):
             return
+        if kind == SUM_KIND and (abs(terms) > 0).any(axis=1).sum() < MINIMUM_TERM_COUNT and is_multiple(row, terms):
+            return  # The third row of an interpolation from zeros is the sum of the preceding ones.
         # A zero is no evidence. The values of an account repeat together, in every feature.
         evidence = np.where((terms[0] == row) | (np.count_nonzero(terms == row, axis=0) > 2), 0, row)
         evidence, records = _remove_nulls(evidence, records)
+        if is_strict and count_independent_features(records[:, evidence != 0]) < MINIMUM_FEATURE_COUNT:
+            return
         tolerances = np.maximum(ROUNDING_ERROR_UNITS * find_decimal_units(records), RELATIVE_TOLERANCE * abs(row))
         deviations = np.fmax(abs(row - statistics), tolerances)
         if ((abs(records - row) <= MINIMUM_DISTANCE_RATIO * deviations) | (evidence == 0)).all(axis=1).any():
@@ -171,13 +286,32 @@ class CandidateSearch:
         # Few rows are as large as a sum, and only one section's length fits each.
         trial_count = self._search.row_count * (1 / row_count if kind == SUM_KIND else row_count * SECTION_TRIAL_COUNT)
         trial_count = trial_count if row_index else row_count * SECTION_TRIAL_COUNT
-        if probability * trial_count < self._matches.get(row_index, (row, 1))[1] and all(
-            probability
-            <= SECOND_FEATURE_PROBABILITY
-            * estimate_inner_probability(evidence[[index]], statistics[[index]], records[:, [index]])
+        if row_count < MINIMUM_TERM_COUNT:  # Every row is compared with each length and statistic.
+            trial_count = self._search.row_count * MINIMUM_TERM_COUNT * SECTION_TRIAL_COUNT
+        if not probability * trial_count < self._matches.get(row_index, (row, 1))[1]:
+            return
+        feature_probabilities = [
+            estimate_inner_probability(evidence[[index]], statistics[[index]], records[:, [index]])
             for index in range(len(row))
-        ):
+        ]
+        closest_probabilities = np.sort(feature_probabilities)[: MINIMUM_FEATURE_COUNT - 1 if is_strict else 1]
+        if probability <= SECOND_FEATURE_PROBABILITY * closest_probabilities.prod():
             self._matches[row_index] = row.copy(), probability * trial_count
 
-    def find_matches(self) -> list[Match]:
+    @np.errstate(all="ignore")
+    def find_matches(self, read_blocks: Callable[[], Iterable[Values]]) -> list[Match]:
+        """`read_blocks` reads the file again, and is rarely called."""
+        row_count = self._search.row_count
+        candidates = [
+            each for each in self._long_candidates if each.probability * row_count <= LONG_CANDIDATE_PROBABILITY
+        ]
+        if candidates and row_count > SECTION_SEARCH_ROW_COUNT:
+            for (_, row_index, row, terms), (kind, term_count, statistics) in _list_long_matches(
+                candidates, read_blocks
+            ):
+                if kind == MEDIAN_KIND:  # Ranks determine it only up to the distance between the middle values.
+                    lower, _, upper = compute_quantiles(terms, DECILES_AND_MEDIAN)
+                    statistics = row + np.fmax(abs(statistics - row), (upper - lower) / (2 * term_count))
+                match = kind, term_count, statistics
+                self._add_match(row_index, row, terms, np.vstack([row, terms]), match, is_strict=True)
         return [create_match(index, probability, len(row)) for index, (row, probability) in self._matches.items()]

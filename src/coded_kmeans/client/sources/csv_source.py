@@ -137,7 +137,7 @@ class CsvSource(TableSource):
                 )
             context.upload_format.finish_file(self.name)
             if totals:
-                totals.finish_file(self._read_rows_again())
+                totals.finish_file(self._read_rows_again)
             context.upload_totals.check_files()
         except RecordError as error:
             if not self._has_feature_names and (row_count + error.row_index == 0 or len(self.column_names) == 1):

@@ -4,7 +4,7 @@ Values that match more closely than chance allows are sufficient. Weaker evidenc
 often the upload's other rows have it.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import chain, takewhile
@@ -402,8 +402,8 @@ class TotalsCheck:
             for index in (*range(end)[:EDGE_ROW_COUNT], *range(end)[-EDGE_ROW_COUNT:])
         }
 
-    def finish_file(self, blocks: Iterable[Values]) -> None:
-        """`blocks` reads the file's rows again, if it is consumed."""
+    def finish_file(self, read_blocks: Callable[[], Iterable[Values]]) -> None:
+        """Each result of `read_blocks` reads the file's rows again, if it is consumed."""
         if self._pending_blocks:
             self._search_pending_blocks()
         search, rows = self._search, self._edge_rows
@@ -411,8 +411,8 @@ class TotalsCheck:
         self._upload.check_matches(self._source_name, matches := search.find_edge_matches())
         statistic_matches = self._statistics.find_matches(search) + self._footers.find_matches()
         self._upload.check_matches(self._source_name, statistic_matches, _STATISTIC_CAUSE)
-        self._upload.check_matches(self._source_name, self._sections.find_matches(blocks), _STATISTIC_CAUSE)
-        self._upload.check_matches(self._source_name, self._candidates.find_matches(), _SECTION_CAUSE)
+        self._upload.check_matches(self._source_name, self._sections.find_matches(read_blocks()), _STATISTIC_CAUSE)
+        self._upload.check_matches(self._source_name, self._candidates.find_matches(read_blocks), _SECTION_CAUSE)
         label_matches = {match.row_index: match for match in search.label_matches}
         for match in matches:
             row = rows[match.row_index]
