@@ -37,6 +37,9 @@ State: partly fixed. Harm: leak.
 
   On 120 other data sets the inertia rose by 0.3% on average and 14% at worst, and of 60 sparse or heavy-tailed ones the same 15 are refused. 512 sparse features took 3.5 s of CPU instead of 1.0 s.
   An independent, model-run test added one outlier within 37 degrees of the axis to 19 copies. The axis then stays, and was 5 to 7 degrees from the record in 3 of 6 fits.
+  So cones of 37, 26 and 14 degrees on each side of the axis now count alone. Of 180 fits with 19 copies and an outlier at 25, 160 or 180 degrees, none has a cosine above 0.97, instead of 33. With the sides alone, 13 had.
+  The inertia of 600 Gaussian mixtures rose threefold at worst, so a cone must also have half the rows of the fullest one. It then rose by 0.05% on average, and by over 20% once, by 97%.
+  Outliers at 10 degrees count as copies: 25 of 30 fits have a cosine of 0.97 to 0.998, before and after.
   Records of ordinary size are unaffected: 12 of 48 new fits with 3 or 10 such records have a cosine of 0.973 to 0.991, before and after.
 - **Cost:** After 10 iterations, the inertia is that of 0.3.0 at the median and 11% higher at the 90th percentile (7% before). For 30,000 rows, 32 features and 64 clusters, one run each took 0.7 s of CPU in place of 0.5 s on normal rows, and 15 s in place of 11 s on Cauchy rows. The 600 data sets took 224 s in place of 16 s.
-- **Test:** `tests/client/test_initial_centers.py::test_no_center_is_a_multiple_of_a_repeated_record` failed in 6 of 12 cases before the fix, and passes now. So does `test_no_center_approximates_one_of_several_repeated_records`, which was an expected failure, as was `test_split_does_not_follow_a_repeated_record_among_outliers`. `tests/known_issues/test_fitted_centers.py::test_no_center_has_the_direction_of_a_repeated_record_among_dense_rows` is one.
+- **Test:** `tests/client/test_initial_centers.py::test_no_center_is_a_multiple_of_a_repeated_record` failed in 6 of 12 cases before the fix, and passes now. So does `test_no_center_approximates_one_of_several_repeated_records`, which was an expected failure, as were `test_split_does_not_follow_a_repeated_record_among_outliers` and `test_split_does_not_follow_a_repeated_outlier_beside_a_dissimilar_one`. `tests/known_issues/test_fitted_centers.py::test_no_center_has_the_direction_of_a_repeated_record_among_dense_rows` is one.

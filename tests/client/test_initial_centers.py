@@ -236,3 +236,14 @@ def test_no_center_has_the_direction_of_a_repeated_outlier_among_few_rows(seed):
     rows[:8] = record
     (difference,) = np.diff(fit_initial_centers(rows, cluster_count=2), axis=0)
     assert abs(difference @ record) < 0.97 * np.linalg.norm(difference) * np.linalg.norm(record)
+
+
+@pytest.mark.parametrize("angle_degrees", [25, 180])
+def test_split_does_not_follow_a_repeated_outlier_beside_a_dissimilar_one(angle_degrees):
+    for seed in range(6):
+        generator = np.random.default_rng(seed)
+        rows, record = generator.normal(size=(20_000, 8)), generator.normal(0, 5, 8)
+        orthogonal, angle = record[::-1] * np.repeat([1, -1], 4), np.radians(angle_degrees)
+        rows[:19], rows[19] = record, np.cos(angle) * record + np.sin(angle) * orthogonal
+        (difference,) = np.diff(fit_initial_centers(rows, cluster_count=2), axis=0)
+        assert abs(difference @ record) < 0.97 * np.linalg.norm(difference) * np.linalg.norm(record)

@@ -14,13 +14,3 @@ def test_no_center_has_the_direction_of_a_repeated_record_among_dense_rows():
     centers = fit_initial_centers(np.vstack([rows, np.repeat(records, 19, axis=0)]), cluster_count=16)
     norms = np.outer(np.linalg.norm(centers, axis=1), np.linalg.norm(records, axis=1))
     assert (centers @ records.T / norms).max() < 0.97
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the opposite outlier makes the axis a common one")
-def test_split_does_not_follow_a_repeated_outlier_beside_an_opposite_one():
-    for seed in range(6):
-        generator = np.random.default_rng(seed)
-        rows, record = generator.normal(size=(20_000, 8)), generator.normal(0, 5, 8)
-        rows[:19], rows[19] = record, -record
-        (difference,) = np.diff(fit_initial_centers(rows, cluster_count=2), axis=0)
-        assert abs(difference @ record) < 0.97 * np.linalg.norm(difference) * np.linalg.norm(record)

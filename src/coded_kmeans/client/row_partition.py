@@ -17,7 +17,8 @@ REMOTE_DISTANCE_RATIO = 4
 """A group is remote if its distance from the other rows is this multiple of the deviations that hide it."""
 OUTLIER_NORM_RATIO = 2
 """An outlier is farther from its set's mean than this multiple of the median distance."""
-MAXIMUM_AXIS_COSINE = 0.8
+AXIS_CONE_COSINES = 0.8, 0.9, 0.97
+"""Each cone on each side of an axis counts alone, so that dissimilar outliers do not make a record common."""
 MAXIMUM_AXIS_COUNT = 16
 """Per split. With sparse rows, every feature could otherwise cost an eigendecomposition."""
 GROUP_SEED_COUNT = 16
@@ -78,8 +79,11 @@ def _project_rows(rows: Rows, minimum_row_count: int) -> Rows:
     outliers = np.flatnonzero(norms > OUTLIER_NORM_RATIO * np.median(norms))
     for _ in range(MAXIMUM_AXIS_COUNT):
         axis = np.linalg.eigh(scatter).eigenvectors[:, -1]
-        is_aligned = np.abs(centered[outliers] @ axis) > MAXIMUM_AXIS_COSINE * norms[outliers, 0]
-        if not 0 < is_aligned.sum() < minimum_row_count:
+        cosines = centered[outliers] @ axis / norms[outliers, 0]
+        cones = np.array([sign * cosines > cosine for sign, cosine in product((-1, 1), AXIS_CONE_COSINES)])
+        counts = cones.sum(axis=1)
+        is_dominant = (counts < minimum_row_count) & (2 * counts >= counts.max())
+        if not (is_aligned := cones[is_dominant].any(axis=0)).any():
             break
         aligned, outliers = clipped[outliers[is_aligned]], outliers[~is_aligned]
         scatter -= aligned.T @ aligned
