@@ -15,6 +15,5 @@ Model-run tests and reviews of the fixes in 0.4.0 left these. [bugs.md](bugs.md)
 | A status returned from `paused` to `open` when the cutoff had just passed without a quorum. | Seen in 2 of 22 histories |
 | The error of an upload can show an unconfirmed cancellation. | Read |
 | An old disk might revive a lost upload, and delay a seal by 10 minutes. | Read |
-| A holder that is late for a replacement job waits for the older, running job instead of exiting with 3. | Seen once |
 | Beside a growing file on a full disk, the reserve still lost up to 96 KiB in 789 repeated uploads. | Seen once |
 | `EMFILE` or `ENOMEM` while a worker reads its records may let it report without one. | Read |

@@ -572,3 +572,19 @@ def test_row_that_is_appended_during_the_transfer_is_not_omitted(cluster, tmp_pa
     with pytest.raises(InvalidInputError, match="during the upload"):
         cluster.clients["a"].upload(job_id, path, on_progress=append_row)
     assert cluster.admin.get_status(job_id).row_count == 0
+
+
+def test_missed_cutoff_of_a_replacement_is_reported_while_the_older_job_runs(cluster, caplog):
+    create_spec = partial(JobSpec.create, cluster_count=2, lower_bounds=[0, 0], upper_bounds=255, name="missed-newer")
+    running_id = cluster.admin.create_job(create_spec(iteration_count=1000))
+    cluster.clients["a"].upload(running_id, ROWS["a"])
+    cluster.admin.seal_job(running_id)
+    job_id = cluster.admin.create_job(create_spec(iteration_count=1))
+    cluster.clients["b"].upload(job_id, ROWS["b"])
+    cluster.admin.seal_job(job_id)
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(participate, cluster, job_id)
+        wait_until(lambda: future.done() or "waiting for its end" in caplog.text)
+        cluster.admin.delete_job(running_id)
+    assert isinstance(future.exception(), MissedCutoffError)
+    assert "waiting for its end" not in caplog.text

@@ -325,8 +325,10 @@ class Participation:
     async def _wait_for_replacement(self, job: JobStatus, current: JobStatus) -> bool:
         """Return whether `job`, if it is of the same night and has not ended, fails, is cancelled or is deleted.
 
-        An operator may create the replacement `current` first.
+        An operator may create the replacement `current` first. Once that is sealed or has ended, it accepts no rows.
         """
+        if current.sealed_at is not None or current.state in ENDED_STATES:
+            return False
         start_time = job.sealed_at or job.cutoff
         if job.state in ENDED_STATES or start_time is None or abs(current.created_at - start_time) >= NIGHT_SECONDS:
             return False
