@@ -368,6 +368,7 @@ def test_job_lifecycle_on_real_processes(clients, tmp_path):
         "job_id": job_id,
         "job_state": "succeeded",
         "column_digest": None,
+        "has_label_table": False,
         "parameters": json.loads(msgspec.json.encode(job.parameters)),
         "feature_names": [],
         "iteration": 2,

@@ -19,7 +19,7 @@ import pytest
 
 from coded_kmeans import CodedKMeansError, Result
 from coded_kmeans.client.output_directory import LOCK_FILE_NAME
-from coded_kmeans.client.result import replace_result_files
+from coded_kmeans.client.result import replace_download_files, replace_result_files
 from tests.cli.support import CommandRunner, write_inputs
 from tests.client.test_result import create_result
 from tests.support.guides import ROOT
@@ -183,7 +183,24 @@ def test_local_result_keeps_a_label_table_of_no_download(tmp_path):
 @pytest.mark.parametrize("is_damaged", [False, True])
 def test_download_deletes_the_previous_label_table_without_its_metadata(tmp_path, is_damaged):
     result, path = create_result([], {"rows": [1]}), tmp_path / "labels.parquet"
-    result.save(tmp_path)
+    with replace_download_files(result, tmp_path) as files, files.create_file(path.name):
+        pass
     path.write_bytes(b"PAR1") if is_damaged else pq.write_table(pa.table({"cluster_label": [1]}), path)
     result.save(tmp_path)
     assert list_files(tmp_path) == RESULT_FILES
+
+
+def test_download_deletes_a_damaged_label_table_of_an_earlier_release(tmp_path):
+    result, path = create_result([], {"rows": [1]}), tmp_path / "result.json"
+    path.write_text(json.dumps({"format_version": 3, "uploads": [{"name": "rows", "row_count": 1}]}))
+    (tmp_path / "labels.parquet").write_bytes(b"PAR1")
+    result.save(tmp_path)
+    assert list_files(tmp_path) == RESULT_FILES
+
+
+@pytest.mark.parametrize("name", ["labels.parquet", "centers_in_input_units.npy"])
+def test_repeated_downloads_keep_a_file_that_none_of_them_wrote(tmp_path, name):
+    (tmp_path / name).write_bytes(b"encrypted")
+    for _ in range(2):
+        create_result([], {"rows": [1]}).save(tmp_path)
+    assert list_files(tmp_path) == sorted([*RESULT_FILES, name])

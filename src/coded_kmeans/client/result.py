@@ -263,6 +263,8 @@ def replace_result_files(
         replace_files(directory, lambda: _list_previous_names(directory, "uploads" in details), cancellation) as files,
     ):
         yield files
+        if "uploads" in details:
+            summary["has_label_table"] = LABEL_TABLE_NAME in files.names
         for name, array in arrays.items():
             with files.create_file(name) as file:
                 _write_array(file, array)
@@ -270,32 +272,34 @@ def replace_result_files(
             file.write(f"{json.dumps(summary | details, indent=2)}\n".encode())
 
 
-def _list_label_table(directory: Path, has_download: bool) -> list[str]:
+def _list_label_table(directory: Path, has_label_table: bool) -> list[str]:
     """Return LABEL_TABLE_NAME unless that file is the user's own. Every release writes `job_id` into its metadata.
 
-    Beside a download, it may also have been damaged, or saved again without that metadata.
+    Beside a download that wrote one, it may also have been damaged, or saved again without that metadata.
     """
     if not (path := directory / LABEL_TABLE_NAME).is_file():
         return []
     import pyarrow as pa
     import pyarrow.parquet as pq
 
-    is_output = has_download
+    is_output = has_label_table
     with suppress(pa.ArrowException, OSError), path.open("rb") as file:
         schema = pq.read_schema(file)
-        is_output = b"job_id" in (schema.metadata or {}) or (has_download and "cluster_label" in schema.names)
+        is_output = b"job_id" in (schema.metadata or {}) or (has_label_table and "cluster_label" in schema.names)
     return [LABEL_TABLE_NAME] if is_output else []
 
 
 def _list_previous_names(directory: Path, is_download: bool) -> list[str]:
     """Return the files of the result in `directory` that the next one may lack. The user's own files must stay."""
-    names = [INPUT_UNIT_CENTERS_NAME, *(_list_label_table(directory, has_download=False) if is_download else [])]
+    names = _list_label_table(directory, has_label_table=False) if is_download else []
     try:
         summary = read_summary(directory)
-    except InvalidInputError:
-        return names
+    except InvalidInputError:  # An interrupted writer leaves a result without result.json.
+        return [*names, INPUT_UNIT_CENTERS_NAME] if (directory / "quantized_centers.npy").exists() else names
+    if summary.transforms:
+        names.append(INPUT_UNIT_CENTERS_NAME)
     if summary.uploads:
-        return [*names, LABELS_NAME, *_list_label_table(directory, has_download=True)]
+        return [*names, LABELS_NAME, *_list_label_table(directory, summary.has_label_table)]
     for path in directory.glob(f"{LABEL_DIRECTORY_NAME}/*.npy"):
         if summary.iteration and (summary.label_files is None or escape_file_name(path.name) in summary.label_files):
             names.append(str(path.relative_to(directory)))
