@@ -1,5 +1,7 @@
 """More than S running workers cannot read their disks, which later return intact."""
 
+import errno
+import os
 from contextlib import ExitStack, contextmanager
 
 import pytest
@@ -9,6 +11,7 @@ from coded_kmeans.api.records import compute_upload_id
 from coded_kmeans.coordinator.maintenance.jobs import BLOCKED_TIMEOUT_SECONDS
 from coded_kmeans.coordinator.recovery.reconciler import Reconciler
 from coded_kmeans.errors import RefusedError, UnavailableError
+from tests.simulation.disk import SimulatedDisk
 from tests.simulation.recovery import start_recovery_cluster
 from tests.simulation.test_validating_uploads import delay_validation
 
@@ -143,4 +146,23 @@ def test_worker_with_an_unreadable_obsolete_record_rejoins_the_quorum(monkeypatc
         cluster.upload_rows(job_id, "b")
         cluster.advance_time(15)
         cluster.workers[3].kill()
+        cluster.finish_job(job_id, "ab")
+
+
+@pytest.mark.parametrize("error_number", [errno.EMFILE, errno.ENOMEM])
+def test_worker_does_not_report_without_a_record_that_it_lacked_the_resources_to_read(monkeypatch, error_number):
+    def read_unless_manifest(disk, name):
+        if "/manifest-" in name:
+            raise OSError(error_number, os.strerror(error_number))
+        return read(disk, name)
+
+    read = SimulatedDisk.read
+    with start_recovery_cluster() as cluster:
+        job_id = cluster.create_job("ab")
+        cluster.advance_time(5)  # The staged objects are deleted.
+        with cluster.stop_machines(cluster.workers):
+            monkeypatch.setattr(SimulatedDisk, "read", read_unless_manifest)
+            cluster.restart_coordinators(cluster.empty_store)
+        cluster.advance_time(3)
+        monkeypatch.undo()
         cluster.finish_job(job_id, "ab")

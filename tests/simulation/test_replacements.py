@@ -220,3 +220,10 @@ def test_replacement_during_a_store_outage_suggests_no_deletion(monkeypatch, del
                     request(cluster)
                 assert "delete" not in str(error.value)
             assert cluster.read_groups() == ((0, 1, 2, 3, 4, 5),)
+
+
+def test_spare_without_free_space_is_the_last_choice():
+    with start_recovery_cluster(spare_count=2) as cluster:
+        cluster.disks[6].get_free_bytes = lambda: 4096  # Its records fit in the reserve, so no write fails.
+        cluster.advance_time(6)
+        assert cluster.call("admin", "replace_worker", 0).spare_workers == (6,)

@@ -35,7 +35,7 @@ _NAME_PATTERN = re.compile(r"[a-z0-9-]{1,80}/[a-z0-9-]{1,128}")
 _MARKER_NAME = "owner.marker"
 _TEMPORARY_SUFFIX = ".tmp"
 _WRITE_ATTEMPT_COUNT = 3
-_RESOURCE_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
+RESOURCE_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 """They say nothing about the file."""
 
 
@@ -122,7 +122,7 @@ class ObjectStore:
         try:
             self._restore_directory()
         except OSError as error:
-            if error.errno in _RESOURCE_ERRNOS:
+            if error.errno in RESOURCE_ERRNOS:
                 raise
             return str(error.strerror)
         return None
@@ -309,7 +309,7 @@ def _read_file(path: Path, byte_count: int | None = None) -> bytes | None:
         finally:
             os.close(descriptor)
     except OSError as error:
-        if error.errno in _RESOURCE_ERRNOS:
+        if error.errno in RESOURCE_ERRNOS:
             raise
         return None
 

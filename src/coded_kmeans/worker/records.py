@@ -5,6 +5,7 @@ on that: the record stays off the worker, so it is never confirmed.
 """
 
 import asyncio
+import errno
 import logging
 import weakref
 from collections.abc import Callable, Collection, Iterable
@@ -27,9 +28,11 @@ from coded_kmeans.api.records import (
 )
 from coded_kmeans.errors import CodedKMeansError, RefusedError
 from coded_kmeans.net.interface import Buffer
+from coded_kmeans.storage.objects import RESOURCE_ERRNOS
 from coded_kmeans.worker.shares import ShareStore
 
 RESULT_KINDS = ("centers", "release", "labels", "counts")
+READ_RETRY_SECONDS = 1.0
 RETAINED_FENCE_COUNT = 3
 """The latest fence may be unconfirmed. A reconciliation then uses the two before it."""
 
@@ -63,11 +66,17 @@ class RecordStore:
         return sorted(name for name in records if self._get_digest(name) is None)
 
     async def load_digests(self, names: Iterable[str]) -> None:
+        """The worker does not count as having reported until this returns, so transient errors are retried."""
         for name in names:
-            try:
-                await self.read_record(name)
-            except (OSError, CodedKMeansError) as error:
-                logger.warning("cannot read record %s: %s", name, error)
+            while True:
+                try:
+                    await self.read_record(name)
+                except (OSError, CodedKMeansError) as error:
+                    logger.warning("cannot read record %s: %s", name, error)
+                    if isinstance(error, OSError) and error.errno in (*RESOURCE_ERRNOS, errno.ETIMEDOUT):
+                        await asyncio.sleep(READ_RETRY_SECONDS)
+                        continue
+                break
 
     def remove_digests(self, names: Iterable[str]) -> None:
         for name in filter(is_record_name, names):

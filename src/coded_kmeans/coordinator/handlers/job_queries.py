@@ -118,7 +118,8 @@ class JobQueries:
         context, job_id = self._context, job.job_id
         latest = context.view.jobs.get(job_id) if job.accepts_uploads else None
         job = latest.job if latest else job
-        if _get_public_state(job) != "running" and not lifecycle.is_past_cutoff(context, job):
+        is_seal_due = job.accepts_uploads and job.cutoff and context.clock.has_extrapolated_time_passed(job.cutoff)
+        if _get_public_state(job) != "running" and not is_seal_due:
             return None
         others = [record for index, record in context.view.coordinators.items() if index != context.index]
         for group_index in range(context.cluster.group_count):

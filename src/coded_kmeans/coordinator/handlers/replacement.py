@@ -44,7 +44,7 @@ def assign_spare(
 
 
 def _list_usable_spares(context: Context, placement: Placement) -> list[int]:
-    """Return the spares without shares, those with working disks first.
+    """Return the spares without shares, first those with working disks and at least half of the most free space.
 
     A spare that holds shares had a position under a placement that was lost with the metadata.
     """
@@ -54,7 +54,10 @@ def _list_usable_spares(context: Context, placement: Placement) -> list[int]:
         for index in registry.get_responsive_workers(placement.spare_workers)
         if all(registry.links[index].objects.isdisjoint(progress.live_objects) for progress in jobs)
     ]
-    return sorted(spares, key=lambda index: bool(registry.links[index].heartbeat.write_error))
+    heartbeats = {index: registry.links[index].heartbeat for index in spares}
+    free_bytes = {index: -1 if each.write_error else each.free_bytes for index, each in heartbeats.items()}
+    sufficient_bytes = max(free_bytes.values(), default=0) // 2
+    return sorted(spares, key=lambda index: -min(free_bytes[index], sufficient_bytes))
 
 
 def _check_spares_are_reachable(context: Context, placement: Placement) -> None:

@@ -33,7 +33,7 @@ from coded_kmeans.coordinator.recovery.confirmation import Confirmation
 from coded_kmeans.coordinator.recovery.reconciliation import Recovery
 from coded_kmeans.coordinator.state import audit, lifecycle
 from coded_kmeans.coordinator.state.request_fences import format_job_fence_key, read_revision
-from coded_kmeans.errors import InvalidInputError, PermissionDeniedError, RefusedError, UnavailableError
+from coded_kmeans.errors import CodedKMeansError, PermissionDeniedError, UnavailableError
 from coded_kmeans.net.interface import Buffer, Connection, Identity
 
 
@@ -91,7 +91,9 @@ class RequestHandler:
         may_follow_request = await _may_follow_delayed_request(self._context, peer, request)
         try:
             response = await self._answer_request(peer, request)
-        except (InvalidInputError, RefusedError):
+        except UnavailableError:
+            raise
+        except CodedKMeansError:
             if job_id := _find_changed_job_id(request):
                 await self._recovery.check_available()
                 await self._confirmation.check_durable(job_id)
@@ -123,6 +125,8 @@ class RequestHandler:
             case BeginUpload(job_id), UploadPlan():
                 if (progress := self._context.view.jobs.get(job_id)) and progress.job.withdrawals:
                     await self._confirmation.confirm_change(job_id)
+            case CommitUpload(upload), ValidationPending():
+                await self._confirmation.copy_complete_uploads(upload.job_id)
             case _, ValidationPending():
                 pass
             case ChangeJob(job_id, "delete"), _:

@@ -5,12 +5,14 @@ that 2 S + 1 of each group have stored: after the loss of S disks, any Q workers
 """
 
 import asyncio
+import dataclasses
 from collections.abc import Callable
 from typing import TypeAlias
 
 from msgspec.structs import replace
 
 from coded_kmeans.api.objects import parse_object_name
+from coded_kmeans.api.record_versions import RecordVersion
 from coded_kmeans.api.records import (
     CLUSTER_SCOPE,
     JobRecord,
@@ -23,6 +25,7 @@ from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
 from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, REPORTED_PREFIX, TOMBSTONE_PREFIX
 from coded_kmeans.coordinator.state.progress import JobProgress
+from coded_kmeans.coordinator.state.uploads.staging import Staging
 from coded_kmeans.errors import UnavailableError
 from coded_kmeans.mpc.runtime.messages import build_mask
 
@@ -37,6 +40,11 @@ def _get_position(job: JobRecord) -> _Position:
     return job.state_version, job.upload_count, job.sealed_at is not None, job.committed_iteration
 
 
+def _count_upload_changes(job: JobRecord) -> tuple[int, int, int]:
+    """The withdrawal of an unfinished upload changes only the last count."""
+    return job.upload_count, job.row_count, len(job.withdrawals)
+
+
 def _append_checksum(data: bytes) -> bytes:
     """The workers have no copy of a value under REPORTED_PREFIX that would reveal its damage."""
     return data + b":" + compute_digest(data).encode()
@@ -48,7 +56,7 @@ class Confirmation:
         self._loop = asyncio.get_running_loop()
         self._reported_positions: dict[str, tuple[object, _Position]] = {}
         """By job id, the view's `epoch` and a lower bound of the position under REPORTED_PREFIX."""
-        self._reported_manifests: dict[str, tuple[_Position, tuple[Manifest, ...]]] = {}
+        self._reported_uploads: dict[str, tuple[_Position, tuple[Manifest, ...], tuple[Staging, ...]]] = {}
 
     def _get_responsive_workers(self) -> int:
         return self._context.registry.get_responsive_mask(list(self._context.registry.links))
@@ -109,10 +117,36 @@ class Confirmation:
         counts = context.cluster.group.quorum, context.read_quorum, 0
         return next(count for count in counts if count <= responsive_count)
 
+    def _list_uncopied_stagings(self, progress: JobProgress) -> list[Staging]:
+        """Return the complete uploads that a loss of the store could remove. A closing is shown only with them."""
+        job, stagings = progress.job, []
+        for staging in progress.validating_stagings if job.accepts_uploads else ():
+            version = RecordVersion(staging.format_record_name(), "")
+            if self._publisher.count_copies(job.job_id, {version: staging}) < self._context.read_quorum:
+                stagings.append(staging)
+        return stagings
+
+    async def copy_complete_uploads(self, job_id: str) -> None:
+        """Send their records now: the owner of a group's lease may be cut off, and the cutoff allows no repetition."""
+        if (progress := self._context.view.jobs.get(job_id)) and self._list_uncopied_stagings(progress):
+            await self._wait_for_copies(job_id, lambda: min(self._count_attainable_copies(), self._context.read_quorum))
+
     async def get_durable_progress(self, progress: JobProgress, allows_earlier_uploads: bool = False) -> JobProgress:
         """Return the latest state of the job that a read may show. `progress` must be from a refreshed view."""
+        if self._list_uncopied_stagings(progress):
+            await self.copy_complete_uploads(progress.job.job_id)
+            progress = self._context.view.jobs.get(progress.job.job_id, progress)
+        progress = await self._select_durable_state(progress, allows_earlier_uploads)
+        if uncopied := self._list_uncopied_stagings(progress):
+            stagings = (replace(each, state="storing") if each in uncopied else each for each in progress.stagings)
+            return dataclasses.replace(progress, stagings=tuple(stagings))
+        return progress
+
+    async def _select_durable_state(self, progress: JobProgress, allows_earlier_uploads: bool) -> JobProgress:
         context, job_id = self._context, progress.job.job_id
         if self._is_reported(progress.job):
+            if self._reported_positions[job_id][1] == _get_position(progress.job):
+                self._record_uploads(progress)
             return progress
         latest, count = await self._wait_for_copies(job_id, self._count_attainable_copies)
         if not latest:
@@ -123,16 +157,16 @@ class Confirmation:
         if isinstance(job := (await self._read_report(job_id))[0], JobRecord):
             if _get_position(job) >= _get_position(latest.job):
                 return latest
-            has_same_uploads = (job.upload_count, job.row_count) == (latest.job.upload_count, latest.job.row_count)
-            position, manifests = self._reported_manifests.get(job_id, (None, ()))
+            has_same_uploads = _count_upload_changes(job) == _count_upload_changes(latest.job)
+            position, manifests, stagings = self._reported_uploads.get(job_id, (None, (), ()))
             if has_same_uploads or (allows_earlier_uploads and position == _get_position(job)):
-                manifests = latest.manifests if has_same_uploads else manifests
+                manifests, stagings = (latest.manifests, latest.stagings) if has_same_uploads else (manifests, stagings)
                 job = replace(job, reason=job.reason or str(self._create_error(job_id, count)))
                 commits = latest.commits[: job.committed_iteration]
                 results = latest.results if len(commits) == len(latest.commits) and job.sealed_at else {}
                 count = latest.completed_row_passes if job.sealed_at else 0
                 return JobProgress(
-                    context.cluster, job, 0, manifests, commits, results, latest.stagings, latest_row_pass_count=count
+                    context.cluster, job, 0, manifests, commits, results, stagings, latest_row_pass_count=count
                 )
         raise self._create_error(job_id, count)
 
@@ -175,6 +209,12 @@ class Confirmation:
         epoch, position = self._reported_positions.get(job.job_id, (None, ()))
         return epoch == self._context.view.epoch and position >= _get_position(job)
 
+    def _record_uploads(self, progress: JobProgress) -> None:
+        if (job := progress.job).sealed_at is None:
+            self._reported_uploads[job.job_id] = _get_position(job), progress.manifests, progress.stagings
+        else:
+            self._reported_uploads.pop(job.job_id, None)
+
     async def _record_report(self, progress: JobProgress) -> None:
         """Store the latest state that a response may have shown, so that no coordinator shows an earlier one."""
         catalog, view, job = self._context.catalog, self._context.view, progress.job
@@ -186,8 +226,6 @@ class Confirmation:
             # No view contains the key, so the transaction omits VERSION_KEY.
             if is_stored or await catalog.store.transact(conditions, {key: _append_checksum(encode_record(job))}):
                 self._reported_positions[job.job_id] = epoch, _get_position(job)
-                self._reported_manifests.pop(job.job_id, None)
-                if job.sealed_at is None:
-                    self._reported_manifests[job.job_id] = _get_position(job), progress.manifests
+                self._record_uploads(progress)
                 return
             await view.refresh()

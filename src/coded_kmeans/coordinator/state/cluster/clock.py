@@ -67,6 +67,11 @@ class ClusterClock:
         bound = self._find_bound(self._registry.get_responsive_workers(self._list_members()), is_upper=False)
         return bound is not None and bound >= timestamp
 
+    def has_extrapolated_time_passed(self, timestamp: float) -> bool:
+        """As `has_time_passed`, but it stays true when workers become silent. Only a status may depend on it."""
+        bound = self._find_bound(self._list_members(), is_upper=False)
+        return bound is not None and bound >= timestamp
+
     def measure_skews(self) -> dict[str, float]:
         """Return the lead of each clock that is wrong by more than REPORTED_SKEW_SECONDS, by `<role> <name>`."""
         try:

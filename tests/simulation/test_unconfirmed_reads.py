@@ -1,0 +1,77 @@
+"""Responses show no state of an unfinished upload or of a job that a loss of the store could undo."""
+
+import contextlib
+from unittest import mock
+
+import pytest
+
+from coded_kmeans.coordinator.scheduling.worker_synchronizer import WorkerSynchronizer
+from coded_kmeans.errors import UnavailableError
+from coded_kmeans.worker.records import RecordStore
+from tests.simulation.recovery import start_recovery_cluster
+from tests.simulation.test_validating_uploads import delay_validation
+
+
+def test_unconfirmed_withdrawal_hides_no_unfinished_upload():
+    with start_recovery_cluster() as cluster:
+        with delay_validation(cluster, job_id := cluster.create_job()):
+            expected = cluster.get_status(job_id).unfinished_uploads
+            with cluster.stop_machines(cluster.workers):
+                for request in [("withdraw_upload", job_id, "rows")] * 2 + [("list_unfinished_uploads", job_id)]:
+                    with pytest.raises(UnavailableError):
+                        cluster.call("b", *request)
+                assert cluster.call("admin", "list_jobs")[0].unfinished_uploads == expected
+                cluster.restart_coordinators(cluster.empty_store)
+        cluster.finish_job(job_id, "ab")
+
+
+def test_upload_is_shown_as_validating_only_once_it_survives_a_loss_of_the_store():
+    with start_recovery_cluster() as cluster, contextlib.ExitStack() as stack:
+        job_id = cluster.create_job(cutoff=cluster.get_datetime(30))
+        stack.enter_context(mock.patch.object(RecordStore, "store_record"))
+        with delay_validation(cluster, job_id):
+            assert [each.state for each in cluster.get_status(job_id).unfinished_uploads] == ["storing"]
+            stack.close()
+            cluster.advance_time(6)
+            assert [each.state for each in cluster.get_status(job_id).unfinished_uploads] == ["validating"]
+            with cluster.stop_machines(cluster.coordinators):
+                cluster.advance_time(30)
+                cluster.load_store(cluster.empty_store)
+        cluster.assert_result(job_id, "ab")
+
+
+def test_coordinator_that_accepts_a_complete_upload_copies_its_record(monkeypatch):
+    async def synchronize_until_disabled(synchronizer):
+        if not is_disabled:
+            await synchronize_workers(synchronizer)
+
+    is_disabled, synchronize_workers = False, WorkerSynchronizer.synchronize_workers
+    monkeypatch.setattr(WorkerSynchronizer, "synchronize_workers", synchronize_until_disabled)
+    with start_recovery_cluster() as cluster:
+        job_id, is_disabled = cluster.create_job(cutoff=cluster.get_datetime(8)), True
+        with delay_validation(cluster, job_id):
+            cluster.restart_coordinators(cluster.empty_store)
+        is_disabled = False
+        cluster.assert_result(job_id, "ab")
+
+
+def test_error_of_an_upload_shows_no_unconfirmed_cancellation():
+    with start_recovery_cluster() as cluster, delay_validation(cluster, job_id := cluster.create_job()):
+        cluster.call("admin", "seal_job", job_id)
+        with cluster.stop_machines(cluster.workers):
+            with pytest.raises(UnavailableError):
+                cluster.call("admin", "cancel_job", job_id)
+            with pytest.raises(UnavailableError, match="too few workers have stored"):
+                cluster.upload_rows(job_id, "b")
+
+
+def test_job_past_its_cutoff_stays_paused_when_most_clocks_become_silent():
+    with start_recovery_cluster() as cluster:
+        job_id = cluster.create_job(cutoff=cluster.get_datetime(5))
+        with cluster.stop_machines(cluster.workers[:2]):
+            cluster.restart_coordinators(cluster.save_store())
+            assert cluster.get_status(job_id).state == "paused"
+            with cluster.stop_machines(cluster.workers[2:]):
+                cluster.advance_time(4)
+                assert cluster.get_status(job_id).state == "paused"
+        cluster.assert_result(job_id, "a")
