@@ -11,9 +11,5 @@ Model-run tests and reviews of the fixes in 0.4.0 left these. [bugs.md](bugs.md)
 | Concurrent tasks of k-means++ reserve no memory. Five jobs peaked at 433 of 512 MiB. | Seen, within the budget |
 | Uploads to different jobs that begin at the same moment may not count each other in the disk check. | Read |
 | Just after a full disk was freed and another one filled, three requests were refused, probably with an outdated free space. | Seen once |
-| An unacknowledged upload was shown as `validating`, and left the job after a disk loss and a rollback within 0.4 s. That is permitted only if no worker held its record. | Seen in 2 of 33 histories |
-| A status returned from `paused` to `open` when the cutoff had just passed without a quorum. | Seen in 2 of 22 histories |
-| The error of an upload can show an unconfirmed cancellation. | Read |
 | An old disk might revive a lost upload, and delay a seal by 10 minutes. | Read |
 | Beside a growing file on a full disk, the reserve still lost up to 96 KiB in 789 repeated uploads. | Seen once |
-| `EMFILE` or `ENOMEM` while a worker reads its records may let it report without one. | Read |
