@@ -12,11 +12,6 @@ def test_replaced_workers_do_not_confirm_a_rolled_back_store():
     assert_former_members_form_no_quorum(is_wiped=False)
 
 
-@pytest.mark.xfail(strict=True, raises=NotFoundError, reason="an empty spare equals one that was never used")
-def test_replaced_workers_do_not_recover_the_store_beside_an_empty_spare():
-    assert_former_members_form_no_quorum(is_wiped=True, has_empty_spare=True)
-
-
 @pytest.mark.xfail(strict=True, raises=UnavailableError, reason="they could hold a later placement")
 def test_recovery_waits_for_no_spares_that_are_gone():
     with start_recovery_cluster(group_size=4, spare_count=3) as cluster:

@@ -2,17 +2,22 @@
 
 import asyncio
 import errno
+import re
 from unittest import mock
 
 import pytest
 
+from coded_kmeans.api.objects import is_staged_name
+from coded_kmeans.cluster.certificates import build_subject
 from coded_kmeans.coordinator.recovery.reconciliation import Recovery
+from coded_kmeans.coordinator.recovery.record_merge import JobMerge
 from coded_kmeans.coordinator.state.catalog import GENERATION_KEY, JOB_PREFIX, Generation
-from coded_kmeans.errors import UnavailableError
+from coded_kmeans.errors import RefusedError, UnavailableError
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
 from coded_kmeans.worker.shares import ShareStore
 from tests.simulation.recovery import ROWS, start_recovery_cluster
+from tests.simulation.test_validating_uploads import delay_validation
 
 
 @pytest.mark.parametrize("is_wiped", [False, True])
@@ -161,7 +166,7 @@ def test_records_of_only_one_returning_worker_cause_no_endless_reconciliation(ch
             assert cluster.read_record(GENERATION_KEY, Generation).unverified_workers == ()
 
 
-def assert_former_members_form_no_quorum(is_wiped, has_empty_spare=False):
+def assert_former_members_form_no_quorum(is_wiped, empty_index=None):
     with start_recovery_cluster(group_size=4, spare_count=2) as cluster:
         saved = cluster.empty_store if is_wiped else cluster.save_store()
         former_quorum, new_quorum = ([cluster.workers[index] for index in each] for each in ((0, 1, 3), (2, 4, 5)))
@@ -173,20 +178,87 @@ def assert_former_members_form_no_quorum(is_wiped, has_empty_spare=False):
             cluster.finish_job(job_id := cluster.create_job(), "a")
             for machine in new_quorum:
                 machine.kill()
-            if has_empty_spare:
-                cluster.disks[5].objects.clear()
-                cluster.workers[5].start()
+            if empty_index is not None:
+                cluster.disks[empty_index].wipe()
+                cluster.workers[empty_index].start()
             cluster.restart_coordinators(saved)
         cluster.advance_time(10)
-        with pytest.raises(UnavailableError, match=r"absent workers \[2, 4, 5\]"):
+        absent_indexes = [index for index in (2, 4, 5) if index != empty_index]
+        with pytest.raises(UnavailableError, match=re.escape(f"absent workers {absent_indexes}")):
             cluster.get_status(job_id)
         new_quorum[1].start()
         cluster.advance_time(10)
         assert cluster.read_groups() == ((4, 5, 2, 3),)
-        for machine in new_quorum[::2]:
+        for machine in [each for each in new_quorum if not each.is_up]:
             machine.start()
         cluster.assert_result(job_id, "a")
 
 
 def test_replaced_workers_do_not_recover_the_store_alone():
     assert_former_members_form_no_quorum(is_wiped=True)
+
+
+@pytest.mark.parametrize("empty_index", [2, 5])
+def test_replaced_workers_do_not_recover_the_store_beside_an_empty_member_or_spare(empty_index):
+    assert_former_members_form_no_quorum(is_wiped=True, empty_index=empty_index)
+
+
+def revoke_worker_keys(cluster, indexes):
+    """Simulated workers have no keys, so a restart corresponds to a new one."""
+    for index in indexes:
+        cluster.workers[index].kill()
+    subjects = {f"{each:032x}": f"a key of {build_subject('worker', str(each)).rfc4514_string()}" for each in indexes}
+    cluster.call("admin", "add_revocations", list(subjects), subjects=subjects)
+
+
+def test_recoveries_wait_for_no_revoked_spares():
+    with start_recovery_cluster(group_size=4, spare_count=3) as cluster:
+        job_id = cluster.create_job()
+        revoke_worker_keys(cluster, [4, 5, 6])
+        for _ in range(2):
+            cluster.restart_coordinators(cluster.empty_store)
+            assert cluster.get_status(job_id).state == "open"
+        cluster.finish_job(job_id, "a")
+
+
+def test_recovery_waits_for_revoked_spares_that_have_returned_with_new_keys():
+    with start_recovery_cluster(group_size=4, spare_count=3) as cluster:
+        revoke_worker_keys(cluster, [4, 5, 6])
+        for machine in cluster.workers[4:]:
+            machine.start()
+        job_id = cluster.create_job()
+        with cluster.stop_machines(cluster.workers[4:]), pytest.raises(UnavailableError, match="absent workers"):
+            cluster.restart_coordinators(cluster.empty_store)
+            cluster.get_status(job_id)
+
+
+def test_revoked_spare_with_a_new_key_gets_a_position_only_with_the_knowledge_of_a_quorum():
+    with start_recovery_cluster(group_size=4, spare_count=1) as cluster:
+        revoke_worker_keys(cluster, [4])
+        with cluster.stop_machines(cluster.workers[:2]):
+            cluster.workers[4].start()
+            cluster.advance_time(5)
+            with pytest.raises(RefusedError, match=r"spares \[4\] had revoked keys"):
+                cluster.call("admin", "replace_worker", 0)
+        cluster.advance_time(2)
+        assert cluster.call("admin", "replace_worker", 0).groups == ((4, 1, 2, 3),)
+
+
+def test_complete_upload_survives_the_disconnection_of_its_group_during_a_reconciliation(monkeypatch):
+    async def merge_after_delay(merge, *arguments):
+        merges.append(merge)
+        await asyncio.sleep(0.5)
+        return await merge_stagings(merge, *arguments)
+
+    merges, merge_stagings = [], JobMerge._merge_stagings
+    monkeypatch.setattr(JobMerge, "_merge_stagings", merge_after_delay)
+    with start_recovery_cluster(group_size=4, group_count=2) as cluster:
+        job_id = cluster.create_job()
+        cluster.advance_time(3)  # The staged objects of that upload are deleted.
+        with delay_validation(cluster, job_id):
+            indexes = [index for index, disk in enumerate(cluster.disks) if any(map(is_staged_name, disk.objects))]
+            cluster.restart_coordinators(cluster.empty_store)
+            cluster.run_until(lambda: merges)
+            with cluster.stop_machines([cluster.workers[index] for index in indexes]):
+                cluster.advance_time(3)
+        cluster.finish_job(job_id, "ab")

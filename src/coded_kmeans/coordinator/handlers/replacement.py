@@ -52,7 +52,8 @@ def _list_usable_spares(context: Context, placement: Placement) -> list[int]:
     spares = [
         index
         for index in registry.get_responsive_workers(placement.spare_workers)
-        if all(registry.links[index].objects.isdisjoint(progress.live_objects) for progress in jobs)
+        if index not in context.view.generation.revoked_spares
+        and all(registry.links[index].objects.isdisjoint(progress.live_objects) for progress in jobs)
     ]
     heartbeats = {index: registry.links[index].heartbeat for index in spares}
     free_bytes = {index: -1 if each.write_error else each.free_bytes for index, each in heartbeats.items()}
@@ -118,7 +119,11 @@ async def _write_replacement(
         check_not_isolated(context)
         if not (spares := _list_usable_spares(context, placement)):
             _check_spares_are_reachable(context, placement)
-            raise RefusedError("no spare worker is responsive and free of the shares of current jobs")
+            revoked = context.registry.get_responsive_workers(context.view.generation.revoked_spares)
+            raise RefusedError(
+                "no spare worker is responsive and free of the shares of current jobs"
+                + (f"; spares {revoked} had revoked keys, and need a quorum of every group first" if revoked else "")
+            )
         changed = assign_spare(placement, context.cluster, worker_index, spares)
         conditions = {PLACEMENT_KEY: revision, **await check_redundancy(context, placement, worker_index)}
         [spare_index] = set(placement.spare_workers) - set(changed.spare_workers)

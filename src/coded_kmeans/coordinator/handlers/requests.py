@@ -1,5 +1,7 @@
 """A coordinator's answers to clients. Every read reflects all transactions that completed before it."""
 
+import contextlib
+
 from coded_kmeans.api.audit import ListAuditEntries
 from coded_kmeans.api.cluster_requests import AddRevocations, GetClusterStatus, ReadmitWorker, ReplaceWorker
 from coded_kmeans.api.messages import Done, GetRevision, Message
@@ -137,8 +139,18 @@ class RequestHandler:
                 await self._confirmation.confirm_change(CLUSTER_SCOPE)
                 await self._recovery.fence_absent_workers(self._confirmation.confirm_generation)
                 await self._confirmation.confirm_generation()
-            case AddRevocations(waits_for_copies=True) | ReadmitWorker(), _:
+            case AddRevocations(waits_for_copies=True) as revocations, _:
                 await self._confirmation.confirm_change(CLUSTER_SCOPE)
+                await self._fence_revoked_spares(revocations)
+            case ReadmitWorker(), _:
+                await self._confirmation.confirm_change(CLUSTER_SCOPE)
+
+    async def _fence_revoked_spares(self, request: AddRevocations) -> None:
+        """A spare that is still connected has a new key."""
+        spares = list(filter(request.has_worker_subject, self._context.view.placement.spare_workers))
+        if revoked := set(spares).difference(self._context.registry.get_responsive_workers(spares)):
+            await self._recovery.fence_absent_workers(self._confirmation.confirm_generation, revoked_spares=revoked)
+            await self._confirmation.confirm_generation()
 
     async def _confirm_job_change(self, job_id: str) -> None:
         """Confirm a change that an earlier, unconfirmed one could undo."""
@@ -185,6 +197,9 @@ class RequestHandler:
                 await lifecycle.extend_job(context, peer, job_id, cutoff, revision)
                 return Done()
             case "admin", ReplaceWorker(worker_index, revision):
+                if self._recovery.list_returned_spares():
+                    with contextlib.suppress(UnavailableError):  # The other spares need no fence.
+                        await self._recovery.fence_absent_workers(self._confirmation.confirm_generation)
                 await replace_worker(context, peer, worker_index, revision)
                 return await get_cluster_status(context, peer, self._recovery)
             case "admin", ReadmitWorker(worker_index, revision):

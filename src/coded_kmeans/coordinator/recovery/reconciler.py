@@ -37,7 +37,7 @@ from coded_kmeans.coordinator.state.catalog import (
 from coded_kmeans.coordinator.state.cluster.leases import LEASE_SECONDS, RENEWAL_SECONDS
 from coded_kmeans.coordinator.waiting import wait_until
 from coded_kmeans.errors import UnavailableError
-from coded_kmeans.mpc.runtime.messages import build_mask
+from coded_kmeans.mpc.runtime.messages import build_mask, iterate_mask
 
 logger = logging.getLogger(__name__)
 
@@ -59,12 +59,17 @@ class Reconciler:
     def _has_quorums(self, workers: int, placement: Placement | None = None) -> bool:
         return min(self._context.count_members(workers, placement)) >= self._context.cluster.group.quorum
 
-    def _list_awaited_workers(self, reporting: int, placement: Placement) -> list[int]:
-        """Return the absent spares and members if they alone could have confirmed a later placement."""
+    def _list_awaited_workers(self, reporting: int, placement: Placement, generation: Generation) -> list[int]:
+        """Return the absent spares and members if they and S emptied workers could have confirmed a later placement."""
+        cluster, empty_workers = self._context.cluster, reporting
+        for _, _, holders in self._table.iterate_generations():
+            empty_workers &= ~holders
+        spares = build_mask(placement.spare_workers) & ~build_mask(generation.revoked_spares)
         for members in placement.groups:
-            absent = [index for index in (*members, *placement.spare_workers) if not reporting >> index & 1]
-            if len(absent) >= self._context.cluster.group.quorum:
-                return sorted(absent)
+            workers = build_mask(members) | spares
+            absent, empty_count = workers & ~reporting, (workers & empty_workers).bit_count()
+            if absent.bit_count() + min(empty_count, cluster.fault_threshold) >= cluster.group.quorum:
+                return list(iterate_mask(absent))
         return []
 
     async def can_reconcile(self, reporting: int) -> bool:
@@ -131,7 +136,8 @@ class Reconciler:
                 is_outdated = stored_number < previous.number or has_other_fence
             else:
                 is_outdated = latest_fence is not None or self._has_later_records(votes)
-            if (merged_jobs := await self._merge_records(accepted, reporting, fence, is_outdated)) is not None:
+            merged_jobs = await self._merge_records(accepted, reporting, fence, is_outdated, previous)
+            if merged_jobs is not None:
                 # An absent spare stays trusted: it may hold a replacement that the reporting workers have missed.
                 trusted |= build_mask(view.placement.spare_workers) & ~connected
                 trusted &= ~await self._find_outvoted_workers(merged_jobs, votes.get(CLUSTER_SCOPE, {}))
@@ -139,6 +145,7 @@ class Reconciler:
                     for version in each.keys() - accepted[scope].keys():
                         trusted &= ~each[version] if self._table.is_divergent(scope, [version]) else -1
                 generation = replace(generation, fence_count=0, spare_count=None, snapshot_number=None)
+                generation = replace(generation, revoked_spares=previous.revoked_spares)
                 ballots = Votes(cluster_masks, {}).list_versions("ballot")
                 await self._store_ballot(number := max([previous.number, *(int(suffix) for suffix, _ in ballots)]))
                 await self._activate_generation(replace(generation, number=number + 1), trusted, fence)
@@ -190,7 +197,12 @@ class Reconciler:
             raise UnavailableError("the metadata changed during the reconciliation")
 
     async def _merge_records(
-        self, masks: Mapping[str, Mapping[RecordVersion, int]], reporting: int, fence: int, is_outdated: bool
+        self,
+        masks: Mapping[str, Mapping[RecordVersion, int]],
+        reporting: int,
+        fence: int,
+        is_outdated: bool,
+        previous: Generation,
     ) -> Writes | None:
         """Return the merged JobRecords by job id, or None if the quorums must be counted in a new placement."""
         context, table, view = self._context, self._table, self._context.view
@@ -206,7 +218,7 @@ class Reconciler:
         if view.placement != placement:
             return None
         is_new_cluster = not any(self._table.iterate_generations())
-        self.awaited_workers = [] if is_new_cluster else self._list_awaited_workers(reporting, placement)
+        self.awaited_workers = [] if is_new_cluster else self._list_awaited_workers(reporting, placement, previous)
         if self.awaited_workers:
             raise UnavailableError(f"workers {self.awaited_workers} may hold a later placement")
         if is_outdated:

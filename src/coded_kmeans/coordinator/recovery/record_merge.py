@@ -36,6 +36,8 @@ from coded_kmeans.coordinator.state.catalog import (
 )
 from coded_kmeans.coordinator.state.cluster.suspects import format_suspect_key
 from coded_kmeans.coordinator.state.uploads.staging import Staging, discard_staging
+from coded_kmeans.errors import UnavailableError
+from coded_kmeans.mpc.runtime.messages import build_mask
 
 Writes: TypeAlias = dict[str, object | None]
 """In the order in which they must be applied."""
@@ -139,6 +141,10 @@ class JobMerge:
         copies = [
             decode_record(each, Staging) for each in await self._reader.fetch_records(versions, self._votes.masks)
         ]
+
+        context = self._context
+        if copies and min(context.count_members(build_mask(context.registry.links))) < context.cluster.group.quorum:
+            raise UnavailableError("workers that may hold a complete upload disconnected during the reconciliation")
 
         def count_shares(staging: Staging) -> int:
             names = (staging.format_staged_name(layout, *each) for each in enumerate(staging.encoding_ids))

@@ -156,6 +156,8 @@ class Generation(msgspec.Struct, frozen=True):
     """For a fence, that of the placement which Q workers of each group held before it."""
     snapshot_number: int | None = None
     """From a restore until the activation: the `number` at the backup, or 0 for an earlier release's snapshot."""
+    revoked_spares: tuple[int, ...] = ()
+    """They get no position until a fence finds them connected with new keys, so no reconciliation waits for them."""
 
     @property
     def content_number(self) -> int:
