@@ -87,6 +87,7 @@ Each file records one design decision: the problem, the options with their figur
 - [request-order.md](request-order.md): Keeping a delayed copy of a request from undoing a later one
 - [metadata-store.md](metadata-store.md): Conditional transactions whose responses may be lost
 - [record-confirmation.md](record-confirmation.md): What a response may confirm, and which record wins in a recovery
+- [replacement-quorums.md](replacement-quorums.md): Replacements that the replaced workers know nothing of
 - [metadata-restore.md](metadata-restore.md): Recovering from a loss of the metadata
 - [etcd-recovery.md](etcd-recovery.md): Two lost etcd members of five, and releases without TLS 1.3
 - [agreed-time.md](agreed-time.md): No single clock decides a seal or a deletion

@@ -11,5 +11,3 @@ Model-run tests and reviews of the fixes in 0.4.0 left these. [bugs.md](bugs.md)
 | Concurrent tasks of k-means++ reserve no memory. Five jobs peaked at 433 of 512 MiB. | Seen, within the budget |
 | Uploads to different jobs that begin at the same moment may not count each other in the disk check. | Read |
 | Just after a full disk was freed and another one filled, three requests were refused, probably with an outdated free space. | Seen once |
-| An old disk might revive a lost upload, and delay a seal by 10 minutes. | Read |
-| Beside a growing file on a full disk, the reserve still lost up to 96 KiB in 789 repeated uploads. | Seen once |

@@ -63,6 +63,17 @@ and after the change. Real processes were not timed, because the machine was ove
 - A coordinator that restarts or loses its store with fewer than 2 S + 1 workers of a group answers nothing about jobs,
   unless another group has Q. In a single group of 3 S + 1, that is whenever more than S are down, even if a result could be decoded.
 
+## Limits that break no promise
+
+Each needs more than S faulty disks in a group, and costs only time.
+
+| Limit | Evidence | Why it stays |
+|---|---|---|
+| An earlier disk revives a complete upload that was lost, if the store is lost too. The seal then waits 10 minutes. | Simulated, with a shorter timeout: the result was correct. Nothing was revived with an intact store, or after a withdrawal. | The other disks may return too. `job seal --without` ends the wait. |
+| A coordinator that starts while more than S workers cannot read a record changes no job, and with fewer than 2 S + 1 others shows none. | Simulated with 2 of 4: the error names them, and the job finished after one of the files was deleted. | Those files may be the last copies. |
+| A worker with the uploads of a job that no other one knows counts as down. | `test_records_of_only_one_returning_worker_cause_no_endless_reconciliation` | Trusting it would require deleting the last copies. |
+| Another program on a full disk can take space that the reserve has released for a record. | Seen once: 96 KiB in 789 repeated uploads. At that rate, 8 MiB last for about 67,000. | Releasing and using the space are two steps. A worker with a full disk counts towards S anyway. |
+
 ## What went wrong
 
 `tests/simulation/test_recovery_histories.py` rolls the store back, forward and to empty under random faults. 9 of its 24 seeds
