@@ -80,3 +80,91 @@ Each was checked by a model that had not written it.
 | The test of a former spare without its volume, which now disables the wait for absent spares | It still fails without its fix. |
 | The planted acknowledgement, which now also disables the check of a receipt's copies | As strict. That check had prevented the planted bug, so the test failed. By reading. |
 | Another column name in the test of a user's own label table | Weaker: it lost one case, which is back. |
+
+## Every modified fault test, from 94723cb to eec82ce
+
+A model that had written none of the code read each file's whole difference. Verdicts are by reading, unless a row names a run. Each run was made once.
+
+| File in `tests/` | Change to existing tests | Verdict |
+|---|---|---|
+| `balance/support.py` | A parameter whose default gives the old workload | As strict |
+| `balance/test_progress.py` | None | Stricter |
+| `balance/test_simulated.py` | None; 5a01f44 only adds a test | Stricter |
+| `corruption/attempts.py` | A repair names its senders, which are all running workers but the target | As strict |
+| `corruption/test_campaign.py` | No role may have a wrong factor any more | Stricter |
+| `corruption/test_planted_bugs.py` | The check of stripes is off, also in each control. "Further answers" has [its own file](#further-answers). | As strict |
+| `corruption/test_slice_checks.py` | The same, and a renamed function in three planted bugs | As strict |
+| `corruption/test_small_groups.py` | Four cases instead of two, and no exemption for E = 0 | Stricter |
+| `corruption/test_stored_inputs.py` | Another text removes the same call | As strict |
+| `faults/harness.py` | New faults; the default is still one spare | As strict |
+| `faults/patches.py` | New faults. Two planted bugs also disable later defences. | As strict |
+| `faults/scenarios.py` | None | Stricter |
+| `faults/test_planted_bugs.py` | [A wait of 60 s](#early-acknowledgement) instead of 6 s, only with a planted bug | As strict: the same violations are required |
+| `masks/test_privacy.py` | The colluder also leads the second computation | As strict |
+| `masks/test_simulation.py` | Seed 13, which had failed, is added | Stricter |
+| `masks/test_slicing.py` | Twice the slices with E = 0, under the same bounds | As strict |
+| `privacy/test_assignment.py` | The colluder also leads the second computation | As strict |
+| `privacy/test_degree_check.py` | The negative control follows the new check | As strict |
+| `privacy/test_packed_update.py` | The colluder leads both computations, and is preferred as an owner | As strict |
+| `privacy/test_rank.py` | The colluder also leads the second computation | As strict |
+| `privacy/test_reseeding.py` | It ends before the perturbation, which has its own audit | As strict; no distribution test spans both steps |
+| `privacy/test_seeding.py` | The same, and 24 instead of 6 bits in the sort. A group with E = 0 is added. | As strict |
+| `simulation/corruption.py` | An outage no longer ends when a repair has too few copies | Stricter |
+| `simulation/disk.py` | New disk states, inactive by default; 0edc51a only adds `is_missing` | As strict |
+| `simulation/invariants.py` | An uncommitted result may be deleted if it has lost its quorum and cannot be repaired | **Looser, as the [recomputation](bugs/commit-without-quorum.md) requires**, see below |
+| `simulation/test_corruption.py` | The healthy suspect's faults are ordered by events | **It no longer detects its bug**, see below |
+| `simulation/test_stragglers.py` | Blocked batches are bounded at every admission | As strict. The old test passes too, and `BLOCKED_SECONDS = 0.01` fails all three cases. |
+| `simulation/runner.py` | A timeout may be logged by a worker whose disk has hung | As strict: no old schedule hangs a disk |
+| `simulation/test_slow_disks.py` | The same delays, in every executor | As strict |
+| `mpc/test_arbiter.py` | Dealers that lack each other's deals are chosen after 1 s, not at once | As strict; that second is the cost of a fix |
+| `mpc/test_reshare.py` | The repair uses the minimum of senders | As strict |
+| `lloyd/test_validation.py` | The negative control follows the new check | As strict |
+| `scheduling/test_retry_policy.py` | The test of the removed `can_sweep` is deleted | Replaced by the [sweep without surplus answers](#fault-tests) |
+| `scheduling/test_faulty_processes.py` | It waits until a patched process listens | As strict |
+| `scheduling/test_paused_jobs.py`, `coordinator/test_losses.py`, `coordinator/test_validation.py`, `cli/test_operations.py` | A change with more than S workers down is now unconfirmed. So they exclude the workers, change the job before the fault, or expect that error. | As strict for the new rule |
+| `coordinator/test_lifecycle.py`, `coordinator/test_recovery.py` | A download from D + 1 shares must now fail. One from D + 2 still needs the repaired or returned workers. | As strict for the new rule |
+| `slices/history.py`, `slices/history_checker.py`, `support/audit.py` | They verify the new checksums, and then remove them | As strict |
+| `cli/test_plan.py`, no fault test | A predicted reseeding may take 1/5 of a seeding instead of 1/8 | Looser: the cost of the perturbation |
+
+The other modified files of `faults/`, `simulation/`, `scheduling/`, `privacy/`, `coordinator/`, `cluster/`, `metadata/`, `worker/` and `upgrade/`, and `starts/test_corruption.py`,
+only add tests, faults or checks, or follow a changed interface or format.
+
+### The looser invariant
+
+With the old rule restored, all 209 seeds of `test_schedule_keeps_promises` pass, so the exemption hides no failure there. The directed test of the
+recomputation fails without it. A planted deletion of an intact result fails each of the seeds 10 to 15.
+
+### The healthy suspect
+
+The planted bug makes `_check_other_copies` accept everything. These are the failures among the test's three seeds:
+
+| Source | Without the bug | With it |
+|---|--:|--:|
+| 94723cb | Not run | 3 |
+| eec82ce | 0 | **0** |
+| eec82ce, with repairs that need `decoding_count` senders | 0 | 3 |
+
+So the cause is not the test's change: a repair from D + 2 shares now succeeds without the suspect's copy. The test needs a case with the last row's setting.
+
+## Every promise, at eec82ce
+
+The same model compared each promise of 94723cb with the documents. Those not listed are as strong.
+
+| Promises | Narrower in | Status |
+|---|---|---|
+| I19, C6, C14 | Totals, a job's date, a late upload under a new name | Required changes |
+| U4, O6, O7, P26, F22 | Confirmations need Q workers, and reads a majority of etcd | Required cost in availability |
+| R12, R13, O17, F17 | D + 2 shares per download; refused replacements; a volume must be mounted | Required cost in availability |
+| U7, U20, F18 | A complete upload no longer expires, but `job seal --without` and `holder remove` can discard it. Obsolete sums and abandoned outputs are deleted. | Follows from required fixes; nothing acknowledged or committed is affected |
+| I3, I21, F25, C1, C15, C16 | More refusals of damaged inputs and of jobs that do not fit; status 1 for a deleted or failed job | Follows from required fixes |
+| R27, R30 | Withheld centers move, and can exchange indexes | Known issue, with an expected failure |
+| O4 | A restore waits for absent spares | Known issue, with an expected failure |
+| O4, F15 | The operator must act on unreadable records, or on a worker that alone knows a job | No bug: each needs more than S faulty disks |
+| O28, F22 | A divergent etcd leader can stop the store and lose audit entries | Known issue, but **its expected failure has no leader** |
+
+Each of the 41 known issues had an expected failure, except the timeout of fault tests on an overloaded machine.
+No test in the repository opens an archive of 0.3.0 (O22).
+
+The five points above agree with the code's timeouts and conditions, by reading. Three documents said that only noise prevents the leak between two jobs,
+although a holder's `minimum_release_size` does too. The rule on deletions omitted abandoned outputs, and four sets of figures named no commit. These were corrected.
+Only the first two prediction tables of the cost page were computed again, and they are unchanged.
