@@ -129,6 +129,9 @@ A model that had written none of the code read each file's whole difference. Ver
 The other modified files of `faults/`, `simulation/`, `scheduling/`, `privacy/`, `coordinator/`, `cluster/`, `metadata/`, `worker/` and `upgrade/`, and `starts/test_corruption.py`,
 only add tests, faults or checks, or follow a changed interface or format.
 
+Two later changes are as strict, by reading: the expected failure with an empty spare became a test with two cases in `simulation/test_absent_workers.py`,
+and `simulation/test_replacements.py` lets its full spare report free space, so that it is still chosen.
+
 ### The looser invariant
 
 With the old rule restored, all 209 seeds of `test_schedule_keeps_promises` pass, so the exemption hides no failure there. The directed test of the
