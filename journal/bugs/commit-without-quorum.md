@@ -9,7 +9,7 @@ State: fixed. Harm: lost data.
   commit waits for like the inputs of a waiting task. A result that a responsive quorum cannot repair is recomputed. Waiting for the absent
   worker instead would stop a job with only S workers down. The simulation forbade every deletion of a result; it now allows one whose
   output has kept fewer than Q of its original shares.
-  The first version used only the committing coordinator's inventories. A tester cut one different worker off from each of two coordinators, and
+  The first version used only the committing coordinator's inventories. An independent test cut one different worker off from each of two coordinators, and
   no iteration was committed. A coordinator now publishes the groups in which it sees the quorum, whenever a worker that answers it is silent at another.
   Waiting for that connection to close delayed the first commit by over 50 s; the whole script now takes 28 s, in one run.
   `test_job_commits_if_each_coordinator_lacks_another_worker` failed before that, and passes.

@@ -13,4 +13,4 @@ State: fixed. Harm: lost data.
   [a delayed record](record-arrives-between-report-and-fence.md) and [a returning disk](returned-disk-trusted-without-quorum.md).
 - **Cost:** One permanent record and two more round trips to the workers for the first change after each start or outage of the store. Not timed.
 - **Test:** `tests/simulation/test_unconfirmed_changes.py`. Each function was seen to fail without its fix.
-  The tester's scripts pass on real processes.
+  The finder's scripts pass on real processes.

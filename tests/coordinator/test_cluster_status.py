@@ -23,7 +23,7 @@ def list_ready_workers(unlinked_workers, expired_workers):
     context = mock.MagicMock(cluster=CLUSTER)
     context.view.refresh = context.suspects.refresh = context.catalog.read_range = mock.AsyncMock(return_value={})
     context.view.placement.groups = (MEMBERS,)
-    context.get_time.return_value = 100.0
+    context.clock.get_local_time.return_value = 100.0
     context.view.peer_certificates.get_expiry_times.return_value = {
         f"worker {index}": 99.0 if index in expired_workers else 101.0 for index in MEMBERS
     }

@@ -6,6 +6,7 @@ from dataclasses import replace
 import pytest
 from msgspec import structs
 
+from coded_kmeans.coding.group import GroupParameters
 from coded_kmeans.coordinator.scheduling import retry_policy
 from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.attempt_state import Failure
@@ -55,8 +56,11 @@ def test_job_finishes_despite_a_worker_that_makes_others_look_wrong(kind, seed):
 
 
 @pytest.mark.parametrize("seed", [100003, 100004, 100007])
-def test_healthy_suspect_keeps_a_copy_that_the_repair_of_a_wrong_one_needs(seed):
+@pytest.mark.parametrize("checks_repairs", [True, False])
+def test_healthy_suspect_keeps_a_copy_that_the_repair_of_a_wrong_one_needs(monkeypatch, seed, checks_repairs):
     """Of 6 workers, worker 5 is down. Dealer 2 makes worker 1 a suspect, and from then on worker 0 has wrong rows."""
+    if not checks_repairs:  # The check of a repair's senders would hide a discarded copy.
+        monkeypatch.setattr(GroupParameters, "minimum_sender_count", property(lambda group: group.decoding_count))
     scenario = draw_scenario(seed)
     assert (scenario.cluster.group_size, scenario.cluster.group_count) == (6, 1)
     uploads = (replace(scenario.uploads[0], rows=scenario.uploads[0].rows[:4]),)

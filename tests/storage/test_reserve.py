@@ -72,3 +72,20 @@ def test_replaced_records_leave_no_reserved_space_to_another_writer(store, tmp_p
         store.delete([format_generation_name(number)])
         fill_disk(tmp_path)
     assert (tmp_path / RESERVE_FILE_NAME).stat().st_size >= RESERVE_BYTES - 2**14
+
+
+def test_shares_leave_space_for_the_metadata_on_a_shared_file_system(tmp_path):
+    with (
+        mount_tmpfs(tmp_path, 32),
+        closing(ObjectStore(tmp_path / "data", "worker-0", get_reserve_fraction)) as store,
+    ):
+        share_count, share = store.get_free_bytes() // 2**20, bytes(2**20 - 2**12)
+        for index in range(share_count):
+            store.write(f"job/rows-{index}", share)
+        with pytest.raises(OSError, match="No space left"):
+            store.write("job/rows-last", 2 * share)
+        with pytest.raises(OSError, match="No space left"):
+            store.probe_write(2**21)
+        assert len(store.list_names()) == share_count > 0
+        (tmp_path / "metadata.sqlite").write_bytes(bytes(8 * 2**20))
+        store.write(format_commit_name(JOB_ID, 1), bytes(2**21))

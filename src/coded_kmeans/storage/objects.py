@@ -26,6 +26,8 @@ from coded_kmeans.storage.mounts import find_mount_point, is_volume_absent
 from coded_kmeans.storage.reserve import DiskReserve
 
 FORMAT_VERSION = 1
+HOST_MARGIN_BYTES = 32 * 2**20
+"""Shares leave this much free, or a quarter of a smaller file system, which may also hold the metadata store."""
 
 _MAGIC = b"CKMO"
 _HEADER_FIELDS = struct.Struct("<4sI8s")
@@ -97,7 +99,7 @@ class ObjectStore:
         if self._get_reserve_fraction:
             self._reserve.allocate_space()
         path = self._directory / f"probe{_TEMPORARY_SUFFIX}"
-        self._write_file(path, bytes(_DATA_OFFSET + byte_count))
+        self._write_file(path, bytes(_DATA_OFFSET + byte_count), keeps_margin=True)
         path.unlink()
 
     def read(self, name: str) -> memoryview | None:
@@ -175,11 +177,24 @@ class ObjectStore:
                 sync_directory(self._directory)
 
     def get_free_bytes(self) -> int:
-        """Refill the reserve, and return the space beside it."""
+        """Refill the reserve, and return the space for shares."""
         self._restore_directory()
         if self._get_reserve_fraction:
             self._reserve.reclaim_space()
-        return shutil.disk_usage(self._directory).free
+        return max(self._measure_usable_bytes(), 0)
+
+    @property
+    def _has_margin(self) -> bool:
+        """A directory that is a mount point has its file system to itself."""
+        return self._get_reserve_fraction is not None and self._mount_point != self._directory
+
+    def _measure_usable_bytes(self) -> int:
+        usage = shutil.disk_usage(self._directory)
+        return usage.free - (min(HOST_MARGIN_BYTES, usage.total // 4) if self._has_margin else 0)
+
+    def _check_margin(self, byte_count: int) -> None:
+        if self._has_margin and self._measure_usable_bytes() < byte_count:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
     def close(self) -> None:
         """Release the directory lock."""
@@ -221,7 +236,8 @@ class ObjectStore:
     def _write_object(self, name: str, path: Path, data: bytes | bytearray | memoryview) -> None:
         write = functools.partial(self._write_file, path, self._header, self._compute_checksum(name, data), data)
         if self._get_reserve_fraction:
-            self._reserve.run_write(write, len(data), self._get_reserve_fraction(name))
+            fraction = self._get_reserve_fraction(name)
+            self._reserve.run_write(functools.partial(write, keeps_margin=not fraction), len(data), fraction)
         else:
             write()
         try:
@@ -230,11 +246,15 @@ class ObjectStore:
             path.unlink(missing_ok=True)  # `list_names` must not report an object that is not durable.
             raise
 
-    def _write_file(self, path: Path, *parts: bytes | bytearray | memoryview) -> None:
+    def _write_file(self, path: Path, *parts: bytes | bytearray | memoryview, keeps_margin: bool = False) -> None:
         temporary_path = self._directory / (secrets.token_hex(16) + _TEMPORARY_SUFFIX)
         try:
+            if keeps_margin:
+                self._check_margin(sum(map(len, parts)))
             with create_synced_file(temporary_path, 0o600) as file:
                 file.writelines(parts)
+            if keeps_margin:  # Concurrent writes may have passed the first check together.
+                self._check_margin(0)
             with self._directory_lock:
                 path.parent.mkdir(mode=0o700, exist_ok=True)
                 temporary_path.replace(path)

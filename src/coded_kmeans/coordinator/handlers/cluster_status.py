@@ -10,7 +10,7 @@ from coded_kmeans.net.interface import Identity
 
 def _get_required_peer_mask(context: Context, members: tuple[int, ...]) -> int:
     """A worker with an expired certificate keeps its links, but gets no new one. Omit it unless a quorum needs it."""
-    expiry_times, now = context.view.peer_certificates.get_expiry_times(), context.get_time()
+    expiry_times, now = context.view.peer_certificates.get_expiry_times(), context.clock.get_local_time()
     valid_members = [index for index in members if expiry_times.get(f"worker {index}", now) >= now]
     valid = context.registry.get_responsive_mask(valid_members)
     return valid if valid.bit_count() >= context.cluster.group.quorum else context.registry.get_responsive_mask(members)
