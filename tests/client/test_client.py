@@ -424,7 +424,7 @@ def test_asynchronous_client_loads_a_profile_and_reports_the_coordinators_certif
         async with AsyncClient.load_profile(cluster.directory / "profiles" / "a.toml") as client:
             return await client.get_cluster_status()
 
-    assert [name.split()[0] for name in asyncio.run(get_cluster_status()).certificate_expiry_times] == ["coordinator"]
+    assert {name.split()[0] for name in asyncio.run(get_cluster_status()).certificate_expiry_times} == {"coordinator"}
 
 
 def test_synchronous_client_inside_an_event_loop_runs_callbacks_on_the_calling_thread(clients):

@@ -278,13 +278,15 @@ def test_creation_with_too_many_paused_workers_reports_an_unknown_outcome_and_ta
 
 @pytest.mark.parametrize("release", ARCHIVES)
 def test_source_of_an_earlier_release(tmp_path, release):
-    """It has no flags, or those of a weaker rule, so a center that is not recomputed is withheld."""
+    """Before 0.3.0, it has no flags, or those of a weaker rule, so a center that is not recomputed is withheld."""
     upgraded = UpgradedCluster(tmp_path, release)
     bounds = {"lower_bounds": -1, "upper_bounds": 1, "precision_bits": 12, "iteration_count": 1}
     job = JobSpec.create(cluster_count=3, feature_count=2, initial_centers_from_job=upgraded.jobs["finished"], **bounds)
     centers = upgraded.expected[f"centers-{ITERATION_COUNT}"]
     uploads = {"a": centers[[0, 1] * 5] * 0.9, "b": centers[[0, 1] * 5] * 0.8}
-    expected = continue_reference(job, Reference(job.parameters, centers), uploads, flags_all_centers=True)
+    expected = continue_reference(
+        job, Reference(job.parameters, centers), uploads, flags_all_centers=upgraded.has_weaker_release_rule
+    )
     with ExitStack() as stack:
         stack.callback(upgraded.launcher.stop)
         upgraded.start()
@@ -292,7 +294,7 @@ def test_source_of_an_earlier_release(tmp_path, release):
         clients = {name: stack.enter_context(Client(path, JOB_TIMEOUT_SECONDS)) for name, path in profiles.items()}
         cluster = SimpleNamespace(admin=clients["admin"], clients=clients)
         finish_job(cluster, cluster.admin.create_job(job), uploads, expected)
-    assert expected.is_withheld.tolist() == [False, False, True]
+    assert expected.is_withheld.tolist() == [False, False, upgraded.has_weaker_release_rule]
 
 
 def test_command_line_and_reference_follow_one_job_file_over_two_nights(cluster, tmp_path):

@@ -1,4 +1,4 @@
-"""Writes an archive that test_upgrade.py reads. Run it with release 0.1.0 (commit 32210c0) or 0.2.0 (27bf4e7):
+"""Writes an archive that test_upgrade.py reads. Run it with a release (commit 32210c0, 27bf4e7 or 94723cb):
 
     git worktree add ../release 32210c0 && make -C ../release install
     ../release/.venv/bin/python tests/upgrade/create_archive.py tests/upgrade/release-0.1.0.tar.xz
@@ -40,6 +40,7 @@ initial_centers = "centers.npy"
 UPLOAD_MODULE, INTERRUPTED_ITERATION = {
     "0.1.0": ("coded_kmeans.client.upload", 2),
     "0.2.0": ("coded_kmeans.client.transfer.upload", ITERATION_COUNT - 1),  # The final update's totals are stored.
+    "0.3.0": ("coded_kmeans.client.transfer.upload", ITERATION_COUNT - 1),
 }[version("coded-kmeans")]
 EXCLUDED_SUFFIXES = {".key", ".crt", ".log", ".pid", ".lock", ".sqlite-shm"}
 

@@ -25,7 +25,7 @@ from coded_kmeans.cluster.readiness import wait_until_ready
 from coded_kmeans.net.interface import Identity
 from tests.cli.support import CommandRunner, wait_until
 
-ARCHIVES = {release: Path(__file__).with_name(f"release-{release}.tar.xz") for release in ("0.1.0", "0.2.0")}
+ARCHIVES = {release: Path(__file__).with_name(f"release-{release}.tar.xz") for release in ("0.1.0", "0.2.0", "0.3.0")}
 ITERATION_COUNT = 6
 OBJECT_HEADER_BYTES = 40
 TIMEOUT_SECONDS = 300
@@ -35,7 +35,8 @@ class UpgradedCluster:
     """The archive's cluster, with new certificates and unused addresses. Every other byte is the release's."""
 
     def __init__(self, directory, release="0.1.0"):
-        self.surplus_count, self.interrupted_iteration = {"0.1.0": (0, 2), "0.2.0": (2, ITERATION_COUNT - 1)}[release]
+        self.surplus_count, self.interrupted_iteration = (0, 2) if release == "0.1.0" else (2, ITERATION_COUNT - 1)
+        self.has_weaker_release_rule = release != "0.3.0"
         with tarfile.open(ARCHIVES[release]) as archive:
             archive.extractall(directory)
         self.directory, self.launcher = directory, LocalCluster(directory / "cluster")
@@ -111,7 +112,9 @@ def wait_for_repair(shares):
 
 @pytest.mark.parametrize("metadata_source", ["sqlite", "snapshot", "workers"])
 def test_jobs_of_the_release_download_and_run_beside_a_new_job(cluster, metadata_source):
-    jobs = dict(cluster.jobs)
+    jobs, released_counts = dict(cluster.jobs), {"finished": 0, "open": 0, "interrupted": 0, "new": ITERATION_COUNT}
+    if cluster.has_weaker_release_rule:
+        released_counts |= {"finished": ITERATION_COUNT, "interrupted": cluster.interrupted_iteration}
     if metadata_source != "sqlite":
         shutil.rmtree(cluster.launcher.directory / "metadata/sqlite")
     if metadata_source == "snapshot":
@@ -132,7 +135,7 @@ def test_jobs_of_the_release_download_and_run_beside_a_new_job(cluster, metadata
         assert [status.job_id for status in admin.list_jobs()] == list(jobs.values())
         assert admin.get_status(jobs["finished"]).state == "succeeded"
         assert admin.get_status(jobs["interrupted"]).committed_iteration >= cluster.interrupted_iteration
-        cluster.assert_results(holders, jobs["finished"], ITERATION_COUNT)
+        cluster.assert_results(holders, jobs["finished"], released_counts["finished"])
         wait_for_repair(shares)
 
         # A repeated upload returns its receipt, also from a sealed job, and adds no rows.
@@ -166,10 +169,9 @@ def test_jobs_of_the_release_download_and_run_beside_a_new_job(cluster, metadata
         cluster.kill_worker(7)
         for state in ("open", "new"):
             admin.seal_job(jobs[state])
-        released_counts = {"open": 0, "interrupted": cluster.interrupted_iteration}
         for state, job_id in jobs.items():
             admin.wait_for_job(job_id, timeout_seconds=TIMEOUT_SECONDS)
-            cluster.assert_results(holders, job_id, released_counts.get(state, ITERATION_COUNT))
+            cluster.assert_results(holders, job_id, released_counts[state])
         assert [cluster.read_surplus_count(job_id) for job_id in jobs.values()] == [cluster.surplus_count] * 3 + [2]
 
 
