@@ -186,10 +186,10 @@ one extends the section after each, and one shrinks the section before it. Both 
 | Read again if the product of the features' frequencies is small | 1,422 of about 2,700 long ordinary files were read again, at up to 3.8 times the CPU time. |
 | **Correct that product by Fisher's method** | 298 of 1,848, mostly correlated ones. Some standard deviations are missed. |
 
-The whole candidate search then refused 1 of 6,009 files, for a last record with the means of the other 19, as before. A row that is a multiple of one in its short section is another quantity of a product, and is read.
-A record whose features are all imputed with the mean of the preceding rows has the bytes of a summary line, so it is now refused for a window of any length.
+The whole candidate search then refused 1 of 6,009 files, for a last record with the means of the other 19, as before. A sum that is a multiple of each row of its short section is another quantity of a product, and is read.
+After [two corrections](bugs/short-section-search-misjudges-rows.md), none of 10,094 further files had such an estimate.
 
-Refusals among 70 files, ten for each of seven statistics. Two features are insufficient.
+Refusals among 70 files, ten for each of seven statistics. Two features are insufficient. This preceded those corrections: the means and medians of short sections, up to 20 of the 70, now count only in a line that lacks the records' id.
 
 | Line | 4 amounts | 8 | 32 | Missed |
 |---|---|---|---|---|

@@ -451,8 +451,32 @@ def test_statistics_of_a_short_or_long_inner_section_are_refused(
     monkeypatch.setattr(csv_records, "BLOCK_BYTES", 50_000)
     rows = np.random.default_rng(16).lognormal(4, 1, (end + 500, 10)).round(2)
     rows = np.insert(rows, row_index, function(rows[start:end], axis=0), axis=0)
+    ids = [f"T{index}" for index in range(len(rows))]
+    if end - start < 10 and function in (np.mean, np.median):  # With an id, it may be an imputed record.
+        ids[row_index] = ""
     with pytest.raises(InvalidInputError, match=f"row {row_index} "):
-        count_rows(tmp_path, [format_rows(rows)], ",".join(["id", *"qrstuvwxyz"]))
+        count_rows(tmp_path, ["".join(map(format_rows, rows, ids))], ",".join(["id", *"qrstuvwxyz"]))
+
+
+@pytest.mark.parametrize("start", [100, 110])
+@pytest.mark.parametrize("has_dominant_row", [False, True])
+def test_subtotal_of_partly_proportional_rows_is_refused(tmp_path, start, has_dominant_row):
+    rows = np.random.default_rng(16).lognormal(4, 1, (300, 6)).round(2)
+    if has_dominant_row:
+        rows[111] *= 1000
+    else:
+        rows[:, :3] = (rows[:, :1] * [1, 0.19, 1.19]).round(2)
+    rows[101:107] = 0
+    rows[114] = rows[start:114].sum(axis=0)
+    with pytest.raises(InvalidInputError, match="row 114 "):
+        count_rows(tmp_path, [format_rows(rows)], "id,u,v,w,x,y,z")
+
+
+@pytest.mark.parametrize("function", [np.mean, np.median])
+def test_record_that_is_imputed_from_a_rolling_window_is_read(tmp_path, function):
+    rows = WIDE_ROWS[:300].copy()
+    rows[104] = function(rows[100:104], axis=0)
+    assert count_rows(tmp_path, [format_rows(rows, "T{}")], "id,v,w,x,y,z") == 300
 
 
 @pytest.mark.parametrize("kind", ["settlement", "quantities", "interpolation", "imputed means"])

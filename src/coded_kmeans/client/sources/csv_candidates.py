@@ -39,6 +39,7 @@ from coded_kmeans.client.sources.csv_windows import (
     MINIMUM_FEATURE_COUNT,
     count_independent_features,
     estimate_long_probability,
+    is_exact_multiple,
     is_multiple,
     list_short_sections,
     select_features,
@@ -227,9 +228,9 @@ class CandidateSearch:
     def _compare_short_sections(self, rows: Values, selected_values: Values, offset: int) -> None:
         """`rows` start at row `offset`, and `selected_values` has their features of `select_features`."""
         for index, section in list_short_sections(selected_values):
-            if not is_multiple(selected_values[index], selected_values[section]):
-                neighbors = rows[max(0, index - SECTION_SEARCH_ROW_COUNT) : index + 1 + SECTION_SEARCH_ROW_COUNT]
-                for match in _SectionScan(rows[index]).list_matches(rows[section], len(section)):
+            neighbors = rows[max(0, index - SECTION_SEARCH_ROW_COUNT) : index + 1 + SECTION_SEARCH_ROW_COUNT]
+            for match in _SectionScan(rows[index]).list_matches(rows[section], len(section)):
+                if match[0] == SUM_KIND or not is_multiple(selected_values[index], selected_values[section]):
                     self._add_match(offset + index, rows[index], rows[section], neighbors, match, is_strict=True)
 
     def _add_long_candidate(self, candidate: _LongCandidate) -> None:
@@ -271,8 +272,11 @@ class CandidateSearch:
         is_keyless = row_index in self._search.keyless_row_indexes
         if not is_keyless and kind != SUM_KIND and shares_corner(row, terms, records):
             return
-        if kind == SUM_KIND and (abs(terms) > 0).any(axis=1).sum() < MINIMUM_TERM_COUNT and is_multiple(row, terms):
-            return  # The third row of an interpolation from zeros is the sum of the preceding ones.
+        has_few_terms = (abs(terms) > 0).any(axis=1).sum() < MINIMUM_TERM_COUNT
+        if kind == SUM_KIND and has_few_terms and is_exact_multiple(row, terms):
+            return  # The quantities 1, 2 and 3 of one product end in a sum, and so does an interpolation from zeros.
+        if row_count < MINIMUM_TERM_COUNT and kind in (MEAN_KIND, MEDIAN_KIND) and not is_keyless:
+            return  # It may be imputed from its account's records, or from a rolling window.
         # A zero is no evidence. The values of an account repeat together, in every feature.
         evidence = np.where((terms[0] == row) | (np.count_nonzero(terms == row, axis=0) > 2), 0, row)
         evidence, records = _remove_nulls(evidence, records)

@@ -24,6 +24,7 @@ MAXIMUM_FEATURE_COUNT = 16
 FEATURE_SAMPLE_ROW_COUNT = 256
 MINIMUM_DISTINCT_VALUE_COUNT = 32
 PROPORTIONAL_TOLERANCE = 0.02
+MULTIPLE_TOLERANCE_UNITS = 2
 BATCH_WINDOW_COUNT = 8192
 
 
@@ -88,6 +89,15 @@ def is_multiple(row: Values, terms: Values) -> bool:
     factors = compute_quantiles(ratios.T, 0.5)[:, np.newaxis]
     counts = np.count_nonzero(abs(ratios - factors) < PROPORTIONAL_TOLERANCE * abs(factors), axis=1)
     return bool(counts.max() >= max(MINIMUM_FEATURE_COUNT, ratios.shape[1] / 2))
+
+
+def is_exact_multiple(row: Values, terms: Values) -> bool:
+    """Return whether `row` is a multiple of every row of `terms`, in all features and up to their rounding."""
+    units = find_decimal_units(np.vstack([row, terms]))
+    is_value = ~np.isnan(terms - row)
+    rows, terms = np.where(is_value, row / units, 0), np.where(is_value, terms / units, 0)
+    factors = (rows * terms).sum(axis=1, keepdims=True) / (rows**2).sum(axis=1, keepdims=True)
+    return not (abs(terms - factors * rows) > MULTIPLE_TOLERANCE_UNITS * (1 + abs(factors))).any()
 
 
 def count_independent_features(records: Values) -> int:
