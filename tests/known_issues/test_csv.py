@@ -12,6 +12,7 @@ from tests.client.test_exports import compress_pzstd_frame
 
 CORRELATED_ROWS = (WIDE_ROWS[:600, :1] * WIDE_ROWS[-600:] ** 0.2).round(2)
 DRIFTING_ROWS = (100 + np.random.default_rng(0).normal(0, 2, (600, 5)).cumsum(axis=0)).round(2)
+SPARSE_ROWS = WIDE_ROWS[:300] * (np.random.default_rng(0).random((300, 5)) < 0.3)
 ACCOUNT_ROWS = np.column_stack([WIDE_ROWS[:600, 0], np.repeat(WIDE_ROWS[:120, 1:], 5, axis=0)])
 
 
@@ -83,6 +84,7 @@ def test_last_record_of_the_merchant_total_with_nearly_the_means_is_read(tmp_pat
         pytest.param(WIDE_ROWS[:300, :2], 100, 105, np.sum, id="short inner section of two features"),
         pytest.param(WIDE_ROWS[:300], 100, 105, np.mean, id="means of a short inner section"),
         pytest.param(WIDE_ROWS[:300], 100, 102, np.max, id="maxima of two inner rows"),
+        pytest.param(SPARSE_ROWS, 100, 108, np.sum, id="sparse"),
         pytest.param(CORRELATED_ROWS, 0, 300, np.max, id="correlated"),
         pytest.param(CORRELATED_ROWS[CORRELATED_ROWS[:, 0].argsort()], 0, 20, np.mean, id="sorted"),
         pytest.param(DRIFTING_ROWS, 0, 20, np.mean, id="drifting"),
