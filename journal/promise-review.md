@@ -147,7 +147,7 @@ The planted bug makes `_check_other_copies` accept everything. These are the fai
 | eec82ce | 0 | **0** |
 | eec82ce, with repairs that need `decoding_count` senders | 0 | 3 |
 
-So the cause is not the test's change: a repair from D + 2 shares now succeeds without the suspect's copy. The test needs a case with the last row's setting.
+So the cause is not the test's change: a repair from D + 2 shares now succeeds without the suspect's copy. The test now also has a case with the last row's setting.
 
 ## Every promise, at eec82ce
 
@@ -166,7 +166,7 @@ The same model compared each promise of 94723cb with the documents. Those not li
 | O28, F22 | A divergent etcd leader can stop the store and lose audit entries | Known issue, but **its expected failure has no leader** |
 
 Each of the 41 known issues had an expected failure, except the timeout of fault tests on an overloaded machine.
-No test in the repository opens an archive of 0.3.0 (O22).
+No test opened an archive of 0.3.0 (O22). `tests/upgrade` now has one.
 
 The five points above agree with the code's timeouts and conditions, by reading. Three documents said that only noise prevents the leak between two jobs,
 although a holder's `minimum_release_size` does too. The rule on deletions omitted abandoned outputs, and four sets of figures named no commit. These were corrected.
