@@ -150,8 +150,14 @@ def send_request(
         raise UnavailableError(f"etcd {address}: {error}") from error
 
 
-def post_request(member: MemberConfig, endpoint: str, path: str, request: dict[str, Any]) -> Any:
-    response, body = send_request(member, endpoint, f"/v3/{path}", json.dumps(request), REQUEST_TIMEOUT_SECONDS)
+def post_request(
+    member: MemberConfig,
+    endpoint: str,
+    path: str,
+    request: dict[str, Any],
+    timeout_seconds: float = REQUEST_TIMEOUT_SECONDS,
+) -> Any:
+    response, body = send_request(member, endpoint, f"/v3/{path}", json.dumps(request), timeout_seconds)
     if response.status != http.HTTPStatus.OK:
         raise UnavailableError(f"etcd {endpoint}: {body.strip()}")
     return json.loads(body)

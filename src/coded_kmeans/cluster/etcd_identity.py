@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from coded_kmeans.cluster.etcd import DEFAULT_CLUSTER_TOKEN, MemberConfig, post_request
+from coded_kmeans.cluster.etcd_log import VARINT, decode_varint
 from coded_kmeans.cluster.etcd_peers import PeerState, find_majority_cluster_id, find_peer_quorum
 from coded_kmeans.errors import UnavailableError
 
@@ -21,8 +22,7 @@ _LOG_HEADER_BYTES = 128
 _CHUNK_BYTES = 2**24
 _CHUNK_OVERLAP_BYTES = 2**15
 """Exceeds a match of _RECORD_PATTERN with its key."""
-_VARINT = rb"[\x80-\xff]{0,9}[\0-\x7f]"
-_LOG_METADATA_PATTERN = re.compile(rb"\x08\x01\x10%b\x1a.\x08(%b)\x10(%b)" % (_VARINT, _VARINT, _VARINT), re.DOTALL)
+_LOG_METADATA_PATTERN = re.compile(rb"\x08\x01\x10%b\x1a.\x08(%b)\x10(%b)" % (VARINT, VARINT, VARINT), re.DOTALL)
 """The protobuf record at the start of each log segment: type 1, a checksum, the member id and the cluster id."""
 _RECORD_PATTERN = re.compile(rb"_(?<=\0\0\0(.{5})_)\0{6}..\n([\x80-\xff]?[\0-\x7f])", re.DOTALL)
 """A record of the database: its revision in 8 bytes, `_`, its index in the transaction, and the length of its key."""
@@ -41,7 +41,7 @@ def read_identity(member: MemberConfig) -> MemberIdentity | None:
             match = _LOG_METADATA_PATTERN.search(file.read(_LOG_HEADER_BYTES))
     except (OSError, ValueError):
         return None
-    return MemberIdentity(_decode_varint(match[1]), _decode_varint(match[2])) if match else None
+    return MemberIdentity(decode_varint(match[1]), decode_varint(match[2])) if match else None
 
 
 def has_default_cluster_id(member: MemberConfig) -> bool:
@@ -141,7 +141,7 @@ def _read_records(member: MemberConfig) -> set[tuple[int, bytes]]:
             while chunk := file.read(_CHUNK_BYTES):
                 data = data[-_CHUNK_OVERLAP_BYTES:] + chunk
                 for match in _RECORD_PATTERN.finditer(data):
-                    if (key_end := match.end() + _decode_varint(match[2])) <= len(data):
+                    if (key_end := match.end() + decode_varint(match[2])) <= len(data):
                         records.add((int.from_bytes(match[1]), data[match.end() : key_end]))
     except OSError:
         return set()
@@ -178,7 +178,3 @@ def _index_entries(response: Any) -> dict[str, Any]:
 
 def _compute_id(data: bytes) -> bytes:
     return hashlib.sha1(data, usedforsecurity=False).digest()[:8]
-
-
-def _decode_varint(data: bytes) -> int:
-    return sum((byte & 0x7F) << 7 * index for index, byte in enumerate(data))

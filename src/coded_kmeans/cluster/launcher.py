@@ -38,6 +38,7 @@ from coded_kmeans.cluster.etcd_peers import (
     find_majority_cluster_id,
     find_peer_quorum,
 )
+from coded_kmeans.cluster.etcd_term import advance_terms
 from coded_kmeans.cluster.process import LocalProcess, ProcessStatus
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 from coded_kmeans.storage.mounts import check_mount_point
@@ -229,6 +230,12 @@ class LocalCluster:
         """Return the obsolete ones of `members`. One whose id was removed exits, before or after it listens."""
         candidates = [process for process in members if process.get_status().state != "paused"]
         log_offsets = {each: each.get_log_size() for each in members if each.get_status().state == "stopped"}
+        # A killed member keeps the lock on its write-ahead log until it has exited.
+        _wait_until(
+            lambda: not any(each.is_alive() and each.get_status().state == "stopped" for each in log_offsets),
+            _KILL_TIMEOUT_SECONDS,
+        )
+        advance_terms([members[each] for each in log_offsets if not each.is_alive()])
         try:
             self._start_processes({each: build_member_command(members[each]) for each in members}, process_group)
         except CodedKMeansError:
