@@ -2,12 +2,14 @@
 
 import errno
 import io
+import itertools
 from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
 from coded_kmeans.cluster import etcd_identity
+from coded_kmeans.cluster.etcd_log import RaftState
 
 
 def build_page(revisions, is_truncated):
@@ -55,3 +57,27 @@ def test_database_with_an_unreadable_sector_has_no_records(member, monkeypatch):
         patch.setattr(Path, "open", lambda path, _: DamagedFile(path))
         records = etcd_identity._read_records(member)
     assert not records
+
+
+@pytest.mark.parametrize(
+    ("state", "snapshot_growth", "leader", "expected"),
+    [
+        pytest.param(RaftState(5, 10, 3), 0, "a", True, id="rejects entries"),
+        pytest.param(RaftState(5, 10, 5), 0, "a", False, id="has accepted an entry"),
+        pytest.param(RaftState(4, 10, 3), 0, "a", False, id="has an earlier term"),
+        pytest.param(RaftState(5, 20, 0), 0, "a", False, id="has a new segment"),
+        pytest.param(RaftState(5, 10, 3), 1, "a", False, id="receives a snapshot"),
+        pytest.param(RaftState(5, 10, 3), 0, "unreachable", False, id="is partitioned from the leader"),
+        pytest.param(None, 0, "a", False, id="has an unreadable log"),
+    ],
+)
+def test_only_a_member_that_rejects_entries_is_stalled(monkeypatch, state, snapshot_growth, leader, expected):
+    def get_status(member, endpoint, *_):
+        return {"header": {"member_id": endpoint}, "leader": leader, "raftTerm": "5", "raftIndex": "20"}
+
+    sizes = itertools.count(step=snapshot_growth)
+    monkeypatch.setattr(etcd_identity, "STALL_TIMEOUT_SECONDS", -1)
+    monkeypatch.setattr(etcd_identity, "post_request", get_status)
+    monkeypatch.setattr(etcd_identity, "find_peer_quorum", lambda *_: [0, 1, 2])
+    monkeypatch.setattr(etcd_identity, "_read_progress", lambda _: (state, {"tmp": next(sizes)}))
+    assert etcd_identity.is_member_stalled(SimpleNamespace(endpoints="abcde", quorum=3), {}) == expected

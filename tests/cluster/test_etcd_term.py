@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from coded_kmeans.cluster import etcd_log, etcd_term
+from coded_kmeans.cluster import etcd_identity, etcd_log, etcd_term
 from coded_kmeans.cluster.etcd import post_request
 from coded_kmeans.cluster.launcher import _wait_until
 from tests.cluster.test_etcd_identity import flush_and_kill_member, load_member, read_keys, write_keys
@@ -42,18 +42,21 @@ def roll_back_follower(cluster, tmp_path):
     return leader, lost_term
 
 
-def test_leader_of_a_lost_history_is_deposed_and_repaired(cluster, tmp_path):
+@pytest.mark.parametrize("write_count", [1, 30], ids=["shorter", "overwritten"])
+def test_leader_of_a_lost_history_is_deposed_and_repaired(cluster, tmp_path, monkeypatch, write_count):
+    """After 30 writes, no key of the new history has a revision that the lost one has reached."""
+    monkeypatch.setattr(etcd_identity, "STALL_TIMEOUT_SECONDS", 2)
     leader, lost_term = roll_back_follower(cluster, tmp_path)
     others = [index for index in range(3) if index != leader]
     cluster.launcher.start(detach=False)
-    write_keys(cluster, "new-0")
+    write_keys(cluster, "new")
     assert all(get_term(cluster, index) > lost_term for index in others)
     member_ids = list(map(cluster.get_member_id, others))
     cluster.get_process(leader).resume()
     assert _wait_until(lambda: cluster.get_member_status(leader).get("leader") in member_ids, 60)
-    write_keys(cluster, "new-1")
+    write_keys(cluster, *["new"] * write_count)
     cluster.launcher.start(detach=False)
-    assert [read_keys(cluster, index) for index in range(3)] == [["new-0", "new-1"]] * 3
+    assert [read_keys(cluster, index) for index in range(3)] == [["new"]] * 3
     assert list(map(cluster.get_member_id, others)) == member_ids
 
 

@@ -2,18 +2,23 @@
 
 import hashlib
 import re
+import time
 from base64 import b64decode, b64encode
-from collections.abc import Mapping
-from concurrent.futures import ThreadPoolExecutor
+from collections import Counter
+from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
 from coded_kmeans.cluster.etcd import DEFAULT_CLUSTER_TOKEN, MemberConfig, post_request
-from coded_kmeans.cluster.etcd_log import VARINT, decode_varint
+from coded_kmeans.cluster.etcd_log import VARINT, RaftState, decode_varint, read_raft_state
 from coded_kmeans.cluster.etcd_peers import PeerState, find_majority_cluster_id, find_peer_quorum
 from coded_kmeans.errors import UnavailableError
 
+STALL_TIMEOUT_SECONDS = 10.0
+
+_STALL_POLL_SECONDS = 1.0
 _COMPARED_KEY_COUNT = 256
 _NEWEST_FIRST = {"sort_target": "MOD", "sort_order": "DESCEND"}
 _READ_ATTEMPT_COUNT = 3
@@ -67,17 +72,13 @@ def is_member_obsolete(member: MemberConfig, states: Mapping[int, PeerState], sh
     records = _read_records(member) if should_compare_keys else set()
 
     def is_rejected_by(endpoint: str) -> bool:
-        for _ in range(_READ_ATTEMPT_COUNT):
-            with suppress(UnavailableError):
-                # After this linearizable read, the member list has every committed change.
-                response = _read_first_keys(member, endpoint)
-                entries = post_request(member, endpoint, "cluster/member/list", {})["members"]
-                is_removed = all(int(entry["ID"]) != identity.member_id for entry in entries)
-                return is_removed or _contradicts_records(response, records)
-        return False
+        # After this linearizable read, the member list has every committed change.
+        response = _read_first_keys(member, endpoint)
+        entries = post_request(member, endpoint, "cluster/member/list", {})["members"]
+        is_removed = all(int(entry["ID"]) != identity.member_id for entry in entries)
+        return is_removed or _contradicts_records(response, records)
 
-    with ThreadPoolExecutor(len(indexes)) as executor:
-        return sum(executor.map(is_rejected_by, (member.endpoints[index] for index in indexes))) >= member.quorum
+    return _is_true_for_quorum(member, indexes, is_rejected_by)
 
 
 def is_member_divergent(member: MemberConfig, states: Mapping[int, PeerState], is_serving: bool) -> bool:
@@ -95,18 +96,42 @@ def is_member_divergent(member: MemberConfig, states: Mapping[int, PeerState], i
         return False
 
     def is_contradicted_by(endpoint: str) -> bool:
-        for _ in range(_READ_ATTEMPT_COUNT if own or records else 0):
-            with suppress(UnavailableError):
-                if own:
-                    return _contradicts_response(member, endpoint, own)
-                response = _read_first_keys(member, endpoint, max_mod_revision=str(max(records)[0]), **_NEWEST_FIRST)
-                return _contradicts_records(response, records)
-        return False
+        if own:
+            return _contradicts_response(member, endpoint, own)
+        response = _read_first_keys(member, endpoint, max_mod_revision=str(max(records)[0]), **_NEWEST_FIRST)
+        return _contradicts_records(response, records)
 
-    with ThreadPoolExecutor(len(indexes)) as executor:
-        count = sum(executor.map(is_contradicted_by, (member.endpoints[index] for index in indexes)))
+    if not (own or records) or not _is_true_for_quorum(member, indexes, is_contradicted_by):
+        return False
     # A scan can miss records while the member writes its database.
-    return count >= member.quorum and (is_serving or _read_records(member) == records)
+    return is_serving or _read_records(member) == records
+
+
+def is_member_stalled(member: MemberConfig, states: Mapping[int, PeerState]) -> bool:
+    """Return whether the running `member` knows the term of a quorum's leader, but accepts none of its entries.
+
+    A member rejects them if it has committed other entries at their indexes. No key shows that once the others have
+    overwritten the revisions of those entries.
+    """
+    indexes = find_peer_quorum(member, states)
+    state, file_sizes = _read_progress(member)
+    if not indexes or state is None or state.last_entry_term == state.term:
+        return False
+    leader_endpoints = []
+
+    def has_applied_term(endpoint: str) -> bool:
+        _read_first_keys(member, endpoint)
+        status = post_request(member, endpoint, "maintenance/status", {})
+        if status.get("leader") == status["header"]["member_id"]:
+            leader_endpoints.append(endpoint)
+        return int(status.get("raftTerm", 0)) == state.term and int(status.get("raftIndex", 0)) > state.commit_index
+
+    deadline = time.monotonic() + STALL_TIMEOUT_SECONDS
+    while _is_true_for_quorum(member, indexes, has_applied_term) and _read_progress(member) == (state, file_sizes):
+        if time.monotonic() > deadline:
+            return bool(leader_endpoints)  # A member that is partitioned from the leader receives no entry either.
+        time.sleep(_STALL_POLL_SECONDS)
+    return False
 
 
 def is_member_serving(member: MemberConfig) -> bool:
@@ -121,6 +146,36 @@ def is_member_serving(member: MemberConfig) -> bool:
 def has_rollback_panic(output: str) -> bool:
     """Return whether etcd's `output` says that its log lacks entries that it had acknowledged to the leader."""
     return bool(re.search(r"tocommit\(\d+\) is out of range", output))
+
+
+def _is_true_for_quorum(member: MemberConfig, indexes: Sequence[int], predicate: Callable[[str], bool]) -> bool:
+    """Evaluate `predicate` for the endpoints at `indexes`. Return as soon as the remaining ones cannot matter."""
+    is_decided = False
+
+    def evaluate_predicate(endpoint: str) -> bool:
+        for _ in range(_READ_ATTEMPT_COUNT):
+            with suppress(UnavailableError):
+                return not is_decided and predicate(endpoint)
+        return False
+
+    executor = ThreadPoolExecutor(len(indexes))
+    futures = [executor.submit(evaluate_predicate, member.endpoints[index]) for index in indexes]
+    executor.shutdown(wait=False)
+    counts: Counter[bool] = Counter()
+    for future in as_completed(futures):
+        counts[future.result()] += 1
+        if is_decided := counts[True] >= member.quorum or len(indexes) - counts[False] < member.quorum:
+            break
+    return counts[True] >= member.quorum
+
+
+def _read_progress(member: MemberConfig) -> tuple[RaftState | None, dict[str, int]]:
+    """Return the Raft state, and the sizes of the files that grow while `member` receives a snapshot."""
+    try:
+        file_sizes = {path.name: path.stat().st_size for path in member.data_directory.glob("member/snap/*")}
+        return read_raft_state(max(member.list_log_segments())), file_sizes
+    except (OSError, ValueError):
+        return None, {}
 
 
 def _read_first_keys(member: MemberConfig, endpoint: str, **options: str) -> Any:

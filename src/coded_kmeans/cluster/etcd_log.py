@@ -1,4 +1,4 @@
-"""The format of etcd's write-ahead log, as far as needed to raise the Raft term of a stopped member.
+"""The format of etcd's write-ahead log, as far as needed to read a member's Raft state and to raise its term.
 
 A segment is a sequence of frames, followed by zeros. A frame has a length field, a protobuf record and padding to
 8 bytes. A record has a type, a payload, and the CRC-32C of all payloads up to its own.
@@ -17,19 +17,36 @@ _RECORD_HEADER_PATTERN = re.compile(rb"\x08(%b)\x10(%b)(?:\x1a(%b))?" % (VARINT,
 """The type, the checksum and the length of the payload."""
 _STATE_PATTERN = re.compile(rb"\x08(%b)\x10%b\x18(%b)" % (VARINT, VARINT, VARINT))
 """The payload of a state record: the term, the vote and the commit index."""
+_ENTRY_PATTERN = re.compile(rb"\x08%b\x10(%b)" % (VARINT, VARINT))
+"""The start of the payload of an entry record: the entry's type and its term."""
+_ENTRY_RECORD_TYPE = b"\2"
 _STATE_RECORD_TYPE = b"\3"
 _LENGTH_FIELD_BYTES = 8
+_MAXIMUM_HEADER_BYTES = 16
 _SECTOR_BYTES = 512
 _CHECKSUM_MASK = 2**32 - 1
 _CHECKSUM_POLYNOMIAL = 0x82F63B78
+
+
+@dataclass(frozen=True)
+class RaftState:
+    term: int
+    commit_index: int
+    last_entry_term: int
+    """0 if the segment has no entry."""
 
 
 @dataclass
 class _SegmentEnd:
     offset: int = 0
     checksum: int = 0
-    state: bytes = b""
-    """The payload of the last state record."""
+    state: RaftState | None = None
+
+
+def read_raft_state(segment_path: Path) -> RaftState | None:
+    """Return None if the segment is corrupt or has no state record."""
+    end = _find_segment_end(segment_path.read_bytes())
+    return end.state if end else None
 
 
 def append_term(segment_path: Path, choose_term: Callable[[int], int]) -> None:
@@ -41,9 +58,12 @@ def append_term(segment_path: Path, choose_term: Callable[[int], int]) -> None:
     with segment_path.open("r+b") as file:
         fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         end = _find_segment_end(file.read())
-        if end is None or not (match := _STATE_PATTERN.fullmatch(end.state)):
+        if end is None or end.state is None:
             return
-        state = b"\x08%b\x10\0\x18%b" % (_encode_varint(choose_term(decode_varint(match[1]))), match[2])
+        state = b"\x08%b\x10\0\x18%b" % (
+            _encode_varint(choose_term(end.state.term)),
+            _encode_varint(end.state.commit_index),
+        )
         checksum = _encode_varint(_update_checksum(end.checksum, state))
         record = b"\x08%b\x10%b\x1a%b%b" % (_STATE_RECORD_TYPE, checksum, _encode_varint(len(state)), state)
         padding_bytes = -len(record) % _LENGTH_FIELD_BYTES
@@ -66,6 +86,7 @@ def _encode_varint(value: int) -> bytes:
 def _find_segment_end(data: bytes) -> _SegmentEnd | None:
     """Return None for a malformed record. As in etcd, an invalid record with a zeroed sector is a torn write."""
     end = _SegmentEnd()
+    last_payloads = {_STATE_RECORD_TYPE: b"", _ENTRY_RECORD_TYPE: b""}
     while any(length_field := data[end.offset : end.offset + _LENGTH_FIELD_BYTES]):
         start = end.offset + _LENGTH_FIELD_BYTES
         record_end = start + int.from_bytes(length_field[:7], "little")
@@ -75,14 +96,17 @@ def _find_segment_end(data: bytes) -> _SegmentEnd | None:
         may_be_torn = _has_zeroed_sector(data, start, frame_end)
         match = _RECORD_HEADER_PATTERN.match(data, start, record_end)
         if not match or match.end() + decode_varint(match[3] or b"") != record_end:
-            # The header is in the first 16 bytes. If they were written, the length field is corrupt.
-            return end if _has_zeroed_sector(data, start, min(start + 16, frame_end)) else None
+            if _has_zeroed_sector(data, start, min(start + _MAXIMUM_HEADER_BYTES, frame_end)):
+                break
+            return None
         payload, checksum = data[match.end() : record_end], decode_varint(match[2])
         if may_be_torn and _update_checksum(end.checksum, payload) != checksum:
             break
         end.offset, end.checksum = frame_end, checksum
-        if match[1] == _STATE_RECORD_TYPE:
-            end.state = payload
+        last_payloads[match[1]] = payload
+    if state := _STATE_PATTERN.fullmatch(last_payloads[_STATE_RECORD_TYPE]):
+        entry = _ENTRY_PATTERN.match(last_payloads[_ENTRY_RECORD_TYPE])
+        end.state = RaftState(decode_varint(state[1]), decode_varint(state[2]), decode_varint(entry[1]) if entry else 0)
     return end
 
 

@@ -30,6 +30,7 @@ from coded_kmeans.cluster.etcd_identity import (
     is_member_divergent,
     is_member_obsolete,
     is_member_serving,
+    is_member_stalled,
 )
 from coded_kmeans.cluster.etcd_peers import (
     fetch_peer_state,
@@ -352,7 +353,10 @@ def _find_obsolete_members(
         )
         if process in log_offsets and has_rollback_panic(process.read_log(log_offsets[process])):
             return True
-        return is_member_divergent(members[process], states, is_settled and process.get_status().state == "running")
+        if is_member_divergent(members[process], states, is_settled and process.get_status().state == "running"):
+            return True
+        is_stalled = not is_settled and is_member_stalled(members[process], states)
+        return is_stalled and process.get_status().state == "running"
 
     ambiguous = [each for each in candidates if not each.is_alive() and has_default_cluster_id(members[each])]
     return [
