@@ -87,3 +87,32 @@ Two stores that releases before 0.4.0 bootstrapped on the same addresses have th
 | etcd's `--experimental-initial-corrupt-check`, for a start without a quorum | Failed on 3.4.23, with the old member started first. All three members ran and none answered a read, as without it. |
 | Hold each such member back until a majority has compared its files | Not built. A running etcd serves no key without a quorum. So if one of three hosts failed during an ordinary upgrade, the last could not be compared, and the store would stay down. |
 | Rewrite the cluster id in the log from the store's contents | Not built. Members that lag differently would derive different ids. |
+| [Raise the term to the clock](#terms-after-a-rollback) at a start without a quorum | Helps only after the first such start. The old member had the higher term and started first, in 3 runs each. Its keys entered the new store in 3 without this change, in 3 if it took part in the first start, and in none after that start. An election compares the terms of the last entries, which the first start has not yet raised. |
+
+## Terms after a rollback
+
+[A member with an earlier disk](bugs/rolled-back-etcd-member-splits-store.md) has forgotten its votes. With a lagging member, it elected a second leader in
+the term of the paused third. After that one's return, both leaders sent entries to one follower.
+
+| Option | Result |
+|---|---|
+| A member votes only after it has caught up with a quorum of the others | Not built. Of three members, both others would have to run, so the store would stay down after a restart while one host has failed. |
+| Detect the earlier disk by inode numbers, or by a file outside `data` | Not built. A snapshot of the block device restores those too. |
+| Add a constant or a random number to the term at each start | Not built. The lost history can have had as many starts, or more. |
+| Append a state record with the clock's microseconds as its term to the write-ahead log, unless a quorum answers a read | Chosen. Raft allows a member to adopt a higher term at any time, so a wrong clock cannot harm a store without a rollback. |
+| With it, let a member rejoin that knows a reachable leader's term, has none of its entries and receives no snapshot, for 10 s | Chosen. With distinct terms the third member rejects every entry, and the comparison of keys can miss it. |
+
+In these runs, the paused member was the leader and had the longer history.
+
+| Measurement | Before | After |
+|---|---|---|
+| Whole cluster: the store stopped after that member's return | 2 of 2 | 0 of 2 |
+| etcd alone: writes failed after its return | 4 of 4 | 0 of 8 |
+| etcd alone: after `cluster up`, the others had a key of the lost history | 4 of 4 | 0 of 8 |
+| etcd alone: after `cluster up`, all members had exactly the majority's keys | 0 of 4 | 8 of 8 |
+
+With only the raised term, `cluster up` repaired 2 of 4 stores and took up to 142 s, because each comparison waited for the member that answered no read.
+A comparison now ends once the remaining members cannot change its result, and a repair took 1 to 32 s.
+
+Two or three members were killed 20 times per run during writes of up to 1 MB, across five log segments. Each start raised the term, and no confirmed key was
+missing, in two runs with etcd 3.4.23 and one with 3.4.16. Parsing the last segment took up to 0.7 s. **No binary of etcd 3.5 or later was available.**

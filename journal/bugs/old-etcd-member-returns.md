@@ -9,7 +9,8 @@ State: partly fixed. Harm: lost data.
   rejoin empty if a majority has another cluster id. [etcd-recovery.md](../etcd-recovery.md#a-new-identity-for-each-bootstrap) has the
   rejected options. Two stores that were both bootstrapped by earlier releases still share their id. So before such a member starts, `cluster up`
   compares its database with the keys of a running quorum. Without a running quorum the member still starts, and can stop or split the store:
-  [the attempts](../etcd-recovery.md#stores-of-earlier-releases) at that have failed.
+  [the attempts](../etcd-recovery.md#stores-of-earlier-releases) at that have failed. Since [terms come from the clock](../etcd-recovery.md#terms-after-a-rollback),
+  it loses every election once this release has started the new store without a running quorum and without that member.
 - **Cost:** A new member runs only once a majority has reached each other. `cluster up` waits up to 2 s for silent members. An old
   member that started before the others stays isolated until its next `cluster up`.
 - **Test:** `tests/cluster/test_etcd_members.py::test_members_of_a_replaced_store_that_start_first_do_not_disturb_the_new_one` fails
