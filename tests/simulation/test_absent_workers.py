@@ -166,10 +166,11 @@ def test_records_of_only_one_returning_worker_cause_no_endless_reconciliation(ch
             assert cluster.read_record(GENERATION_KEY, Generation).unverified_workers == ()
 
 
-def assert_former_members_form_no_quorum(is_wiped, empty_index=None):
+def assert_former_members_form_no_quorum(is_wiped, empty_index=None, has_earlier_disk=False):
     with start_recovery_cluster(group_size=4, spare_count=2) as cluster:
         saved = cluster.empty_store if is_wiped else cluster.save_store()
         former_quorum, new_quorum = ([cluster.workers[index] for index in each] for each in ((0, 1, 3), (2, 4, 5)))
+        earlier_objects = dict(cluster.disks[empty_index].objects) if has_earlier_disk else {}
         with cluster.stop_machines(former_quorum):
             cluster.advance_time(5)
             with pytest.raises(UnavailableError):
@@ -180,6 +181,7 @@ def assert_former_members_form_no_quorum(is_wiped, empty_index=None):
                 machine.kill()
             if empty_index is not None:
                 cluster.disks[empty_index].wipe()
+                cluster.disks[empty_index].objects |= earlier_objects
                 cluster.workers[empty_index].start()
             cluster.restart_coordinators(saved)
         cluster.advance_time(10)
