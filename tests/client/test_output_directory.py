@@ -204,3 +204,20 @@ def test_repeated_downloads_keep_a_file_that_none_of_them_wrote(tmp_path, name):
     for _ in range(2):
         create_result([], {"rows": [1]}).save(tmp_path)
     assert list_files(tmp_path) == sorted([*RESULT_FILES, name])
+
+
+@pytest.mark.parametrize("has_label_table", [False, True])
+def test_label_table_that_has_become_a_directory_leaves_the_result_unchanged(tmp_path, has_label_table):
+    result, path = create_result([], {"rows": [1]}), tmp_path / "labels.parquet"
+    with replace_download_files(result, tmp_path) as files, files.create_file(path.name):
+        pass
+    path.unlink()
+    path.mkdir()
+    with (
+        pytest.raises(CodedKMeansError, match=r"labels\.parquet is a directory"),
+        replace_download_files(create_result([], {"rows": [2]}), tmp_path) as files,
+    ):
+        if has_label_table:
+            with files.create_file(path.name):
+                pass
+    assert Result.load(tmp_path).labels_.tolist() == [1]

@@ -8,6 +8,7 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from functools import partial
 
 import msgspec
@@ -588,3 +589,18 @@ def test_missed_cutoff_of_a_replacement_is_reported_while_the_older_job_runs(clu
         cluster.admin.delete_job(running_id)
     assert isinstance(future.exception(), MissedCutoffError)
     assert "waiting for its end" not in caplog.text
+
+
+@pytest.mark.parametrize("is_changed", [False, True])
+def test_file_that_is_replaced_during_the_transfer_is_compared_again(cluster, tmp_path, is_changed):
+    np.save(path := tmp_path / "rows.npy", ROWS["a"])
+
+    def replace_file(stored_row_count, _):
+        if stored_row_count == len(ROWS["a"]):
+            np.save(tmp_path / "new.npy", ROWS["a"][:: -1 if is_changed else 1])
+            (tmp_path / "new.npy").replace(path)
+
+    job_id = cluster.create_job(holders="", name=f"replaced-file-{int(is_changed)}")
+    with pytest.raises(InvalidInputError, match="during the upload") if is_changed else nullcontext():
+        cluster.clients["a"].upload(job_id, path, on_progress=replace_file)
+    assert cluster.admin.get_status(job_id).row_count == (0 if is_changed else len(ROWS["a"]))

@@ -10,6 +10,13 @@ import typer
 if TYPE_CHECKING:
     from coded_kmeans.client.sync_client import Client
 
+
+def parse_input_path(value: str) -> Path:
+    if not value:  # Path("") is the working directory.
+        raise typer.BadParameter("must not be empty")
+    return Path(value)
+
+
 ClusterDirectory = Annotated[Path, typer.Argument(metavar="DIR", help="The cluster directory.")]
 JobFile = Annotated[Path, typer.Argument(metavar="JOB_FILE", help="The job's TOML file.")]
 JobId = Annotated[
@@ -22,7 +29,9 @@ JobId = Annotated[
 DataPaths = Annotated[
     list[Path],
     typer.Argument(
-        metavar="PATH...", parser=Path, help=".npy, .parquet, .csv, .tsv or .txt files, or directories of them."
+        metavar="PATH...",
+        parser=parse_input_path,
+        help=".npy, .parquet, .csv, .tsv or .txt files, or directories of them.",
     ),
 ]
 """Without `parser`, typer calls `stat`, which may block before the command's timeout starts."""

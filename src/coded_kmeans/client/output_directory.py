@@ -107,6 +107,9 @@ def _defer_signals() -> Iterator[None]:
 
 
 def _publish_files(files: StagedFiles, directory: Path, obsolete_names: set[str]) -> None:
+    for name in (*files.names, *obsolete_names):
+        if (path := directory / name).is_dir() and not path.is_symlink():
+            raise IsADirectoryError(f"{name} is a directory; move it out of the output directory")
     *names, marker_name = files.names
     if names:
         (directory / marker_name).unlink(missing_ok=True)

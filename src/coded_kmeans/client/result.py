@@ -298,8 +298,10 @@ def _list_previous_names(directory: Path, is_download: bool) -> list[str]:
         return [*names, INPUT_UNIT_CENTERS_NAME] if (directory / "quantized_centers.npy").exists() else names
     if summary.transforms:
         names.append(INPUT_UNIT_CENTERS_NAME)
+    if summary.has_label_table and (directory / LABEL_TABLE_NAME).is_dir():  # It was saved again, in partitions.
+        names.append(LABEL_TABLE_NAME)
     if summary.uploads:
-        return [*names, LABELS_NAME, *_list_label_table(directory, summary.has_label_table)]
+        return [*names, LABELS_NAME, *_list_label_table(directory, summary.has_label_table is not False)]
     for path in directory.glob(f"{LABEL_DIRECTORY_NAME}/*.npy"):
         if summary.iteration and (summary.label_files is None or escape_file_name(path.name) in summary.label_files):
             names.append(str(path.relative_to(directory)))

@@ -37,7 +37,7 @@ class ResultSummary(msgspec.Struct, kw_only=True):
     uploads: tuple[_Upload, ...] = ()
     label_files: tuple[str, ...] | None = None
     """The names in labels/ that `simulate` or `reference` wrote. Releases before 0.4.0 do not list them."""
-    has_label_table: bool = True
+    has_label_table: bool | None = None
     """Whether the download wrote labels.parquet. Releases before 0.4.0 do not record it, so theirs may have."""
     job_id: str = ""
     job_name: str | None = None

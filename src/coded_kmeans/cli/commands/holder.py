@@ -17,6 +17,7 @@ from coded_kmeans.cli.options import (
     Profile,
     UploadName,
     open_client,
+    parse_input_path,
 )
 from coded_kmeans.cli.output.formatting import format_value, print_json, print_table
 from coded_kmeans.cli.output.holder_messages import describe_receipt, print_saved_result, print_verification
@@ -109,6 +110,7 @@ def download_result(
         list[Path] | None,
         typer.Option(
             "--verify",
+            parser=parse_input_path,
             metavar="PATH",
             help="Recompute the labels of one upload and write them to labels.parquet, with each row's distance to "
             "its center. Repeat it for each uploaded path.",
@@ -145,7 +147,11 @@ def report_quality(
     csv_options: CsvOptions,
     data_paths: Annotated[
         list[Path] | None,
-        typer.Argument(metavar="[PATH...]", help="The paths of one upload. They add its inertia and distances."),
+        typer.Argument(
+            metavar="[PATH...]",
+            parser=parse_input_path,
+            help="The paths of one upload. They add its inertia and distances.",
+        ),
     ] = None,
     output_directory: Annotated[
         Path | None, typer.Option(help="The directory for report.json, convergence.csv and convergence.svg.")

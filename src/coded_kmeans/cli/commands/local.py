@@ -16,13 +16,16 @@ from coded_kmeans.cli.option_groups import (
     JobOptions,
     expand_option_groups,
 )
+from coded_kmeans.cli.options import parse_input_path
 from coded_kmeans.cli.output.formatting import announce_withheld_clusters, format_value
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 from coded_kmeans.lloyd.parameters import SEEDING_VERSION
 
 LOCAL_BENCHMARK_PARAMETERS = (*(field.name for field in fields(ClusterOptions)), "paused_worker_count", "pause_seconds")
 
-HolderPaths = Annotated[list[Path], typer.Argument(metavar="PATH...", help="One file or directory per holder.")]
+HolderPaths = Annotated[
+    list[Path], typer.Argument(metavar="PATH...", parser=parse_input_path, help="One file or directory per holder.")
+]
 
 app = typer.Typer()
 

@@ -133,6 +133,14 @@ class ScannedRows:
         """
         return rechunk_rows(self._read_verified_chunks(), segment_row_count)
 
+    def check_files(self) -> None:
+        """Raise InvalidInputError if the files have changed since the scan. A rewritten one causes another pass."""
+        if isinstance(self.sources, FileSources):
+            self.sources.check_listing()
+            if self.sources.has_rewritten_files():
+                for _ in self._read_verified_chunks():
+                    pass
+
     def _read_verified_chunks(self) -> Iterator[NDArray[np.uint32]]:
         hasher, chunks = RowHasher(), read_quantized_chunks(self.sources, self.parameters)
         for chunk, expected_digest in itertools.zip_longest(chunks, self.digests):

@@ -87,6 +87,7 @@ class FileSources(list[RowSource]):
         self._paths = paths
         self.files, self.hidden_paths = _list_files(paths)
         self._file_sizes = list(map(_read_file_size, self.files))
+        self._file_versions = list(map(_read_file_version, self.files))
         self.column_names: Sequence[str] = ()
         """The features of the visible tables, if there are any."""
 
@@ -104,6 +105,15 @@ class FileSources(list[RowSource]):
         if changed_files:
             raise InvalidInputError(f"{min(changed_files)}: the file was written or removed during the upload")
         self.check_hidden_paths()
+
+    def has_rewritten_files(self) -> bool:
+        """Return whether a file has another inode or modification time. Its rows may be the same."""
+        return list(map(_read_file_version, self.files)) != self._file_versions
+
+
+def _read_file_version(path: Path) -> tuple[int, int] | None:
+    status = read_file_status(path)
+    return (status.st_ino, status.st_mtime_ns) if status else None
 
 
 def _read_file_size(path: Path) -> int | None:
@@ -180,6 +190,8 @@ def list_paths(data: UploadData) -> list[Path]:
     if isinstance(data, CsvFiles):
         return list_paths(data.paths)
     items = data if isinstance(data, list | tuple) else [data]
+    if any(isinstance(item, str) and not item for item in items):  # Path("") is the working directory.
+        raise InvalidInputError("an input path must not be empty")
     paths = [Path(item) for item in items if isinstance(item, str | os.PathLike)]
     return paths if len(paths) == len(items) else []
 

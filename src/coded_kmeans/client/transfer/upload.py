@@ -32,7 +32,6 @@ from coded_kmeans.client.connections.session import ProgressCallback, Session
 from coded_kmeans.client.connections.task_scope import TaskScope
 from coded_kmeans.client.sources.scanned_rows import ScannedRows, compute_fingerprint, compute_mac
 from coded_kmeans.client.sources.source_files import (
-    FileSources,
     UploadData,
     check_column_names,
     get_default_name,
@@ -169,9 +168,8 @@ class _Upload:
                         raise
                     encodings = {}  # Workers were replaced. The next plan has the segments that are still stored.
                     continue
-                if isinstance(self._rows.sources, FileSources):  # The last segments may have waited for workers.
-                    with self._report_changed_input(plan):
-                        await asyncio.to_thread(self._rows.sources.check_listing)
+                with self._report_changed_input(plan):  # The last segments may have waited for workers.
+                    await asyncio.to_thread(self._rows.check_files)
                 self._is_submitted = True
                 outcome = await self._wait_for_verdict(
                     CommitUpload(self._request, tuple(filter(None, encodings.values())))
