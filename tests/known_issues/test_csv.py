@@ -126,3 +126,10 @@ def test_compressed_file_that_is_truncated_between_frames_is_refused(tmp_path):
     (path := tmp_path / "a.csv.zst").write_bytes(b"".join(frames)[: len(frames[0])])
     with pytest.raises(InvalidInputError):
         list(open_sources(path, ["x", "y"])[0].read_chunks(10))
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="journal/bugs/single-imputed-record-is-refused.md")
+def test_single_record_with_the_imputed_means_of_a_long_file_is_read(tmp_path):
+    rows = np.random.default_rng(0).normal(4, 0.5, (6000, 10)).round(2)
+    rows = np.insert(rows, 4000, rows.mean(axis=0), axis=0)
+    assert count_rows(tmp_path, [format_rows(rows, "T{}")], ",".join(["id", *"qrstuvwxyz"])) == 6001
