@@ -264,3 +264,14 @@ def test_complete_upload_survives_the_disconnection_of_its_group_during_a_reconc
             with cluster.stop_machines([cluster.workers[index] for index in indexes]):
                 cluster.advance_time(3)
         cluster.finish_job(job_id, "ab")
+
+
+def test_spare_that_got_a_new_key_in_an_idle_cluster_rebuilds_its_group():
+    with start_recovery_cluster(group_size=4, spare_count=1) as cluster:
+        revoke_worker_keys(cluster, [4])
+        cluster.workers[4].start()
+        cluster.advance_time(3)
+        for machine in cluster.workers[:2]:
+            machine.kill()
+        cluster.advance_time(5)
+        assert cluster.call("admin", "replace_worker", 0).groups == ((4, 1, 2, 3),)

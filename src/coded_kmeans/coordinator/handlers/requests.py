@@ -197,9 +197,8 @@ class RequestHandler:
                 await lifecycle.extend_job(context, peer, job_id, cutoff, revision)
                 return Done()
             case "admin", ReplaceWorker(worker_index, revision):
-                if self._recovery.list_returned_spares():
-                    with contextlib.suppress(UnavailableError):  # The other spares need no fence.
-                        await self._recovery.fence_absent_workers(self._confirmation.confirm_generation)
+                with contextlib.suppress(UnavailableError):  # The other spares need no fence.
+                    await self._recovery.fence_returned_spares(self._confirmation.confirm_generation)
                 await replace_worker(context, peer, worker_index, revision)
                 return await get_cluster_status(context, peer, self._recovery)
             case "admin", ReadmitWorker(worker_index, revision):

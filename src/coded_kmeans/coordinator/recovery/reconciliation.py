@@ -206,16 +206,21 @@ class Recovery:
         await self.fence_absent_workers(confirm_generation, self._context.view.generation.number + 2)
         await confirm_generation()
 
-    def list_returned_spares(self) -> list[int]:
+    def _list_returned_spares(self) -> list[int]:
         """Return the revoked spares that have connected with new keys, if a quorum of each group can learn of that."""
         context = self._context
         spares = context.registry.get_responsive_workers(context.view.generation.revoked_spares)
         return spares if spares and all(map(context.has_quorum, range(context.cluster.group_count))) else []
 
+    async def fence_returned_spares(self, confirm_generation: Callable[[], Awaitable[None]]) -> None:
+        """Make those spares usable while that is possible: a replacement may follow the loss of a quorum."""
+        if self._list_returned_spares():
+            await self.fence_absent_workers(confirm_generation)
+
     def _is_fenced(self) -> bool:
         view = self._context.view
         is_placement_fenced = view.generation.spare_count == len(view.placement.spare_workers)
-        return self._fenced_epoch == view.epoch and is_placement_fenced and not self.list_returned_spares()
+        return self._fenced_epoch == view.epoch and is_placement_fenced and not self._list_returned_spares()
 
     @contextlib.asynccontextmanager
     async def _lock_fences(self) -> AsyncIterator[None]:
@@ -260,7 +265,7 @@ class Recovery:
                 generation = view.generation
                 workers = {index for _, index in placement.former_members}.union(*placement.groups)
                 absent = workers.difference(iterate_mask(self._compared_workers)) if needs_reports else set()
-                spares = set(generation.revoked_spares).difference(self.list_returned_spares()).union(revoked_spares)
+                spares = set(generation.revoked_spares).difference(self._list_returned_spares()).union(revoked_spares)
                 generation = replace(
                     generation,
                     number=generation.number + 1,
