@@ -275,3 +275,16 @@ def test_spare_that_got_a_new_key_in_an_idle_cluster_rebuilds_its_group():
             machine.kill()
         cluster.advance_time(5)
         assert cluster.call("admin", "replace_worker", 0).groups == ((4, 1, 2, 3),)
+
+
+def test_revoked_spare_gets_no_position_while_the_fence_of_its_return_is_unconfirmed():
+    with start_recovery_cluster(group_size=4, spare_count=1) as cluster:
+        revoke_worker_keys(cluster, [4])
+        with cluster.block_links(cluster.coordinators, cluster.workers[:3]):  # Their heartbeats still arrive.
+            cluster.workers[4].start()
+            cluster.advance_time(5)
+            with pytest.raises((RefusedError, UnavailableError)):
+                cluster.call("admin", "replace_worker", 0)
+            assert cluster.read_groups() == ((0, 1, 2, 3),)
+        cluster.advance_time(5)
+        assert cluster.call("admin", "replace_worker", 0).groups == ((4, 1, 2, 3),)

@@ -52,7 +52,7 @@ def _list_usable_spares(context: Context, placement: Placement) -> list[int]:
     spares = [
         index
         for index in registry.get_responsive_workers(placement.spare_workers)
-        if index not in context.view.generation.revoked_spares
+        if index not in context.view.generation.unusable_spares
         and all(registry.links[index].objects.isdisjoint(progress.live_objects) for progress in jobs)
     ]
     heartbeats = {index: registry.links[index].heartbeat for index in spares}
@@ -119,7 +119,7 @@ async def _write_replacement(
         check_not_isolated(context)
         if not (spares := _list_usable_spares(context, placement)):
             _check_spares_are_reachable(context, placement)
-            revoked = context.registry.get_responsive_workers(context.view.generation.revoked_spares)
+            revoked = context.registry.get_responsive_workers(context.view.generation.unusable_spares)
             raise RefusedError(
                 "no spare worker is responsive and free of the shares of current jobs"
                 + (f"; spares {revoked} had revoked keys, and need a quorum of every group first" if revoked else "")

@@ -145,7 +145,9 @@ class Reconciler:
                     for version in each.keys() - accepted[scope].keys():
                         trusted &= ~each[version] if self._table.is_divergent(scope, [version]) else -1
                 generation = replace(generation, fence_count=0, spare_count=None, snapshot_number=None)
-                generation = replace(generation, revoked_spares=previous.revoked_spares)
+                generation = replace(
+                    generation, revoked_spares=previous.revoked_spares, returned_spares=previous.returned_spares
+                )
                 ballots = Votes(cluster_masks, {}).list_versions("ballot")
                 await self._store_ballot(number := max([previous.number, *(int(suffix) for suffix, _ in ballots)]))
                 await self._activate_generation(replace(generation, number=number + 1), trusted, fence)

@@ -209,7 +209,7 @@ class Recovery:
     def _list_returned_spares(self) -> list[int]:
         """Return the revoked spares that have connected with new keys, if a quorum of each group can learn of that."""
         context = self._context
-        spares = context.registry.get_responsive_workers(context.view.generation.revoked_spares)
+        spares = context.registry.get_responsive_workers(context.view.generation.unusable_spares)
         return spares if spares and all(map(context.has_quorum, range(context.cluster.group_count))) else []
 
     async def fence_returned_spares(self, confirm_generation: Callable[[], Awaitable[None]]) -> None:
@@ -275,6 +275,7 @@ class Recovery:
                     spare_count=len(placement.spare_workers),
                     unverified_workers=tuple(sorted(absent.union(generation.unverified_workers))),
                     revoked_spares=tuple(sorted(spares)),
+                    returned_spares=tuple(each for each in generation.revoked_spares if each not in spares),
                 )
                 if await context.catalog.write({GENERATION_KEY: revision}, {GENERATION_KEY: generation}):
                     revoked_spares = ()

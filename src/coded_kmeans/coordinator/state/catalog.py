@@ -158,6 +158,12 @@ class Generation(msgspec.Struct, frozen=True):
     """From a restore until the activation: the `number` at the backup, or 0 for an earlier release's snapshot."""
     revoked_spares: tuple[int, ...] = ()
     """They get no position until a fence finds them connected with new keys, so no reconciliation waits for them."""
+    returned_spares: tuple[int, ...] = ()
+    """Those that this generation removes from `revoked_spares`. Only the next fence proves that a quorum knows that."""
+
+    @property
+    def unusable_spares(self) -> tuple[int, ...]:
+        return self.revoked_spares + self.returned_spares
 
     @property
     def content_number(self) -> int:
