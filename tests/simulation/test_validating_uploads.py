@@ -1,15 +1,18 @@
 """Requests about an upload that is complete, but has no verdict yet."""
 
+import errno
 from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 from unittest import mock
 
 import pytest
 
+from coded_kmeans.api.records import is_record_name
 from coded_kmeans.coordinator.handlers import redundancy
 from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
 from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
 from coded_kmeans.errors import InvalidInputError, RefusedError
+from tests.simulation.disk import SimulatedDisk
 from tests.simulation.recovery import ROWS, start_recovery_cluster
 
 
@@ -119,3 +122,21 @@ def test_upload_is_not_repeated_under_another_key(is_saved):
         cluster.call("b", "upload", job_id, ROWS["c"])
         cluster.call("b", "upload", job_id, ROWS["b"] // 2, allow_duplicate=True)
         assert cluster.get_status(job_id).row_count == sum(len(ROWS[name]) for name in "abbc")
+
+
+def test_seal_without_its_holder_discards_an_upload_that_full_disks_cannot_validate(monkeypatch):
+    def write_only_records(disk, name, data, write=SimulatedDisk.write):
+        if not is_record_name(name):
+            raise OSError(errno.ENOSPC, "No space left on device")
+        write(disk, name, data)
+
+    with start_recovery_cluster() as cluster:
+        with delay_validation(cluster, job_id := cluster.create_job()):
+            cluster.call("admin", "seal_job", job_id)
+            monkeypatch.setattr(SimulatedDisk, "write", write_only_records)
+        cluster.advance_time(15)
+        reason = cluster.get_status(job_id).reason
+        cluster.call("admin", "seal_job", job_id, without=["b"])
+        monkeypatch.undo()
+        cluster.assert_result(job_id, "a")
+        assert "of holder b keeps failing its validation" in reason

@@ -1,6 +1,6 @@
 """Records on a disk that is really full."""
 
-from contextlib import closing, suppress
+from contextlib import closing, nullcontext, suppress
 
 import pytest
 
@@ -8,7 +8,7 @@ from coded_kmeans.api.records import format_commit_name, format_generation_name,
 from coded_kmeans.storage.objects import ObjectStore
 from coded_kmeans.storage.reserve import RESERVE_BYTES, RESERVE_FILE_NAME
 from coded_kmeans.worker.shares import get_reserve_fraction
-from tests.support.mounts import mount_tmpfs
+from tests.support.mounts import bind_directory, mount_tmpfs
 
 JOB_ID = "0" * 16
 
@@ -74,9 +74,11 @@ def test_replaced_records_leave_no_reserved_space_to_another_writer(store, tmp_p
     assert (tmp_path / RESERVE_FILE_NAME).stat().st_size >= RESERVE_BYTES - 2**14
 
 
-def test_shares_leave_space_for_the_metadata_on_a_shared_file_system(tmp_path):
+@pytest.mark.parametrize("is_bind_mount", [False, True])
+def test_shares_leave_space_for_the_metadata_on_a_shared_file_system(tmp_path, is_bind_mount):
     with (
         mount_tmpfs(tmp_path, 32),
+        bind_directory(tmp_path / "volume", tmp_path / "data") if is_bind_mount else nullcontext(),
         closing(ObjectStore(tmp_path / "data", "worker-0", get_reserve_fraction)) as store,
     ):
         share_count, share = store.get_free_bytes() // 2**20, bytes(2**20 - 2**12)

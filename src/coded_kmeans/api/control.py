@@ -12,10 +12,13 @@ from coded_kmeans.api.tasks import Task
 from coded_kmeans.mpc.agreements import AnyDecision, AnyReport
 
 HEARTBEAT_SECONDS = 0.5
+RESERVED_DISK_BYTES = 24 * 2**20
+"""Admission leaves this much of a heartbeat's `free_bytes`, beside the 8 MiB that a worker allocates for records."""
 
 
 # From a coordinator.
 
+STORE_FAILURE_MESSAGE = "cannot store an object"
 HUNG_MESSAGE = "Disk does not respond"
 """The `write_error` of a heartbeat whose worker may be unable to read too."""
 

@@ -3,6 +3,7 @@
 import logging
 import os
 import re
+from contextlib import suppress
 from pathlib import Path
 
 from coded_kmeans.errors import CodedKMeansError
@@ -15,17 +16,27 @@ def _parse_mount_path(field: bytes) -> Path:
     return Path(os.fsdecode(re.sub(rb"\\([0-7]{3})", lambda match: bytes([int(match[1], 8)]), field)))
 
 
+def _read_mounts() -> dict[bytes, tuple[bytes, Path, Path]]:
+    """Return by mount id the parent's id, the mounted directory within its file system, and the mount point."""
+    try:
+        rows = [line.split(b" ") for line in Path("/proc/self/mountinfo").read_bytes().split(b"\n") if line]
+    except OSError:  # The system is not Linux.
+        return {}
+    return {row[0]: (row[1], _parse_mount_path(row[3]), _parse_mount_path(row[4])) for row in rows}
+
+
+def is_file_system_root(directory: Path) -> bool:
+    """Return whether a whole file system is mounted at `directory`, and not only one of its directories."""
+    sources = {mount_point: source for _, source, mount_point in _read_mounts().values()}
+    return sources.get(directory.resolve()) == Path("/")
+
+
 def _list_bind_mount_points() -> set[Path]:
     """`Path.is_mount` misses a bind mount within one file system.
 
     A directory that is bound onto itself, as in a systemd sandbox, hides no file, so the result omits it.
     """
-    try:
-        rows = [line.split(b" ") for line in Path("/proc/self/mountinfo").read_bytes().split(b"\n") if line]
-    except OSError:  # The system is not Linux.
-        return set()
-    mounts = {row[0]: (row[1], _parse_mount_path(row[3]), _parse_mount_path(row[4])) for row in rows}
-    mount_points = set()
+    mounts, mount_points = _read_mounts(), set()
     for parent_id, source, mount_point in mounts.values():
         if parent_id in mounts:
             _, parent_source, parent_mount_point = mounts[parent_id]
@@ -37,6 +48,18 @@ def _list_bind_mount_points() -> set[Path]:
 def find_mount_point(directory: Path) -> Path:
     directory, bind_mount_points = directory.resolve(), _list_bind_mount_points()
     return next(path for path in (directory, *directory.parents) if path in bind_mount_points or path.is_mount())
+
+
+def count_sharing_workers(directory: Path) -> int:
+    """Count the data directories `workers/INDEX` or `workers/INDEX/data` on the file system of `directory`."""
+    worker_directory = directory.parent if directory.name == "data" else directory
+    if worker_directory.parent.name != "workers":
+        return 1
+    device, suffix, count = directory.stat().st_dev, directory.relative_to(worker_directory), 0
+    for sibling in worker_directory.parent.glob("[0-9]*"):
+        with suppress(OSError):  # Its directory is absent, or its disk has failed.
+            count += (sibling / suffix).stat().st_dev == device
+    return max(count, 1)
 
 
 def is_volume_absent(directory: Path, mount_point: Path) -> bool:

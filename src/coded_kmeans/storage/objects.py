@@ -22,7 +22,7 @@ import xxhash
 
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 from coded_kmeans.storage.files import create_synced_file, sync_directory
-from coded_kmeans.storage.mounts import find_mount_point, is_volume_absent
+from coded_kmeans.storage.mounts import count_sharing_workers, find_mount_point, is_file_system_root, is_volume_absent
 from coded_kmeans.storage.reserve import DiskReserve
 
 FORMAT_VERSION = 1
@@ -70,6 +70,9 @@ class ObjectStore:
         """Of the directory whose lock is held and whose owner has been checked."""
         self.is_listing_incomplete = False
         """Whether the latest listing could not read a job's directory."""
+        self._has_margin = False
+        self.sharing_worker_count = 1
+        """The workers whose data directories were on this file system when the directory was opened."""
         self._mount_point = find_mount_point(directory)
         try:
             self._open_directory()
@@ -182,11 +185,6 @@ class ObjectStore:
         if self._get_reserve_fraction:
             self._reserve.reclaim_space()
         return max(self._measure_usable_bytes(), 0)
-
-    @property
-    def _has_margin(self) -> bool:
-        """A directory that is a mount point has its file system to itself."""
-        return self._get_reserve_fraction is not None and self._mount_point != self._directory
 
     def _measure_usable_bytes(self) -> int:
         usage = shutil.disk_usage(self._directory)
@@ -311,6 +309,8 @@ class ObjectStore:
         for path in self._directory.glob(f"*{_TEMPORARY_SUFFIX}"):
             path.unlink(missing_ok=True)
         self._check_owner()
+        self._has_margin = self._get_reserve_fraction is not None and not is_file_system_root(self._directory)
+        self.sharing_worker_count = count_sharing_workers(self._directory)
         self._opened_status, self._mount_point = status, find_mount_point(self._directory)
 
 

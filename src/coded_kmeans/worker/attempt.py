@@ -13,7 +13,7 @@ from typing import TypeVar
 import msgspec
 import numpy as np
 
-from coded_kmeans.api.control import Failed, Finished, Plan, Reported, WorkerMessage
+from coded_kmeans.api.control import STORE_FAILURE_MESSAGE, Failed, Finished, Plan, Reported, WorkerMessage
 from coded_kmeans.api.frames import format_header
 from coded_kmeans.api.objects import (
     format_object_name,
@@ -291,7 +291,7 @@ class WorkerAttempt:
                 await self._store_output(name, output)
                 self._record_local_progress()
         except OSError as error:
-            self._notify(Failed(self.plan.attempt_id, f"cannot store an object: {error.strerror}"))
+            self._notify(Failed(self.plan.attempt_id, f"{STORE_FAILURE_MESSAGE}: {error.strerror}"))
         else:
             self._notify(Finished(self.plan.attempt_id))
 

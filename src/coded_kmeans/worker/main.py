@@ -27,7 +27,7 @@ def run_worker(config_path: Path) -> None:
     network = TlsNetwork(config.ca_certificate, config.certificate, config.private_key)
 
     async def serve() -> None:
-        worker = Worker(cluster, config.index, network, objects)
+        worker = Worker(cluster, config.index, network, objects, get_sharing_count=lambda: objects.sharing_worker_count)
         async with start_monitoring(config, network, worker):
             heap_task = manage_heap(worker.get_sent_bytes, cluster.worker_memory_budget_bytes)
             await asyncio.gather(heap_task, worker.serve(config.listen_address))

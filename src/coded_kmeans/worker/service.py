@@ -14,6 +14,7 @@ import msgspec
 from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.control import (
     HEARTBEAT_SECONDS,
+    RESERVED_DISK_BYTES,
     ConnectPeers,
     CoordinatorMessage,
     Decided,
@@ -86,7 +87,9 @@ class Worker:
         network: Network,
         objects: ObjectStore,
         get_time: Callable[[], float] = time.time,
+        get_sharing_count: Callable[[], int] = lambda: 1,
     ) -> None:
+        self._get_sharing_count = get_sharing_count
         self._cluster, self._index, self._network, self._get_time = cluster, index, network, get_time
         self._links: list[_CoordinatorLink] = []
         self._stages: defaultdict[str, StageMetrics] = defaultdict(StageMetrics)
@@ -164,10 +167,12 @@ class Worker:
             attempt.session.poll_blocked_hops()
         written_bytes = self._mesh.poll_written_bytes() if attempts else 0
         store, now = self._store, self._get_time()
+        # The workers of one file system divide its free space, apart from what admission leaves unused.
+        shared_bytes = max(store.free_bytes - store.mask_bytes - RESERVED_DISK_BYTES, 0)
         link.send(
             Heartbeat(
                 link.incarnation,
-                store.free_bytes,
+                store.free_bytes - shared_bytes + shared_bytes // self._get_sharing_count(),
                 peers,
                 progress,
                 now,

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Iterable, Sequence
 
 from coded_kmeans.api.config import ClusterConfig
+from coded_kmeans.api.control import RESERVED_DISK_BYTES
 from coded_kmeans.api.messages import Encoding
 from coded_kmeans.api.objects import parse_staged_byte_count
 from coded_kmeans.coordinator.context import Context
@@ -14,8 +15,6 @@ from coded_kmeans.errors import RefusedError
 from coded_kmeans.mpc.runtime.messages import build_mask, decode_mask
 from coded_kmeans.planning.sizing import count_batches, count_result_bytes
 
-RESERVED_DISK_BYTES = 24 * 2**20
-"""In addition to the 8 MiB that each worker has allocated for records."""
 INVENTORY_WAIT_SECONDS = 5.0
 """A worker's receipt may reach the client before its inventory change reaches the coordinator."""
 
