@@ -11,3 +11,4 @@ Model-run tests and reviews of the fixes in 0.4.0 left these. [bugs.md](bugs.md)
 | Concurrent tasks of k-means++ reserve no memory. Five jobs peaked at 433 of 512 MiB. | Seen, within the budget |
 | Uploads to different jobs that begin at the same moment may not count each other in the disk check. | Read |
 | Just after a full disk was freed and another one filled, three requests were refused, probably with an outdated free space. | Seen once |
+| `np.str_` as a name or a job id, and `np.True_` as `allow_duplicate`, raise `TypeError` in the Python client. | Seen once |

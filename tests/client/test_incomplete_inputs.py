@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from coded_kmeans import InvalidInputError
+from coded_kmeans import CodedKMeansError, InvalidInputError
 from coded_kmeans.client.sources.source_files import open_sources
 
 
@@ -202,3 +202,31 @@ def test_rows_that_are_appended_or_hidden_after_the_last_read_are_refused(tmp_pa
         file.write(content)
     with pytest.raises(InvalidInputError, match=name):
         sources.check_listing()
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["_temporary/0/task_1_m_0", "_temporary/0/task_1_m_0/day=1", ".spark-staging-1", "_tmp.-ext-10000", "__magic/job"],
+)
+def test_file_in_the_staging_directory_of_a_write_is_refused(tmp_path, name):
+    (path := tmp_path / name / "part-0.npy").parent.mkdir(parents=True)
+    np.save(path, np.ones((2, 2)))
+    with pytest.raises(InvalidInputError, match="still running or has failed"):
+        open_sources([path])
+
+
+@pytest.mark.parametrize("name", ["_temporary/export", "_tmp.exports"])
+def test_export_below_a_directory_with_a_temporary_name_is_read(tmp_path, name):
+    (path := tmp_path / name / "part-0.npy").parent.mkdir(parents=True)
+    np.save(path, np.ones((2, 2)))
+    assert len(open_sources([path])) == 1
+
+
+def test_error_of_a_failed_stream_quotes_no_value():
+    class FailingStream:
+        def __arrow_c_stream__(self, requested_schema=None):
+            raise OSError("cannot parse 4711")
+
+    with pytest.raises(CodedKMeansError, match="cannot read") as error:
+        open_sources(FailingStream())
+    assert "4711" not in str(error.value)

@@ -28,6 +28,9 @@ def convert_frame(frame: Any) -> pa.Table:
     except _CONVERSION_ERRORS as error:
         # pyarrow's message may quote a value, which is secret.
         raise InvalidInputError(f"{FRAME_NAME}: pyarrow cannot convert it ({type(error).__name__})") from None
+    except OSError as error:
+        cause = os.strerror(error.errno) if error.errno else type(error).__name__
+        raise InvalidInputError(f"{FRAME_NAME}: cannot read the stream ({cause})") from None
 
 
 def _read_stream(stream: Any) -> pa.Table:

@@ -28,6 +28,10 @@ TABLE_ENTRY_MARKERS = {
 }
 """By a regular expression for the name of an entry."""
 _UNFINISHED_PATTERN = re.compile(r"_temporary|__magic.*|_(task_)?tmp\..+|\.(spark|hive)-staging.*|\..+\.inprogress.*")
+_STAGING_PATH_PATTERN = re.compile(
+    r"/(_temporary/(\d{1,3}|_attempt_\w+)|__magic[^/]*|_(task_)?tmp\.-ext-\d+|\.(spark|hive)-staging[^/]*)/"
+)
+"""Narrower than _UNFINISHED_PATTERN, because a user may keep complete exports below a name such as `_temporary`."""
 _EXPORT_ADVICE = (
     "its files can contain overwritten, deleted or uncommitted rows; export the current rows to a new directory of "
     "plain Parquet files, or pass them to the Python client as a data frame"
@@ -46,6 +50,8 @@ def check_enclosing_directories(paths: Iterable[Path]) -> None:
         _check_table_root(directory)
     output_directories: dict[Path, None] = {}
     for path in resolved_paths:
+        if match := _STAGING_PATH_PATTERN.search(str(path)):
+            _check_write_is_finished(Path(str(path)[: match.start(1)]), [match[1].partition("/")[0]])
         if "=" in path.parent.name or re.match(r"0\d{5}_\d", path.name):  # Hive names its files 000000_0.
             output_directories[path := path.parent] = None
         while "=" in path.name or path.name.startswith("part-"):
