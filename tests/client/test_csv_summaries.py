@@ -527,3 +527,10 @@ def test_memory_for_the_estimates_of_nulls_is_linear_in_the_features():
         assert tracemalloc.get_traced_memory()[1] < 10 * rows.nbytes
     finally:
         tracemalloc.stop()
+
+
+def test_quantities_of_one_product_in_single_precision_are_read(tmp_path):
+    rows = WIDE_ROWS[:300].copy()
+    rows[100:103] = np.outer([1, 2, 3], rows[100])
+    content = "".join(",".join(["card", *map(str, row)]) + "\n" for row in rows.astype(np.float32).tolist())
+    assert count_rows(tmp_path, [content], "id,v,w,x,y,z") == 300

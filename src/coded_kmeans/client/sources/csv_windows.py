@@ -25,6 +25,8 @@ FEATURE_SAMPLE_ROW_COUNT = 256
 MINIMUM_DISTINCT_VALUE_COUNT = 32
 PROPORTIONAL_TOLERANCE = 0.02
 MULTIPLE_TOLERANCE_UNITS = 2
+MULTIPLE_RELATIVE_TOLERANCE = 2e-5
+"""For values that were float32, or were written with 6 significant digits."""
 BATCH_WINDOW_COUNT = 8192
 
 
@@ -97,7 +99,8 @@ def is_exact_multiple(row: Values, terms: Values) -> bool:
     is_value = ~np.isnan(terms - row)
     rows, terms = np.where(is_value, row / units, 0), np.where(is_value, terms / units, 0)
     factors = (rows * terms).sum(axis=1, keepdims=True) / (rows**2).sum(axis=1, keepdims=True)
-    return not (abs(terms - factors * rows) > MULTIPLE_TOLERANCE_UNITS * (1 + abs(factors))).any()
+    tolerances = MULTIPLE_TOLERANCE_UNITS * (1 + abs(factors)) + MULTIPLE_RELATIVE_TOLERANCE * abs(terms)
+    return not (abs(terms - factors * rows) > tolerances).any()
 
 
 def count_independent_features(records: Values) -> int:
