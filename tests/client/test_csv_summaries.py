@@ -534,3 +534,9 @@ def test_quantities_of_one_product_in_single_precision_are_read(tmp_path):
     rows[100:103] = np.outer([1, 2, 3], rows[100])
     content = "".join(",".join(["card", *map(str, row)]) + "\n" for row in rows.astype(np.float32).tolist())
     assert count_rows(tmp_path, [content], "id,v,w,x,y,z") == 300
+
+
+def test_single_record_with_the_imputed_means_of_a_long_file_is_read(tmp_path):
+    rows = np.random.default_rng(0).normal(4, 0.5, (6000, 10)).round(2)
+    rows = np.insert(rows, 4000, rows.mean(axis=0), axis=0)
+    assert count_rows(tmp_path, [format_rows(rows, "T{}")], ",".join(["id", *"qrstuvwxyz"])) == 6001

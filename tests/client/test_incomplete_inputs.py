@@ -230,3 +230,22 @@ def test_error_of_a_failed_stream_quotes_no_value():
     with pytest.raises(CodedKMeansError, match="cannot read") as error:
         open_sources(FailingStream())
     assert "4711" not in str(error.value)
+
+
+@pytest.mark.parametrize("is_array", [False, True])
+def test_hidden_part_without_the_suffix_of_its_format_is_refused(tmp_path, is_array):
+    (tmp_path / "part-0.csv").write_text("x,y\n1,2\n")
+    with (tmp_path / ".part-1.tmp").open("wb") as file:
+        np.save(file, np.ones((2, 2))) if is_array else file.write(pa.compress(b"x,y\n3,5\n", "gzip"))
+    with pytest.raises(InvalidInputError, match="hidden name"):
+        open_sources(tmp_path)
+
+
+@pytest.mark.parametrize("content", ['{"message":"Forbidden"}', "x,"])
+def test_part_with_only_a_foreign_line_is_refused_without_feature_names(tmp_path, content):
+    (tmp_path / "part-0.csv").write_text("x,y\n1,2\n")
+    (tmp_path / "part-1.csv").write_text("X,Y\n")
+    assert len(open_sources(tmp_path)) == 1
+    (tmp_path / "part-2.csv").write_text(content)
+    with pytest.raises(InvalidInputError, match=r"part-2\.csv"):
+        open_sources(tmp_path)

@@ -129,7 +129,7 @@ def test_compressed_file_that_is_truncated_between_frames_is_refused(tmp_path):
 
 
 @pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="journal/bugs/single-imputed-record-is-refused.md")
-def test_single_record_with_the_imputed_means_of_a_long_file_is_read(tmp_path):
-    rows = np.random.default_rng(0).normal(4, 0.5, (6000, 10)).round(2)
-    rows = np.insert(rows, 4000, rows.mean(axis=0), axis=0)
-    assert count_rows(tmp_path, [format_rows(rows, "T{}")], ",".join(["id", *"qrstuvwxyz"])) == 6001
+def test_single_record_with_a_sentinel_in_every_feature_is_read(tmp_path):
+    rows = np.where(np.random.default_rng(0).random(WIDE_ROWS.shape) < 0.001, -999, WIDE_ROWS)
+    rows[4000] = -999
+    assert count_rows(tmp_path, [format_rows(rows, "T{}")], "id,v,w,x,y,z") == len(rows)

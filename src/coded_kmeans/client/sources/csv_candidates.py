@@ -318,4 +318,8 @@ class CandidateSearch:
                     statistics = row + np.fmax(abs(statistics - row), (upper - lower) / (2 * term_count))
                 match = kind, term_count, statistics
                 self._add_match(row_index, row, terms, np.vstack([row, terms]), match, is_strict=True)
-        return [create_match(index, probability, len(row)) for index, (row, probability) in self._matches.items()]
+        return [
+            create_match(index, probability, len(row))
+            for index, (row, probability) in self._matches.items()
+            if not self._search.has_imputed_means(index, row)
+        ]

@@ -70,6 +70,7 @@ class CsvSource(TableSource):
         # With one column, a blank line is a missing value.
         has_records = body if len(header.names) == 1 else body.strip() or header.delimiter.encode() in body
         if len(head) < HEAD_BYTES and not has_records:
+            context.empty_file_columns[self.name] = self.column_names
             raise EmptySourceError(f"{self.name}: {EMPTY_TABLE_CAUSE}")
         context.source_names.append(self.name)
 

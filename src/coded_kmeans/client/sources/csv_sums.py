@@ -502,6 +502,16 @@ class SumSearch:
         return [match for match in matches if match.is_complete]
 
     @np.errstate(all="ignore")
+    def has_imputed_means(self, row_index: int, row: Values) -> bool:
+        """Return whether `row` is not at an end of the complete file, and has the rounded means of all other rows."""
+        sums, counts = self.totals[:, 0]
+        tolerances = ROUNDING_ERROR_UNITS * find_decimal_units(np.vstack([self.reference_rows, row]))
+        tolerances = np.maximum(tolerances, float(np.finfo(np.float32).resolution) * abs(row))
+        is_mean = abs(row - (sums - row) / (counts - 1)) <= tolerances
+        is_inside = EDGE_ROW_COUNT <= row_index < self.row_count - EDGE_ROW_COUNT
+        return is_inside and row_index not in self.keyless_row_indexes and bool(is_mean.all())
+
+    @np.errstate(all="ignore")
     def ends_near_averages(self) -> bool:
         """Return whether the last row may have weighted means or medians, which cannot be recomputed."""
         (sums, counts), row = self.totals, self._tail[-1]

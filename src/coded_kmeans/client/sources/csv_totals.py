@@ -351,6 +351,8 @@ class TotalsCheck:
         self._ends_in_margin = self._ends_in_index_label = self._ends_in_whole_label = False
         self._pending_blocks: list[tuple[Values, Texts]] = []
         self._pending_row_count = 0
+        self._mean_matches: list[tuple[Match, Values]] = []
+        """Each with its row. They are judged at the end of the file, whose means may have been imputed."""
         self._edge_rows: dict[int, _Suspect] = {}
         self._labelled_rows: dict[bytes, _Suspect] = {}
         """By shape, by kind of label, and by whether they sum the rows since the preceding labelled row."""
@@ -381,7 +383,12 @@ class TotalsCheck:
         # One feature of a record may be a sum, as in a repayment. Only a text can show that the row is a subtotal.
         sums_need_majority = not self._text_names or has_key_column(shapes)
         matches, is_sum = self._search.add_rows(rows, label_indexes := np.flatnonzero(has_label), sums_need_majority)
-        self._upload.check_matches(self._source_name, matches)
+        for match in sorted(matches, key=lambda each: each.row_index):
+            index = match.row_index - offset
+            if match.has_sum or index < 0 or has_label[index]:
+                self._upload.check_matches(self._source_name, [match])
+            elif match.probability <= DECISIVE_PROBABILITY:
+                self._mean_matches.append((match, rows[index].copy()))
         self._statistics.add_rows(rows)
         self._footers.add_rows(rows)
         self._sections.add_rows(rows)
@@ -408,6 +415,8 @@ class TotalsCheck:
             self._search_pending_blocks()
         search, rows = self._search, self._edge_rows
         sum_probabilities: dict[int, float] = {}
+        matches = [each for each, values in self._mean_matches if not search.has_imputed_means(each.row_index, values)]
+        self._upload.check_matches(self._source_name, matches)
         self._upload.check_matches(self._source_name, matches := search.find_edge_matches())
         statistic_matches = self._statistics.find_matches(search) + self._footers.find_matches()
         self._upload.check_matches(self._source_name, statistic_matches, _STATISTIC_CAUSE)

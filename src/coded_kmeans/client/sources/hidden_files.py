@@ -20,8 +20,13 @@ _TOOL_PATTERN = re.compile(
 """The names under which tools keep summaries and copies of the visible files."""
 _PART_NAME_PATTERN = re.compile(r"(?i)\.(npy|parquet|csv|tsv|txt)(\.|$)|^[._]?[^.]*\d[^.]*(\.(gz|bz2|zst))?$")
 """A data suffix, or a number without one, as in `000001_0`."""
-_MAGIC_PREFIXES = b"\x93NUMPY", b"PAR1", b"\x1f\x8b", b"BZh", b"\x28\xb5\x2f\xfd"
-"""Those of .npy, Parquet, gzip, bzip2 and Zstandard."""
+_SUFFIX_BY_MAGIC = {
+    b"\x93NUMPY": ".npy",
+    b"PAR1": ".parquet",
+    b"\x1f\x8b": ".gz",
+    b"BZh": ".bz2",
+    b"\x28\xb5\x2f\xfd": ".zst",
+}
 _FINAL_SUFFIXES = {
     *DATA_SUFFIXES,
     *COMPRESSION_BY_SUFFIX,
@@ -65,17 +70,20 @@ def _has_rows(path: Path, column_names: Sequence[str]) -> bool:
     final_path = _remove_temporary_suffixes(path)
     try:
         with path.open("rb") as file:
-            has_magic = file.read(max(map(len, _MAGIC_PREFIXES))).startswith(_MAGIC_PREFIXES)
+            head = file.read(max(map(len, _SUFFIX_BY_MAGIC)))
     except FileNotFoundError:
         return False  # If it has got its final name, the second listing finds it.
     except OSError:
         if _PART_NAME_PATTERN.search(final_path.name):
             raise
         return False
+    magic_suffix = next((suffix for magic, suffix in _SUFFIX_BY_MAGIC.items() if head.startswith(magic)), "")
+    if not final_path.suffix:
+        final_path = Path(f"{final_path}{magic_suffix}")
     try:
         source = open_file_source(path, final_path, column_names, frozenset(range(len(column_names))))
     except InvalidInputError as error:
-        return has_magic and isinstance(error, DamagedFileError)
+        return bool(magic_suffix) and isinstance(error, DamagedFileError)
     has_data_suffix = path.suffix.lower() in DATA_SUFFIXES or final_path.suffix.lower() in (".npy", ".parquet")
     return bool(column_names) or getattr(source, "has_vector_column", False) or has_data_suffix
 

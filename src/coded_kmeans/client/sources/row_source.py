@@ -58,6 +58,8 @@ class CsvContext:
     """The job's lower and upper bounds in input units. Each is a number, or one number per feature."""
     has_options: bool = True
     """False for a file of centers, which takes no options. A center may equal the sum of others."""
+    empty_file_columns: dict[str, Sequence[str]] = field(default_factory=dict, kw_only=True)
+    """By source name, the column names of the files that have only a header."""
     source_names: list[str] = field(default_factory=list)
     """The files that have been opened, in row order."""
     has_later_source: bool = False

@@ -150,6 +150,13 @@ def _open_files(
                 raise
     tables = (each for each in sources if not getattr(each, "has_vector_column", True))
     sources.column_names = feature_names or getattr(next(tables, None), "column_names", ())
+    for name, column_names in csv_context.empty_file_columns.items() if not feature_names else ():
+        if (
+            column_names
+            and sources.column_names
+            and hash_column_names(column_names) != hash_column_names(sources.column_names)
+        ):
+            raise InvalidInputError(f"{name}: its only line differs from the column names of the other files")
     sources.check_hidden_paths()
     if not sources:
         raise EmptySourceError(f"{', '.join(map(str, paths))}: there are no rows")
