@@ -75,3 +75,15 @@ def test_job_past_its_cutoff_stays_paused_when_most_clocks_become_silent():
                 cluster.advance_time(4)
                 assert cluster.get_status(job_id).state == "paused"
         cluster.assert_result(job_id, "a")
+
+
+@pytest.mark.parametrize("has_cutoff", [False, True])
+def test_unconfirmed_cancellation_does_not_reopen_a_paused_job(has_cutoff):
+    with start_recovery_cluster() as cluster:
+        job_id = cluster.create_job(cutoff=cluster.get_datetime(5) if has_cutoff else None)
+        with cluster.stop_machines(cluster.workers[:4]):
+            cluster.advance_time(6)
+            for method in ["cancel_job"] if has_cutoff else ["seal_job", "cancel_job"]:
+                with pytest.raises(UnavailableError):
+                    cluster.call("admin", method, job_id)
+                assert cluster.get_status(job_id).state == "paused"

@@ -117,8 +117,10 @@ class JobQueries:
         """An open job is paused too if its seal is due or stored, and waits for the workers."""
         context, job_id = self._context, job.job_id
         latest = context.view.jobs.get(job_id) if job.accepts_uploads else None
-        job = latest.job if latest else job
-        is_seal_due = job.accepts_uploads and job.cutoff and context.clock.has_extrapolated_time_passed(job.cutoff)
+        job = latest.job if latest else job  # Its cancellation or failure is unconfirmed, so it ends no pause.
+        is_seal_due = latest and (
+            job.is_closed or job.sealed_at or (job.cutoff and context.clock.has_extrapolated_time_passed(job.cutoff))
+        )
         if _get_public_state(job) != "running" and not is_seal_due:
             return None
         others = [record for index, record in context.view.coordinators.items() if index != context.index]
