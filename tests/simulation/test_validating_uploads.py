@@ -124,19 +124,35 @@ def test_upload_is_not_repeated_under_another_key(is_saved):
         assert cluster.get_status(job_id).row_count == sum(len(ROWS[name]) for name in "abbc")
 
 
-def test_seal_without_its_holder_discards_an_upload_that_full_disks_cannot_validate(monkeypatch):
+def close_job_on_full_disks(cluster, monkeypatch):
+    """Holder b's upload is complete, and every disk stores only records."""
+
     def write_only_records(disk, name, data, write=SimulatedDisk.write):
         if not is_record_name(name):
             raise OSError(errno.ENOSPC, "No space left on device")
         write(disk, name, data)
 
+    with delay_validation(cluster, job_id := cluster.create_job()):
+        cluster.call("admin", "seal_job", job_id)
+        monkeypatch.setattr(SimulatedDisk, "write", write_only_records)
+    cluster.advance_time(15)
+    return job_id
+
+
+def test_seal_without_its_holder_discards_an_upload_that_full_disks_cannot_validate(monkeypatch):
     with start_recovery_cluster() as cluster:
-        with delay_validation(cluster, job_id := cluster.create_job()):
-            cluster.call("admin", "seal_job", job_id)
-            monkeypatch.setattr(SimulatedDisk, "write", write_only_records)
-        cluster.advance_time(15)
-        reason = cluster.get_status(job_id).reason
+        reason = cluster.get_status(job_id := close_job_on_full_disks(cluster, monkeypatch)).reason
         cluster.call("admin", "seal_job", job_id, without=["b"])
         monkeypatch.undo()
         cluster.assert_result(job_id, "a")
-        assert "of holder b keeps failing its validation" in reason
+        assert "of holder b waits for writable disks" in reason
+
+
+def test_replacements_keep_an_upload_that_full_disks_cannot_validate(monkeypatch):
+    monkeypatch.setattr(redundancy, "_find_awaited_spares", lambda *_: 0)  # Only the upload can cause a refusal.
+    monkeypatch.setattr(redundancy, "_iterate_confirmed_objects", lambda *_: iter(()))
+    with start_recovery_cluster(spare_count=4) as cluster:
+        close_job_on_full_disks(cluster, monkeypatch)
+        with pytest.raises(RefusedError, match="could lose uploads"):
+            for index in range(4):
+                cluster.call("admin", "replace_worker", index)

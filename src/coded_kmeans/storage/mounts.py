@@ -50,16 +50,21 @@ def find_mount_point(directory: Path) -> Path:
     return next(path for path in (directory, *directory.parents) if path in bind_mount_points or path.is_mount())
 
 
-def count_sharing_workers(directory: Path) -> int:
-    """Count the data directories `workers/INDEX` or `workers/INDEX/data` on the file system of `directory`."""
-    worker_directory = directory.parent if directory.name == "data" else directory
+def list_sharing_workers(directory: Path) -> set[int]:
+    """Return the indexes of the directories `workers/INDEX` or `workers/INDEX/data` on the device of `directory`."""
+    worker_directory, indexes = directory.parent if directory.name == "data" else directory, set[int]()
     if worker_directory.parent.name != "workers":
-        return 1
-    device, suffix, count = directory.stat().st_dev, directory.relative_to(worker_directory), 0
-    for sibling in worker_directory.parent.glob("[0-9]*"):
-        with suppress(OSError):  # Its directory is absent, or its disk has failed.
-            count += (sibling / suffix).stat().st_dev == device
-    return max(count, 1)
+        return indexes
+    device, suffix = directory.stat().st_dev, directory.relative_to(worker_directory)
+    mount_points = {mount_point for _, _, mount_point in _read_mounts().values()}
+    for sibling in worker_directory.parent.resolve().glob("*"):
+        paths = dict.fromkeys([sibling, sibling / suffix])
+        with suppress(OSError):  # Its directory is absent.
+            # A mount point or a link may lead to a hung volume.
+            is_accessible = not any(path in mount_points or path.is_symlink() for path in paths)
+            if sibling.name.isdecimal() and is_accessible and (sibling / suffix).stat().st_dev == device:
+                indexes.add(int(sibling.name))
+    return indexes
 
 
 def is_volume_absent(directory: Path, mount_point: Path) -> bool:

@@ -22,7 +22,7 @@ import xxhash
 
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 from coded_kmeans.storage.files import create_synced_file, sync_directory
-from coded_kmeans.storage.mounts import count_sharing_workers, find_mount_point, is_file_system_root, is_volume_absent
+from coded_kmeans.storage.mounts import find_mount_point, is_file_system_root, is_volume_absent, list_sharing_workers
 from coded_kmeans.storage.reserve import DiskReserve
 
 FORMAT_VERSION = 1
@@ -71,7 +71,7 @@ class ObjectStore:
         self.is_listing_incomplete = False
         """Whether the latest listing could not read a job's directory."""
         self._has_margin = False
-        self.sharing_worker_count = 1
+        self.sharing_workers: set[int] = set()
         """The workers whose data directories were on this file system when the directory was opened."""
         self._mount_point = find_mount_point(directory)
         try:
@@ -310,7 +310,7 @@ class ObjectStore:
             path.unlink(missing_ok=True)
         self._check_owner()
         self._has_margin = self._get_reserve_fraction is not None and not is_file_system_root(self._directory)
-        self.sharing_worker_count = count_sharing_workers(self._directory)
+        self.sharing_workers = list_sharing_workers(self._directory)
         self._opened_status, self._mount_point = status, find_mount_point(self._directory)
 
 

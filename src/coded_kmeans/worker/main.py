@@ -26,8 +26,14 @@ def run_worker(config_path: Path) -> None:
     )
     network = TlsNetwork(config.ca_certificate, config.certificate, config.private_key)
 
+    def count_sharing_members() -> int:
+        """A spare stores nothing until it replaces one of the initial members."""
+        return len(
+            {config.index, *objects.sharing_workers.intersection(range(cluster.group_count * cluster.group_size))}
+        )
+
     async def serve() -> None:
-        worker = Worker(cluster, config.index, network, objects, get_sharing_count=lambda: objects.sharing_worker_count)
+        worker = Worker(cluster, config.index, network, objects, get_sharing_count=count_sharing_members)
         async with start_monitoring(config, network, worker):
             heap_task = manage_heap(worker.get_sent_bytes, cluster.worker_memory_budget_bytes)
             await asyncio.gather(heap_task, worker.serve(config.listen_address))

@@ -7,6 +7,7 @@ from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.uploads.missing_shares import (
     is_upload_blocked,
     is_validation_failing,
+    is_validation_unwritable,
     list_awaited_workers,
 )
 from coded_kmeans.net.interface import Identity
@@ -67,7 +68,9 @@ def _describe_blocked_uploads(context: Context, progress: JobProgress, peer: Ide
     for staging in blocked[:LISTED_LOSS_COUNT]:
         workers = list_awaited_workers(context, progress, staging)
         condition = f"waits for workers {workers}, until they return or are replaced" if workers else "has lost shares"
-        if not workers and is_validation_failing(context, staging):
+        if not workers and is_validation_unwritable(context, staging):
+            condition = "waits for writable disks"
+        elif not workers and is_validation_failing(context, staging):
             condition = "keeps failing its validation, perhaps through a faulty worker"
         clauses += f"; {_format_upload_name(staging.holder, staging.upload.name, peer)} {condition}"
     return clauses and f"{clauses}; `job seal --without HOLDER` discards such an upload"

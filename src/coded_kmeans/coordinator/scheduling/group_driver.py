@@ -8,7 +8,6 @@ from typing import cast
 
 from msgspec.structs import replace
 
-from coded_kmeans.api.control import STORE_FAILURE_MESSAGE
 from coded_kmeans.api.tasks import AssignTask, JobTask, SampleTask, TransferTask
 from coded_kmeans.coordinator.context import Context, Stall
 from coded_kmeans.coordinator.maintenance.validation import divide_validations
@@ -325,7 +324,7 @@ class GroupDriver:
         if failure.kind == "inconsistent":
             if policy.inconsistent_count >= FULL_SWEEP_COUNT:
                 stalls[key] = Stall(True, failure.reason + self._context.describe_suspects(self._group_index))
-        elif failure.names_links or (key.kind == "validate" and STORE_FAILURE_MESSAGE in failure.reason):
+        elif failure.names_links:
             stalls[key] = Stall(True, failure.reason)
         elif (failure.kind == "stalled" or policy.failure_count > 1) and not (
             key in stalls and stalls[key].names_cause

@@ -200,6 +200,8 @@ class CoordinatorRecord(msgspec.Struct, frozen=True):
     responsive_spares: tuple[int, ...] = ()
     failing_validations: tuple[TaskKey, ...] = ()
     """The validations whose checks or links keep failing."""
+    unwritable_validations: tuple[TaskKey, ...] = ()
+    """The stalled validations whose workers could not store the result."""
 
 
 def encode_records(records: Mapping[str, object | None]) -> dict[str, bytes | None]:

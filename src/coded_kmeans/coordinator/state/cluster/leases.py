@@ -11,6 +11,7 @@ from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from typing import Any, TypeAlias
 
+from coded_kmeans.api.control import STORE_FAILURE_MESSAGE
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.catalog import COORDINATOR_PREFIX, LEASE_PREFIX, CoordinatorRecord
 from coded_kmeans.coordinator.state.results import list_quorum_tokens
@@ -97,6 +98,13 @@ class LeaseKeeper:
                 responsive_spares=tuple(context.registry.get_responsive_workers(context.view.placement.spare_workers)),
                 failing_validations=tuple(
                     sorted(key for key, each in context.stalls.items() if key.kind == "validate" and each.names_cause)
+                ),
+                unwritable_validations=tuple(
+                    sorted(
+                        key
+                        for key, each in context.stalls.items()
+                        if key.kind == "validate" and STORE_FAILURE_MESSAGE in each.reason
+                    )
                 ),
             ),
             SKEW_PREFIX + context.clock.name: context.clock.measure_skews().get(context.clock.name),

@@ -47,8 +47,17 @@ def is_validation_failing(context: Context, staging: Staging) -> bool:
     return not keys.isdisjoint(map(staging.get_task_key, staging.validations))
 
 
+def is_validation_unwritable(context: Context, staging: Staging) -> bool:
+    keys = {key for record in context.view.coordinators.values() for key in record.unwritable_validations}
+    return not keys.isdisjoint(map(staging.get_task_key, staging.validations))
+
+
 def is_upload_blocked(context: Context, progress: JobProgress, staging: Staging) -> bool:
-    return is_validation_failing(context, staging) or bool(list_unrepairable_objects(context, progress, staging))
+    return (
+        is_validation_failing(context, staging)
+        or is_validation_unwritable(context, staging)
+        or bool(list_unrepairable_objects(context, progress, staging))
+    )
 
 
 def list_awaited_workers(context: Context, progress: JobProgress, staging: Staging) -> list[int]:
