@@ -540,3 +540,11 @@ def test_single_record_with_the_imputed_means_of_a_long_file_is_read(tmp_path):
     rows = np.random.default_rng(0).normal(4, 0.5, (6000, 10)).round(2)
     rows = np.insert(rows, 4000, rows.mean(axis=0), axis=0)
     assert count_rows(tmp_path, [format_rows(rows, "T{}")], ",".join(["id", *"qrstuvwxyz"])) == 6001
+
+
+@pytest.mark.parametrize("text", ["", "all", "All regions"])
+def test_line_with_the_means_of_a_long_file_without_ids_is_refused(tmp_path, text):
+    rows = np.random.default_rng(0).normal(4, 0.5, (6000, 10)).round(2)
+    content = format_rows(rows[:4000]) + format_rows(rows.mean(axis=0), text) + format_rows(rows[4000:])
+    with pytest.raises(InvalidInputError, match="row 4000 "):
+        count_rows(tmp_path, [content], ",".join(["region", *"qrstuvwxyz"]))

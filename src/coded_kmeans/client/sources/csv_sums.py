@@ -353,6 +353,8 @@ class SumSearch:
         self.reference_rows = self.head = self._tail = np.empty((0, feature_count))
         self._sections = [_Section(0, None, self.totals, 1.0)]
         self._totals_at_label, self._label_end = self.totals, 0
+        self._has_only_free_texts = False
+        """Whether a block had text columns, but none of ids or dates. Any of its texts may be a label."""
         self.keyless_row_indexes: set[int] = set()
         """The first rows that lack the id or the date of the records. The caller adds them before their values."""
         self.label_matches: list[Match] = []
@@ -367,6 +369,7 @@ class SumSearch:
         self, rows: Values, label_indexes: NDArray[np.intp], sums_need_majority: bool
     ) -> tuple[list[Match], NDArray[np.bool_]]:
         """Return the matches of sections, and which rows `label_indexes` sum the rows since the preceding such row."""
+        self._has_only_free_texts |= not sums_need_majority
         if self.row_count < REFERENCE_ROW_COUNT:
             self.reference_rows = np.concatenate([self.reference_rows, rows[: REFERENCE_ROW_COUNT - self.row_count]])
         totals, sample = _accumulate_rows(rows), np.concatenate([self._tail, rows[:SAMPLE_ROW_COUNT]])
@@ -504,6 +507,8 @@ class SumSearch:
     @np.errstate(all="ignore")
     def has_imputed_means(self, row_index: int, row: Values) -> bool:
         """Return whether `row` is not at an end of the complete file, and has the rounded means of all other rows."""
+        if self._has_only_free_texts:
+            return False
         sums, counts = self.totals[:, 0]
         tolerances = ROUNDING_ERROR_UNITS * find_decimal_units(np.vstack([self.reference_rows, row]))
         tolerances = np.maximum(tolerances, float(np.finfo(np.float32).resolution) * abs(row))
