@@ -1,6 +1,7 @@
 """Real etcd members whose volume is absent, or whose files belong to a removed member or to a replaced store."""
 
 import shutil
+import subprocess
 import sys
 
 import pytest
@@ -63,6 +64,34 @@ def test_member_is_not_replaced_while_its_volume_is_absent(cluster, tmp_path):
     with bind_directory(volume, data_directory):
         cluster.launcher.start(detach=False)
         assert (read_keys(cluster, 2), cluster.get_member_id(2)) == (["key"], member_id)
+
+
+def test_read_only_volume_stops_only_its_member(cluster):
+    data_directory = load_member(cluster, 2).data_directory
+    cluster.launcher.stop()
+    with bind_directory(data_directory, data_directory):
+        subprocess.run(["mount", "-o", "remount,bind,ro", data_directory], check=True)
+        with pytest.raises(MemberStartError, match="Read-only file system"):
+            cluster.launcher.start(detach=False)
+    assert [each.state for each in cluster.launcher.get_processes()["metadata"]] == ["running", "running", "stopped"]
+
+
+def test_rejoin_with_an_obsolete_id_fails_and_removes_the_new_id(cluster, tmp_path, monkeypatch):
+    """The returned disk supplies the obsolete id, as a peer with a stale membership does."""
+    member, replace_member = load_member(cluster, 2), launcher.replace_member
+    cluster.kill_member(2)
+    member.data_directory.rename(tmp_path / "disk")
+
+    def replace_member_and_restore_disk(*arguments):
+        peer_urls = replace_member(*arguments)
+        (tmp_path / "disk").rename(member.data_directory)
+        return peer_urls
+
+    monkeypatch.setattr(launcher, "replace_member", replace_member_and_restore_disk)
+    with pytest.raises(MemberStartError, match="received an obsolete id"):
+        cluster.launcher.start(detach=False)
+    read_keys(cluster, 0)
+    assert len(post_request(member, member.endpoints[0], "cluster/member/list", {})["members"]) == 2
 
 
 @pytest.mark.parametrize("are_others_running", [False, True])

@@ -22,6 +22,7 @@ from coded_kmeans.cluster.etcd import (
     MemberConfig,
     build_member_command,
     find_etcd,
+    remove_member,
     replace_member,
 )
 from coded_kmeans.cluster.etcd_identity import (
@@ -51,6 +52,7 @@ _CONFIG_TYPES: dict[str, type[WorkerConfig | CoordinatorConfig | MemberConfig]] 
 }
 REJOIN_TIMEOUT_SECONDS = 60.0
 _REJOIN_RETRY_SECONDS = 0.25
+_REJOIN_HINT = "run `cluster up` on the hosts of the other members, and then here again"
 _FIRST_READ_TIMEOUT_SECONDS = 20.0
 _POLL_INTERVAL_SECONDS = 0.02
 _START_TIMEOUT_SECONDS = 120.0
@@ -102,6 +104,9 @@ class LocalCluster:
                 for process in self._load_processes("metadata")
             }
             volume_errors = _check_volumes(members)
+            volume_errors |= _remove_stale_markers(
+                {each: members[each] for each in members if each not in volume_errors}
+            )
             if volume_errors and not self._marker_path.exists():  # A bootstrap writes to each member's directory.
                 raise next(iter(volume_errors.values()))
             members = {process: member for process, member in members.items() if process not in volume_errors}
@@ -184,11 +189,9 @@ class LocalCluster:
             for member in members.values():
                 for directory in (member.data_directory, member.pending_marker_path.parent):
                     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-                member.pending_marker_path.touch()
+                if not member.has_write_ahead_log():
+                    member.pending_marker_path.touch()
             self._marker_path.touch()
-        for member in members.values():
-            if member.has_write_ahead_log():
-                member.pending_marker_path.unlink(missing_ok=True)
         pending = {process: member for process, member in members.items() if member.pending_marker_path.exists()}
         local_token = secrets.token_hex(16)
         for process, member in pending.items():
@@ -258,17 +261,19 @@ class LocalCluster:
             try:
                 command = build_member_command(member, replace_member(member, endpoint))
                 self._start_member(process, member, command, process_group)
-                return
             except CodedKMeansError as error:
                 if member.has_write_ahead_log():  # The log belongs to the new id, which must not be removed again.
+                    _check_joined_id(process, member, endpoint)
                     raise
                 errors[endpoint] = str(error)
                 if time.monotonic() > deadline:
                     raise CodedKMeansError(
-                        f"etcd member {member.index} cannot rejoin ({'; '.join(errors.values())}); "
-                        f"run `cluster up` on the hosts of the other members, and then here again"
+                        f"etcd member {member.index} cannot rejoin ({'; '.join(errors.values())}); {_REJOIN_HINT}"
                     ) from error
                 time.sleep(_REJOIN_RETRY_SECONDS)
+            else:
+                _check_joined_id(process, member, endpoint)
+                return
 
     def _start_member(
         self, process: LocalProcess, member: MemberConfig, command: Sequence[str], process_group: int | None
@@ -375,6 +380,29 @@ def _check_volumes(members: Mapping[LocalProcess, MemberConfig]) -> dict[LocalPr
         except CodedKMeansError as error:
             errors[process] = error
     return errors
+
+
+def _remove_stale_markers(members: Mapping[LocalProcess, MemberConfig]) -> dict[LocalProcess, CodedKMeansError]:
+    """Remove the pending marker of each member that has a write-ahead log. Return the errors, such as EROFS."""
+    errors = {}
+    for process, member in members.items():
+        try:
+            if member.has_write_ahead_log():
+                member.pending_marker_path.unlink(missing_ok=True)
+        except OSError as error:
+            errors[process] = CodedKMeansError(f"cannot start etcd member {member.index}: {error}")
+    return errors
+
+
+def _check_joined_id(process: LocalProcess, member: MemberConfig, endpoint: str) -> None:
+    """etcd takes its member id from the first peer that answers, which may have missed the replacement."""
+    if is_member_obsolete(member, fetch_peer_states(member, [member.index]), should_compare_keys=False):
+        _stop_processes([process], signal.SIGKILL)
+        with suppress(CodedKMeansError):
+            remove_member(member, endpoint)  # The unused new id would block the addition of that peer.
+        raise CodedKMeansError(
+            f"etcd member {member.index} received an obsolete id from a member with a stale membership; {_REJOIN_HINT}"
+        )
 
 
 def _create_start_error(process: LocalProcess, problem: str) -> CodedKMeansError:
