@@ -31,7 +31,8 @@ State: partly fixed. Harm: lost data.
   transaction 9 to 11 ms instead of 5 to 6. The failover from a paused leader stayed below 2 s. A failed transaction now writes a revision.
   Each comparison of `cluster up` makes the members sort their keys. Not timed for a large store. If a quorum of the others runs without a leader, a member starts up to 60 s later.
   A member starts up to 2 s later while another is paused or has no leader. If a running quorum answers no read in that time, the start causes one election.
-  The launcher depends on the format of etcd's write-ahead log, and leaves a log that it cannot parse unchanged.
+  The launcher depends on the format of etcd's write-ahead log, and leaves a log that it cannot parse unchanged. The appended record is unverified on etcd 3.5 and later.
+  The raised terms first [made an intact member lose elections](raised-terms-outvote-intact-etcd-member.md).
 - **Test:** `tests/cluster/test_etcd_identity.py::test_member_with_entries_that_the_others_have_lost_rejoins_empty` failed before the fix, and passes. So does the reproduction script.
   In `tests/metadata/test_etcd_majority.py`, 13 tests failed before the change of the client, and pass.
   `tests/cluster/test_etcd_term.py::test_leader_of_a_lost_history_is_deposed_and_repaired` fails without the raised term, and its `overwritten` case without the second rule.

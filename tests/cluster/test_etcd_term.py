@@ -1,11 +1,12 @@
 """Real etcd members that start without a running quorum, and the records that raise their Raft terms."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from coded_kmeans.cluster import etcd_identity, etcd_log, etcd_term
-from coded_kmeans.cluster.etcd import post_request
+from coded_kmeans.cluster.etcd import build_member_command, post_request
 from coded_kmeans.cluster.launcher import _wait_until
 from tests.cluster.test_etcd_identity import flush_and_kill_member, load_member, read_keys, write_keys
 from tests.support.etcd import start_etcd
@@ -42,8 +43,8 @@ def roll_back_follower(cluster, tmp_path):
     return leader, lost_term
 
 
-@pytest.mark.parametrize("write_count", [1, 30], ids=["shorter", "overwritten"])
-def test_leader_of_a_lost_history_is_deposed_and_repaired(cluster, tmp_path, monkeypatch, write_count):
+@pytest.mark.parametrize("later_keys", [["later"], ["new"] * 30], ids=["shorter", "overwritten"])
+def test_leader_of_a_lost_history_is_deposed_and_repaired(cluster, tmp_path, monkeypatch, later_keys):
     """After 30 writes, no key of the new history has a revision that the lost one has reached."""
     monkeypatch.setattr(etcd_identity, "STALL_TIMEOUT_SECONDS", 2)
     leader, lost_term = roll_back_follower(cluster, tmp_path)
@@ -54,9 +55,9 @@ def test_leader_of_a_lost_history_is_deposed_and_repaired(cluster, tmp_path, mon
     member_ids = list(map(cluster.get_member_id, others))
     cluster.get_process(leader).resume()
     assert _wait_until(lambda: cluster.get_member_status(leader).get("leader") in member_ids, 60)
-    write_keys(cluster, *["new"] * write_count)
+    write_keys(cluster, *later_keys)
     cluster.launcher.start(detach=False)
-    assert [read_keys(cluster, index) for index in range(3)] == [["new"]] * 3
+    assert [read_keys(cluster, index) for index in range(3)] == [sorted({"new", *later_keys})] * 3
     assert list(map(cluster.get_member_id, others)) == member_ids
 
 
@@ -75,6 +76,21 @@ def test_term_is_raised_only_without_a_running_quorum_and_despite_torn_writes(cl
             file.write((2056).to_bytes(8, "little") + b"\x08\2\x10\1\x1a\x81\x10" + b"x" * 500 + bytes(1548) + b"x")
     cluster.launcher.start(detach=False)
     assert all(read_keys(cluster, index) == ["key", "zeros"] and get_term(cluster, index) > 1000 for index in range(3))
+
+
+def test_concurrent_start_waits_for_the_election_with_the_running_member(cluster, monkeypatch):
+    """Members 1 and 2 would otherwise elect each other with raised terms, without the vote of member 0."""
+    monkeypatch.setattr(etcd_term, "ELECTION_WAIT_SECONDS", 120, raising=False)
+    first, second = load_member(cluster, 1), load_member(cluster, 2)
+    cluster.kill_member(1)
+    cluster.kill_member(2)
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(etcd_term.advance_terms, [second])
+        etcd_term.advance_terms([first])
+        commands = {cluster.launcher._load_processes("metadata")[1]: build_member_command(first)}
+        cluster.launcher._start_processes(commands, cluster.launcher._start_watchdog())
+        future.result()
+    assert etcd_log.read_raft_state(max(second.list_log_segments())).term < 1000 < get_term(cluster, 0)
 
 
 @pytest.fixture(scope="module")
