@@ -302,3 +302,11 @@ def test_repeated_numeric_header_in_another_encoding_is_refused(tmp_path, name):
     (path := tmp_path / "a.csv").write_text(2 * f"{name},0,1\na,4,7\nb,5,9\n", encoding="cp1252")
     with pytest.raises(InvalidInputError, match=r"row 2 .*repeats the header"):
         list(open_sources(path, ["0", "1"])[0].read_chunks(100))
+
+
+@pytest.mark.parametrize("has_time", [False, True])
+def test_tuple_id_of_a_date_and_a_time_keeps_the_time(tmp_path, has_time):
+    timestamp = pd.Timestamp("2020-01-01 05:00").to_pydatetime()
+    value = timestamp.date(), timestamp if has_time else timestamp.date()
+    expected = str(value) if has_time else list(value)
+    assert save_ids(pd.DataFrame(FEATURES | {"id": [value, None]}), tmp_path) == [expected, None]

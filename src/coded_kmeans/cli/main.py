@@ -4,6 +4,7 @@ Command modules import their dependencies inside the commands, so each command l
 """
 
 import contextlib
+import io
 import os
 import sys
 from typing import Annotated, NoReturn
@@ -78,6 +79,9 @@ def declare_global_options(
 
 def main() -> NoReturn:
     _open_closed_streams()
+    # An encoding error would fail a command after its change. UTF-8 with surrogateescape encodes every file name.
+    if isinstance(sys.stdout, io.TextIOWrapper) and (sys.stdout.errors == "strict" or sys.stdout.encoding != "utf-8"):
+        sys.stdout.reconfigure(errors="backslashreplace")
     # By default, each OpenBLAS thread busy-waits for 2**28 cycles after numpy's import and after every call.
     os.environ.setdefault("OPENBLAS_THREAD_TIMEOUT", "4")
     try:

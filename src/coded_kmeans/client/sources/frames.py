@@ -59,12 +59,14 @@ def _convert_pandas_frame(frame: Any) -> pa.Table:
 def _convert_objects(values: Any, from_pandas: bool) -> pa.Array:
     """pyarrow truncates some objects to the type of the others: a float16 to an integer, or a datetime to a date."""
     array = pa.array(values, from_pandas=from_pandas)
-    if pa.types.is_list(array.type) and any(map(np.ma.is_masked, values)):
+    if (is_list := pa.types.is_list(array.type)) and any(map(np.ma.is_masked, values)):
         raise ValueError("pyarrow ignores the mask of an array")
-    if pa.types.is_integer(array.type.value_type if pa.types.is_list(array.type) else array.type):
+    if pa.types.is_integer(value_type := array.type.value_type if is_list else array.type):
         return pa.array(list(map(_convert_numpy_floats, values)), from_pandas=from_pandas)
-    if pa.types.is_temporal(array.type) and any(
-        converted is not None and converted != value for converted, value in zip(array.to_pylist(), values, strict=True)
+    if pa.types.is_temporal(value_type) and any(
+        converted is not None and converted != (list(value) if is_list else value)
+        for converted, value in zip(array.to_pylist(), values, strict=True)
+        if not isinstance(value, np.ndarray)
     ):
         raise ValueError(f"{array.type} cannot represent every value")
     return array
