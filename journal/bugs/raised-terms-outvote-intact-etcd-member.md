@@ -15,5 +15,6 @@ State: fixed. Harm: lost data.
 
   If all three start concurrently, there may be no running member to wait for. That remains part of the linked bug. The runs are too few to tell 36% from 45%.
   A first attempt omitted the raise if one member answered and the others refused connections. It lost the key in 3 of 6 runs.
+  A review found that the members of one directory still started together. They now start in turn too, which `test_members_of_one_directory_start_in_turn_beside_a_running_one` tests.
 - **Cost:** Of three members, one starts about 5 s later if one other runs and one with a lower index stays down. Of five, each such member adds 5 s, and each further start restarts the wait.
 - **Test:** `tests/cluster/test_etcd_term.py::test_concurrent_start_waits_for_the_election_with_the_running_member` failed before the fix, and passes.

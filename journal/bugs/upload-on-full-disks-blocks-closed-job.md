@@ -7,6 +7,7 @@ State: fixed. Harm: hang or crash.
 - **Cause:** Only missing shares and failed checks made an upload count as blocked.
 - **Fix:** So does a validation that was abandoned for failed writes. The status names the upload, and only `--without` discards it.
   A first version read the write errors in the heartbeats. It failed the test, because a successful probe clears them between attempts.
+  A review found that each new attempt cleared the state too. It now lasts until the validation ends, which `..._stays_blocked_during_a_long_attempt` tests.
 - **Cost:** None.
 - **Test:** `tests/simulation/test_validating_uploads.py::test_seal_without_its_holder_discards_an_upload_that_full_disks_cannot_validate` failed before the fix.
   The finder's script no longer reaches this state, because [its upload is refused](workers-count-one-disk-repeatedly.md).

@@ -93,6 +93,16 @@ def test_concurrent_start_waits_for_the_election_with_the_running_member(cluster
     assert etcd_log.read_raft_state(max(second.list_log_segments())).term < 1000 < get_term(cluster, 0)
 
 
+def test_members_of_one_directory_start_in_turn_beside_a_running_one(cluster, monkeypatch):
+    monkeypatch.setattr(etcd_term, "ELECTION_WAIT_SECONDS", 60)
+    raised_paths = []
+    monkeypatch.setattr(etcd_term, "append_term", lambda path, _: raised_paths.append(path))
+    cluster.kill_member(1)
+    cluster.kill_member(2)
+    cluster.launcher.start(detach=False)
+    assert raised_paths == [max(load_member(cluster, 1).list_log_segments())]
+
+
 @pytest.fixture(scope="module")
 def segment(tmp_path_factory):
     with start_etcd(tmp_path_factory.mktemp("segment") / "cluster") as cluster:

@@ -1,5 +1,6 @@
 """Requests about an upload that is complete, but has no verdict yet."""
 
+import asyncio
 import errno
 from contextlib import ExitStack, contextmanager
 from dataclasses import replace
@@ -9,6 +10,7 @@ import pytest
 
 from coded_kmeans.api.records import is_record_name
 from coded_kmeans.coordinator.handlers import redundancy
+from coded_kmeans.coordinator.scheduling.attempt import Attempt
 from coded_kmeans.coordinator.scheduling.group_driver import GroupDriver
 from coded_kmeans.coordinator.scheduling.repairer import GroupRepairer
 from coded_kmeans.errors import InvalidInputError, RefusedError
@@ -146,6 +148,20 @@ def test_seal_without_its_holder_discards_an_upload_that_full_disks_cannot_valid
         monkeypatch.undo()
         cluster.assert_result(job_id, "a")
         assert "of holder b waits for writable disks" in reason
+
+
+def test_upload_that_full_disks_cannot_validate_stays_blocked_during_a_long_attempt(monkeypatch):
+    async def run_slowly(attempt, run=Attempt.run, **options):
+        outcome = await run(attempt, **options)
+        await asyncio.sleep(5)
+        return outcome
+
+    with start_recovery_cluster() as cluster:
+        job_id = close_job_on_full_disks(cluster, monkeypatch)
+        monkeypatch.setattr(Attempt, "run", run_slowly)
+        for _ in range(10):
+            cluster.advance_time(2)
+            assert "waits for writable disks" in cluster.get_status(job_id).reason
 
 
 def test_replacements_keep_an_upload_that_full_disks_cannot_validate(monkeypatch):

@@ -239,7 +239,13 @@ class LocalCluster:
             lambda: not any(each.is_alive() and each.get_status().state == "stopped" for each in log_offsets),
             _KILL_TIMEOUT_SECONDS,
         )
-        advance_terms([members[each] for each in log_offsets if not each.is_alive()])
+        stopped = [each for each in log_offsets if not each.is_alive()]
+        if len(stopped) < len(candidates):  # They start in turn, so that the election needs the running member's vote.
+            while len(stopped) > 1:
+                advance_terms([members[first := stopped.pop(0)]])
+                with suppress(CodedKMeansError):  # The start below repeats the error.
+                    self._start_processes({first: build_member_command(members[first])}, process_group)
+        advance_terms([members[each] for each in stopped])
         try:
             self._start_processes({each: build_member_command(members[each]) for each in members}, process_group)
         except CodedKMeansError:

@@ -8,6 +8,7 @@ from typing import cast
 
 from msgspec.structs import replace
 
+from coded_kmeans.api.control import STORE_FAILURE_MESSAGE
 from coded_kmeans.api.tasks import AssignTask, JobTask, SampleTask, TransferTask
 from coded_kmeans.coordinator.context import Context, Stall
 from coded_kmeans.coordinator.maintenance.validation import divide_validations
@@ -439,7 +440,13 @@ class GroupDriver:
         key, outcome = ready.key, None
 
         def clear_stall() -> None:
-            """An agreement shows neither that the checks will pass, nor that a receiving group is reachable."""
+            """An agreement shows neither that checks and writes will pass, nor that a receiving group is reachable."""
+            if (
+                key.kind == "validate"
+                and (stall := self._context.stalls.get(key))
+                and STORE_FAILURE_MESSAGE in stall.reason
+            ):
+                return
             if policy.inconsistent_count < FULL_SWEEP_COUNT and len(self._list_groups(ready)) == 1:
                 self._context.stalls.pop(key, None)
 
