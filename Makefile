@@ -3,8 +3,9 @@ PYTHON ?= python3
 # One pytest worker per 2 cores, because the cluster tests start many processes each. A fault scenario needs 4 cores.
 TEST_WORKER_COUNT ?= $(shell cores=$$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN); echo $$((cores < 2 ? 1 : cores / 2)))
 # These start no cluster, so each needs one core.
-SINGLE_PROCESS_TESTS := $(addprefix tests/,circuits coding corruption fields lloyd masks/test_privacy.py mpc planning simulation slices) \
-	$(filter-out %/test_plaintext.py,$(wildcard tests/privacy/test_*.py))
+SINGLE_PROCESS_TESTS := $(addprefix tests/,circuits coding corruption fields lloyd mpc planning simulation slices)
+# These use a virtual clock, so they can run in the CPU time that the cluster tests leave idle.
+AUDIT_TESTS := tests/masks/test_privacy.py $(filter-out %/test_plaintext.py,$(wildcard tests/privacy/test_*.py))
 PYTEST_ARGUMENTS ?=
 
 BIN := .venv/bin
@@ -28,7 +29,12 @@ test: install
 	scripts/install-promtool
 	status=0; \
 	$(PYTEST) --numprocesses $$((2 * $(TEST_WORKER_COUNT))) $(SINGLE_PROCESS_TESTS) || status=1; \
-	$(PYTEST) --numprocesses $(TEST_WORKER_COUNT) $(addprefix --ignore=,$(SINGLE_PROCESS_TESTS) tests/faults) || status=1; \
+	nice -n 19 $(PYTEST) --numprocesses $$((2 * $(TEST_WORKER_COUNT))) $(AUDIT_TESTS) > build/audits.log 2>&1 & audit_pid=$$!; \
+	trap 'kill $$audit_pid; exit 130' INT; \
+	$(PYTEST) --numprocesses $(TEST_WORKER_COUNT) $(addprefix --ignore=,$(SINGLE_PROCESS_TESTS) $(AUDIT_TESTS) tests/faults) || status=1; \
+	wait $$audit_pid || status=1; \
+	trap - INT; \
+	cat build/audits.log; \
 	$(PYTEST) --numprocesses $$((($(TEST_WORKER_COUNT) + 1) / 2)) tests/faults && exit $$status
 
 lint: install

@@ -7,6 +7,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | State | Bug |
 |---|---|
 | partly fixed | [An old etcd member joined a new store, and stopped or split it](bugs/old-etcd-member-returns.md) |
+| partly fixed | [Members with raised terms outvoted the etcd member that had every entry](bugs/raised-terms-outvote-intact-etcd-member.md) |
 | partly fixed | [Replaced workers recovered the store alone, and their new job was lost](bugs/replaced-workers-form-a-quorum.md) |
 | partly fixed | [An etcd member with an earlier disk split the store](bugs/rolled-back-etcd-member-splits-store.md) |
 | partly fixed | [A snapshot's unconfirmed change undid changes that were confirmed after a recovery](bugs/snapshot-revives-unconfirmed-change.md) |
@@ -24,6 +25,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A resumed coordinator executes an old `cancel` or `retry`](bugs/delayed-cancel-undoes-retry.md) |
 | fixed | [A delayed withdrawal removes a later, acknowledged upload](bugs/delayed-withdrawal-removes-later-upload.md) |
 | fixed | [A deleted SQLite file split two coordinators](bugs/deleted-sqlite-file-splits-cluster.md) |
+| fixed | [A download deleted files that no download had written](bugs/download-deletes-foreign-files.md) |
 | fixed | [A download deleted the user's own `labels.parquet`](bugs/download-deletes-own-label-table.md) |
 | fixed | [One broken link between responsive workers blocked repairs](bugs/expired-worker-blocks-repair.md) |
 | fixed | [One faulty worker could get a valid upload refused, also after the cutoff](bugs/faulty-worker-gets-upload-refused.md) |
@@ -46,16 +48,19 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [Read errors and a replacement in another group discarded a complete upload](bugs/read-errors-discard-complete-upload.md) |
 | fixed | [A receipt counted the shares of a silent worker](bugs/receipt-counts-silent-worker.md) |
 | fixed | [An upload's first receipt could come while its shares survived no further loss](bugs/receipt-without-redundancy.md) |
+| fixed | [A reconciliation discarded the complete upload of a group that had just disconnected](bugs/reconciliation-discards-disconnected-upload.md) |
 | fixed | [A record that arrived between a worker's report and its fence undid a receipt](bugs/record-arrives-between-report-and-fence.md) |
 | fixed | [A replaced worker completed the old placement's quorum, and a succeeded job was lost](bugs/replaced-worker-completes-quorum.md) |
 | fixed | [`replace-worker` loses committed results and acknowledged uploads](bugs/replacement-destroys-data.md) |
 | fixed | [Replacements of healthy workers lost an upload that was being validated](bugs/replacement-during-validation.md) |
 | fixed | [In a group of 3 S + 2, `replace-worker` took repairable objects for lost](bugs/replacement-ignores-linear-checksums.md) |
 | fixed | [Replacements lost the complete upload of a cancelled job](bugs/replacement-loses-complete-upload.md) |
+| fixed | [Replacements of full workers lost a complete upload](bugs/replacement-loses-upload-on-full-disks.md) |
 | fixed | [Replacements lost committed results while volumes were unmounted](bugs/replacement-with-absent-volumes.md) |
 | fixed | [With one worker down, replacing a healthy one lost a complete upload](bugs/replacement-with-one-worker-down.md) |
 | fixed | [After S + 1 replacements, a lost store was never recovered](bugs/replacements-block-reconciliation.md) |
 | fixed | [Replacements of healthy workers left a complete upload without spare copies](bugs/replacements-leave-complete-upload-without-spare-copies.md) |
+| fixed | [Workers that lacked descriptors or memory reported without a record](bugs/resource-error-hides-record.md) |
 | fixed | [A restore, or one flipped bit in the store, made all workers delete a committed iteration](bugs/restore-deletes-committed-iteration.md) |
 | fixed | [A restore excluded a readmitted worker again](bugs/restore-undoes-readmission.md) |
 | fixed | [`reference` and `simulate` overwrote the job's initial centers](bugs/result-overwrites-initial-centers.md) |
@@ -76,11 +81,13 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [An unconfirmed change on an absent worker undid later confirmed ones](bugs/unconfirmed-change-returns.md) |
 | fixed | [Unconfirmed replacements of most members took effect after later receipts](bugs/unconfirmed-replacements-of-most-members-return.md) |
 | fixed | [Two unconfirmed replacements undid a confirmed one](bugs/unconfirmed-replacements-outrank-confirmed.md) |
+| fixed | [Spares got positions while a quorum still listed them as revoked](bugs/unconfirmed-return-of-spares.md) |
 | fixed | [An unreadable directory was taken for a loss that permits replacements](bugs/unlistable-directory-permits-replacement.md) |
 | fixed | [Former spares without their volumes lost a confirmed placement](bugs/unmounted-spare-loses-placement.md) |
 | fixed | [An unreadable object counted as held](bugs/unreadable-object-never-repaired.md) |
 | fixed | [A restore while workers could not read their records undid uploads and commits](bugs/unreadable-records-count-as-reports.md) |
 | fixed | [An upload that release 0.2.0 was validating was not resumed after the upgrade](bugs/upgrade-loses-validating-upload.md) |
+| fixed | [An upload was shown as `validating`, and vanished with the store](bugs/validating-upload-without-copies.md) |
 | fixed | [A zero-filled range of a CSV file removed rows](bugs/zero-filled-block-drops-csv-rows.md) |
 
 ## Wrong answer
@@ -110,13 +117,16 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [Decimal ids are rounded beside a part with floating-point ids](bugs/decimal-ids-are-rounded.md) |
 | fixed | [Links that connect during a delay set the cluster's time back](bugs/delayed-first-heartbeat-moves-cutoff.md) |
 | fixed | [A compressed part of 0 bytes counts as empty](bugs/empty-compressed-part-is-skipped.md) |
+| fixed | [An empty path uploaded the working directory](bugs/empty-path-uploads-working-directory.md) |
 | fixed | [An extension past midnight gave a job the next night's date](bugs/extension-changes-dated-name.md) |
 | fixed | [A vector column with a `float16` array beside an integer list lost its fractions](bugs/float-array-beside-integer-list.md) |
 | fixed | [A full disk truncated `labels.npy` with status 0](bugs/full-disk-truncates-labels.md) |
 | fixed | [Hidden parts of a running or interrupted copy were still skipped](bugs/hidden-part-of-interrupted-copy-is-skipped.md) |
+| fixed | [A hidden `.npy` or compressed part without its suffix was skipped](bugs/hidden-part-without-format-suffix.md) |
 | fixed | [A hidden file with a vector column is skipped](bugs/hidden-vector-file-is-skipped.md) |
 | fixed | [The first id of a CSV block lost its byte order mark](bugs/id-loses-byte-order-mark.md) |
 | fixed | [Stray quotes dropped rows, thousands points were misread, and summary lines became records](bugs/known-csv-misreads.md) |
+| fixed | [A `labels.parquet` that had become a directory stayed beside the next result](bugs/label-directory-breaks-result.md) |
 | fixed | [A late cancellation of the previous night's job let its rows into the next one](bugs/late-cancellation-hides-stale-export.md) |
 | fixed | [A holder's late second upload joined the next night's job](bugs/late-named-upload-joins-next-night.md) |
 | fixed | [After the loss of a holder's key, a repeated upload counted twice](bugs/lost-key-counts-rows-twice.md) |
@@ -129,11 +139,13 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [Object columns of data frames were truncated](bugs/object-columns-are-truncated.md) |
 | fixed | [`Client` uploaded while `on_job` was still running](bugs/on-job-callback-does-not-block-upload.md) |
 | fixed | [With several groups of 3 S + 1, the reports of one permitted changes of jobs](bugs/one-group-permits-changes.md) |
+| fixed | [A CSV part of one foreign line counted as an empty table](bugs/one-line-part-counts-as-empty.md) |
 | fixed | [Outputs inside an input directory were uploaded as rows](bugs/output-inside-input-directory.md) |
 | fixed | [A hidden part that was only partly written was still skipped](bugs/partial-hidden-part-is-skipped.md) |
 | fixed | [`participate` counted a corrected export beside an unfinished one](bugs/participate-counts-export-twice.md) |
 | fixed | [A partitioned coordinator reported a pause and decreasing progress](bugs/partitioned-coordinator-reports-pause.md) |
 | fixed | [A short pause let a repair spread a wrong share that it had just detected](bugs/pause-spreads-detected-wrong-share.md) |
+| fixed | [A job past its cutoff returned from `paused` to `open`](bugs/paused-job-reopens-after-cutoff.md) |
 | fixed | [The third header line of a pandas pivot table became a record](bugs/pivot-header-becomes-a-record.md) |
 | fixed | [A pivot table's last row of weighted means was read as a record](bugs/pivot-margin-is-read.md) |
 | fixed | [Polars ids become memory addresses or crash, and an unused Int128 column is refused](bugs/polars-columns.md) |
@@ -141,10 +153,12 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A named index replaces a column that differs in case](bugs/range-index-replaces-column.md) |
 | fixed | [A recovery made an earlier release's last job current again](bugs/recovery-makes-old-night-current.md) |
 | fixed | [A recovery reset a succeeded job's `ended_at`](bugs/recovery-resets-end-time.md) |
+| fixed | [A recursive shell pattern uploaded the uncommitted parts of a write](bugs/recursive-pattern-reads-failed-write.md) |
 | fixed | [`reference` depended on the order of more than 128 equally long paths](bugs/reference-depends-on-path-order.md) |
 | fixed | [`reference` missed values that changed between its iterations](bugs/reference-misses-changed-values.md) |
 | fixed | [`reference` could not reproduce a job in which a holder had two uploads](bugs/reference-takes-upload-for-holder.md) |
 | fixed | [A repeated numeric header became a record if a name was not UTF-8](bugs/repeated-header-in-other-encoding.md) |
+| fixed | [The old rows of a part that was replaced during the transfer were submitted](bugs/replaced-part-of-equal-size.md) |
 | fixed | [A restore undid the extension and the excused holders of a succeeded job](bugs/restore-reverts-extension.md) |
 | fixed | [Storing a lost upload again changed the order of `labels.npy`](bugs/restored-upload-reorders-labels.md) |
 | fixed | [A resumed `participate` counts the old export beside its correction](bugs/resumed-participate-counts-twice.md) |
@@ -155,6 +169,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [Masked values from a `RowSource` skip the bounds check and the scaling](bugs/row-source-ignores-masks.md) |
 | fixed | [`score` read `"25,000"` as 25.0](bugs/score-reads-outliers-as-small-amounts.md) |
 | fixed | [k-means++ depends on the holders' names if two sort keys collide](bugs/seeding-key-collision.md) |
+| fixed | [The search in short CSV sections read some subtotals, and refused imputed records](bugs/short-section-search-misjudges-rows.md) |
 | fixed | [A correctly escaped Spark file lost rows](bugs/spark-quoted-null-drops-rows.md) |
 | fixed | [Nulls of a sparse integer column and masks in a vector column became values](bugs/sparse-integer-null-becomes-minimum.md) |
 | fixed | [A stale or withdrawn export without `--name` was refused once, and then joined the third night's job](bugs/stale-default-export-joins-later-job.md) |
@@ -165,12 +180,15 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [Summary lines without an id were read among dependent records](bugs/summary-lines-without-ids-are-read.md) |
 | fixed | [A trailer such as `T,2,5.0` became a record](bugs/trailer-becomes-a-record.md) |
 | fixed | [A TSV file that was truncated inside a quoted field was read without quoting](bugs/truncated-tsv-is-read.md) |
+| fixed | [A tuple id of a date and a time lost the time](bugs/tuple-id-loses-time.md) |
 | fixed | [A timed-out creation returned beside its repetition](bugs/unconfirmed-creation-returns.md) |
 | fixed | [An unconfirmed seal let `participate` save stale or withdrawn rows](bugs/unconfirmed-seal-skips-stale-check.md) |
+| fixed | [An unconfirmed withdrawal hid an upload whose rows later entered the result](bugs/unconfirmed-withdrawal-hides-upload.md) |
 | fixed | [A restart of `participate` uploaded withdrawn rows again](bugs/unit-restart-undoes-withdrawal.md) |
 | fixed | [A hidden part that the client may not read was skipped](bugs/unreadable-hidden-part-is-skipped.md) |
 | fixed | [After an upgrade from 0.1.0, saved rows could be added again](bugs/upgrade-counts-rows-twice.md) |
 | fixed | [After an upgrade, `participate` uploaded withdrawn rows again](bugs/upgrade-forgets-withdrawn-rows.md) |
+| fixed | [The error of an upload showed an unconfirmed cancellation](bugs/upload-error-shows-unconfirmed-cancellation.md) |
 | fixed | [Rows that were appended or copied during an upload's second pass were omitted](bugs/upload-misses-appended-rows.md) |
 | fixed | [Parts that are written between an upload's two passes are omitted](bugs/upload-misses-parts-written-meanwhile.md) |
 | fixed | [After a lost key, a withdrawn export was refused once, and then saved](bugs/withdrawn-named-export-returns.md) |
@@ -194,6 +212,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | partly fixed | [With 0/1 features, thresholds on the centers yield the rows that k-means++ chose](bugs/rounded-centers-reveal-seed-rows.md) |
 | fixed | [The administrator's client keeps using a coordinator that it has revoked](bugs/administrator-uses-revoked-coordinator.md) |
 | fixed | [One memory error in a lockstep decoding could give T colluders a further share](bugs/decoded-share-becomes-wrong-factor.md) |
+| fixed | [The error of a failed Arrow stream quoted a value](bugs/failed-stream-quotes-value.md) |
 | fixed | [The administrator's first key cannot be revoked after its replacement](bugs/first-admin-key-not-revocable.md) |
 | fixed | [`fit-centers` splits along the direction of one outlier](bugs/fit-centers-axis-reveals-row.md) |
 | fixed | [`fit-centers` reveals outliers that come in pairs or small groups](bugs/fit-centers-reveals-outlier-pair.md) |
@@ -215,22 +234,26 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 
 | State | Bug |
 |---|---|
-| open | [Revoked spares block a reconciliation](bugs/revoked-spares-block-recovery.md) |
+| open | [A `RowSource` that is bound to a thread fails an upload](bugs/row-source-changes-threads.md) |
 | given up | [A worker that first connected during a batch could not replace a paused one](bugs/late-worker-cannot-join-attempt.md) |
 | given up | [A pause abandons a batch that omits a worker without masks](bugs/pause-abandons-batch-with-masks.md) |
 | given up | [Workers with heartbeats but no peers can stall a batch](bugs/worker-without-peers-stalls-batch.md) |
 | given up | [With S workers down, one wrong copy paused a small group](bugs/wrong-copy-pauses-small-group.md) |
 | given up | [In a group of 4 with no worker down, one wrong share blocked a download or failed a job](bugs/wrong-share-blocks-group-of-four.md) |
 | partly fixed | [A coordinator that was paused inside a SQLite write blocked the others](bugs/paused-sqlite-writer-blocks-cluster.md) |
+| partly fixed | [Revoked spares block a reconciliation](bugs/revoked-spares-block-recovery.md) |
 | partly fixed | [Restarts in rotation stopped a job for as long as they lasted](bugs/rolling-restarts-stop-job.md) |
 | partly fixed | [Three unreliable fault tests might show bugs of the system](bugs/unreliable-fault-tests.md) |
+| partly fixed | [An upload that full disks could not validate blocked a closed job](bugs/upload-on-full-disks-blocks-closed-job.md) |
 | fixed | [Outputs of abandoned attempts filled the healthy disks](bugs/abandoned-outputs-fill-disks.md) |
 | fixed | [The disk check omitted the results of earlier uploads](bugs/admission-omits-earlier-results.md) |
 | fixed | [Admission omitted the memory of updates and transfers](bugs/admission-omits-memory.md) |
 | fixed | [The disk check omitted the staged shares that other holders had yet to send](bugs/admission-omits-unsent-shares.md) |
+| fixed | [A name that stdout cannot encode failed a command after its change](bugs/ascii-stdout-fails-upload.md) |
 | fixed | [The copy of a batch could exceed the frame limit and the memory of a batch](bugs/batch-copy-exceeds-limits.md) |
 | fixed | [A blocked read defeated `--timeout`, SIGTERM and Ctrl-C](bugs/blocked-read-defeats-timeout.md) |
 | fixed | [Under rotating pauses, a job reported `paused` while a repair waited](bugs/blocking-repair-reports-pause.md) |
+| fixed | [The disk check omitted the validating uploads of a cancelled job](bugs/cancelled-job-upload-is-not-counted.md) |
 | fixed | [Building the circuit for 1,000 clusters exceeds a small memory budget](bugs/circuit-build-memory.md) |
 | fixed | [A closed standard stream aborted the client](bugs/closed-stdin-aborts-client.md) |
 | fixed | [The repairs that a commit waited for were not urgent](bugs/commit-repairs-not-urgent.md) |
@@ -273,6 +296,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A record above 1 MiB ended the coordinator at every start](bugs/job-record-limit-ends-coordinator.md) |
 | fixed | [A seal above 8 MiB closed healthy workers' links](bugs/large-seal-closes-worker-links.md) |
 | fixed | [Large validations were abandoned while they stored their outputs](bugs/large-validations-abandoned.md) |
+| fixed | [A holder that was late for a replacement job waited for the older one](bugs/late-holder-waits-for-older-job.md) |
 | fixed | [A start before the volume was mounted replaced the etcd member](bugs/late-volume-removes-etcd-member.md) |
 | fixed | [A group stayed with a coordinator that reached no quorum of writable disks](bugs/lease-stays-without-writable-quorum.md) |
 | fixed | [After a loss of the metadata, the attempt of a paused coordinator blocked its group](bugs/lost-lease-blocks-group.md) |
@@ -286,6 +310,8 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [`participate` raised a bare `OSError` if `stat` failed](bugs/participate-raises-os-error.md) |
 | fixed | [One paused worker blocked the reconciliation, and a hung disk delayed it by 5 s per record](bugs/paused-worker-blocks-reconciliation.md) |
 | fixed | [An upload became complete although its shares were lost while it waited](bugs/queued-upload-loses-shares.md) |
+| fixed | [A read-only etcd volume kept the host's other processes from starting](bugs/read-only-etcd-volume-stops-host.md) |
+| fixed | [`cluster up` reported success for an etcd member that had failed to rejoin](bugs/rejoining-etcd-member-takes-obsolete-id.md) |
 | fixed | [After a failed check, a hung disk stopped a repair](bugs/repair-counts-hung-sender.md) |
 | fixed | [A replaced SQLite file was corrupted by its predecessor's log](bugs/replaced-file-keeps-old-log.md) |
 | fixed | [A disk without free inodes stored no record](bugs/reserve-lacks-inodes.md) |
@@ -303,6 +329,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [One slow link delayed the repairs that tasks waited for](bugs/slow-link-blocks-repair.md) |
 | fixed | [Slow, healthy links abandoned attempts](bugs/slow-links-abandon-attempts.md) |
 | fixed | [`replace-worker` chose a spare without a working disk](bugs/spare-with-faulty-disk-is-chosen.md) |
+| fixed | [A spare with a full disk got a position beside a healthy one](bugs/spare-with-full-disk-is-chosen.md) |
 | fixed | [A partition during a lockstep hop was reported without its links](bugs/stalled-hop-names-no-links.md) |
 | fixed | [Stalled connections to workers were never replaced](bugs/stalled-worker-tunnels-never-replaced.md) |
 | fixed | [The expiry of one coordinator's lease cancelled the other's attempts](bugs/standby-coordinator-pauses-stop-job.md) |
@@ -319,6 +346,8 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [One of many concurrent uploads got no answer for 60 s](bugs/upload-starves-after-conflicts.md) |
 | fixed | [One full or read-only disk stopped a validation](bugs/validation-never-repaired.md) |
 | fixed | [A worker wrote a line that was not JSON to its log](bugs/warning-is-not-logged-as-json.md) |
+| fixed | [One worker filled the file system of the metadata store](bugs/worker-fills-disk-of-metadata.md) |
+| fixed | [Workers on one file system each reported all its free space](bugs/workers-count-one-disk-repeatedly.md) |
 | refuted | [Batches might not be copied from group 0, or when the pauses move](bugs/batches-not-copied-from-home-group.md) |
 | refuted | [A conversion that runs out of pivot owners was suspected to stop its job](bugs/conversion-runs-out-of-pivot-owners.md) |
 
@@ -326,8 +355,6 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 
 | State | Bug |
 |---|---|
-| open | [A job that has failed permanently reserves disk for its results](bugs/failed-job-reserves-disk.md) |
-| open | [A local `cluster up` fails beside a worker whose certificate expired while it ran](bugs/worker-expires-while-running.md) |
 | given up | [Repayments that equal the preceding purchases were refused as subtotals](bugs/card-repayment-is-refused.md) |
 | given up | [Memory grows with categorical ids](bugs/categorical-ids-grow-memory.md) |
 | given up | [A feature with only values such as `1` and `1.085` is refused](bugs/exchange-rate-is-refused.md) |
@@ -339,6 +366,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | partly fixed | [Drifting prices were refused as the means of other rows](bugs/drifting-prices-look-like-means.md) |
 | partly fixed | [A last record of the merchant TOTAL is refused](bugs/last-merchant-total-is-refused.md) |
 | partly fixed | [After the loss of a key, `participate` refused every new upload name](bugs/lost-key-refuses-dated-names.md) |
+| partly fixed | [A single record that is imputed in every feature is refused as a summary line](bugs/single-imputed-record-is-refused.md) |
 | fixed | [A quoted field that ended in a backslash turned permitted nulls into errors](bugs/backslash-and-null-are-refused.md) |
 | fixed | [A `Client` failed once the main thread had returned](bugs/client-fails-after-main-thread-returns.md) |
 | fixed | [After a restart, a job past its cutoff had no status while S + 1 workers were down](bugs/cutoff-hides-paused-status.md) |
@@ -348,9 +376,11 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [Deleting a replaced job made `participate` exit with status 2](bugs/deleted-job-refuses-replacement.md) |
 | fixed | [`participate` refused a replacement job that preceded the cancellation](bugs/early-replacement-job-is-refused.md) |
 | fixed | [One expired worker certificate kept a local cluster from starting](bugs/expired-worker-prevents-start.md) |
+| fixed | [A job that has failed permanently reserves disk for its results](bugs/failed-job-reserves-disk.md) |
 | fixed | [`fit-centers` refuses zero rows with a few rows near them](bugs/fit-centers-refuses-dormant-accounts.md) |
 | fixed | [`fit-centers` refuses sparse 0/1 features](bugs/fit-centers-refuses-sparse-flags.md) |
 | fixed | [Ids are checked only at the start of the first file](bugs/id-column-fails-after-the-job.md) |
+| fixed | [An interpolated record after rows of zeros was refused as a sum](bugs/interpolated-row-looks-like-sum.md) |
 | fixed | [Later requests of a command failed after 3 s](bugs/later-request-fails-after-3-seconds.md) |
 | fixed | [A file of list prices in several currencies was refused as having subtotals](bugs/list-prices-look-like-subtotals.md) |
 | fixed | [After the loss of a holder's key, `participate` refused new rows on every night](bugs/lost-key-refuses-every-night.md) |
@@ -379,6 +409,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A download timed out while bytes were arriving](bugs/slow-download-times-out.md) |
 | fixed | [One proxy restart failed an upload over a slow link](bugs/slow-upload-fails-after-proxy-restart.md) |
 | fixed | [Exports with many small parts were refused at random as having totals](bugs/small-parts-look-like-totals.md) |
+| fixed | [A spare with a new key could not rebuild its group](bugs/spare-with-new-key-is-refused.md) |
 | fixed | [One failed `stat` ended `participate` with status 2](bugs/stat-error-gives-status-2.md) |
 | fixed | [During a loss of the store, an existing job was reported as unknown](bugs/store-loss-reports-unknown-job.md) |
 | fixed | [Symbolic link cycles hang the client](bugs/symlink-cycles-hang.md) |
@@ -389,4 +420,5 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A client that had been used still failed after the main thread returned](bugs/used-client-fails-after-main-thread.md) |
 | fixed | [`job wait NAME` ignored its timeout and did not poll through an outage](bugs/wait-by-name-ignores-timeout.md) |
 | fixed | [`withdraw` missed a lost upload that was being stored again](bugs/withdrawal-misses-restored-upload.md) |
+| fixed | [A local `cluster up` fails beside a worker whose certificate expired while it ran](bugs/worker-expires-while-running.md) |
 | fixed | [One missing and one wrong staged share got a valid upload refused](bugs/wrong-staged-share-refuses-upload.md) |

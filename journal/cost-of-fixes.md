@@ -104,6 +104,24 @@ for the host with 94723cb, and 37, 3 and 5 with bda832a.
 
 With 48 workers, the rate again lies within the old range, and the coordinators need about a fifth more CPU time.
 
+## With the fixes to disk space and etcd's terms
+
+The same commands compared 94723cb with f1ec5b1, with the seeds 84401 to 84403. **All 12 jobs matched centralized Lloyd.** The runs waited 14, 2 and 30 core-seconds
+for the host with 94723cb, and 1, 33 and 47 with f1ec5b1. The traffic was not recorded.
+
+| | 94723cb | f1ec5b1 | Ratio of medians |
+|---|---|---|--:|
+| Both commands: wall time, s | 93.0; 85.9; 95.6 | 94.1; 105.7; 109.7 | 1.14 |
+| 48 workers: row-passes/s | 57,234; 61,192; 56,553 | 61,958; 54,324; 52,039 | 0.95 |
+| Coordinators' core-seconds | 7.55; 7.20; 7.94 | 8.68; 10.08; 10.80 | 1.34 |
+| Upload and validation, s | 23.6; 20.8; 24.1 | 23.4; 24.9; 26.6 | 1.06 |
+| Download, s | 6.35; 6.13; 6.84 | 6.79; 8.32; 8.39 | 1.31 |
+| 7 workers: row-passes/s | 7,858; 8,033; 7,075 | 4,556; 3,819; 4,002 | 0.51 |
+| Coordinators' core-seconds | 0.82; 0.80; 0.95 | 1.38; 1.74; 1.62 | 1.98 |
+| Upload and validation, s | 3.89; 3.79; 4.39 | 5.23; 5.76; 5.85 | 1.48 |
+
+With 48 workers, the median rate is now below the old range. For both commits, the rate falls with the time waited for the host, so these runs cannot separate that from the fixes.
+
 ## Not measured
 
 Separate machines, several groups, stored masks, k-means++, rotating pauses, and the traffic of uploads.

@@ -17,3 +17,11 @@ Model-run tests and reviews of the fixes in 0.4.0 left these. [bugs.md](bugs.md)
 | Adjacent texts `PAR1` can get a valid Parquet file refused as a concatenation. | Reported by a test |
 | `score`, `reference` and `simulate` list their inputs once, so they ignore a file that is added while they run. | Read |
 | `participate` notices a directory named `labels.parquet` only after the job. | Read |
+| A worker that starts on a read-only disk exits, so it serves none of its intact shares. It then counts as down. | Seen once |
+| `job create` may be refused because of an unconfirmed job with that name, which can then vanish. | Read |
+| `cluster up` waits for another worker's hung volume on the same host. | Seen once |
+| While full disks stall the validation in an open job, `upload` waits beyond its timeout. | Seen once |
+| The recount of a receipt's copies can hold the lock of all uploads for 5 s. | Read |
+| `quorum_margins` counts a running worker whose certificate has expired. | Read |
+| The record that raises an etcd member's term was tested only with etcd 3.4. | Not run |
+| Ids in nested tuples, dicts or object arrays lose the time of a `datetime`. | Seen without a cluster |

@@ -163,7 +163,7 @@ The same model compared each promise of 94723cb with the documents. Those not li
 | R27, R30 | Withheld centers move, and can exchange indexes | Known issue, with an expected failure |
 | O4 | A restore waits for absent spares | Known issue, with an expected failure |
 | O4, F15 | The operator must act on unreadable records, or on a worker that alone knows a job | No bug: each needs more than S faulty disks |
-| O28, F22 | A divergent etcd leader can stop the store and lose audit entries | Known issue, but **its expected failure has no leader** |
+| O28, F22 | A divergent etcd leader can stop the store and lose audit entries | [Partly fixed](bugs/rolled-back-etcd-member-splits-store.md) later; the remainder has expected failures |
 
 Each of the 41 known issues had an expected failure, except the timeout of fault tests on an overloaded machine.
 No test opened an archive of 0.3.0 (O22). `tests/upgrade` now has one.
@@ -171,3 +171,18 @@ No test opened an archive of 0.3.0 (O22). `tests/upgrade` now has one.
 The five points above agree with the code's timeouts and conditions, by reading. Three documents said that only noise prevents the leak between two jobs,
 although a holder's `minimum_release_size` does too. The rule on deletions omitted abandoned outputs, and four sets of figures named no commit. These were corrected.
 Only the first two prediction tables of the cost page were computed again, and they are unchanged.
+
+## Tests that changed after eec82ce
+
+Models that had not written these changes read them.
+
+| Test | Verdict |
+|---|---|
+| `assert_former_members_form_no_quorum` | Stricter: its expected failure became a test, also for an emptied member. |
+| `test_spare_with_a_full_disk_blocks_no_replacement_of_a_full_worker` | As strict. Its spare now reports free space, so that it is still chosen. |
+| `test_healthy_suspect_keeps_a_copy_...` | It keeps its three cases, and has three more. |
+| The upgrade tests, with an archive of 0.3.0 | As strict for the earlier archives |
+| `test_leader_of_a_lost_history_is_deposed_and_repaired` | One commit wrote the same key twice, which was weaker. It has two keys again. |
+| The expected failures for CSV sections, `fit-centers`, a failed job's disk and an expired worker | They became tests. The last one now tests the coordinator instead of the client. |
+| The removal of an earlier label table | The same assertion. Its first download now writes that table. |
+| The coordinators' certificates in a holder's status, which is no fault test | Slightly weaker: it accepts both coordinators. It had failed once under load, probably after a failover. |

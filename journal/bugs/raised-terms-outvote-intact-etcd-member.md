@@ -1,6 +1,6 @@
 # Members with raised terms outvoted the etcd member that had every entry
 
-State: fixed. Harm: lost data.
+State: partly fixed. Harm: lost data.
 
 - **Found by:** an independent, model-run test of etcd recovery. No release had the bug.
 - **Symptom:** One member had every entry and kept running. A rolled-back and a lagging one started concurrently, and a confirmed key was lost.
@@ -16,5 +16,8 @@ State: fixed. Harm: lost data.
   If all three start concurrently, there may be no running member to wait for. That remains part of the linked bug. The runs are too few to tell 36% from 45%.
   A first attempt omitted the raise if one member answered and the others refused connections. It lost the key in 3 of 6 runs.
   A review found that the members of one directory still started together. They now start in turn too, which `test_members_of_one_directory_start_in_turn_beside_a_running_one` tests.
+- **Remainder:** The wait moves the race. In an independent, model-run test with starts 5.4 to 7.8 s apart, 6 of 40 runs lost the key, all at 6.3 to 6.7 s.
+  The raised term stays, because without it the same rollback can also stop the store. `tests/known_issues/test_etcd.py::test_quorum_with_an_earlier_disk_has_every_confirmed_key`
+  shows the loss, but not this timing.
 - **Cost:** Of three members, one starts about 5 s later if one other runs and one with a lower index stays down. Of five, each such member adds 5 s, and each further start restarts the wait.
 - **Test:** `tests/cluster/test_etcd_term.py::test_concurrent_start_waits_for_the_election_with_the_running_member` failed before the fix, and passes.

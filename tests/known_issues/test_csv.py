@@ -133,3 +133,10 @@ def test_single_record_with_a_sentinel_in_every_feature_is_read(tmp_path):
     rows = np.where(np.random.default_rng(0).random(WIDE_ROWS.shape) < 0.001, -999, WIDE_ROWS)
     rows[4000] = -999
     assert count_rows(tmp_path, [format_rows(rows, "T{}")], "id,v,w,x,y,z") == len(rows)
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="journal/bugs/single-imputed-record-is-refused.md")
+def test_single_record_with_imputed_means_and_a_text_but_no_id_is_read(tmp_path):
+    rows = np.random.default_rng(0).normal(4, 0.5, (6000, 10)).round(2)
+    rows = np.insert(rows, 4000, rows.mean(axis=0), axis=0)
+    assert count_rows(tmp_path, [format_rows(rows)], ",".join(["region", *"qrstuvwxyz"])) == 6001

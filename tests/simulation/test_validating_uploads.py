@@ -126,7 +126,7 @@ def test_upload_is_not_repeated_under_another_key(is_saved):
         assert cluster.get_status(job_id).row_count == sum(len(ROWS[name]) for name in "abbc")
 
 
-def close_job_on_full_disks(cluster, monkeypatch):
+def close_job_on_full_disks(cluster, monkeypatch, wait_seconds=15):
     """Holder b's upload is complete, and every disk stores only records."""
 
     def write_only_records(disk, name, data, write=SimulatedDisk.write):
@@ -137,7 +137,7 @@ def close_job_on_full_disks(cluster, monkeypatch):
     with delay_validation(cluster, job_id := cluster.create_job()):
         cluster.call("admin", "seal_job", job_id)
         monkeypatch.setattr(SimulatedDisk, "write", write_only_records)
-    cluster.advance_time(15)
+    cluster.advance_time(wait_seconds)
     return job_id
 
 
