@@ -142,3 +142,6 @@ of 4 holders with seed 2027. It passed that job to `run_local_benchmark`. **All 
 to the last download, of which about 970 s preceded the first commit. A worker needed at most 227 MiB. Other tests ran beside it.
 
 On 15cbc14, the first command with 100,000 rows matched the reference too. It took 550 s and 4,783 worker core-seconds, at a load average of up to 570.
+
+On 96aa9c3, the job of 45527e3 ran with seed 20270109. **All 20 iterations equal the reference**, and no worker restarted. It took 1,883 s from the seal to the last download,
+while other tests used up to half of the cores.

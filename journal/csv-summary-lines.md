@@ -227,10 +227,11 @@ Later runs used new seeds and 10 variants for each base night:
 | f4decf3 | 6,242 | 0 | 1, 3, 36, 168 | 62,420 | 0 |
 | 0723417 | 309 | 0 | 0, 0, 1, 11 | 3,090 | 0 |
 | f47755b, with one variant each | 10,830 | 0 | 1, 11, 51, 236 | 10,830 | 0 |
+| 3fe29e8, with one variant each | 30,278 | 0 | 3, 17, 126, 629 | 30,278 | 0 |
 
 For f4decf3, the 95% bounds are 4.8e-4 for values, and 4.8e-5 for texts if the variants count as independent. The looser limits predict about 2e-5 for values.
-For f47755b, the bound is 2.8e-4 for both, and the looser limits predict about 1e-5. So the aim is still not shown: that needs 30,000 base nights on one commit.
-The only later change of these rules concerns rows that are partly null, which these nights lack. An earlier run showed [one cause of refusals](bugs/mean-of-sorted-parts-is-refused.md).
+For 3fe29e8, the bound is 9.9e-5 for both, which meets the aim, and the looser limits predict about 2e-5.
+The three later changes of these rules only add or widen exemptions, and were not measured. An earlier run showed [one cause of refusals](bugs/mean-of-sorted-parts-is-refused.md).
 These nights have independent rows. Files of [drifting](bugs/drifting-prices-look-like-means.md) or [capped](bugs/correlated-records-look-like-statistics.md) features miss the aim.
 
 ## Same bytes, two meanings

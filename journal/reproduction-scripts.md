@@ -35,6 +35,21 @@ Later fixes are not covered by the table. On 8a2b1d4, all cases of sections 1, 2
 A second run of it and its control shared four cores, and exceeded a timeout of 1,200 s.
 On the earlier 198affe, 109 cases passed at their first run, `large_seal_closes_worker_links` passed in 1,235 s, and no control ran.
 
+## On the final source
+
+On 96aa9c3, 114 of the 117 cases passed, with the adapted copies. They ran beside the 300-worker job. No control was repeated on that commit.
+
+| Script | Result |
+|---|---|
+| `privacy/repeated_row_released_as_center` | Bug, as above |
+| `exactness/seeding_pack_memory`, `durability/obsolete_totals_fill_disks` | Their set-ups timed out on shared cores. Both then passed on 3 cores. |
+| `operations/coordinators_preempt_reconciliation` | Stopped once to free its cores, and then passed unchanged. Its control passed on eec82ce. |
+| `limits/large_seal_closes_worker_links` | **Stopped without a verdict**, for lack of CPU time. The case and its control passed unchanged on eec82ce. |
+| `limits/job_record_limit_ends_coordinator` | **Stopped without a verdict** too. It last passed on 15cbc14. |
+
+An independently written checker found no violation in 9 histories on that commit, with 40,673 requests, 267 faults and 3,336 results.
+All 8 real upgrades from the three earlier releases passed.
+
 ## Leads
 
 - In four runs with 48 concurrent uploads and a coordinator that lacked CPU, [an upload got no answer for 60 s](bugs/upload-starves-after-conflicts.md).

@@ -64,3 +64,8 @@ The tests outside `tests/faults` took 949 s with 16 pytest workers, and audits o
 
 At d629bec, CI took 29.3 minutes: 949 s for the 5,270 tests outside `tests/faults`, and 103 fault tests. In a sample during the first part, 41% of the CPU time was idle,
 because the audits and the simulation use one process each. Those directories now run first, with one pytest worker per core. Tests with clusters keep their share.
+
+## The privacy audits run beside the cluster tests
+
+At eec82ce, CI took 33.9 minutes. The fault tests use all cores, but the other cluster tests leave some idle. The audits use a virtual clock, so they now run
+at the lowest priority during those. Predicted gain: about 3 minutes. No test has changed.
