@@ -186,3 +186,4 @@ Models that had not written these changes read them.
 | The expected failures for CSV sections, `fit-centers`, a failed job's disk and an expired worker | They became tests. The last one now tests the coordinator instead of the client. |
 | The removal of an earlier label table | The same assertion. Its first download now writes that table. |
 | The coordinators' certificates in a holder's status, which is no fault test | Slightly weaker: it accepts both coordinators. It had failed once under load, probably after a failover. |
+| `test_seal_after_the_cutoff_succeeds_only_if_the_job_starts` | The test was wrong. It failed once in CI, and in 1 of 3 runs whose exclusions ended 0.6 s late: a refusal after a repetition is rightly an unknown outcome. The replacement is as strict, because it then requires the refusal of a second seal. |

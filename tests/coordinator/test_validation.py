@@ -194,11 +194,18 @@ def test_seal_after_the_cutoff_succeeds_only_if_the_job_starts(cluster, is_valid
         assert read_job(cluster, job_id).is_closed and not read_job(cluster, job_id).excused_holders
         with contextlib.suppress(UnavailableError):  # Once the paused workers count as unresponsive.
             cluster.send_request(ADMIN, COORDINATOR, ChangeJob(job_id, "seal", ("c",)), ValidationPending)
-    with contextlib.nullcontext() if is_valid else pytest.raises(RefusedError, match=r"no upload: a$"):
-        cluster.admin.seal_job(job_id, without=["c"])
     if is_valid:
+        cluster.admin.seal_job(job_id, without=["c"])
         cluster.finish_job(job_id)
         assert "fail" not in [entry.action for entry in cluster.admin.list_audit_entries(job_id=job_id)]
+        return
+    # The client repeats the seal until the coordinator sees the exclusions end. A refusal is then an unknown outcome.
+    with pytest.raises((RefusedError, UnavailableError), match=r"no upload: a$") as first_error:
+        cluster.admin.seal_job(job_id, without=["c"])
+    assert first_error.type is RefusedError or "its repetition was refused" in str(first_error.value)
+    with pytest.raises(RefusedError, match=r"no upload: a$"):
+        cluster.admin.seal_job(job_id, without=["c"])
+    assert read_job(cluster, job_id).sealed_at is None
 
 
 def test_upload_that_was_complete_at_the_cutoff_is_part_of_the_job(cluster):
