@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 
 from coded_kmeans.coordinator.scheduling.worker_synchronizer import WorkerSynchronizer
-from coded_kmeans.errors import UnavailableError
+from coded_kmeans.errors import RefusedError, UnavailableError
 from coded_kmeans.worker.records import RecordStore
 from tests.simulation.recovery import start_recovery_cluster
 from tests.simulation.test_validating_uploads import delay_validation
@@ -87,3 +87,49 @@ def test_unconfirmed_cancellation_does_not_reopen_a_paused_job(has_cutoff):
                 with pytest.raises(UnavailableError):
                     cluster.call("admin", method, job_id)
                 assert cluster.get_status(job_id).state == "paused"
+
+
+def test_closed_job_is_paused_while_an_acknowledgement_lacks_its_copies():
+    with start_recovery_cluster(group_size=4) as cluster, contextlib.ExitStack() as stack:
+        with delay_validation(cluster, job_id := cluster.create_job(name="nightly")):
+            cluster.call("admin", "seal_job", job_id)
+            expected = cluster.get_status(job_id)
+            stack.enter_context(mock.patch.object(RecordStore, "store_record"))
+        cluster.run_until(lambda: cluster.read_job(job_id).upload_count == 2)
+        with cluster.stop_machines(cluster.workers[:2]):
+            stack.close()
+            for reference in (job_id, "nightly"):
+                assert (status := cluster.get_status(reference)).state == "paused"
+                assert (status.uploads, status.row_count) == (expected.uploads, expected.row_count)
+                assert [each.holder for each in status.unfinished_uploads] == ["b"]
+            with pytest.raises(RefusedError, match="has not committed"):
+                cluster.call("a", "download", job_id)
+        cluster.assert_result(job_id, "ab")
+
+
+@pytest.mark.parametrize("stopped_index", [0, 1])
+def test_each_coordinator_shows_the_uploads_before_an_unconfirmed_withdrawal(stopped_index):
+    with start_recovery_cluster(coordinator_count=2) as cluster, contextlib.ExitStack() as stack:
+        job_id = cluster.create_job("ab", cutoff=cluster.get_datetime(15))
+        cluster.advance_time(1)
+        stack.enter_context(mock.patch.object(RecordStore, "store_record"))
+        with pytest.raises(UnavailableError):
+            cluster.call("b", "withdraw_upload", job_id, "rows")
+        with cluster.stop_machines([*cluster.workers[:4], cluster.coordinators[stopped_index]]):
+            stack.close()
+            cluster.advance_time(10)
+            status = cluster.get_status(job_id)
+            assert (status.state, [each.holder for each in status.uploads]) == ("paused", ["a", "b"])
+        cluster.assert_result(job_id, "a")
+
+
+def test_unconfirmed_seal_pauses_a_job_that_nobody_has_read_since_a_recovery():
+    with start_recovery_cluster() as cluster:
+        job_id = cluster.create_job()
+        cluster.restart_coordinators(cluster.empty_store)
+        cluster.create_job()  # Without the fences of its epoch, the coordinator would not write the seal.
+        with cluster.stop_machines(cluster.workers[:4]):
+            with pytest.raises(UnavailableError):
+                cluster.call("admin", "seal_job", job_id)
+            assert cluster.get_status(job_id).state == "paused"
+        cluster.assert_result(job_id, "a")

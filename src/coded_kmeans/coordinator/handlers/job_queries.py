@@ -49,20 +49,21 @@ class JobQueries:
         """Return None unless `request` is a JobQuery that `peer` may send."""
         match peer.role, request:
             case "holder" | "admin", GetJobStatus(job_id):
-                return self.describe_job(peer, await self.get_progress(job_id))
+                return self.describe_job(peer, await self.get_progress(job_id, allows_earlier_uploads=True))
             case "holder" | "admin", FindJob() as query:
                 return await self._find_job(query)
             case "holder" | "admin", ListJobs(after):
                 return await self._list_jobs(peer, after)
             case "holder", LocateResult(job_id, iteration):
-                location = self._locate_result(peer.name, await self.get_progress(job_id), iteration)
+                progress = await self.get_progress(job_id, allows_earlier_uploads=True)
+                location = self._locate_result(peer.name, progress, iteration)
                 await audit.record_download_request(self._context, peer.name, job_id, location.iteration)
                 return location
             case "admin", ListTasks(job_id):
                 return await self._list_tasks(job_id)
         return None
 
-    async def get_progress(self, job_id: str) -> JobProgress:
+    async def get_progress(self, job_id: str, allows_earlier_uploads: bool = False) -> JobProgress:
         """Return the job's latest state that would survive a loss of the metadata."""
         context = self._context
         try:
@@ -73,7 +74,7 @@ class JobQueries:
             if not unsealed or not self._find_pause_reason(unsealed.job):
                 raise
             progress = unsealed
-        return await self._confirmation.get_durable_progress(progress)
+        return await self._confirmation.get_durable_progress(progress, allows_earlier_uploads)
 
     async def _find_job(self, query: FindJob) -> JobSummary:
         job_id = query.reference
@@ -85,7 +86,7 @@ class JobQueries:
                 job_id = select_current_job(jobs, reference, query.action, self._context.get_time).job_id
             else:
                 job_id = select_job(jobs, reference, query.action).job_id
-        return self._summarize_job((await self.get_progress(job_id)).job)
+        return self._summarize_job((await self.get_progress(job_id, allows_earlier_uploads=True)).job)
 
     def _summarize_job(self, job: JobRecord) -> JobSummary:
         return JobSummary(

@@ -33,6 +33,7 @@ COPY_TIMEOUT_SECONDS = 2.0
 COPY_POLL_SECONDS = 0.05
 
 _Position: TypeAlias = tuple[int, int, bool, int]
+_Uploads: TypeAlias = tuple[tuple[Manifest, ...], tuple[Staging, ...]]
 
 
 def _get_position(job: JobRecord) -> _Position:
@@ -41,8 +42,8 @@ def _get_position(job: JobRecord) -> _Position:
 
 
 def _count_upload_changes(job: JobRecord) -> tuple[int, int, int]:
-    """The withdrawal of an unfinished upload changes only the last count."""
-    return job.upload_count, job.row_count, len(job.withdrawals)
+    """Within a generation, it increases with every acknowledgement and withdrawal."""
+    return job.upload_count, len(job.withdrawals), job.row_count
 
 
 def _append_checksum(data: bytes) -> bytes:
@@ -56,7 +57,8 @@ class Confirmation:
         self._loop = asyncio.get_running_loop()
         self._reported_positions: dict[str, tuple[object, _Position]] = {}
         """By job id, the view's `epoch` and a lower bound of the position under REPORTED_PREFIX."""
-        self._reported_uploads: dict[str, tuple[_Position, tuple[Manifest, ...], tuple[Staging, ...]]] = {}
+        self._reported_uploads: dict[str, dict[tuple[int, ...], _Uploads]] = {}
+        """By job id and `_get_uploads_key`, those of the durable states that REPORTED_PREFIX may hold."""
 
     def _get_responsive_workers(self) -> int:
         return self._context.registry.get_responsive_mask(list(self._context.registry.links))
@@ -132,7 +134,10 @@ class Confirmation:
             await self._wait_for_copies(job_id, lambda: min(self._count_attainable_copies(), self._context.read_quorum))
 
     async def get_durable_progress(self, progress: JobProgress, allows_earlier_uploads: bool = False) -> JobProgress:
-        """Return the latest state of the job that a read may show. `progress` must be from a refreshed view."""
+        """Return the latest state of the job that a read may show. `progress` must be from a refreshed view.
+
+        A client must base no change of its uploads on a state with `allows_earlier_uploads`.
+        """
         if self._list_uncopied_stagings(progress):
             await self.copy_complete_uploads(progress.job.job_id)
             progress = self._context.view.jobs.get(progress.job.job_id, progress)
@@ -145,8 +150,7 @@ class Confirmation:
     async def _select_durable_state(self, progress: JobProgress, allows_earlier_uploads: bool) -> JobProgress:
         context, job_id = self._context, progress.job.job_id
         if self._is_reported(progress.job):
-            if self._reported_positions[job_id][1] == _get_position(progress.job):
-                self._record_uploads(progress)
+            self._record_uploads(progress)
             return progress
         latest, count = await self._wait_for_copies(job_id, self._count_attainable_copies)
         if not latest:
@@ -158,9 +162,10 @@ class Confirmation:
             if _get_position(job) >= _get_position(latest.job):
                 return latest
             has_same_uploads = _count_upload_changes(job) == _count_upload_changes(latest.job)
-            position, manifests, stagings = self._reported_uploads.get(job_id, (None, (), ()))
-            if has_same_uploads or (allows_earlier_uploads and position == _get_position(job)):
-                manifests, stagings = (latest.manifests, latest.stagings) if has_same_uploads else (manifests, stagings)
+            recorded = self._reported_uploads.get(job_id, {}) if allows_earlier_uploads else {}
+            key = self._get_uploads_key(job)
+            if has_same_uploads or key in recorded:
+                manifests, stagings = (latest.manifests, latest.stagings) if has_same_uploads else recorded[key]
                 job = replace(job, reason=job.reason or str(self._create_error(job_id, count)))
                 commits = latest.commits[: job.committed_iteration]
                 results = latest.results if len(commits) == len(latest.commits) and job.sealed_at else {}
@@ -196,36 +201,50 @@ class Confirmation:
                 raise self._create_error(job_id, self._publisher.count_copies(job_id, records))
 
     async def report_durable_jobs(self) -> None:
-        """Tell a coordinator that cannot count the copies of some group which states it may show."""
+        """Record the states to show during an outage of workers, or on a coordinator that cannot reach a group."""
         context, publisher = self._context, self._publisher
         others = [record for index, record in context.view.coordinators.items() if index != context.index]
-        if any(len(record.reachable_groups) < context.cluster.group_count for record in others):
-            for job_id in list(context.view.jobs):
-                progress, records = context.view.jobs.get(job_id), publisher.table.get_records(job_id)
-                if progress and publisher.count_copies(job_id, records) >= context.cluster.group.quorum:
-                    await self._record_report(progress)
+        is_partitioned = any(len(record.reachable_groups) < context.cluster.group_count for record in others)
+        for job_id in self._reported_uploads.keys() & context.view.tombstones.keys():
+            del self._reported_uploads[job_id]
+        if not is_partitioned and not context.view.is_reconciled:
+            return
+        for job_id in [key for key, each in context.view.jobs.items() if is_partitioned or each.job.ended_at is None]:
+            if not (progress := context.view.jobs.get(job_id)):
+                continue
+            if self._is_reported(progress.job):
+                self._record_uploads(progress)
+            elif publisher.count_copies(job_id, publisher.table.get_records(job_id)) >= context.cluster.group.quorum:
+                await self._record_report(progress)
 
     def _is_reported(self, job: JobRecord) -> bool:
         epoch, position = self._reported_positions.get(job.job_id, (None, ()))
         return epoch == self._context.view.epoch and position >= _get_position(job)
 
-    def _record_uploads(self, progress: JobProgress) -> None:
-        if (job := progress.job).sealed_at is None:
-            self._reported_uploads[job.job_id] = _get_position(job), progress.manifests, progress.stagings
-        else:
-            self._reported_uploads.pop(job.job_id, None)
+    def _get_uploads_key(self, job: JobRecord) -> tuple[int, ...]:
+        return self._context.view.reset_count, *_count_upload_changes(job)
+
+    def _record_uploads(self, progress: JobProgress, is_reported: bool = True) -> None:
+        """Keep the uploads of a durable state. Once it `is_reported`, no response shows earlier ones."""
+        key, uploads = self._get_uploads_key(progress.job), self._reported_uploads.setdefault(progress.job.job_id, {})
+        if progress.job.sealed_at is None:
+            uploads[key] = progress.manifests, progress.stagings
+        for earlier_key in [each for each in uploads if is_reported and each < key]:
+            del uploads[earlier_key]
 
     async def _record_report(self, progress: JobProgress) -> None:
         """Store the latest state that a response may have shown, so that no coordinator shows an earlier one."""
         catalog, view, job = self._context.catalog, self._context.view, progress.job
         key, reset_count = REPORTED_PREFIX + job.job_id, view.reset_count
         while not self._is_reported(job) and job.job_id in view.jobs and view.reset_count == reset_count:
+            self._record_uploads(progress, is_reported=False)  # The transaction may succeed without a response.
             epoch, conditions = view.epoch, {GENERATION_KEY: view.generation_revision, TOMBSTONE_PREFIX + job.job_id: 0}
             stored, conditions[key] = await self._read_report(job.job_id)
             is_stored = isinstance(stored, JobRecord) and _get_position(stored) >= _get_position(job)
             # No view contains the key, so the transaction omits VERSION_KEY.
             if is_stored or await catalog.store.transact(conditions, {key: _append_checksum(encode_record(job))}):
                 self._reported_positions[job.job_id] = epoch, _get_position(job)
-                self._record_uploads(progress)
+                if view.reset_count == reset_count:
+                    self._record_uploads(progress)
                 return
             await view.refresh()
