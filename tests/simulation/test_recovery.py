@@ -423,14 +423,18 @@ def test_restarted_coordinator_rebuilds_a_group_with_one_surviving_worker():
         cluster.finish_job(cluster.create_job(), "a")
 
 
-def restart_with_flipped_bits(cluster, prefix, marker, offset, mask):
+def save_store_with_flipped_bits(cluster, prefix, marker, offset, mask):
     """Change the byte at `offset` after `marker` in the first value under `prefix` that has it."""
     saved = cluster.save_store()
     entry = next(each for each in cluster.database.get_range(prefix) if marker in each.value)
     value = bytearray(entry.value)
     value[value.index(marker) + len(marker) + offset] ^= mask
     saved["entries"][entry.key] = entry._replace(value=bytes(value))
-    cluster.restart_coordinators(saved)
+    return saved
+
+
+def restart_with_flipped_bits(cluster, *flip):
+    cluster.restart_coordinators(save_store_with_flipped_bits(cluster, *flip))
     cluster.advance_time(5)
 
 
@@ -482,6 +486,11 @@ def test_damaged_report_is_neither_shown_nor_blocks_the_seal(cluster, flip):
     restart_with_flipped_bits(cluster, "reported/", *flip)
     cluster.create_job("")  # Without the fences of its epoch, the coordinator would not write the seal.
     with cluster.stop_machines(cluster.workers[:4]):
+        with pytest.raises(UnavailableError, match="too few workers have stored"):
+            cluster.call("admin", "seal_job", job_id)
+        status = cluster.get_status(job_id)  # The coordinator has written the record again.
+        assert (status.name, status.state, status.sealed_at) == ("nightly", "paused", None)
+        cluster.load_store(save_store_with_flipped_bits(cluster, "reported/", *flip))
         for method in ("seal_job", "get_status"):
             with pytest.raises(UnavailableError, match="too few workers have stored"):
                 cluster.call("admin", method, job_id)
