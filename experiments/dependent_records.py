@@ -97,6 +97,7 @@ def find_probability(rows: np.ndarray) -> float:
     blocks = np.split(rows, range(BLOCK_ROW_COUNT, len(rows), BLOCK_ROW_COUNT))
     for block in blocks:
         sums.row_count += len(block)
+        sums.totals[:, 0] += [np.nansum(block, axis=0), np.count_nonzero(~np.isnan(block), axis=0)]
         search.add_rows(block)
     return min((match.probability for match in search.find_matches(lambda: blocks)), default=1)
 

@@ -207,6 +207,31 @@ CPU seconds of reading a file, alternating three times on a loaded machine:
 | The same, correlated | 1.40, 1.84, 2.02 | 3.18, 3.43, 3.20 |
 | 1 million rows of 4 amounts | 1.73, 1.55, 1.88 | 2.49, 3.21, 3.32 |
 
+## Sums among zeros and nulls
+
+If a section has a zero or a null, its sums get a second estimate, and the smaller one counts. A feature is evidence if it has two nonzero terms, those are no small multiples of one price,
+and its nonzero values match by chance at most once in 100. Three such features must be linearly independent in the section, so two rows are insufficient.
+
+| Attempt | Result |
+|---|---|
+| The density at the median of the nonzero values | None of 24,744 ordinary files got a lower estimate. A subtotal with three sums among 300 rows got 1.4e-5, and was read. |
+| **At most the inverse distance from that median** | None of 25,999 with new seeds, which bounds the added rate by 1.2e-4 (95%). That subtotal is refused. |
+
+`experiments/sparse_records.py` generates those files: 60 to 30,000 rows of 23 kinds, such as list prices, baskets, copies, reversals and settlements, in which 5% to 70% of the values become zeros, nulls, or each in turn.
+Any lower estimate below 1 would have counted, and the limit is 1e-6. None of 255 nights of 200 parts was refused, with two further kinds of sparse and null-rich features, and the second estimate was always 1.
+
+Refusals by the candidate search, of 20 files with one subtotal. Each cell has 4, 8 and 32 amounts. All counts were 0 before.
+
+| Line | 70% zeros | 90% zeros | 40% nulls |
+|---|---|---|---|
+| Below 2 of 300 rows | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| Below 5 of 300 rows | 5, 15, 20 | 0, 0, 2 | 8, 19, 20 |
+| Below 8 of 300 rows | 10, 20, 20 | 0, 0, 16 | 14, 20, 20 |
+| Below 40 of 300 rows | 19, 20, 20 | 10, 12, 20 | 20, 20, 20 |
+| Below 3,000 of 6,000 rows | 20, 20, 20 | 0, 3, 14 | 20, 20, 20 |
+
+A first run showed no refusal at all: `experiments/dependent_records.py` kept no totals, so every inner row was exempt as having its file's means. That is corrected. Its measurements above precede that exemption.
+
 ## Nights of 200 parts
 
 `experiments/false_refusals.py` uses nine kinds of features and four distributions of part sizes, without parsing. A base night has only common merchants, and tests the rules for values.
@@ -252,3 +277,4 @@ These nights have independent rows. Files of [drifting](bugs/drifting-prices-loo
 | `shop,x\nALDI,5\n...\nTOTAL,31.40\n`, whose last value is nearer to the mean than 1 record in 400 | A fuel station; a weighted mean | Refused |
 | `id,x,y\n1,5.10,2\n2,9.95,0\n3,9.95,2\n4,1.20,1\n` | Four records; two, their maxima with a row number, and a third | Read |
 | `id,x,y\n1,5.10,2\n2,9.95,7\n3,15.05,1\n4,1.20,1\n` | Two purchases, their repayment and a third; a subtotal of `x` with a row number | Read |
+| `id,x,y\n1,5.10,0\n2,0,7.25\n3,9.95,0\n4,15.05,7.25\n5,1.20,0\n` | Two debits, a credit, their settlement and a debit; a subtotal with a row number | Read |

@@ -84,7 +84,7 @@ def test_last_record_of_the_merchant_total_with_nearly_the_means_is_read(tmp_pat
         pytest.param(WIDE_ROWS[:300, :2], 100, 105, np.sum, id="short inner section of two features"),
         pytest.param(WIDE_ROWS[:300], 100, 105, np.mean, id="means of a short inner section"),
         pytest.param(WIDE_ROWS[:300], 100, 102, np.max, id="maxima of two inner rows"),
-        pytest.param(SPARSE_ROWS, 100, 108, np.sum, id="sparse"),
+        pytest.param(SPARSE_ROWS, 100, 103, np.sum, id="sparse section with under three sums"),
         pytest.param(CORRELATED_ROWS, 0, 300, np.max, id="correlated"),
         pytest.param(CORRELATED_ROWS[CORRELATED_ROWS[:, 0].argsort()], 0, 20, np.mean, id="sorted"),
         pytest.param(DRIFTING_ROWS, 0, 20, np.mean, id="drifting"),

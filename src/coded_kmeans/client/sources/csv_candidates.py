@@ -24,6 +24,7 @@ from coded_kmeans.client.sources.csv_footers import (
     shares_corner,
 )
 from coded_kmeans.client.sources.csv_medians import DECILES_AND_MEDIAN
+from coded_kmeans.client.sources.csv_sparse_sums import estimate_sparse_sum_probability
 from coded_kmeans.client.sources.csv_sums import (
     EVALUATED_CANDIDATE_COUNT,
     RELATIVE_TOLERANCE,
@@ -277,6 +278,15 @@ class CandidateSearch:
             return  # The quantities 1, 2 and 3 of one product end in a sum, and so does an interpolation from zeros.
         if row_count < MINIMUM_TERM_COUNT and kind in (MEAN_KIND, MEDIAN_KIND) and not is_keyless:
             return  # It may be imputed from its account's records, or from a rolling window.
+        # Few rows are as large as a sum, and only one section's length fits each.
+        trial_count = self._search.row_count * (1 / row_count if kind == SUM_KIND else row_count * SECTION_TRIAL_COUNT)
+        trial_count = trial_count if row_index else row_count * SECTION_TRIAL_COUNT
+        if row_count < MINIMUM_TERM_COUNT:  # Every row is compared with each length and statistic.
+            trial_count = self._search.row_count * MINIMUM_TERM_COUNT * SECTION_TRIAL_COUNT
+        if kind == SUM_KIND:
+            probability = estimate_sparse_sum_probability(row, statistics, terms, records)
+            if probability * trial_count < self._matches.get(row_index, (row, 1))[1]:
+                self._matches[row_index] = row.copy(), probability * trial_count
         # A zero is no evidence. The values of an account repeat together, in every feature.
         evidence = np.where((terms[0] == row) | (np.count_nonzero(terms == row, axis=0) > 2), 0, row)
         evidence, records = _remove_nulls(evidence, records)
@@ -287,11 +297,6 @@ class CandidateSearch:
         if ((abs(records - row) <= MINIMUM_DISTANCE_RATIO * deviations) | (evidence == 0)).all(axis=1).any():
             return
         probability = estimate_inner_probability(evidence, statistics, records)
-        # Few rows are as large as a sum, and only one section's length fits each.
-        trial_count = self._search.row_count * (1 / row_count if kind == SUM_KIND else row_count * SECTION_TRIAL_COUNT)
-        trial_count = trial_count if row_index else row_count * SECTION_TRIAL_COUNT
-        if row_count < MINIMUM_TERM_COUNT:  # Every row is compared with each length and statistic.
-            trial_count = self._search.row_count * MINIMUM_TERM_COUNT * SECTION_TRIAL_COUNT
         if not probability * trial_count < self._matches.get(row_index, (row, 1))[1]:
             return
         feature_probabilities = [
