@@ -277,4 +277,4 @@ These nights have independent rows. Files of [drifting](bugs/drifting-prices-loo
 | `shop,x\nALDI,5\n...\nTOTAL,31.40\n`, whose last value is nearer to the mean than 1 record in 400 | A fuel station; a weighted mean | Refused |
 | `id,x,y\n1,5.10,2\n2,9.95,0\n3,9.95,2\n4,1.20,1\n` | Four records; two, their maxima with a row number, and a third | Read |
 | `id,x,y\n1,5.10,2\n2,9.95,7\n3,15.05,1\n4,1.20,1\n` | Two purchases, their repayment and a third; a subtotal of `x` with a row number | Read |
-| `id,x,y\n1,5.10,0\n2,0,7.25\n3,9.95,0\n4,15.05,7.25\n5,1.20,0\n` | Two debits, a credit, their settlement and a debit; a subtotal with a row number | Read |
+| `id,x,y\n1,3.40,8.15\n2,5.10,0\n3,0,7.25\n4,9.95,0\n5,15.05,7.25\n6,1.20,0\n` | A settlement of rows 2 to 4; their subtotal with a row number | Read |
