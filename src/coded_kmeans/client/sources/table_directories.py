@@ -54,7 +54,7 @@ def check_enclosing_directories(paths: Iterable[Path]) -> None:
             _check_write_is_finished(Path(str(path)[: match.start(1)]), [match[1].partition("/")[0]])
         if "=" in path.parent.name or re.match(r"0\d{5}_\d", path.name):  # Hive names its files 000000_0.
             output_directories[path := path.parent] = None
-        while "=" in path.name or path.name.startswith("part-"):
+        while "=" in path.name or re.match(r"part(-|\.\d)", path.name):
             output_directories[path := path.parent] = None
     for directory in output_directories:
         _check_write_is_finished(directory, [entry.name for entry in directory.glob("*")])
@@ -109,6 +109,10 @@ def _check_write_is_finished(directory: Path, names: Sequence[str]) -> None:
                     f"{_EXPORT_ADVICE}"
                 )
     _check_committed_files(directory, name_set, markers)
+    if "_metadata" in name_set:
+        from coded_kmeans.client.sources.parquet_summaries import check_parquet_summary  # Importing pyarrow is slow.
+
+        check_parquet_summary(directory / "_metadata")
 
 
 def _check_committed_files(directory: Path, names: set[str], markers: dict[str, _CommitMarker]) -> None:

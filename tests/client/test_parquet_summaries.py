@@ -1,0 +1,48 @@
+"""The parts of a Parquet dataset must have the row count that its `_metadata` declares."""
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from coded_kmeans import InvalidInputError
+from tests.support.inputs import read_rows
+
+TABLE = pa.table({"x": [1.0, 2.0], "y": [3.0, 4.0], "day": [1, 2]})
+EXPECTED_ROWS = [[1, 3], [2, 4]]
+
+
+@pytest.fixture(params=[None, ["day"]])
+def parts(request, tmp_path):
+    collector = []
+    options = {"basename_template": "part.{i}.parquet", "max_rows_per_file": 1, "row_group_size": 1}
+    pq.write_to_dataset(TABLE, tmp_path, request.param, metadata_collector=collector, use_threads=False, **options)
+    paths = sorted(tmp_path.rglob("*.parquet"))
+    pq.write_metadata(pq.read_schema(paths[0]), tmp_path / "_metadata", collector)
+    return paths
+
+
+@pytest.mark.parametrize("is_shell_pattern", [False, True])
+@pytest.mark.parametrize("row_count", [1, 4])
+def test_missing_or_stale_part_is_refused(tmp_path, parts, row_count, is_shell_pattern):
+    if row_count == 1:
+        parts[1].unlink()
+    else:
+        pq.write_table(TABLE, parts[1].with_name("part.2.parquet"))
+    with pytest.raises(InvalidInputError, match=f"_metadata declares 2 rows.* have {row_count}"):
+        read_rows(sorted(tmp_path.rglob("*.parquet")) if is_shell_pattern else tmp_path)
+
+
+def test_complete_dataset_and_its_parts_are_read(tmp_path, parts):
+    parts[1].rename(parts[1].with_name("renamed"))
+    pq.write_table(TABLE.slice(0, 0), tmp_path / "empty.parquet")
+    (tmp_path / ".snapshot").mkdir()
+    pq.write_table(TABLE, tmp_path / ".snapshot/part.0.parquet")
+    assert read_rows(tmp_path) == EXPECTED_ROWS
+    (tmp_path / "README.md").write_text("text")
+    (tmp_path / "current").symlink_to(".")
+    assert read_rows(parts[0]) == EXPECTED_ROWS[:1]
+
+
+def test_summary_with_only_a_schema_is_ignored(tmp_path, parts):
+    pq.write_metadata(pq.read_schema(parts[0]), tmp_path / "_metadata")
+    assert read_rows(tmp_path) == EXPECTED_ROWS
