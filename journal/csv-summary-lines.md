@@ -215,7 +215,7 @@ and its nonzero values match by chance at most once in 100. Three such features 
 | Attempt | Result |
 |---|---|
 | The density at the median of the nonzero values | None of 24,744 ordinary files got a lower estimate. A subtotal with three sums among 300 rows got 1.4e-5, and was read. |
-| **At most the inverse distance from that median** | None of 25,999 with new seeds, which bounds the added rate by 1.2e-4 (95%). That subtotal is refused. |
+| **At most the inverse distance from that median** | None of 49,276 with new seeds, which bounds the added rate per file by 6.1e-5 (95%). That subtotal is refused. |
 
 `experiments/sparse_records.py` generates those files: 60 to 30,000 rows of 23 kinds, such as list prices, baskets, copies, reversals and settlements, in which 5% to 70% of the values become zeros, nulls, or each in turn.
 Any lower estimate below 1 would have counted, and the limit is 1e-6. None of 255 nights of 200 parts was refused, with two further kinds of sparse and null-rich features, and the second estimate was always 1.
