@@ -5,14 +5,9 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from typing import Any, TypeVar
 
+from coded_kmeans.futures import complete_future
+
 T = TypeVar("T")
-
-
-def complete_future(future: Future[T], function: Callable[[], T]) -> None:
-    try:
-        future.set_result(function())
-    except Exception as error:
-        future.set_exception(error)
 
 
 class ThreadPool(ThreadPoolExecutor):

@@ -16,6 +16,7 @@ from coded_kmeans.net.connection import TlsConnection, send_hop
 from coded_kmeans.net.handshake import establish_connection
 from coded_kmeans.net.interface import Buffer, Connection, Identity, Listener
 from coded_kmeans.net.peer_certificates import PeerCertificates
+from coded_kmeans.net.resolver import resolve_host
 
 if TYPE_CHECKING:
     from coded_kmeans.net.proxy import Proxy
@@ -188,12 +189,10 @@ class _TlsListener:
 
 
 async def _resolve_address(address: str) -> list[tuple[int, Any]]:
-    """Return (family, socket address) pairs, IPv4 first. A numeric host does not use the resolver's thread pool."""
+    """Return (family, socket address) pairs, IPv4 first."""
     host, port = parse_address(address)
     try:
-        entries = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST)
-    except socket.gaierror:
-        entries = await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
+        entries = await resolve_host(host, port, type=socket.SOCK_STREAM)
     except UnicodeError as error:
         raise InvalidInputError(f"address {address!r} has an invalid host name") from error
     return sorted(((entry[0], entry[4]) for entry in entries), key=lambda pair: pair[0] != socket.AF_INET)

@@ -10,15 +10,23 @@ import signal
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
+from typing import Any
 
 import uvloop
 
 from coded_kmeans.api.config import ServiceConfig
 from coded_kmeans.net.diagnostics import describe_exception
 from coded_kmeans.net.interface import Network
+from coded_kmeans.net.resolver import resolve_host
 from coded_kmeans.service.monitoring import MonitoredService
 
 THREAD_COUNT = 8
+
+
+class ServiceEventLoop(uvloop.Loop):
+    async def getaddrinfo(self, *arguments: Any, **options: Any) -> Any:
+        """libuv runs only two lookups at a time, and `sock_connect` makes one even for a numeric address."""
+        return await resolve_host(*arguments, **options)
 
 
 class JsonFormatter(logging.Formatter):
@@ -69,4 +77,4 @@ def run_service(process_name: str, serve: Callable[[], Awaitable[None]]) -> None
             await task
 
     gc.freeze()  # Full collections, including those at exit, then skip the objects of imported modules.
-    uvloop.run(serve_until_signal())
+    uvloop.run(serve_until_signal(), loop_factory=ServiceEventLoop)
