@@ -11,11 +11,9 @@ Model-run tests and reviews of the fixes in 0.4.0 left these. [bugs.md](bugs.md)
 | Concurrent tasks of k-means++ reserve no memory. Five jobs peaked at 433 of 512 MiB. | Seen, within the budget |
 | Uploads to different jobs that begin at the same moment may not count each other in the disk check. | Read |
 | Just after a full disk was freed and another one filled, three requests were refused, probably with an outdated free space. | Seen once |
-| `np.str_` as a name or a job id, and `np.True_` as `allow_duplicate`, raise `TypeError` in the Python client. | Seen once |
 | An empty directory among several paths adds no rows and no warning. It may be an empty partition, or a mount point without its file system. | Seen; no file loses rows |
 | 128-bit integers inside a nested id column are saved as bytes. | Seen once; not with a Polars frame |
 | Adjacent texts `PAR1` can get a valid Parquet file refused as a concatenation. | Reported by a test |
-| `score`, `reference` and `simulate` list their inputs once, so they ignore a file that is added while they run. | Read |
 | `participate` notices a directory named `labels.parquet` only after the job. | Read |
 | A worker that starts on a read-only disk exits, so it serves none of its intact shares. It then counts as down. | Seen once |
 | `job create` may be refused because of an unconfirmed job with that name, which can then vanish. | Read |
@@ -24,4 +22,3 @@ Model-run tests and reviews of the fixes in 0.4.0 left these. [bugs.md](bugs.md)
 | The recount of a receipt's copies can hold the lock of all uploads for 5 s. | Read |
 | `quorum_margins` counts a running worker whose certificate has expired. | Read |
 | The record that raises an etcd member's term was tested only with etcd 3.4. | Not run |
-| Ids in nested tuples, dicts or object arrays lose the time of a `datetime`. | Seen without a cluster |

@@ -310,3 +310,11 @@ def test_tuple_id_of_a_date_and_a_time_keeps_the_time(tmp_path, has_time):
     value = timestamp.date(), timestamp if has_time else timestamp.date()
     expected = str(value) if has_time else list(value)
     assert save_ids(pd.DataFrame(FEATURES | {"id": [value, None]}), tmp_path) == [expected, None]
+
+
+@pytest.mark.parametrize("has_time", [False, True])
+@pytest.mark.parametrize("create_id", [lambda value: {"card": 1, "at": value}, lambda value: [[value]]])
+def test_nested_ids_of_dates_and_times_keep_the_time(tmp_path, create_id, has_time):
+    timestamp = datetime(2027, 1, 1, 9)
+    ids = [create_id(timestamp.date()), create_id(timestamp if has_time else timestamp.date())]
+    assert save_ids(pd.DataFrame(FEATURES | {"id": ids}), tmp_path) == (list(map(str, ids)) if has_time else ids)

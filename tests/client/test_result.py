@@ -14,6 +14,7 @@ from coded_kmeans.client import scoring
 from coded_kmeans.client.sources.scanned_rows import RowHasher, compute_fingerprint
 from coded_kmeans.client.sources.source_files import open_sources
 from coded_kmeans.client.verification import Verification
+from coded_kmeans.evaluation.local_files import HolderInput, save_results
 
 JOB = JobSpec.create(
     initial_centers=[[0], [100], [200]], lower_bounds=0, upper_bounds=255, iteration_count=1, precision_bits=8
@@ -90,3 +91,43 @@ def test_bounds_do_not_decide_the_decimal_separator_of_rows_that_may_all_be_clip
     assert result.predict(path).tolist() == [0, 1, 0, 0]
     with pytest.raises(InvalidInputError, match="separator"):
         replace(result, parameters=msgspec.structs.replace(JOB.parameters, clip=True)).predict(path)
+
+
+@pytest.mark.parametrize("part_count", [1, 2, 3])
+def test_export_that_is_republished_during_scoring_is_not_mixed(tmp_path, monkeypatch, part_count):
+    def republish_export(*arguments):
+        if (tmp_path / "next").exists():
+            (tmp_path / "next").replace(tmp_path / "current")
+        return quantize_rows(*arguments)
+
+    for version, (name, count) in enumerate([("current", 2), ("next", part_count)]):
+        (directory := tmp_path / str(version)).mkdir()
+        (tmp_path / name).symlink_to(directory)
+        for index in range(count):
+            np.save(directory / f"{index}.npy", [[version], [index]])
+    quantize_rows, result, path = scoring.quantize_rows, create_result([]), tmp_path / "scores.parquet"
+    monkeypatch.setattr(scoring, "quantize_rows", republish_export)
+    with pytest.raises(CodedKMeansError, match="changed while they were being read") as raised:
+        result.save_scores(tmp_path / "current", path)
+    assert raised.type is CodedKMeansError
+    assert not path.exists()
+    assert result.save_scores(tmp_path / "current", path) == 2 * part_count
+
+
+def test_download_keeps_scores_that_are_named_like_a_label_table(tmp_path):
+    result, path = create_result([]), tmp_path / "labels.parquet"
+    result.save_scores(ROWS["first"], path)
+    for _ in range(2):
+        result.save(tmp_path)
+        assert pq.read_table(path)["label"].to_pylist() == LABELS["first"]
+
+
+def test_local_result_is_not_saved_after_a_part_was_added(tmp_path):
+    (directory := tmp_path / "export").mkdir()
+    np.save(directory / "0.npy", ROWS["first"])
+    holder_input = HolderInput("export", open_sources(directory), 2, tmp_path / "labels/export.npy")
+    np.save(directory / "1.npy", ROWS["second"])
+    result = create_result([])
+    with pytest.raises(CodedKMeansError, match="changed while they were being read"):
+        save_results(tmp_path, JOB, result.cluster_centers_, result.quantized_centers, [holder_input], [[[0, 2]]])
+    assert not (tmp_path / "result.json").exists()

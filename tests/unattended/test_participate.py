@@ -604,3 +604,29 @@ def test_file_that_is_replaced_during_the_transfer_is_compared_again(cluster, tm
     with pytest.raises(InvalidInputError, match="during the upload") if is_changed else nullcontext():
         cluster.clients["a"].upload(job_id, path, on_progress=replace_file)
     assert cluster.admin.get_status(job_id).row_count == (0 if is_changed else len(ROWS["a"]))
+
+
+def test_part_that_is_absent_for_a_while_after_the_upload_loses_no_result(cluster, tmp_path, caplog):
+    def remove_part(_):
+        (directory / "1.npy").rename(tmp_path / "moved")
+        cluster.admin.seal_job(job_id)
+
+    job_id = cluster.create_job(holders="b", name="absent-part")
+    (directory := tmp_path / "export").mkdir()
+    for index, rows in enumerate(np.array_split(ROWS["a"], 2)):
+        np.save(directory / f"{index}.npy", rows)
+    with pytest.raises(CodedKMeansError, match=r"1\.npy has vanished.*a repetition is safe") as raised:
+        participate(cluster, "absent-part", directory, on_receipt=remove_part)
+    assert raised.type is CodedKMeansError
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(participate, cluster, "absent-part", directory)
+        wait_until(lambda: future.done() or "waiting for the next job" in caplog.text)
+        (tmp_path / "moved").rename(directory / "1.npy")
+        assert_result(future.result(), job_id, ROWS["a"])
+
+
+def test_numpy_strings_and_booleans_are_valid_arguments(cluster):
+    job_id, name, holder = np.str_(cluster.create_job(holders="")), np.str_("retail"), cluster.clients["a"]
+    assert holder.upload(job_id, ROWS["a"], name=name, allow_duplicate=np.True_).name == name
+    holder.withdraw_upload(job_id, name)
+    assert not holder.list_uploads(job_id)

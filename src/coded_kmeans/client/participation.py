@@ -9,7 +9,7 @@ import errno
 import logging
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime
 from itertools import chain
@@ -30,7 +30,7 @@ from coded_kmeans.client.scoring import read_blocks
 from coded_kmeans.client.sources.frames import convert_frame
 from coded_kmeans.client.sources.row_source import RowSource, read_file_mode
 from coded_kmeans.client.sources.scanned_rows import ScannedRows, format_source_names
-from coded_kmeans.client.sources.source_files import UploadData, list_paths, open_job_sources
+from coded_kmeans.client.sources.source_files import FileSources, UploadData, list_paths, open_job_sources
 from coded_kmeans.client.transfer.upload import ScannedUpload, Uploader, select_upload_name
 from coded_kmeans.client.verification import check_id_column
 from coded_kmeans.client.waiting import POLL_BACKOFF_FACTOR, describe_state, has_succeeded
@@ -100,9 +100,12 @@ class Participation:
                         logger.warning("%s; trying again", error)
                     await asyncio.sleep(next(delays))
         except InvalidInputError as error:
+            cause = str(error)
             if self._is_input_at_fault(error):
-                raise
-            raise CodedKMeansError(f"failed while {self._activity}: {error}; a repetition is safe") from error
+                if (path := await asyncio.to_thread(self._find_missing_file)) is None:
+                    raise
+                cause = f"{path} has vanished since the upload: {error}"
+            raise CodedKMeansError(f"failed while {self._activity}: {cause}; a repetition is safe") from error
         except TimeoutError:
             if not timeout.expired():
                 raise
@@ -124,6 +127,12 @@ class Participation:
         if isinstance(error, EmptySourceError) or isinstance(cause := _find_system_error(error), PATH_ERRORS):
             return not self._scans
         return cause is None
+
+    def _find_missing_file(self) -> Path | None:
+        """Return a file of the saved upload that no longer exists."""
+        if self._receipt and self._upload and isinstance(sources := self._upload.rows.sources, FileSources):
+            return next((path for path in sources.files if not os.path.exists(path)), None)
+        return None
 
     async def _run_remaining_steps(self) -> Result:
         if self._job_id is None:
@@ -155,7 +164,14 @@ class Participation:
         previous_job_id, comparison_time, loop = None, 0.0, asyncio.get_running_loop()
         delays = generate_backoff_delays(MAXIMUM_POLL_INTERVAL_SECONDS, POLL_BACKOFF_FACTOR)
         comparison_delays = generate_backoff_delays(MAXIMUM_RETRY_INTERVAL_SECONDS)
+        compared_sources: list[Sequence[RowSource]] = []
+        listing_time, listing_delays = 0.0, generate_backoff_delays(MAXIMUM_RETRY_INTERVAL_SECONDS)
         while True:
+            if previous_job_id and loop.time() >= listing_time:
+                # The closed job may have these rows after all, if a part was absent during the comparison.
+                if await asyncio.to_thread(any, map(_has_only_added_files, compared_sources)):
+                    previous_job_id = None
+                listing_time = loop.time() + next(listing_delays)
             today = datetime.fromtimestamp(time.time(), UTC).date()
             is_past_date = reference.job_date is not None and reference.job_date < today
             with contextlib.suppress(*([] if is_past_date else [NotFoundError])):
@@ -168,6 +184,7 @@ class Participation:
                             return job
                         logger.warning("%s has other rows of this holder; waiting for the next job", describe_job(job))
                         previous_job_id = job.job_id
+                        compared_sources = [rows.sources for rows in self._scans.values()]
                     except InvalidInputError as error:  # They are unreadable, or for other features or bounds.
                         logger.warning(
                             "cannot tell whether %s has these or other rows: %s; trying again", describe_job(job), error
@@ -370,6 +387,12 @@ class Participation:
                     await self._store_upload(upload)
             previous_status = status
             await asyncio.sleep(next(delays))
+
+
+def _has_only_added_files(sources: Sequence[RowSource]) -> bool:
+    with contextlib.suppress(InvalidInputError):  # The next call may succeed after a storage error.
+        return isinstance(sources, FileSources) and not sources.has_rewritten_files() and sources.has_changed_files()
+    return False
 
 
 def _find_system_error(error: BaseException | None) -> OSError | None:

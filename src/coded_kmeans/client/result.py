@@ -4,7 +4,7 @@ import json
 import os
 import threading
 import warnings
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -22,7 +22,8 @@ from coded_kmeans.client.job_file import JobSpec, load_job
 from coded_kmeans.client.output_directory import StagedFiles, check_outside_inputs, replace_files, report_write_errors
 from coded_kmeans.client.saved_result import JOB_TIME_KEYS, RESULT_FORMAT_VERSION, read_saved_result, read_summary
 from coded_kmeans.client.scoring import ScoredBlock, Scorer
-from coded_kmeans.client.sources.source_files import UploadData, list_paths, open_job_sources
+from coded_kmeans.client.sources.row_source import RowSource
+from coded_kmeans.client.sources.source_files import UploadData, check_files_are_unchanged, list_paths, open_job_sources
 from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 from coded_kmeans.lloyd.layout import WITHHELD
 from coded_kmeans.lloyd.parameters import JobParameters
@@ -147,7 +148,15 @@ class Result:
         if withheld_clusters:
             warnings.warn(f"clusters {withheld_clusters} are withheld, so no row is assigned to them", stacklevel=3)
         sources = open_job_sources(data, self.parameters, self.column_digest, is_upload=False)
-        return Scorer(self.parameters, self.quantized_centers).score_sources(sources, id_column)
+        return self._score_sources(sources, id_column)
+
+    def _score_sources(self, sources: Sequence[RowSource], id_column: str | None) -> Iterator[ScoredBlock]:
+        try:
+            yield from Scorer(self.parameters, self.quantized_centers).score_sources(sources, id_column)
+        except InvalidInputError:
+            check_files_are_unchanged(sources)
+            raise
+        check_files_are_unchanged(sources)
 
     def save(self, output_directory: str | os.PathLike[str]) -> None:
         """Replace an earlier result, with its labels.parquet, by the centers, labels.npy and result.json."""
@@ -282,9 +291,13 @@ def _list_label_table(directory: Path, has_label_table: bool) -> list[str]:
     import pyarrow as pa
     import pyarrow.parquet as pq
 
+    from coded_kmeans.client.score_tables import SCORE_COLUMN_NAMES
+
     is_output = has_label_table
     with suppress(pa.ArrowException, OSError), path.open("rb") as file:
         schema = pq.read_schema(file)
+        if set(SCORE_COLUMN_NAMES) <= set(schema.names) and "cluster_label" not in schema.names:
+            return []  # An output of `save_scores` has the same metadata.
         is_output = b"job_id" in (schema.metadata or {}) or (has_label_table and "cluster_label" in schema.names)
     return [LABEL_TABLE_NAME] if is_output else []
 

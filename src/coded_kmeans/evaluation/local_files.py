@@ -21,7 +21,13 @@ from coded_kmeans.client.result import (
 from coded_kmeans.client.sources.chunking import rechunk_rows
 from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sources.scanned_rows import count_upload_rows
-from coded_kmeans.client.sources.source_files import CsvFiles, check_column_names, get_default_name, open_job_sources
+from coded_kmeans.client.sources.source_files import (
+    CsvFiles,
+    check_column_names,
+    check_files_are_unchanged,
+    get_default_name,
+    open_job_sources,
+)
 from coded_kmeans.errors import InvalidInputError
 from coded_kmeans.evaluation.comparison import read_chunks
 from coded_kmeans.evaluation.progress import ProgressDisplay
@@ -147,6 +153,7 @@ def save_results(
         for holder_input, chunks in zip(inputs, label_chunks, strict=True):
             with files.create_file(str(holder_input.labels_path.relative_to(output_directory))) as file:
                 _save_labels(file, holder_input, chunks)
+            check_files_are_unchanged(holder_input.sources)
 
 
 def _count_valid_rows(job: JobSpec, sources: Sequence[RowSource]) -> int:

@@ -7,6 +7,8 @@ from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import Any, ParamSpec, TypeVar
 
+import numpy as np
+
 P = ParamSpec("P")
 T = TypeVar("T")
 
@@ -36,10 +38,17 @@ def enter_operation() -> Iterator[None]:
             _current_operation.reset(token)
 
 
+def _convert_numpy_scalar(value: Any) -> Any:
+    """msgspec cannot encode the elements of a numpy array, such as an upload name of type `np.str_`."""
+    return value.item() if isinstance(value, np.str_ | np.bool_) else value
+
+
 def run_as_operation(method: Callable[P, Coroutine[Any, Any, T]]) -> Callable[P, Coroutine[Any, Any, T]]:
     @functools.wraps(method)
     async def run_method(*arguments: P.args, **options: P.kwargs) -> T:
+        plain_arguments: Any = map(_convert_numpy_scalar, arguments)
+        plain_options: Any = {name: _convert_numpy_scalar(value) for name, value in options.items()}
         with enter_operation():
-            return await method(*arguments, **options)
+            return await method(*plain_arguments, **plain_options)
 
     return run_method

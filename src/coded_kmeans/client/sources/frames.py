@@ -1,7 +1,9 @@
 """Conversion of data frames to Arrow tables. A column without an Arrow type becomes text, which is no feature."""
 
 import os
+from collections.abc import Callable
 from contextlib import suppress
+from datetime import date, time, timedelta
 from typing import Any
 from weakref import WeakValueDictionary
 
@@ -61,15 +63,28 @@ def _convert_objects(values: Any, from_pandas: bool) -> pa.Array:
     array = pa.array(values, from_pandas=from_pandas)
     if (is_list := pa.types.is_list(array.type)) and any(map(np.ma.is_masked, values)):
         raise ValueError("pyarrow ignores the mask of an array")
-    if pa.types.is_integer(value_type := array.type.value_type if is_list else array.type):
+    if pa.types.is_integer(array.type.value_type if is_list else array.type):
         return pa.array(list(map(_convert_numpy_floats, values)), from_pandas=from_pandas)
-    if pa.types.is_temporal(value_type) and any(
-        converted is not None and converted != (list(value) if is_list else value)
-        for converted, value in zip(array.to_pylist(), values, strict=True)
-        if not isinstance(value, np.ndarray)
-    ):
+    if contains_type(array.type, pa.types.is_temporal) and any(map(_has_changed_times, values, array.to_pylist())):
         raise ValueError(f"{array.type} cannot represent every value")
     return array
+
+
+def contains_type(data_type: pa.DataType, predicate: Callable[[pa.DataType], bool]) -> bool:
+    """Return whether `predicate` holds for `data_type` or for a type that is nested in it."""
+    children = (data_type.field(index).type for index in range(data_type.num_fields))
+    return predicate(data_type) or any(contains_type(child, predicate) for child in children)
+
+
+def _has_changed_times(value: Any, converted: object) -> bool:
+    if isinstance(converted, dict):
+        return not isinstance(value, dict) or any(
+            _has_changed_times(value.get(key), converted[key]) for key in converted
+        )
+    if isinstance(converted, list):
+        is_typed_array = isinstance(value, np.ndarray) and value.dtype != object
+        return not is_typed_array and any(map(_has_changed_times, value, converted))
+    return isinstance(converted, date | time | timedelta) and bool(converted != value)
 
 
 def _convert_numpy_floats(value: object) -> object:

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from coded_kmeans.client.sources.frames import contains_type
 from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sources.tables import TableSource
 from coded_kmeans.errors import InvalidInputError
@@ -22,8 +23,7 @@ def _get_plain_type(data_type: pa.DataType) -> pa.DataType:
 
 
 def _has_floats(data_type: pa.DataType) -> bool:
-    children = (data_type.field(index).type for index in range(data_type.num_fields))
-    return pa.types.is_floating(data_type) or any(map(_has_floats, children))
+    return contains_type(data_type, pa.types.is_floating)
 
 
 def find_id_type(sources: Sequence[RowSource], id_column: str) -> pa.DataType:

@@ -23,7 +23,7 @@ from coded_kmeans.client.sources.row_source import (
     read_file_status,
 )
 from coded_kmeans.client.sources.table_directories import check_directory, check_enclosing_directories
-from coded_kmeans.errors import EmptySourceError, InvalidInputError
+from coded_kmeans.errors import CodedKMeansError, EmptySourceError, InvalidInputError
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.transforms import find_nullable_indexes, invert_transforms
 
@@ -109,6 +109,20 @@ class FileSources(list[RowSource]):
     def has_rewritten_files(self) -> bool:
         """Return whether a file has another inode or modification time. Its rows may be the same."""
         return list(map(_read_file_version, self.files)) != self._file_versions
+
+    def has_changed_files(self) -> bool:
+        """Return whether a file was added, removed or rewritten, or the paths can no longer be listed."""
+        try:
+            self.check_listing()
+            return self.has_rewritten_files()
+        except InvalidInputError:
+            return True
+
+
+def check_files_are_unchanged(sources: Sequence[RowSource]) -> None:
+    """A single pass could otherwise mix the parts of two exports. The new export may be valid input."""
+    if isinstance(sources, FileSources) and sources.has_changed_files():
+        raise CodedKMeansError("the input files changed while they were being read; repeat after the export has ended")
 
 
 def _read_file_version(path: Path) -> tuple[int, int] | None:
