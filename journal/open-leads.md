@@ -11,10 +11,8 @@ Model-run tests and reviews of the fixes in 0.4.0 left these. [bugs.md](bugs.md)
 | Concurrent tasks of k-means++ reserve no memory. Five jobs peaked at 433 of 512 MiB. | Seen, within the budget |
 | Uploads to different jobs that begin at the same moment may not count each other in the disk check. | Read |
 | Just after a full disk was freed and another one filled, three requests were refused, probably with an outdated free space. | Seen once |
-| An empty directory among several paths adds no rows and no warning. It may be an empty partition, or a mount point without its file system. | Seen; no file loses rows |
 | 128-bit integers inside a nested id column are saved as bytes. | Seen once; not with a Polars frame |
 | Adjacent texts `PAR1` can get a valid Parquet file refused as a concatenation. | Reported by a test |
-| `participate` notices a directory named `labels.parquet` only after the job. | Read |
 | A worker that starts on a read-only disk exits, so it serves none of its intact shares. It then counts as down. | Seen once |
 | `job create` may be refused because of an unconfirmed job with that name, which can then vanish. | Read |
 | `cluster up` waits for another worker's hung volume on the same host. | Seen once |

@@ -1,6 +1,6 @@
 # Stale parts of a Parquet dataset are read, and missing ones are not noticed
 
-State: fixed. Harm: wrong answer.
+State: partly fixed. Harm: wrong answer.
 
 - **Found by:** an independent, model-run test of the holder's client.
 - **Symptom:** After fastparquet had overwritten 3,000 rows by 2,000, the upload saved 3,000. With a listed part absent, it saved 2,000 of 3,000.
@@ -12,3 +12,4 @@ State: fixed. Harm: wrong answer.
   that file is deleted.
 - **Test:** `tests/client/test_parquet_summaries.py::test_missing_or_stale_part_is_refused` failed before the fix and passes with it. The reproduction
   script and its control pass.
+  `tests/known_issues/test_exports.py::test_stale_part_in_place_of_a_missing_one_is_refused` is expected to fail. A comparison of paths was not attempted.

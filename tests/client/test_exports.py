@@ -318,3 +318,10 @@ def test_nested_ids_of_dates_and_times_keep_the_time(tmp_path, create_id, has_ti
     timestamp = datetime(2027, 1, 1, 9)
     ids = [create_id(timestamp.date()), create_id(timestamp if has_time else timestamp.date())]
     assert save_ids(pd.DataFrame(FEATURES | {"id": ids}), tmp_path) == (list(map(str, ids)) if has_time else ids)
+
+
+def test_empty_directory_among_the_paths_is_reported(tmp_path, caplog):
+    write_files(tmp_path, {"retail/a.csv": "x,y\n1,2\n", "business/_SUCCESS": ""})
+    assert read_rows([tmp_path / "retail", tmp_path / "business"]) == [[1, 2]]
+    assert f"{tmp_path / 'business'}: the directory has no visible files" in caplog.text
+    assert "retail" not in caplog.text

@@ -6,8 +6,9 @@ import pyarrow.parquet as pq
 import pytest
 
 from coded_kmeans import InvalidInputError
-from tests.client.test_exports import save_ids
+from tests.client.test_exports import FEATURES, save_ids
 from tests.coordinator.support import start_cluster
+from tests.support.inputs import read_rows
 from tests.unattended.test_participate import participate_under_new_key_and_name
 
 
@@ -24,3 +25,21 @@ def test_consecutive_ids_of_a_pandas_index_are_read_from_parquet(tmp_path):
 def test_withdrawal_under_a_lost_key_refuses_no_other_rows_with_a_new_name(monkeypatch):
     with start_cluster() as cluster:
         participate_under_new_key_and_name(cluster, monkeypatch, withdrawing_holder="a")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/zero-byte-part-is-read-as-empty.md")
+def test_truncated_parquet_part_without_an_extension_is_refused(tmp_path):
+    pq.write_table(pa.table(FEATURES), tmp_path / "000000_0")
+    (tmp_path / "000001_0").touch()
+    with pytest.raises(InvalidInputError):
+        read_rows(tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/parquet-summary-is-ignored.md")
+def test_stale_part_in_place_of_a_missing_one_is_refused(tmp_path):
+    table, collector = pa.table(FEATURES), []
+    pq.write_table(table, tmp_path / "part.1.parquet", metadata_collector=collector)
+    collector[0].set_file_path("part.0.parquet")
+    pq.write_metadata(table.schema, tmp_path / "_metadata", collector)
+    with pytest.raises(InvalidInputError):
+        read_rows(tmp_path)

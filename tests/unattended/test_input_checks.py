@@ -4,7 +4,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from coded_kmeans import InvalidInputError
+from coded_kmeans import CodedKMeansError, InvalidInputError
 from tests.coordinator.support import ROWS, TIMEOUT_SECONDS, start_cluster
 
 TABLE = pa.table(list(ROWS["a"].T), ["x", "y"])
@@ -53,3 +53,11 @@ def test_part_that_is_written_during_the_upload_is_noticed(cluster, tmp_path, na
     with pytest.raises(InvalidInputError, match=rf"{name}.* during the upload"):
         holder.upload(job_id, tmp_path, on_progress=lambda *_: (tmp_path / name).write_text("x,y\n1,2\n"))
     assert not holder.list_uploads(job_id)
+
+
+def test_directory_in_place_of_an_output_file_is_refused_before_the_upload(cluster, tmp_path):
+    (tmp_path / "labels.parquet").mkdir()
+    job_id = cluster.create_job(1, holders="")
+    with pytest.raises(CodedKMeansError, match=r"labels\.parquet is a directory"):
+        run_night(cluster, job_id, TABLE, output_directory=tmp_path)
+    assert not cluster.clients["a"].list_uploads(job_id)

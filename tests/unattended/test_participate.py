@@ -630,3 +630,29 @@ def test_numpy_strings_and_booleans_are_valid_arguments(cluster):
     assert holder.upload(job_id, ROWS["a"], name=name, allow_duplicate=np.True_).name == name
     holder.withdraw_upload(job_id, name)
     assert not holder.list_uploads(job_id)
+
+
+def test_only_lost_shares_make_a_waiting_participation_store_again(cluster, monkeypatch):
+    async def get_status_with_reason(client, job_id):
+        return msgspec.structs.replace(await get_status(client, job_id), reason="too few workers have stored")
+
+    def replace_upload(status):
+        if status.state == "open":
+            holder.withdraw_upload(job_id, "rows")
+            holder.upload(job_id, ROWS["a"], name="rows")
+            cluster.admin.seal_job(job_id)
+
+    job_id, holder, get_status = cluster.create_job(holders="b"), cluster.clients["a"], AsyncClient.get_status
+    monkeypatch.setattr(AsyncClient, "get_status", get_status_with_reason)
+    result = participate(cluster, job_id, name="rows", allow_unchanged=True, on_status=replace_upload)
+    assert_result(result, job_id, ROWS["a"])
+
+
+def test_upload_is_repeated_after_a_refusal_for_full_disks(cluster, monkeypatch):
+    async def refuse_once(*_):
+        monkeypatch.undo()
+        raise RefusedError("each worker of group 0 needs 24 MiB of free disk, which workers [0, 1] lack")
+
+    job_id = cluster.create_job(holders="b", name="full-disks")
+    monkeypatch.setattr("coded_kmeans.client.transfer.upload.Uploader.store_rows", refuse_once)
+    assert_result(participate_and_seal(cluster, job_id), job_id, ROWS["a"])

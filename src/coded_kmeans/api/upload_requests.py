@@ -9,6 +9,10 @@ from coded_kmeans.api.messages import Encoding, Groups, Message, Revision
 from coded_kmeans.api.objects import JobId, Token
 from coded_kmeans.lloyd.parameters import JobParameters
 
+LOST_SHARES_REASON = "lost, because too few shares remain on the workers"
+"""Part of `JobStatus.reason`. `participate` then stores its rows again."""
+FULL_DISKS_CAUSE = "of free disk, which workers"
+"""Part of the message of a RefusedError. `participate` then repeats its upload."""
 MAXIMUM_NAME_LENGTH = 255
 Name: TypeAlias = Annotated[str, msgspec.Meta(min_length=1, max_length=MAXIMUM_NAME_LENGTH)]
 

@@ -57,11 +57,18 @@ def check_outside_inputs(output_path: str | os.PathLike[str] | None, data: Uploa
         raise InvalidInputError(f"{output_path}: the output must not be an input, or be inside one")
 
 
-def check_output_directory(directory: Path) -> None:
-    """Create `directory`, and raise CodedKMeansError unless it is writable."""
+def check_output_directory(directory: Path, file_names: Iterable[str] = ()) -> None:
+    """Create `directory`, and raise CodedKMeansError unless `file_names` can be written there."""
     with report_write_errors(directory):
         directory.mkdir(parents=True, exist_ok=True)
         tempfile.TemporaryFile(dir=directory).close()
+        _check_names_are_replaceable(directory, file_names)
+
+
+def _check_names_are_replaceable(directory: Path, names: Iterable[str]) -> None:
+    for name in names:
+        if (path := directory / name).is_dir() and not path.is_symlink():
+            raise IsADirectoryError(f"{name} is a directory; move it out of the output directory")
 
 
 def check_cancellation(cancellation: threading.Event | None) -> None:
@@ -107,9 +114,7 @@ def _defer_signals() -> Iterator[None]:
 
 
 def _publish_files(files: StagedFiles, directory: Path, obsolete_names: set[str]) -> None:
-    for name in (*files.names, *obsolete_names):
-        if (path := directory / name).is_dir() and not path.is_symlink():
-            raise IsADirectoryError(f"{name} is a directory; move it out of the output directory")
+    _check_names_are_replaceable(directory, (*files.names, *obsolete_names))
     *names, marker_name = files.names
     if names:
         (directory / marker_name).unlink(missing_ok=True)

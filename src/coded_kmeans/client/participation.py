@@ -20,12 +20,19 @@ import msgspec
 
 from coded_kmeans.api.job_references import NIGHT_SECONDS, describe_job, parse_job_reference
 from coded_kmeans.api.requests import JobStatus, JobSummary
-from coded_kmeans.api.upload_requests import ListUploads, StoredUpload, UploadList, UploadReceipt
+from coded_kmeans.api.upload_requests import (
+    FULL_DISKS_CAUSE,
+    LOST_SHARES_REASON,
+    ListUploads,
+    StoredUpload,
+    UploadList,
+    UploadReceipt,
+)
 from coded_kmeans.client.callbacks import run_callback
 from coded_kmeans.client.connections.peers import generate_backoff_delays
 from coded_kmeans.client.connections.session import ProgressCallback
 from coded_kmeans.client.output_directory import check_output_directory
-from coded_kmeans.client.result import Result, check_result_directory
+from coded_kmeans.client.result import DOWNLOAD_NAMES, Result, check_result_directory
 from coded_kmeans.client.scoring import read_blocks
 from coded_kmeans.client.sources.frames import convert_frame
 from coded_kmeans.client.sources.row_source import RowSource, read_file_mode
@@ -246,7 +253,7 @@ class Participation:
                 if equal_upload is None:
                     _raise_closed_job_error(status, error)
         if self.output_directory is not None:
-            await asyncio.to_thread(check_output_directory, self.output_directory)
+            await asyncio.to_thread(check_output_directory, self.output_directory, [*DOWNLOAD_NAMES, "result.json"])
         return replace(upload, request=msgspec.structs.replace(upload.request, is_exclusive=self.name is None))
 
     async def _has_removed_rows(self, job_id: str, is_excluded: bool) -> bool:
@@ -367,6 +374,8 @@ class Participation:
             if isinstance(error, PermissionDeniedError):
                 raise
             status = await self.client.get_status(upload.request.job_id)
+            if status.state == "open" and isinstance(error, RefusedError) and FULL_DISKS_CAUSE in str(error):
+                raise UnavailableError(str(error)) from error
             uploads = await self.client.list_uploads(status.job_id)
             if status.state == "open" or await self._find_equal_upload(status.job_id, uploads):
                 raise
@@ -382,8 +391,8 @@ class Participation:
                     _check_not_excluded(status)
                 if has_succeeded(status):
                     return
-                # The `reason` of an open job names lost shares. The repetition stores the rows only if they are lost.
-                if status.state == "open" and status.reason:
+                # The shares may be those of another upload. The repetition stores the rows only if they are lost.
+                if status.state == "open" and LOST_SHARES_REASON in (status.reason or ""):
                     await self._store_upload(upload)
             previous_status = status
             await asyncio.sleep(next(delays))

@@ -1,5 +1,6 @@
 """The sources of one upload: several files, directories, or one table or array."""
 
+import logging
 import os
 from collections.abc import Iterator, Sequence, Set
 from dataclasses import KW_ONLY, dataclass
@@ -26,6 +27,8 @@ from coded_kmeans.client.sources.table_directories import check_directory, check
 from coded_kmeans.errors import CodedKMeansError, EmptySourceError, InvalidInputError
 from coded_kmeans.lloyd.parameters import JobParameters
 from coded_kmeans.lloyd.transforms import find_nullable_indexes, invert_transforms
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -174,6 +177,10 @@ def _open_files(
     sources.check_hidden_paths()
     if not sources:
         raise EmptySourceError(f"{', '.join(map(str, paths))}: there are no rows")
+    nonempty_paths = {path for file in sources.files for path in (file, *file.parents)}
+    for path in paths:
+        if path not in nonempty_paths:  # It may be an empty partition, or a mount point without its file system.
+            logger.warning("%s: the directory has no visible files, so it adds no rows", path)
     csv_context.has_later_source = sources[-1].name not in csv_context.source_names
     return sources
 

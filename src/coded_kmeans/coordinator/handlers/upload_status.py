@@ -1,7 +1,14 @@
 """What responses say about a job's uploads and lost shares. A holder sees only its own names."""
 
 from coded_kmeans.api.records import Manifest, Withdrawal
-from coded_kmeans.api.upload_requests import BeginUpload, StoredUpload, UnfinishedUpload, UploadList, UploadSettings
+from coded_kmeans.api.upload_requests import (
+    LOST_SHARES_REASON,
+    BeginUpload,
+    StoredUpload,
+    UnfinishedUpload,
+    UploadList,
+    UploadSettings,
+)
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.progress import JobProgress
 from coded_kmeans.coordinator.state.uploads.missing_shares import (
@@ -99,7 +106,7 @@ def _describe_losses(context: Context, progress: JobProgress, peer: Identity) ->
         items[LISTED_LOSS_COUNT:] = [f"{len(items) - LISTED_LOSS_COUNT} more"]
     can_upload = job.accepts_uploads and not are_centers_lost
     remedy = "their holders must upload the same rows again" if can_upload else "run a new job"
-    return f"lost, because too few shares remain on the workers: {', '.join(items)}; {remedy}"
+    return f"{LOST_SHARES_REASON}: {', '.join(items)}; {remedy}"
 
 
 def describe_job_condition(context: Context, progress: JobProgress, peer: Identity) -> str | None:

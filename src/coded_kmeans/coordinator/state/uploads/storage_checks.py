@@ -7,6 +7,7 @@ from coded_kmeans.api.config import ClusterConfig
 from coded_kmeans.api.control import RESERVED_DISK_BYTES
 from coded_kmeans.api.messages import Encoding
 from coded_kmeans.api.objects import parse_staged_byte_count
+from coded_kmeans.api.upload_requests import FULL_DISKS_CAUSE
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.job_records import JobRecords
 from coded_kmeans.coordinator.state.participants import select_participants
@@ -98,8 +99,8 @@ def check_free_disk(
     full_workers = [link.index for link in links if link and link.heartbeat.free_bytes < byte_count]
     if len(full_workers) > context.cluster.fault_threshold:
         raise RefusedError(
-            f"each worker of group {group_index} needs {byte_count / 2**20:.0f} MiB of free disk, "
-            f"which workers {full_workers} lack"
+            f"each worker of group {group_index} needs {byte_count / 2**20:.0f} MiB {FULL_DISKS_CAUSE} "
+            f"{full_workers} lack"
             + (
                 f"; that includes {admitted_bytes / 2**20:.0f} MiB for earlier uploads to jobs that have not succeeded"
                 if admitted_bytes >= 2**20
