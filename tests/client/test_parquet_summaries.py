@@ -1,10 +1,13 @@
 """The parts of a Parquet dataset must have the row count that its `_metadata` declares."""
 
+import shutil
+
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
 from coded_kmeans import InvalidInputError
+from coded_kmeans.client.sources import parquet_summaries
 from tests.support.inputs import read_rows
 
 TABLE = pa.table({"x": [1.0, 2.0], "y": [3.0, 4.0], "day": [1, 2]})
@@ -46,3 +49,14 @@ def test_complete_dataset_and_its_parts_are_read(tmp_path, parts):
 def test_summary_with_only_a_schema_is_ignored(tmp_path, parts):
     pq.write_metadata(pq.read_schema(parts[0]), tmp_path / "_metadata")
     assert read_rows(tmp_path) == EXPECTED_ROWS
+
+
+@pytest.mark.parametrize("parts", [["day"]], indirect=True)
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_partition_is_read_whatever_happens_to_the_others(tmp_path, monkeypatch, parts, is_removed):
+    if is_removed:
+        shutil.rmtree(parts[1].parent)
+    else:
+        shutil.copytree(parts[1].parent, tmp_path / "day=3")
+    monkeypatch.setattr(parquet_summaries, "_read_row_count", lambda path: pytest.fail(f"{path} was read"))
+    assert read_rows(parts[0].parent) == EXPECTED_ROWS[:1]

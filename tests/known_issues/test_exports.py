@@ -43,3 +43,13 @@ def test_stale_part_in_place_of_a_missing_one_is_refused(tmp_path):
     pq.write_metadata(table.schema, tmp_path / "_metadata", collector)
     with pytest.raises(InvalidInputError):
         read_rows(tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/parquet-summary-is-ignored.md")
+def test_stale_part_of_a_selected_partition_is_refused(tmp_path):
+    table, collector = pa.table(FEATURES | {"day": [1, 2]}), []
+    pq.write_to_dataset(table, tmp_path, ["day"])
+    pq.write_to_dataset(table, tmp_path, ["day"], metadata_collector=collector)
+    pq.write_metadata(pa.table(FEATURES).schema, tmp_path / "_metadata", collector)
+    with pytest.raises(InvalidInputError):
+        read_rows(tmp_path / "day=1")

@@ -149,7 +149,7 @@ def _list_files(paths: list[Path]) -> tuple[list[Path], list[Path]]:
                     f"{files[real_path]} and {file} are the same file, so its rows would count twice"
                 )
             files[real_path] = file
-        check_enclosing_directories(files.values())
+        check_enclosing_directories(files.values(), hidden_paths)
     except OSError as error:
         raise InvalidInputError(f"{error.filename}: cannot read the path: {error.strerror}") from error
     return list(files.values()), hidden_paths
