@@ -14,7 +14,6 @@ Model-run tests and reviews of the fixes in 0.4.0 left these. [bugs.md](bugs.md)
 | 128-bit integers inside a nested id column are saved as bytes. | Seen once; not with a Polars frame |
 | Adjacent texts `PAR1` can get a valid Parquet file refused as a concatenation. | Reported by a test |
 | A worker that starts on a read-only disk exits, so it serves none of its intact shares. It then counts as down. | Seen once |
-| `job create` may be refused because of an unconfirmed job with that name, which can then vanish. | Read |
 | `cluster up` waits for another worker's hung volume on the same host. | Seen once |
 | While full disks stall the validation in an open job, `upload` waits beyond its timeout. | Seen once |
 | The recount of a receipt's copies can hold the lock of all uploads for 5 s. | Read |

@@ -23,7 +23,7 @@ LAYERS = (
     {"circuits"},
     {"coding"},
     {"fields"},
-    {"errors"},
+    {"errors", "futures"},
 )
 LAYER_INDEXES = {package: index for index, packages in enumerate(LAYERS) for package in packages}
 PURE_MODULES = {

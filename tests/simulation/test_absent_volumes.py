@@ -166,3 +166,18 @@ def test_worker_does_not_report_without_a_record_that_it_lacked_the_resources_to
         cluster.advance_time(3)
         monkeypatch.undo()
         cluster.finish_job(job_id, "ab")
+
+
+def assert_finished_batch_outlasts_disks(state):
+    with start_recovery_cluster() as cluster:
+        cluster.call("admin", "seal_job", job_id := cluster.create_job(iteration_count=3))
+        cluster.run_until(lambda: cluster.database.get_range(f"data/{job_id}/result/000001/assign/"))
+        (expected,) = cluster.database.get_range(f"data/{job_id}/result/000001/assign/")
+        with interrupt_disks(cluster, state):
+            actual = cluster.database.entries.get(expected.key)
+        cluster.assert_result(job_id, "a")
+        assert actual == expected
+
+
+def test_finished_batch_outlasts_disks_that_cannot_recompute_it():
+    assert_finished_batch_outlasts_disks("unmounted")

@@ -5,6 +5,7 @@ from unittest import mock
 
 import pytest
 
+from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
 from coded_kmeans.coordinator.scheduling.worker_synchronizer import WorkerSynchronizer
 from coded_kmeans.errors import RefusedError, UnavailableError
 from coded_kmeans.worker.records import RecordStore
@@ -133,3 +134,44 @@ def test_unconfirmed_seal_pauses_a_job_that_nobody_has_read_since_a_recovery():
                 cluster.call("admin", "seal_job", job_id)
             assert cluster.get_status(job_id).state == "paused"
         cluster.assert_result(job_id, "a")
+
+
+def test_unconfirmed_seal_of_a_failed_job_that_nobody_has_read_since_a_recovery_blocks_no_list():
+    with start_recovery_cluster() as cluster:
+        job_id = cluster.create_job(cutoff=cluster.get_datetime(5), required_holders=["a", "b"])
+        cluster.advance_time(8)
+        cluster.restart_coordinators(cluster.empty_store)
+        cluster.create_job()
+        with cluster.stop_machines(cluster.workers[:4]):
+            with pytest.raises(UnavailableError):
+                cluster.call("admin", "seal_job", job_id, without=["b"])
+            assert [each.state for each in cluster.call("admin", "list_jobs")] == ["failed", "open"]
+        cluster.finish_job(job_id, "a", without=["b"])
+
+
+@pytest.mark.parametrize("method", ["cancel_job", "seal_job", "delete_job", None])
+def test_creation_depends_on_no_unconfirmed_change_of_another_job_with_its_name(method):
+    def create_named_job():
+        return cluster.create_job("", name="nightly", initial_centers="k-means++", cluster_count=2, feature_count=2)
+
+    def send_other_records(publisher, workers, records, versions):
+        versions = [each for each in versions if get_blocked_job_id() not in each.name]
+        send_records(publisher, workers, records, versions)
+        return True
+
+    def get_blocked_job_id():
+        job_ids.extend(each.key.removeprefix("job/") for each in cluster.database.get_range("job/") if not job_ids)
+        return job_ids[0] if job_ids else "none"
+
+    job_ids, send_records = [], RecordPublisher._send_records
+    with start_recovery_cluster() as cluster:
+        if method:
+            job_ids.append(cluster.create_job(name="nightly"))
+        with mock.patch.object(RecordPublisher, "_send_records", send_other_records):
+            with pytest.raises(UnavailableError):
+                cluster.call("admin", method, job_ids[0]) if method else create_named_job()
+            with pytest.raises(UnavailableError, match=f"latest change of job {job_ids[0]}"):
+                create_named_job()
+            cluster.restart_coordinators(cluster.empty_store)
+        expected = ["open"] if method in ("cancel_job", "seal_job") else []
+        assert [each.state for each in cluster.call("admin", "list_jobs")] == expected

@@ -15,12 +15,14 @@ from typing import Any
 import uvloop
 
 from coded_kmeans.api.config import ServiceConfig
+from coded_kmeans.errors import CodedKMeansError
 from coded_kmeans.net.diagnostics import describe_exception
 from coded_kmeans.net.interface import Network
 from coded_kmeans.net.resolver import resolve_host
 from coded_kmeans.service.monitoring import MonitoredService
 
 THREAD_COUNT = 8
+_EXPECTED_ERRORS = (CodedKMeansError, OSError)
 
 
 class ServiceEventLoop(uvloop.Loop):
@@ -77,4 +79,20 @@ def run_service(process_name: str, serve: Callable[[], Awaitable[None]]) -> None
             await task
 
     gc.freeze()  # Full collections, including those at exit, then skip the objects of imported modules.
-    uvloop.run(serve_until_signal(), loop_factory=ServiceEventLoop)
+    try:
+        uvloop.run(serve_until_signal(), loop_factory=ServiceEventLoop)
+    except _EXPECTED_ERRORS:
+        raise
+    except Exception as error:
+        _log_fatal_error(error)
+        raise SystemExit(1) from None
+
+
+def _log_fatal_error(error: Exception) -> None:
+    """The message of an unexpected exception could contain a secret value."""
+    if isinstance(error, ExceptionGroup):
+        for each in error.exceptions:
+            _log_fatal_error(each)
+    else:
+        message = error if isinstance(error, _EXPECTED_ERRORS) else "unexpected error"
+        logging.getLogger(__name__).critical("exiting: %s", message, exc_info=error)

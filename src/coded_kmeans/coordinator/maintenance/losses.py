@@ -12,7 +12,7 @@ from coded_kmeans.api.objects import is_validated_share_name, parse_object_name
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.state.catalog import TaskResult
 from coded_kmeans.coordinator.state.progress import JobProgress, LiveObject
-from coded_kmeans.coordinator.state.results import get_member_mask, list_objects_without_quorum
+from coded_kmeans.coordinator.state.results import get_member_mask, get_writable_mask, list_objects_without_quorum
 from coded_kmeans.mpc.runtime.messages import build_mask
 
 CONFIRMATION_TIMEOUT_SECONDS = 2.0
@@ -64,13 +64,16 @@ async def _synchronize_inventories(context: Context) -> int:
 def _list_unreachable_results(context: Context, progress: JobProgress, reporting_workers: int) -> list[TaskResult]:
     group, locations = progress.layout.group, context.registry.location_masks
     masks = [get_member_mask(context, index) & reporting_workers for index in range(context.cluster.group_count)]
+    can_recompute = [
+        (mask & get_writable_mask(context, index)).bit_count() >= group.quorum for index, mask in enumerate(masks)
+    ]
     names = {name for ready in progress.ready_tasks for name in ready.task.inputs}
     names.update(list_objects_without_quorum(context, progress.next_commit) if progress.next_commit else ())
     unreachable_names = {
         name
         for name in names & progress.live_objects.keys()
-        if (mask := masks[progress.live_objects[name].group_index]).bit_count() >= group.quorum
-        and (mask & locations.get(name, 0)).bit_count() < group.minimum_sender_count
+        if can_recompute[group_index := progress.live_objects[name].group_index]
+        and (masks[group_index] & locations.get(name, 0)).bit_count() < group.minimum_sender_count
     }
     return progress.list_unusable_results(unreachable_names)
 

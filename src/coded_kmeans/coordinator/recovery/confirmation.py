@@ -102,6 +102,15 @@ class Confirmation:
         if progress:
             await self._record_report(progress)
 
+    async def confirm_name_usage(self, name: str, new_job_id: str) -> None:
+        """Confirm the changes that decide whether another open job has `name`. A deleted job's name is unknown."""
+        view, publisher = self._context.view, self._publisher
+        await view.refresh()
+        job_ids = [job_id for job_id, each in view.jobs.items() if each.job.name == name]
+        for job_id in sorted({*job_ids, *view.tombstones} - {new_job_id}):
+            if publisher.count_copies(job_id, publisher.table.get_records(job_id)) < self._context.cluster.group.quorum:
+                await self.confirm_change(job_id)
+
     async def confirm_generation(self) -> None:
         """Raise UnavailableError unless Q workers of each group hold the generation and the placement."""
         publisher = self._publisher
@@ -209,8 +218,9 @@ class Confirmation:
             del self._reported_uploads[job_id]
         if not is_partitioned and not context.view.is_reconciled:
             return
-        for job_id in [key for key, each in context.view.jobs.items() if is_partitioned or each.job.ended_at is None]:
-            if not (progress := context.view.jobs.get(job_id)):
+        for job_id in list(context.view.jobs):
+            progress = context.view.jobs.get(job_id)
+            if not progress or (progress.job.state == "succeeded" and not is_partitioned):
                 continue
             if self._is_reported(progress.job):
                 self._record_uploads(progress)
