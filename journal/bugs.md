@@ -27,6 +27,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A deleted SQLite file split two coordinators](bugs/deleted-sqlite-file-splits-cluster.md) |
 | fixed | [A download deleted files that no download had written](bugs/download-deletes-foreign-files.md) |
 | fixed | [A download deleted the user's own `labels.parquet`](bugs/download-deletes-own-label-table.md) |
+| fixed | [A download deletes an output of `score` that is named `labels.parquet`](bugs/download-deletes-scores.md) |
 | fixed | [One broken link between responsive workers blocked repairs](bugs/expired-worker-blocks-repair.md) |
 | fixed | [One faulty worker could get a valid upload refused, also after the cutoff](bugs/faulty-worker-gets-upload-refused.md) |
 | fixed | [Replacing workers with full disks left an upload without spare copies](bugs/full-disks-are-replaced-before-repair.md) |
@@ -98,9 +99,12 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | given up | [A CSV record of only delimiters was skipped, so later labels shifted](bugs/record-of-delimiters-is-skipped.md) |
 | given up | [In a group of 3 S + 1 workers, a repair from the last D + 1 shares spread a wrong one](bugs/repair-from-last-shares-spreads-wrong-share.md) |
 | given up | [Lines of totals that 0.3.0 refused are read](bugs/totals-of-0-3-0-are-read.md) |
+| given up | [A Parquet part without an extension that is truncated to 0 bytes counts as empty](bugs/zero-byte-part-is-read-as-empty.md) |
 | partly fixed | [A compressed file that is truncated between frames is read](bugs/file-truncated-between-frames.md) |
+| partly fixed | [Stale parts of a Parquet dataset are read, and missing ones are not noticed](bugs/parquet-summary-is-ignored.md) |
 | partly fixed | [CSV summary lines that are no sums or means in most features are read](bugs/partial-summaries-are-read.md) |
 | partly fixed | [A few dense rows among sparse ones make the perturbation lose small clusters](bugs/perturbation-loses-sparse-clusters.md) |
+| partly fixed | [Subtotals of inner CSV sections were read among many zeros or nulls](bugs/sparse-subtotals-are-read.md) |
 | partly fixed | [Clusters whose centers the source withheld exchange their indexes](bugs/withheld-centers-exchange-indexes.md) |
 | fixed | [A cancelled job denied an upload that its retry included](bugs/cancelled-job-hides-complete-upload.md) |
 | fixed | [A cancelled verification went on and replaced a newer result](bugs/cancelled-verification-overwrites-result.md) |
@@ -133,6 +137,8 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [After the loss of a holder's key, `participate` accepted stale or withdrawn rows](bugs/lost-key-hides-stale-export.md) |
 | fixed | [Labelled subtotals of one feature among many were read as records](bugs/many-labelled-subtotals-are-read-as-records.md) |
 | fixed | [After a change of `compact_masks`, workers read stored masks in the wrong format](bugs/mask-setting-change-fails-checks.md) |
+| fixed | [Two open jobs could share a name after a loss of the store](bugs/name-depends-on-unconfirmed-job.md) |
+| fixed | [Nested ids that mix dates and times lose the time](bugs/nested-ids-lose-the-time.md) |
 | fixed | [An upload reported that nothing was saved, and was then saved](bugs/nothing-was-saved-is-false.md) |
 | fixed | [A partition directory whose name starts with `_` is skipped](bugs/null-partition-is-dropped.md) |
 | fixed | [A repeated CSV header of numeric names became a record](bugs/numeric-header-becomes-a-record.md) |
@@ -167,6 +173,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [The previous night's `labels.parquet` stayed if it was damaged or saved again](bugs/rewritten-label-table-stays.md) |
 | fixed | [A row that was appended while the last segments were sent was omitted](bugs/row-appended-during-transfer.md) |
 | fixed | [Masked values from a `RowSource` skip the bounds check and the scaling](bugs/row-source-ignores-masks.md) |
+| fixed | [`score` mixes the parts of two exports](bugs/score-mixes-two-exports.md) |
 | fixed | [`score` read `"25,000"` as 25.0](bugs/score-reads-outliers-as-small-amounts.md) |
 | fixed | [k-means++ depends on the holders' names if two sort keys collide](bugs/seeding-key-collision.md) |
 | fixed | [The search in short CSV sections read some subtotals, and refused imputed records](bugs/short-section-search-misjudges-rows.md) |
@@ -213,6 +220,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [The administrator's client keeps using a coordinator that it has revoked](bugs/administrator-uses-revoked-coordinator.md) |
 | fixed | [One memory error in a lockstep decoding could give T colluders a further share](bugs/decoded-share-becomes-wrong-factor.md) |
 | fixed | [The error of a failed Arrow stream quoted a value](bugs/failed-stream-quotes-value.md) |
+| fixed | [A service that an unexpected exception ended logged no cause, or its message](bugs/fatal-error-is-not-logged.md) |
 | fixed | [The administrator's first key cannot be revoked after its replacement](bugs/first-admin-key-not-revocable.md) |
 | fixed | [`fit-centers` splits along the direction of one outlier](bugs/fit-centers-axis-reveals-row.md) |
 | fixed | [`fit-centers` reveals outliers that come in pairs or small groups](bugs/fit-centers-reveals-outlier-pair.md) |
@@ -234,15 +242,18 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 
 | State | Bug |
 |---|---|
-| open | [A `RowSource` that is bound to a thread fails an upload](bugs/row-source-changes-threads.md) |
+| open | [An unanswered DNS query for one etcd host delays the start of the others](bugs/unanswered-lookup-delays-etcd-start.md) |
 | given up | [A worker that first connected during a batch could not replace a paused one](bugs/late-worker-cannot-join-attempt.md) |
 | given up | [A pause abandons a batch that omits a worker without masks](bugs/pause-abandons-batch-with-masks.md) |
+| given up | [A `RowSource` that is bound to a thread fails an upload](bugs/row-source-changes-threads.md) |
 | given up | [Workers with heartbeats but no peers can stall a batch](bugs/worker-without-peers-stalls-batch.md) |
 | given up | [With S workers down, one wrong copy paused a small group](bugs/wrong-copy-pauses-small-group.md) |
 | given up | [In a group of 4 with no worker down, one wrong share blocked a download or failed a job](bugs/wrong-share-blocks-group-of-four.md) |
 | partly fixed | [A coordinator that was paused inside a SQLite write blocked the others](bugs/paused-sqlite-writer-blocks-cluster.md) |
+| partly fixed | [Temporary read errors on more than S workers discard finished batches](bugs/read-errors-discard-batches.md) |
 | partly fixed | [Revoked spares block a reconciliation](bugs/revoked-spares-block-recovery.md) |
 | partly fixed | [Restarts in rotation stopped a job for as long as they lasted](bugs/rolling-restarts-stop-job.md) |
+| partly fixed | [An unconfirmed upload or withdrawal made a paused job's status time out](bugs/unconfirmed-upload-blocks-status.md) |
 | partly fixed | [Three unreliable fault tests might show bugs of the system](bugs/unreliable-fault-tests.md) |
 | partly fixed | [An upload that full disks could not validate blocked a closed job](bugs/upload-on-full-disks-blocks-closed-job.md) |
 | fixed | [Outputs of abandoned attempts filled the healthy disks](bugs/abandoned-outputs-fill-disks.md) |
@@ -303,8 +314,10 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A job stayed paused after a part of a divided update was lost](bugs/lost-update-part-stalls-job.md) |
 | fixed | [With mixed etcd builds, `cluster up` replaced a healthy member](bugs/mixed-etcd-builds-remove-healthy-member.md) |
 | fixed | [The estimates of nulls needed memory in the square of the features](bugs/null-estimates-are-quadratic.md) |
+| fixed | [A numpy string or boolean as an argument raises `TypeError`](bugs/numpy-string-arguments.md) |
 | fixed | [The totals of earlier passes filled the disks of an admitted job](bugs/obsolete-totals-fill-disks.md) |
 | fixed | [A worker exited at its open-file limit](bugs/open-file-limit-ends-worker.md) |
+| fixed | [`participate` notices a directory named `labels.parquet` only after the job](bugs/output-name-directory-is-noticed-late.md) |
 | fixed | [A job stopped while an overload kept expiring the leases](bugs/overload-expires-leases.md) |
 | fixed | [`participate` raised `KeyError` after a correction under another name](bugs/participate-key-error-after-correction.md) |
 | fixed | [`participate` raised a bare `OSError` if `stat` failed](bugs/participate-raises-os-error.md) |
@@ -337,6 +350,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [With more than S workers down at a cutoff, concurrent statuses timed out](bugs/statuses-queue-for-a-fence.md) |
 | fixed | [A stopped etcd member showed in neither `/health` nor the metrics](bugs/stopped-etcd-member-has-no-metric.md) |
 | fixed | [After failed checks, a worker with a hung or full disk stopped a task for ever](bugs/sweep-counts-unwritable-worker.md) |
+| fixed | [Unanswered DNS queries for a few hosts blocked every new connection](bugs/unanswered-lookups-block-connections.md) |
 | fixed | [An unclosed `Client` sometimes aborted at exit](bugs/unclosed-client-aborts-at-exit.md) |
 | fixed | [One undeletable file blocked the deletions after it](bugs/undeletable-file-blocks-deletions.md) |
 | fixed | [10,000 undeletable files blocked the deletion of others](bugs/undeletable-files-fill-request.md) |
@@ -355,6 +369,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 
 | State | Bug |
 |---|---|
+| open | [Memory grows with the pages of a Parquet file](bugs/large-pages-grow-memory.md) |
 | given up | [Repayments that equal the preceding purchases were refused as subtotals](bugs/card-repayment-is-refused.md) |
 | given up | [Memory grows with categorical ids](bugs/categorical-ids-grow-memory.md) |
 | given up | [A feature with only values such as `1` and `1.085` is refused](bugs/exchange-rate-is-refused.md) |
@@ -367,6 +382,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | partly fixed | [A last record of the merchant TOTAL is refused](bugs/last-merchant-total-is-refused.md) |
 | partly fixed | [After the loss of a key, `participate` refused every new upload name](bugs/lost-key-refuses-dated-names.md) |
 | partly fixed | [A single record that is imputed in every feature is refused as a summary line](bugs/single-imputed-record-is-refused.md) |
+| fixed | [`participate` gives up its result if one of several parts is absent for a while](bugs/absent-part-loses-the-result.md) |
 | fixed | [A quoted field that ended in a backslash turned permitted nulls into errors](bugs/backslash-and-null-are-refused.md) |
 | fixed | [A `Client` failed once the main thread had returned](bugs/client-fails-after-main-thread-returns.md) |
 | fixed | [After a restart, a job past its cutoff had no status while S + 1 workers were down](bugs/cutoff-hides-paused-status.md) |
@@ -392,8 +408,11 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A job that failed at its cutoff ended `participate` with status 3](bugs/outage-across-cutoff-gives-status-3.md) |
 | fixed | [The output directory's lock fails a writer of another user](bugs/output-lock-fails-other-user.md) |
 | fixed | [Ordinary pandas frames are refused with misleading messages](bugs/pandas-frames-are-refused.md) |
+| fixed | [`participate` does not retry while the workers' disks are full](bugs/participate-ends-on-full-disks.md) |
 | fixed | [A deleted job ended `participate` with status 2](bugs/participate-exits-2-after-job-deletion.md) |
 | fixed | [One read error made `participate` skip the job that had its rows](bugs/participate-skips-job-after-read-error.md) |
+| fixed | [A waiting `participate` fails after its holder has replaced the upload during an outage](bugs/participate-stores-again-for-any-reason.md) |
+| fixed | [A complete partition is refused because of other partitions of its dataset](bugs/partition-is-refused-for-other-partitions.md) |
 | fixed | [A last record with an id and null markers was refused as a footer](bugs/pending-record-is-refused.md) |
 | fixed | [An unrelated file makes an export look like a table](bugs/plain-directory-looks-like-a-table.md) |
 | fixed | [A rare merchant in one of hundreds of parts got the export refused](bugs/rare-merchant-in-many-parts.md) |

@@ -7,4 +7,4 @@ State: fixed. Harm: leak.
 - **Cause:** `run_service` left the exception to its caller.
 - **Fix:** It logs the type and the traceback of each inner exception, and the message of an expected one, and exits with status 1.
 - **Cost:** None.
-- **Test:** `tests/net/test_service_exit.py` failed before the fix, and passes.
+- **Test:** `tests/net/test_service_exit.py` failed before the fix, and passes. So does the reproduction on real processes.

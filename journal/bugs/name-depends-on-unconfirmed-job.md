@@ -7,4 +7,4 @@ State: fixed. Harm: wrong answer.
 - **Cause:** The check of the name read the store, and only the new job's records were confirmed.
 - **Fix:** Before and after a creation with a name, the other jobs of that name and all deletions must have their copies.
 - **Cost:** Such a creation waits for those copies.
-- **Test:** `tests/simulation/test_unconfirmed_reads.py::test_creation_depends_on_no_unconfirmed_change_of_another_job_with_its_name` failed before the fix, and passes.
+- **Test:** `tests/simulation/test_unconfirmed_reads.py::test_creation_depends_on_no_unconfirmed_change_of_another_job_with_its_name` failed before the fix, and passes. So does the reproduction on real processes.

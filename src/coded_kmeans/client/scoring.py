@@ -7,7 +7,6 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from coded_kmeans.client.sources.reader_thread import read_source_chunks
 from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sources.scanned_rows import create_transformer
 from coded_kmeans.lloyd.layout import WITHHELD
@@ -57,7 +56,7 @@ def _read_source_blocks(
     if hasattr(source, "read_blocks"):  # Importing TableSource would import pyarrow.
         yield from source.read_blocks(id_column, is_parallel=False)
     else:
-        for rows in read_source_chunks(source, BLOCK_VALUE_COUNT // parameters.feature_count):
+        for rows in source.read_chunks(BLOCK_VALUE_COUNT // parameters.feature_count):
             yield rows, None
 
 

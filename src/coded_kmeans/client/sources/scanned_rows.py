@@ -13,7 +13,6 @@ import xxhash
 from numpy.typing import NDArray
 
 from coded_kmeans.client.sources.chunking import rechunk_rows
-from coded_kmeans.client.sources.reader_thread import read_source_chunks
 from coded_kmeans.client.sources.row_multiset import HASH_WORD_COUNT, sum_row_hashes
 from coded_kmeans.client.sources.row_source import RowSource
 from coded_kmeans.client.sources.source_files import FileSources
@@ -178,7 +177,7 @@ def _quantize_source(
     source: RowSource, transformer: RowTransformer, parameters: JobParameters
 ) -> Iterator[tuple[NDArray[Any], NDArray[np.uint32]]]:
     row_index = 0
-    for rows in map(transformer.transform_rows, read_source_chunks(source, get_chunk_row_count(parameters))):
+    for rows in map(transformer.transform_rows, source.read_chunks(get_chunk_row_count(parameters))):
         yield rows, quantize_rows(rows, parameters, source.name, row_index).astype("<u4")
         row_index += len(rows)
 
