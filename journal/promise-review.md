@@ -187,3 +187,5 @@ Models that had not written these changes read them.
 | The removal of an earlier label table | The same assertion. Its first download now writes that table. |
 | The coordinators' certificates in a holder's status, which is no fault test | Slightly weaker: it accepts both coordinators. It had failed once under load, probably after a failover. |
 | `test_seal_after_the_cutoff_succeeds_only_if_the_job_starts` | The test was wrong. It failed once in CI, and in 1 of 3 runs whose exclusions ended 0.6 s late: a refusal after a repetition is rightly an unknown outcome. The replacement is as strict, because it then requires the refusal of a second seal. |
+| `test_damaged_report_is_neither_shown_nor_blocks_the_seal` | It required an unavailable status, although the coordinator now repairs the record. The replacement is stricter: it checks the repair, and then damages the record again. It fails without the checksum, and without the repair. |
+| The expected failure for sparse CSV sections | Its case became a test. The expected failure now has a shorter section. |

@@ -1,6 +1,8 @@
 """The parts of a Parquet dataset must have the row count that its `_metadata` declares."""
 
 import shutil
+from pathlib import Path
+from unittest import mock
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -8,6 +10,7 @@ import pytest
 
 from coded_kmeans import InvalidInputError
 from coded_kmeans.client.sources import parquet_summaries
+from coded_kmeans.client.sources.table_directories import check_enclosing_directories
 from tests.support.inputs import read_rows
 
 TABLE = pa.table({"x": [1.0, 2.0], "y": [3.0, 4.0], "day": [1, 2]})
@@ -60,3 +63,14 @@ def test_partition_is_read_whatever_happens_to_the_others(tmp_path, monkeypatch,
         shutil.copytree(parts[1].parent, tmp_path / "day=3")
     monkeypatch.setattr(parquet_summaries, "_read_row_count", lambda path: pytest.fail(f"{path} was read"))
     assert read_rows(parts[0].parent) == EXPECTED_ROWS[:1]
+
+
+def test_each_of_many_datasets_is_compared_only_with_its_own_inputs(tmp_path):
+    paths = [tmp_path / f"day-{index}" / "part.0.parquet" for index in range(20)]
+    for path in paths:
+        path.parent.mkdir()
+        pq.write_table(pa.table({"x": [1.0]}), path)
+        pq.read_metadata(path).write_metadata_file(path.with_name("_metadata"))
+    with mock.patch.object(Path, "is_relative_to", autospec=True, side_effect=Path.is_relative_to) as comparison:
+        check_enclosing_directories(paths)
+    assert comparison.call_count <= sum(len(path.resolve().parents) for path in paths)

@@ -140,3 +140,10 @@ def test_single_record_with_imputed_means_and_a_text_but_no_id_is_read(tmp_path)
     rows = np.random.default_rng(0).normal(4, 0.5, (6000, 10)).round(2)
     rows = np.insert(rows, 4000, rows.mean(axis=0), axis=0)
     assert count_rows(tmp_path, [format_rows(rows)], ",".join(["region", *"qrstuvwxyz"])) == 6001
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="journal/bugs/timestamps-look-like-sums.md")
+def test_timestamps_among_sentinels_are_read(tmp_path):
+    generator = np.random.default_rng(0)
+    rows = np.where(generator.random((4000, 3)) < 0.3, 1_767_225_600 + generator.integers(86400, size=(4000, 3)), -999)
+    assert count_rows(tmp_path, [format_rows(rows, "{}")], "id,x,y,z") == 4000

@@ -53,3 +53,12 @@ def test_stale_part_of_a_selected_partition_is_refused(tmp_path):
     pq.write_metadata(pa.table(FEATURES).schema, tmp_path / "_metadata", collector)
     with pytest.raises(InvalidInputError):
         read_rows(tmp_path / "day=1")
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="a pattern over an incomplete dataset gives this path")
+def test_only_partition_that_still_has_files_is_read(tmp_path):
+    collector = []
+    pq.write_to_dataset(pa.table(FEATURES | {"day": [1, 2]}), tmp_path, ["day"], metadata_collector=collector)
+    pq.write_metadata(pa.table(FEATURES).schema, tmp_path / "_metadata", collector)
+    next((tmp_path / "day=1").iterdir()).unlink()
+    assert len(read_rows(tmp_path / "day=2")) == 1

@@ -49,7 +49,11 @@ def check_enclosing_directories(paths: Iterable[Path], hidden_paths: Iterable[Pa
     `hidden_paths` are the skipped entries of the directories that have passed `check_directory`.
     """
     resolved_paths = [path.resolve() for path in paths if path.exists()]
-    for directory in dict.fromkeys(parent for path in resolved_paths for parent in path.parents):
+    paths_by_parent: dict[Path, set[Path]] = {}
+    for path in resolved_paths:
+        for parent in path.parents:
+            paths_by_parent.setdefault(parent, set()).add(path)
+    for directory in paths_by_parent:
         _check_table_root(directory)
     output_directories: dict[Path, None] = {}
     for path in resolved_paths:
@@ -63,7 +67,7 @@ def check_enclosing_directories(paths: Iterable[Path], hidden_paths: Iterable[Pa
     for directory in output_directories:
         _check_write_is_finished(directory, names := [entry.name for entry in directory.glob("*")])
         is_unchecked = "_metadata" in names and directory not in checked_datasets
-        if is_unchecked and _is_whole_dataset(directory, set(resolved_paths)):
+        if is_unchecked and _is_whole_dataset(directory, paths_by_parent[directory]):
             _check_parquet_dataset(directory)
 
 
