@@ -109,7 +109,7 @@ def test_closed_job_is_paused_while_an_acknowledgement_lacks_its_copies():
 
 
 @pytest.mark.parametrize("stopped_index", [0, 1])
-def test_each_coordinator_shows_the_uploads_before_an_unconfirmed_withdrawal(stopped_index):
+def test_each_coordinator_lists_the_uploads_before_an_unconfirmed_withdrawal(stopped_index):
     with start_recovery_cluster(coordinator_count=2) as cluster, contextlib.ExitStack() as stack:
         job_id = cluster.create_job("ab", cutoff=cluster.get_datetime(15))
         cluster.advance_time(1)
@@ -119,7 +119,7 @@ def test_each_coordinator_shows_the_uploads_before_an_unconfirmed_withdrawal(sto
         with cluster.stop_machines([*cluster.workers[:4], cluster.coordinators[stopped_index]]):
             stack.close()
             cluster.advance_time(10)
-            status = cluster.get_status(job_id)
+            (status,) = cluster.call("admin", "list_jobs")
             assert (status.state, [each.holder for each in status.uploads]) == ("paused", ["a", "b"])
         cluster.assert_result(job_id, "a")
 

@@ -25,7 +25,7 @@ from coded_kmeans.api.upload_requests import UploadReceipt
 from coded_kmeans.coordinator.context import Context
 from coded_kmeans.coordinator.handlers.upload_status import describe_job_condition, list_unfinished_uploads
 from coded_kmeans.coordinator.masks.inventory import describe_masks
-from coded_kmeans.coordinator.recovery.confirmation import Confirmation
+from coded_kmeans.coordinator.recovery.confirmation import Confirmation, EarlierUploads
 from coded_kmeans.coordinator.state import audit, lifecycle
 from coded_kmeans.coordinator.state.catalog import TaskResult, format_data_prefix
 from coded_kmeans.coordinator.state.job_names import select_current_job, select_job
@@ -49,13 +49,13 @@ class JobQueries:
         """Return None unless `request` is a JobQuery that `peer` may send."""
         match peer.role, request:
             case "holder" | "admin", GetJobStatus(job_id):
-                return self.describe_job(peer, await self.get_progress(job_id, allows_earlier_uploads=True))
+                return self.describe_job(peer, await self.get_progress(job_id, "if_closed"))
             case "holder" | "admin", FindJob() as query:
                 return await self._find_job(query)
             case "holder" | "admin", ListJobs(after):
                 return await self._list_jobs(peer, after)
             case "holder", LocateResult(job_id, iteration):
-                progress = await self.get_progress(job_id, allows_earlier_uploads=True)
+                progress = await self.get_progress(job_id, "if_closed")
                 location = self._locate_result(peer.name, progress, iteration)
                 await audit.record_download_request(self._context, peer.name, job_id, location.iteration)
                 return location
@@ -63,7 +63,7 @@ class JobQueries:
                 return await self._list_tasks(job_id)
         return None
 
-    async def get_progress(self, job_id: str, allows_earlier_uploads: bool = False) -> JobProgress:
+    async def get_progress(self, job_id: str, earlier_uploads: EarlierUploads = "never") -> JobProgress:
         """Return the job's latest state that would survive a loss of the metadata."""
         context = self._context
         try:
@@ -74,7 +74,7 @@ class JobQueries:
             if not unsealed or not self._find_pause_reason(unsealed.job):
                 raise
             progress = unsealed
-        return await self._confirmation.get_durable_progress(progress, allows_earlier_uploads)
+        return await self._confirmation.get_durable_progress(progress, earlier_uploads)
 
     async def _find_job(self, query: FindJob) -> JobSummary:
         job_id = query.reference
@@ -86,7 +86,7 @@ class JobQueries:
                 job_id = select_current_job(jobs, reference, query.action, self._context.get_time).job_id
             else:
                 job_id = select_job(jobs, reference, query.action).job_id
-        return self._summarize_job((await self.get_progress(job_id, allows_earlier_uploads=True)).job)
+        return self._summarize_job((await self.get_progress(job_id, "if_closed")).job)
 
     def _summarize_job(self, job: JobRecord) -> JobSummary:
         return JobSummary(
@@ -107,7 +107,7 @@ class JobQueries:
         for progress in sorted(jobs, key=_get_cursor):
             if await self._confirmation.is_creation_pending(progress.job):
                 continue
-            durable = await self._confirmation.get_durable_progress(progress, allows_earlier_uploads=True)
+            durable = await self._confirmation.get_durable_progress(progress, "always")
             page.append(self.describe_job(peer, durable))
             byte_count += len(msgspec.msgpack.encode(page[-1]))
             if byte_count >= PAGE_BYTES:

@@ -7,7 +7,7 @@ that 2 S + 1 of each group have stored: after the loss of S disks, any Q workers
 import asyncio
 import dataclasses
 from collections.abc import Callable
-from typing import TypeAlias
+from typing import Literal, TypeAlias
 
 from msgspec.structs import replace
 
@@ -32,6 +32,8 @@ from coded_kmeans.mpc.runtime.messages import build_mask
 COPY_TIMEOUT_SECONDS = 2.0
 COPY_POLL_SECONDS = 0.05
 
+EarlierUploads: TypeAlias = Literal["never", "if_closed", "always"]
+"""When a read may omit unconfirmed changes of the uploads. No holder can withdraw those of a closed job."""
 _Position: TypeAlias = tuple[int, int, bool, int]
 _Uploads: TypeAlias = tuple[tuple[Manifest, ...], tuple[Staging, ...]]
 
@@ -142,21 +144,20 @@ class Confirmation:
         if (progress := self._context.view.jobs.get(job_id)) and self._list_uncopied_stagings(progress):
             await self._wait_for_copies(job_id, lambda: min(self._count_attainable_copies(), self._context.read_quorum))
 
-    async def get_durable_progress(self, progress: JobProgress, allows_earlier_uploads: bool = False) -> JobProgress:
-        """Return the latest state of the job that a read may show. `progress` must be from a refreshed view.
-
-        A client must base no change of its uploads on a state with `allows_earlier_uploads`.
-        """
+    async def get_durable_progress(
+        self, progress: JobProgress, earlier_uploads: EarlierUploads = "never"
+    ) -> JobProgress:
+        """Return the latest state of the job that a read may show. `progress` must be from a refreshed view."""
         if self._list_uncopied_stagings(progress):
             await self.copy_complete_uploads(progress.job.job_id)
             progress = self._context.view.jobs.get(progress.job.job_id, progress)
-        progress = await self._select_durable_state(progress, allows_earlier_uploads)
+        progress = await self._select_durable_state(progress, earlier_uploads)
         if uncopied := self._list_uncopied_stagings(progress):
             stagings = (replace(each, state="storing") if each in uncopied else each for each in progress.stagings)
             return dataclasses.replace(progress, stagings=tuple(stagings))
         return progress
 
-    async def _select_durable_state(self, progress: JobProgress, allows_earlier_uploads: bool) -> JobProgress:
+    async def _select_durable_state(self, progress: JobProgress, earlier_uploads: EarlierUploads) -> JobProgress:
         context, job_id = self._context, progress.job.job_id
         if self._is_reported(progress.job):
             self._record_uploads(progress)
@@ -171,6 +172,7 @@ class Confirmation:
             if _get_position(job) >= _get_position(latest.job):
                 return latest
             has_same_uploads = _count_upload_changes(job) == _count_upload_changes(latest.job)
+            allows_earlier_uploads = earlier_uploads == "always" or (earlier_uploads == "if_closed" and job.is_closed)
             recorded = self._reported_uploads.get(job_id, {}) if allows_earlier_uploads else {}
             key = self._get_uploads_key(job)
             if has_same_uploads or key in recorded:
