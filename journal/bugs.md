@@ -104,6 +104,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | partly fixed | [Stale parts of a Parquet dataset are read, and missing ones are not noticed](bugs/parquet-summary-is-ignored.md) |
 | partly fixed | [CSV summary lines that are no sums or means in most features are read](bugs/partial-summaries-are-read.md) |
 | partly fixed | [A few dense rows among sparse ones make the perturbation lose small clusters](bugs/perturbation-loses-sparse-clusters.md) |
+| partly fixed | [`score` mixes the parts of two exports](bugs/score-mixes-two-exports.md) |
 | partly fixed | [Subtotals of inner CSV sections were read among many zeros or nulls](bugs/sparse-subtotals-are-read.md) |
 | partly fixed | [Clusters whose centers the source withheld exchange their indexes](bugs/withheld-centers-exchange-indexes.md) |
 | fixed | [A cancelled job denied an upload that its retry included](bugs/cancelled-job-hides-complete-upload.md) |
@@ -173,7 +174,6 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [The previous night's `labels.parquet` stayed if it was damaged or saved again](bugs/rewritten-label-table-stays.md) |
 | fixed | [A row that was appended while the last segments were sent was omitted](bugs/row-appended-during-transfer.md) |
 | fixed | [Masked values from a `RowSource` skip the bounds check and the scaling](bugs/row-source-ignores-masks.md) |
-| fixed | [`score` mixes the parts of two exports](bugs/score-mixes-two-exports.md) |
 | fixed | [`score` read `"25,000"` as 25.0](bugs/score-reads-outliers-as-small-amounts.md) |
 | fixed | [k-means++ depends on the holders' names if two sort keys collide](bugs/seeding-key-collision.md) |
 | fixed | [The search in short CSV sections read some subtotals, and refused imputed records](bugs/short-section-search-misjudges-rows.md) |
@@ -249,6 +249,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | given up | [Workers with heartbeats but no peers can stall a batch](bugs/worker-without-peers-stalls-batch.md) |
 | given up | [With S workers down, one wrong copy paused a small group](bugs/wrong-copy-pauses-small-group.md) |
 | given up | [In a group of 4 with no worker down, one wrong share blocked a download or failed a job](bugs/wrong-share-blocks-group-of-four.md) |
+| partly fixed | [Listing many datasets with `_metadata` took quadratic time](bugs/dataset-check-is-quadratic.md) |
 | partly fixed | [A coordinator that was paused inside a SQLite write blocked the others](bugs/paused-sqlite-writer-blocks-cluster.md) |
 | partly fixed | [Temporary read errors on more than S workers discard finished batches](bugs/read-errors-discard-batches.md) |
 | partly fixed | [Revoked spares block a reconciliation](bugs/revoked-spares-block-recovery.md) |
@@ -370,6 +371,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | State | Bug |
 |---|---|
 | open | [Memory grows with the pages of a Parquet file](bugs/large-pages-grow-memory.md) |
+| open | [Large, nearly constant features among sentinels are refused as sums](bugs/timestamps-look-like-sums.md) |
 | given up | [Repayments that equal the preceding purchases were refused as subtotals](bugs/card-repayment-is-refused.md) |
 | given up | [Memory grows with categorical ids](bugs/categorical-ids-grow-memory.md) |
 | given up | [A feature with only values such as `1` and `1.085` is refused](bugs/exchange-rate-is-refused.md) |
@@ -377,12 +379,14 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | given up | [Consecutive ids in a pandas index are no id column of a Parquet file](bugs/range-index-ids-are-refused.md) |
 | given up | [Small CSV uploads are refused as having totals](bugs/small-uploads-look-like-totals.md) |
 | given up | [After an upgrade on full disks, no record can be stored](bugs/upgrade-on-full-disks.md) |
+| partly fixed | [`participate` gives up its result if one of several parts is absent for a while](bugs/absent-part-loses-the-result.md) |
 | partly fixed | [Records of correlated features were refused as medians or extremes](bugs/correlated-records-look-like-statistics.md) |
 | partly fixed | [Drifting prices were refused as the means of other rows](bugs/drifting-prices-look-like-means.md) |
 | partly fixed | [A last record of the merchant TOTAL is refused](bugs/last-merchant-total-is-refused.md) |
 | partly fixed | [After the loss of a key, `participate` refused every new upload name](bugs/lost-key-refuses-dated-names.md) |
+| partly fixed | [A waiting `participate` fails after its holder has replaced the upload during an outage](bugs/participate-stores-again-for-any-reason.md) |
+| partly fixed | [A complete partition is refused because of other partitions of its dataset](bugs/partition-is-refused-for-other-partitions.md) |
 | partly fixed | [A single record that is imputed in every feature is refused as a summary line](bugs/single-imputed-record-is-refused.md) |
-| fixed | [`participate` gives up its result if one of several parts is absent for a while](bugs/absent-part-loses-the-result.md) |
 | fixed | [A quoted field that ended in a backslash turned permitted nulls into errors](bugs/backslash-and-null-are-refused.md) |
 | fixed | [A `Client` failed once the main thread had returned](bugs/client-fails-after-main-thread-returns.md) |
 | fixed | [After a restart, a job past its cutoff had no status while S + 1 workers were down](bugs/cutoff-hides-paused-status.md) |
@@ -403,6 +407,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [An export with imputed means was refused as having totals](bugs/mean-imputation-is-refused.md) |
 | fixed | [A record with the mean of an upload of sorted parts was refused](bugs/mean-of-sorted-parts-is-refused.md) |
 | fixed | [One merchant named `TOTAL` got an export refused](bugs/merchant-name-looks-like-totals.md) |
+| fixed | [A new export during a wait for free disks gave `participate` status 2](bugs/new-export-ends-wait-for-disks.md) |
 | fixed | [Records of dependent features with nulls were refused as summary lines](bugs/nulls-hide-dependent-features.md) |
 | fixed | [Drifting records with optional ids were refused as means](bugs/optional-ids-look-like-headings.md) |
 | fixed | [A job that failed at its cutoff ended `participate` with status 3](bugs/outage-across-cutoff-gives-status-3.md) |
@@ -411,11 +416,10 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [`participate` does not retry while the workers' disks are full](bugs/participate-ends-on-full-disks.md) |
 | fixed | [A deleted job ended `participate` with status 2](bugs/participate-exits-2-after-job-deletion.md) |
 | fixed | [One read error made `participate` skip the job that had its rows](bugs/participate-skips-job-after-read-error.md) |
-| fixed | [A waiting `participate` fails after its holder has replaced the upload during an outage](bugs/participate-stores-again-for-any-reason.md) |
-| fixed | [A complete partition is refused because of other partitions of its dataset](bugs/partition-is-refused-for-other-partitions.md) |
 | fixed | [A last record with an id and null markers was refused as a footer](bugs/pending-record-is-refused.md) |
 | fixed | [An unrelated file makes an export look like a table](bugs/plain-directory-looks-like-a-table.md) |
 | fixed | [A rare merchant in one of hundreds of parts got the export refused](bugs/rare-merchant-in-many-parts.md) |
+| fixed | [`score` failed on unchanged files whose inodes were renumbered](bugs/renumbered-inodes-fail-score.md) |
 | fixed | [Four files of one row were refused as having a total](bugs/repeated-record-looks-like-total.md) |
 | fixed | [A replacement job refused rows that were uploaded again after their withdrawal](bugs/repeated-rows-count-as-withdrawn.md) |
 | fixed | [`replace-worker` suggested deletions, or refused, for a passing reason](bugs/replacement-advice-after-restart.md) |

@@ -1,6 +1,6 @@
 # A complete partition is refused because of other partitions of its dataset
 
-State: fixed. Harm: false refusal.
+State: partly fixed. Harm: false refusal.
 
 - **Found by:** an independent, model-run test of the [check of `_metadata`](parquet-summary-is-ignored.md). No release had this bug.
 - **Symptom:** After another partition was added or removed, `upload` refused `lake/day=3`, and `participate` saved no result. One partition of 730
@@ -10,3 +10,4 @@ State: fixed. Harm: false refusal.
 - **Cost:** A stale or missing part of a selected partition is not noticed.
 - **Test:** `tests/client/test_parquet_summaries.py::test_partition_is_read_whatever_happens_to_the_others` failed before the fix and passes with it.
   The reproduction scripts pass: one partition of 365 takes 1.7 s and 154 MiB.
+  A list of partitions is still refused once all others are deleted, also in the verification. `tests/known_issues/test_changing_exports.py` has an expected failure.

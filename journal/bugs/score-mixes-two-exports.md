@@ -1,6 +1,6 @@
 # `score` mixes the parts of two exports
 
-State: fixed. Harm: wrong answer.
+State: partly fixed. Harm: wrong answer.
 
 - **Found by:** an independent, model-run test of the holder's client.
 - **Symptom:** An export was republished by renaming a symbolic link while `score` ran. 499,987 of 2 million accounts had no score, with status 0.
@@ -11,3 +11,4 @@ State: fixed. Harm: wrong answer.
 - **Cost:** One more listing. A file that is only touched meanwhile also fails the command.
 - **Test:** `tests/client/test_result.py::test_export_that_is_republished_during_scoring_is_not_mixed` failed before the fix and passes with it. The
   reproduction script and its control pass.
+  A republication while the parts are being opened still gives status 2. `tests/known_issues/test_changing_exports.py` has an expected failure.

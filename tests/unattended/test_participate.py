@@ -615,9 +615,8 @@ def test_part_that_is_absent_for_a_while_after_the_upload_loses_no_result(cluste
     (directory := tmp_path / "export").mkdir()
     for index, rows in enumerate(np.array_split(ROWS["a"], 2)):
         np.save(directory / f"{index}.npy", rows)
-    with pytest.raises(CodedKMeansError, match=r"1\.npy has vanished.*a repetition is safe") as raised:
+    with pytest.raises(InvalidInputError):  # An automatic restart could upload the other part to the next job.
         participate(cluster, "absent-part", directory, on_receipt=remove_part)
-    assert raised.type is CodedKMeansError
     with ThreadPoolExecutor() as executor:
         future = executor.submit(participate, cluster, "absent-part", directory)
         wait_until(lambda: future.done() or "waiting for the next job" in caplog.text)
@@ -656,3 +655,16 @@ def test_upload_is_repeated_after_a_refusal_for_full_disks(cluster, monkeypatch)
     job_id = cluster.create_job(holders="b", name="full-disks")
     monkeypatch.setattr("coded_kmeans.client.transfer.upload.Uploader.store_rows", refuse_once)
     assert_result(participate_and_seal(cluster, job_id), job_id, ROWS["a"])
+
+
+def test_export_that_is_rewritten_during_a_wait_for_disks_is_no_input_error(cluster, tmp_path, monkeypatch):
+    async def refuse_once(*_):
+        monkeypatch.undo()
+        np.save(path, ROWS["a"][1:])
+        raise RefusedError("each worker of group 0 needs 24 MiB of free disk, which workers [0, 1] lack")
+
+    np.save(path := tmp_path / "rows.npy", ROWS["a"])
+    job_id = cluster.create_job(holders="b", name="rewritten-export")
+    monkeypatch.setattr("coded_kmeans.client.transfer.upload.Uploader.store_rows", refuse_once)
+    with pytest.raises(RefusedError, match="free disk"):
+        participate(cluster, job_id, path)

@@ -107,12 +107,9 @@ class Participation:
                         logger.warning("%s; trying again", error)
                     await asyncio.sleep(next(delays))
         except InvalidInputError as error:
-            cause = str(error)
             if self._is_input_at_fault(error):
-                if (path := await asyncio.to_thread(self._find_missing_file)) is None:
-                    raise
-                cause = f"{path} has vanished since the upload: {error}"
-            raise CodedKMeansError(f"failed while {self._activity}: {cause}; a repetition is safe") from error
+                raise
+            raise CodedKMeansError(f"failed while {self._activity}: {error}; a repetition is safe") from error
         except TimeoutError:
             if not timeout.expired():
                 raise
@@ -134,12 +131,6 @@ class Participation:
         if isinstance(error, EmptySourceError) or isinstance(cause := _find_system_error(error), PATH_ERRORS):
             return not self._scans
         return cause is None
-
-    def _find_missing_file(self) -> Path | None:
-        """Return a file of the saved upload that no longer exists."""
-        if self._receipt and self._upload and isinstance(sources := self._upload.rows.sources, FileSources):
-            return next((path for path in sources.files if not os.path.exists(path)), None)
-        return None
 
     async def _run_remaining_steps(self) -> Result:
         if self._job_id is None:
@@ -375,6 +366,9 @@ class Participation:
                 raise
             status = await self.client.get_status(upload.request.job_id)
             if status.state == "open" and isinstance(error, RefusedError) and FULL_DISKS_CAUSE in str(error):
+                sources = upload.rows.sources
+                if isinstance(sources, FileSources) and await asyncio.to_thread(sources.has_changed_files):
+                    raise  # Only a new command reads the new export.
                 raise UnavailableError(str(error)) from error
             uploads = await self.client.list_uploads(status.job_id)
             if status.state == "open" or await self._find_equal_upload(status.job_id, uploads):

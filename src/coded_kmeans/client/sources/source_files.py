@@ -110,8 +110,9 @@ class FileSources(list[RowSource]):
         self.check_hidden_paths()
 
     def has_rewritten_files(self) -> bool:
-        """Return whether a file has another inode or modification time. Its rows may be the same."""
-        return list(map(_read_file_version, self.files)) != self._file_versions
+        """Return whether a file was modified or replaced. Its rows may be the same."""
+        versions = map(_read_file_version, self.files)
+        return any(new.isdisjoint(old) for new, old in zip(versions, self._file_versions, strict=True))
 
     def has_changed_files(self) -> bool:
         """Return whether a file was added, removed or rewritten, or the paths can no longer be listed."""
@@ -128,9 +129,10 @@ def check_files_are_unchanged(sources: Sequence[RowSource]) -> None:
         raise CodedKMeansError("the input files changed while they were being read; repeat after the export has ended")
 
 
-def _read_file_version(path: Path) -> tuple[int, int] | None:
+def _read_file_version(path: Path) -> set[tuple[int, int] | None]:
+    """An unchanged file keeps one of the elements: FUSE may renumber its inode, and a new link changes its ctime."""
     status = read_file_status(path)
-    return (status.st_ino, status.st_mtime_ns) if status else None
+    return {(status.st_ino, status.st_mtime_ns), (status.st_ctime_ns, status.st_mtime_ns)} if status else {None}
 
 
 def _read_file_size(path: Path) -> int | None:

@@ -1,0 +1,78 @@
+"""Exports and uploads that change while a command uses them."""
+
+import shutil
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from coded_kmeans import AsyncClient, CodedKMeansError, InvalidInputError, RefusedError
+from coded_kmeans.api.upload_requests import LOST_SHARES_REASON
+from coded_kmeans.client.sources import source_files
+from tests.coordinator.support import ROWS, start_cluster
+from tests.support.inputs import read_rows
+from tests.unattended.test_participate import participate
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with start_cluster() as cluster:
+        yield cluster
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/absent-part-loses-the-result.md")
+def test_part_that_vanishes_after_the_upload_is_no_input_error(cluster, tmp_path):
+    def remove_part(_):
+        (tmp_path / "1.npy").unlink()
+        cluster.admin.seal_job(job_id)
+
+    job_id = cluster.create_job(holders="b")
+    for index, rows in enumerate(np.array_split(ROWS["a"], 2)):
+        np.save(tmp_path / f"{index}.npy", rows)
+    with pytest.raises(CodedKMeansError) as raised:
+        participate(cluster, job_id, tmp_path, allow_unchanged=True, on_receipt=remove_part)
+    assert raised.type is CodedKMeansError
+
+
+@pytest.mark.xfail(strict=True, raises=RefusedError, reason="journal/bugs/participate-stores-again-for-any-reason.md")
+def test_loss_of_another_holder_ends_no_participation_whose_upload_was_replaced(cluster, monkeypatch):
+    async def get_status_with_reason(client, job_id):
+        reason = f"{LOST_SHARES_REASON}: an upload of holder b"
+        return msgspec.structs.replace(await get_status(client, job_id), reason=reason)
+
+    def replace_upload(status):
+        if status.state == "open":
+            holder.withdraw_upload(job_id, "rows")
+            holder.upload(job_id, ROWS["a"], name="rows")
+            cluster.admin.seal_job(job_id)
+
+    job_id, holder, get_status = cluster.create_job(holders="b"), cluster.clients["a"], AsyncClient.get_status
+    monkeypatch.setattr(AsyncClient, "get_status", get_status_with_reason)
+    assert participate(cluster, job_id, name="rows", allow_unchanged=True, on_status=replace_upload).job_id == job_id
+
+
+@pytest.mark.xfail(
+    strict=True, raises=InvalidInputError, reason="journal/bugs/partition-is-refused-for-other-partitions.md"
+)
+def test_partitions_stay_readable_when_the_only_other_one_is_deleted(tmp_path):
+    table, collector = pa.table({"x": [1.0, 2.0, 4.0], "y": [3.0, 4.0, 5.0], "day": [1, 2, 3]}), []
+    pq.write_to_dataset(table, tmp_path, ["day"], metadata_collector=collector)
+    pq.write_metadata(table.drop_columns("day").schema, tmp_path / "_metadata", collector)
+    shutil.rmtree(tmp_path / "day=1")
+    assert len(read_rows([tmp_path / "day=2", tmp_path / "day=3"])) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/score-mixes-two-exports.md")
+def test_part_that_is_renamed_after_the_listing_is_no_input_error(tmp_path, monkeypatch):
+    def open_renamed_source(path, *arguments):
+        path.rename(path.with_stem("renamed"))
+        return open_source(path, *arguments)
+
+    np.save(tmp_path / "rows.npy", ROWS["a"])
+    open_source = source_files.open_source
+    monkeypatch.setattr(source_files, "open_source", open_renamed_source)
+    with pytest.raises(CodedKMeansError) as raised:
+        read_rows(tmp_path)
+    assert raised.type is CodedKMeansError
