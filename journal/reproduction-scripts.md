@@ -35,7 +35,7 @@ Later fixes are not covered by the table. On 8a2b1d4, all cases of sections 1, 2
 A second run of it and its control shared four cores, and exceeded a timeout of 1,200 s.
 On the earlier 198affe, 109 cases passed at their first run, `large_seal_closes_worker_links` passed in 1,235 s, and no control ran.
 
-## On the final source
+## On 96aa9c3
 
 On 96aa9c3, 114 of the 117 cases passed, with the adapted copies. They ran beside the 300-worker job. No control was repeated on that commit.
 
@@ -49,6 +49,8 @@ On 96aa9c3, 114 of the 117 cases passed, with the adapted copies. They ran besid
 
 An independently written checker found no violation in 9 histories on that commit, with 40,673 requests, 267 faults and 3,336 results.
 All 8 real upgrades from the three earlier releases passed.
+
+The two stopped cases passed on the later 0225f37. Neither the whole set nor the 300-worker job was repeated after 96aa9c3.
 
 ## Leads
 

@@ -1,14 +1,18 @@
 """Responses show no state of an unfinished upload or of a job that a loss of the store could undo."""
 
+import asyncio
 import contextlib
 from unittest import mock
 
 import pytest
 
+from coded_kmeans import JobSpec
+from coded_kmeans.coordinator.handlers import creation
 from coded_kmeans.coordinator.recovery.record_copies import RecordPublisher
 from coded_kmeans.coordinator.scheduling.worker_synchronizer import WorkerSynchronizer
 from coded_kmeans.errors import RefusedError, UnavailableError
 from coded_kmeans.worker.records import RecordStore
+from tests.cli.support import INITIAL_CENTERS
 from tests.simulation.recovery import start_recovery_cluster
 from tests.simulation.test_validating_uploads import delay_validation
 
@@ -175,3 +179,28 @@ def test_creation_depends_on_no_unconfirmed_change_of_another_job_with_its_name(
             cluster.restart_coordinators(cluster.empty_store)
         expected = ["open"] if method in ("cancel_job", "seal_job") else []
         assert [each.state for each in cluster.call("admin", "list_jobs")] == expected
+
+
+def test_job_is_not_inserted_after_an_unconfirmed_cancellation_during_its_planning(monkeypatch):
+    async def build_record_slowly(*arguments):
+        record = await build_record(*arguments)
+        planned_records.append(record)
+        await asyncio.sleep(2)
+        return record
+
+    planned_records, build_record = [], creation._build_record
+    job = JobSpec.create(
+        name="nightly", initial_centers=INITIAL_CENTERS, lower_bounds=0, upper_bounds=255, iteration_count=1
+    )
+    with start_recovery_cluster() as cluster:
+        job_id = cluster.create_job(name="nightly")
+        monkeypatch.setattr(creation, "_build_record", build_record_slowly)
+        request = cluster.start_call("admin", "create_job", job)
+        cluster.run_until(lambda: planned_records)
+        with cluster.stop_machines(cluster.workers):
+            with pytest.raises(UnavailableError):
+                cluster.call("admin", "cancel_job", job_id)
+            cluster.run_until(request.done)
+            assert isinstance(request.exception(), UnavailableError)
+            assert cluster.read_job(job_id).state == "cancelled"
+            assert len(cluster.database.get_range("job/")) == 1

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+from collections.abc import Awaitable, Callable
+from typing import TypeAlias
 
 from coded_kmeans.api.messages import Revision
 from coded_kmeans.api.objects import format_uploaded_name
@@ -32,14 +34,21 @@ from coded_kmeans.net.peer_certificates import compute_identity_revocation_id
 from coded_kmeans.planning.sizing import choose_batch_block_limit, choose_segment_block_count, count_disk_bytes
 from coded_kmeans.planning.start_memory import check_start_memory
 
+NameConfirmation: TypeAlias = Callable[[str, str], Awaitable[None]]
+"""As `Confirmation.confirm_name_usage`."""
 
-async def create_job(context: Context, creator: Identity, request: CreateJob) -> None:
+
+async def create_job(
+    context: Context, creator: Identity, request: CreateJob, confirm_name: NameConfirmation | None = None
+) -> None:
     """A refusal writes a tombstone. It releases the initial centers, and keeps a delayed request from succeeding."""
     catalog, key, tombstone_key = context.catalog, JOB_PREFIX + request.job_id, TOMBSTONE_PREFIX + request.job_id
     if await catalog.store.get(key):
         return
     try:
-        await insert_job(context, creator, await _build_record(context, creator, request), request.revision)
+        await insert_job(
+            context, creator, await _build_record(context, creator, request), request.revision, confirm_name
+        )
     except StaleRequestError:
         raise
     except (InvalidInputError, RefusedError):
@@ -128,14 +137,23 @@ async def _find_open_job_id(context: Context, name: str) -> str | None:
     return None
 
 
-async def _check_name(context: Context, job_id: str, name: str | None) -> None:
+async def _check_name(
+    context: Context, job_id: str, name: str | None, confirm_name: NameConfirmation | None = None
+) -> None:
     """Refuse to create `job_id` if another open job has `name`."""
-    if name and (other_id := await _find_open_job_id(context, name)) not in (None, job_id):
+    other_id = await _find_open_job_id(context, name) if name else None
+    if name and confirm_name:
+        await confirm_name(name, job_id)
+    if other_id not in (None, job_id):
         raise RefusedError(f"job {other_id} is open and has the name {name!r}; seal or cancel it, or use another name")
 
 
 async def insert_job(
-    context: Context, creator: Identity, job: JobRecord, request_revision: Revision | None = None
+    context: Context,
+    creator: Identity,
+    job: JobRecord,
+    request_revision: Revision | None = None,
+    confirm_name: NameConfirmation | None = None,
 ) -> None:
     """Write a new job, unless its id exists or has existed, or its name is in use."""
     catalog, key, tombstone_key = context.catalog, JOB_PREFIX + job.job_id, TOMBSTONE_PREFIX + job.job_id
@@ -145,7 +163,7 @@ async def insert_job(
     while True:
         fence = await read_request_fence(context, format_name_fence_key(job.name or ""), request_revision)
         _, revision = await catalog.read(CREATION_KEY, float)
-        await _check_name(context, job.job_id, job.name)
+        await _check_name(context, job.job_id, job.name, confirm_name)
         conditions = {key: 0, tombstone_key: 0} | ({CREATION_KEY: revision} if job.name else {})
         entry = create_entry(context, creator, "create", job.job_id, **details)
         if fence.is_stale and await catalog.store.get(key):

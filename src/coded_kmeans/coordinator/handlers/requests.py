@@ -133,9 +133,6 @@ class RequestHandler:
                 pass
             case ChangeJob(job_id, "delete"), _:
                 await self._confirmation.confirm_change(job_id)
-            case CreateJob(job_id, name=str(name)), _:
-                await self._confirm_job_change(job_id)
-                await self._confirmation.confirm_name_usage(name, job_id)  # A concurrent change may have freed it.
             case CreateJob(job_id) | WithdrawUpload(job_id) | ChangeJob(job_id) | ExtendJob(job_id), _:
                 await self._confirm_job_change(job_id)
             case ReplaceWorker(), _:
@@ -186,7 +183,7 @@ class RequestHandler:
             case "admin", CreateJob(job_id) as creation:
                 if creation.name:
                     await self._confirmation.confirm_name_usage(creation.name, job_id)
-                await create_job(context, peer, creation)
+                await create_job(context, peer, creation, self._confirmation.confirm_name_usage)
                 return self._jobs.describe_job(peer, await self._jobs.get_progress(job_id))
             case "admin", ChangeJob(job_id, "delete", revision=revision):
                 await lifecycle.delete_job(context, job_id, actor=peer, request_revision=revision)
