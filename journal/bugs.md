@@ -384,8 +384,10 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | partly fixed | [Drifting prices were refused as the means of other rows](bugs/drifting-prices-look-like-means.md) |
 | partly fixed | [A last record of the merchant TOTAL is refused](bugs/last-merchant-total-is-refused.md) |
 | partly fixed | [After the loss of a key, `participate` refused every new upload name](bugs/lost-key-refuses-dated-names.md) |
+| partly fixed | [A new export during a wait for free disks gave `participate` status 2](bugs/new-export-ends-wait-for-disks.md) |
 | partly fixed | [A waiting `participate` fails after its holder has replaced the upload during an outage](bugs/participate-stores-again-for-any-reason.md) |
 | partly fixed | [A complete partition is refused because of other partitions of its dataset](bugs/partition-is-refused-for-other-partitions.md) |
+| partly fixed | [`score` failed on unchanged files whose inodes were renumbered](bugs/renumbered-inodes-fail-score.md) |
 | partly fixed | [A single record that is imputed in every feature is refused as a summary line](bugs/single-imputed-record-is-refused.md) |
 | fixed | [A quoted field that ended in a backslash turned permitted nulls into errors](bugs/backslash-and-null-are-refused.md) |
 | fixed | [A `Client` failed once the main thread had returned](bugs/client-fails-after-main-thread-returns.md) |
@@ -407,7 +409,6 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [An export with imputed means was refused as having totals](bugs/mean-imputation-is-refused.md) |
 | fixed | [A record with the mean of an upload of sorted parts was refused](bugs/mean-of-sorted-parts-is-refused.md) |
 | fixed | [One merchant named `TOTAL` got an export refused](bugs/merchant-name-looks-like-totals.md) |
-| fixed | [A new export during a wait for free disks gave `participate` status 2](bugs/new-export-ends-wait-for-disks.md) |
 | fixed | [Records of dependent features with nulls were refused as summary lines](bugs/nulls-hide-dependent-features.md) |
 | fixed | [Drifting records with optional ids were refused as means](bugs/optional-ids-look-like-headings.md) |
 | fixed | [A job that failed at its cutoff ended `participate` with status 3](bugs/outage-across-cutoff-gives-status-3.md) |
@@ -419,7 +420,6 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A last record with an id and null markers was refused as a footer](bugs/pending-record-is-refused.md) |
 | fixed | [An unrelated file makes an export look like a table](bugs/plain-directory-looks-like-a-table.md) |
 | fixed | [A rare merchant in one of hundreds of parts got the export refused](bugs/rare-merchant-in-many-parts.md) |
-| fixed | [`score` failed on unchanged files whose inodes were renumbered](bugs/renumbered-inodes-fail-score.md) |
 | fixed | [Four files of one row were refused as having a total](bugs/repeated-record-looks-like-total.md) |
 | fixed | [A replacement job refused rows that were uploaded again after their withdrawal](bugs/repeated-rows-count-as-withdrawn.md) |
 | fixed | [`replace-worker` suggested deletions, or refused, for a passing reason](bugs/replacement-advice-after-restart.md) |

@@ -1,6 +1,6 @@
 # A new export during a wait for free disks gave `participate` status 2
 
-State: fixed. Harm: false refusal.
+State: partly fixed. Harm: false refusal.
 
 - **Found by:** an independent, model-run test of this release's client fixes.
 - **Symptom:** The unit would not restart. This was a regression within this release.
@@ -8,3 +8,4 @@ State: fixed. Harm: false refusal.
 - **Fix:** If the files have changed, the refusal for full disks ends the command with status 1.
 - **Cost:** One listing per retry.
 - **Test:** `tests/unattended/test_participate.py::test_export_that_is_rewritten_during_a_wait_for_disks_is_no_input_error` failed before the fix, and passes.
+  An export during the last retry interval still gives status 2. `tests/known_issues/test_changing_exports.py` has an expected failure.

@@ -1,6 +1,7 @@
 """Exports and uploads that change while a command uses them."""
 
 import shutil
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -11,6 +12,7 @@ import pytest
 from coded_kmeans import AsyncClient, CodedKMeansError, InvalidInputError, RefusedError
 from coded_kmeans.api.upload_requests import LOST_SHARES_REASON
 from coded_kmeans.client.sources import source_files
+from coded_kmeans.client.transfer.upload import Uploader
 from tests.coordinator.support import ROWS, start_cluster
 from tests.support.inputs import read_rows
 from tests.unattended.test_participate import participate
@@ -76,3 +78,29 @@ def test_part_that_is_renamed_after_the_listing_is_no_input_error(tmp_path, monk
     with pytest.raises(CodedKMeansError) as raised:
         read_rows(tmp_path)
     assert raised.type is CodedKMeansError
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="journal/bugs/new-export-ends-wait-for-disks.md")
+def test_export_that_is_rewritten_just_before_the_disks_are_freed_is_no_input_error(cluster, tmp_path, monkeypatch):
+    async def refuse_once(*_):
+        monkeypatch.setattr(Uploader, "store_rows", store_rewritten_rows)
+        raise RefusedError("each worker of group 0 needs 24 MiB of free disk, which workers [0, 1] lack")
+
+    async def store_rewritten_rows(*arguments):
+        np.save(path, ROWS["a"][1:])
+        return await store_rows(*arguments)
+
+    np.save(path := tmp_path / "rows.npy", ROWS["a"])
+    job_id, store_rows = cluster.create_job(holders="b"), Uploader.store_rows
+    monkeypatch.setattr(Uploader, "store_rows", refuse_once)
+    with pytest.raises(RefusedError):
+        participate(cluster, job_id, path, allow_unchanged=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a renumbered inode gives the same file status")
+def test_replacement_with_equal_size_and_times_is_noticed(tmp_path, monkeypatch):
+    np.save(path := tmp_path / "rows.npy", ROWS["a"])
+    sources, status = source_files.open_sources(path), path.stat()
+    fields = {name: getattr(status, name) for name in ("st_size", "st_mtime_ns", "st_ctime_ns")}
+    monkeypatch.setattr(source_files, "read_file_status", lambda _: SimpleNamespace(st_ino=status.st_ino + 1, **fields))
+    assert sources.has_changed_files()
