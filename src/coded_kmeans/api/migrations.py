@@ -1,4 +1,7 @@
-"""Conversion of the job records that earlier releases stored. No other module branches on their format version."""
+"""Conversion of the job records that earlier releases stored, where a field's default cannot express it.
+
+Other modules read the versions of snapshots and of the client's files, and `JobParameters.seeding_version`.
+"""
 
 import msgspec
 
