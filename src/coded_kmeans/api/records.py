@@ -19,7 +19,7 @@ from coded_kmeans.errors import CodedKMeansError, InvalidInputError
 from coded_kmeans.lloyd.layout import ReleaseKind, ShareLayout
 from coded_kmeans.lloyd.parameters import JobParameters
 
-RECORD_FORMAT_VERSION = 4
+RECORD_FORMAT_VERSION = 5
 """Earlier versions lack fields that have defaults here. `migrations.py` converts what a default cannot express."""
 WITHDRAWAL_CAPACITY = 4096
 """Keeps a job's record within one metadata value."""

@@ -17,7 +17,7 @@ from coded_kmeans.net.connection import TlsConnection
 from coded_kmeans.net.interface import Identity
 from coded_kmeans.net.peer_certificates import PeerCertificate, PeerCertificates
 
-PROTOCOL_VERSION = 5
+PROTOCOL_VERSION = 6
 PREAMBLE = struct.Struct("<4sI")
 PREAMBLE_MAGIC = b"CKMS"
 REVOKED_MAGIC = b"CKMR"
