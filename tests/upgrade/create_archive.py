@@ -1,4 +1,4 @@
-"""Writes an archive that test_upgrade.py reads. Run it with a release (commit 32210c0, 27bf4e7 or 94723cb):
+"""Writes an archive that test_upgrade.py reads. Run it with a release (commit 32210c0, 27bf4e7, 94723cb or 1244745):
 
     git worktree add ../release 32210c0 && make -C ../release install
     ../release/.venv/bin/python tests/upgrade/create_archive.py tests/upgrade/release-0.1.0.tar.xz
@@ -41,6 +41,7 @@ UPLOAD_MODULE, INTERRUPTED_ITERATION = {
     "0.1.0": ("coded_kmeans.client.upload", 2),
     "0.2.0": ("coded_kmeans.client.transfer.upload", ITERATION_COUNT - 1),  # The final update's totals are stored.
     "0.3.0": ("coded_kmeans.client.transfer.upload", ITERATION_COUNT - 1),
+    "0.4.0": ("coded_kmeans.client.transfer.upload", ITERATION_COUNT - 1),
 }[version("coded-kmeans")]
 EXCLUDED_SUFFIXES = {".key", ".crt", ".log", ".pid", ".lock", ".sqlite-shm"}
 
@@ -101,7 +102,9 @@ def run_jobs(directory, cluster, data):
         time.sleep(0.001)
     for process in processes["workers"]:
         process.kill()
-    assert admin.get_status(jobs["interrupted"]).committed_iteration == INTERRUPTED_ITERATION
+    # From 0.4.0, a status omits a commit until the workers have reported their copies.
+    assert admin.get_status(jobs["interrupted"]).committed_iteration <= INTERRUPTED_ITERATION
+    assert not list(cluster.directory.glob(f"workers/*/data/{jobs['interrupted']}/commit-{INTERRUPTED_ITERATION + 1}"))
     for process in processes["coordinators"]:
         process.kill()
     return {"jobs": jobs, "upload_names": names}

@@ -25,7 +25,8 @@ from coded_kmeans.cluster.readiness import wait_until_ready
 from coded_kmeans.net.interface import Identity
 from tests.cli.support import CommandRunner, wait_until
 
-ARCHIVES = {release: Path(__file__).with_name(f"release-{release}.tar.xz") for release in ("0.1.0", "0.2.0", "0.3.0")}
+RELEASES = ("0.1.0", "0.2.0", "0.3.0", "0.4.0")
+ARCHIVES = {release: Path(__file__).with_name(f"release-{release}.tar.xz") for release in RELEASES}
 ITERATION_COUNT = 6
 OBJECT_HEADER_BYTES = 40
 TIMEOUT_SECONDS = 300
@@ -36,7 +37,7 @@ class UpgradedCluster:
 
     def __init__(self, directory, release="0.1.0"):
         self.surplus_count, self.interrupted_iteration = (0, 2) if release == "0.1.0" else (2, ITERATION_COUNT - 1)
-        self.has_weaker_release_rule = release != "0.3.0"
+        self.has_weaker_release_rule = release in ("0.1.0", "0.2.0")
         with tarfile.open(ARCHIVES[release]) as archive:
             archive.extractall(directory)
         self.directory, self.launcher = directory, LocalCluster(directory / "cluster")
