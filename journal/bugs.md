@@ -10,7 +10,6 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | partly fixed | [Members with raised terms outvoted the etcd member that had every entry](bugs/raised-terms-outvote-intact-etcd-member.md) |
 | partly fixed | [Replaced workers recovered the store alone, and their new job was lost](bugs/replaced-workers-form-a-quorum.md) |
 | partly fixed | [An etcd member with an earlier disk split the store](bugs/rolled-back-etcd-member-splits-store.md) |
-| partly fixed | [A snapshot's unconfirmed change undid changes that were confirmed after a recovery](bugs/snapshot-revives-unconfirmed-change.md) |
 | fixed | [A bind mount defeated the check of a data volume](bugs/bind-mount-defeats-volume-check.md) |
 | fixed | [Seal, cancel and retry is refused if an upload was validating](bugs/cancel-after-seal-is-final.md) |
 | fixed | [A result that was recorded just after a cancellation got no repair](bugs/cancelled-result-never-repaired.md) |
@@ -74,6 +73,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [A rolled-back store was trusted on one worker's report](bugs/rolled-back-store-drops-upload.md) |
 | fixed | [After a second wipe of the store, a divergent worker's records were trusted](bugs/second-wipe-trusts-divergent-worker.md) |
 | fixed | [A worker stored shares below the mount point of an absent volume](bugs/shares-below-mount-point.md) |
+| fixed | [A snapshot's unconfirmed change undid changes that were confirmed after a recovery](bugs/snapshot-revives-unconfirmed-change.md) |
 | fixed | [A complete upload was dropped if the store was lost before its manifest had a copy](bugs/staged-shares-deleted-before-manifest-copy.md) |
 | fixed | [An old `BeginUpload` discards the corrected upload](bugs/stale-begin-discards-upload.md) |
 | fixed | [An unconfirmed withdrawal on S workers undid a cutoff's seal and its commits](bugs/stale-minority-undoes-commits.md) |

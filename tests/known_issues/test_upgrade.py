@@ -1,28 +1,12 @@
 """Stores, snapshots and disks that releases before 0.4.0 have left without an identity, a number or a reserve."""
 
 import pytest
-from msgspec.structs import replace
 
 from coded_kmeans.cluster import launcher
 from coded_kmeans.errors import UnavailableError
 from tests.cluster.test_etcd_members import FiveHosts
 from tests.simulation.recovery import ROWS, start_recovery_cluster
-from tests.simulation.test_fences import upgrade_and_restore
 from tests.simulation.test_unconfirmed_changes import back_up_metadata, restore_metadata
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the change may have been confirmed without copies")
-def test_snapshot_undoes_no_receipt_that_an_earlier_release_has_repeated():
-    with start_recovery_cluster() as cluster:
-        job_id = cluster.create_job()
-        with cluster.stop_machines(cluster.workers):
-            with pytest.raises(UnavailableError):
-                cluster.call("a", "withdraw_upload", job_id, "rows")
-            snapshot = replace(back_up_metadata(cluster), generation_number=0, fence_id="")
-            cluster.restart_coordinators(cluster.empty_store)
-        cluster.upload_rows(job_id, "a")
-        upgrade_and_restore(cluster, snapshot)
-        assert [each.holder for each in cluster.get_status(job_id).uploads] == ["a"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd derives its ids once, from the bootstrap's token")

@@ -167,26 +167,46 @@ def upgrade_and_restore(cluster, snapshot):
         restore_metadata(cluster, snapshot)
 
 
+def list_upload_holders(cluster):
+    statuses = (cluster.get_status(job.job_id) for job in cluster.call("admin", "list_jobs"))
+    return sorted(upload.holder for status in statuses for upload in status.uploads)
+
+
 @pytest.mark.parametrize("has_later_upload", [False, True])
 @pytest.mark.parametrize("method", ["withdraw_upload", "delete_job"])
-def test_change_in_an_earlier_release_snapshot_applies_unless_the_workers_continued_without_it(
-    method, has_later_upload
-):
+def test_removal_that_only_an_earlier_release_snapshot_holds_undoes_no_repeated_receipt(method, has_later_upload):
     with start_recovery_cluster() as cluster:
         job_id = cluster.create_job()
         with cluster.stop_machines(cluster.workers):
             send_unconfirmed_request(cluster, *create_request(method, job_id))
             snapshot = replace(back_up_metadata(cluster), generation_number=0, fence_id="")
             cluster.restart_coordinators(cluster.empty_store)
+        cluster.upload_rows(job_id, "a")
         if has_later_upload:
             cluster.create_job("b")
         upgrade_and_restore(cluster, snapshot)
-        holders = [
-            upload.holder
-            for job in cluster.call("admin", "list_jobs")
-            for upload in cluster.get_status(job.job_id).uploads
-        ]
-        assert sorted(holders) == (["a", "b"] if has_later_upload else [])
+        assert list_upload_holders(cluster) == (["a", "b"] if has_later_upload else ["a"])
+        assert_job_is_unchanged(cluster, job_id)
+
+
+@pytest.mark.parametrize("method", ["withdraw_upload", "delete_job"])
+def test_removal_in_an_earlier_release_snapshot_applies_if_the_workers_hold_it(method):
+    with start_recovery_cluster() as cluster:
+        cluster.call(*create_request(method, cluster.create_job()))
+        upgrade_and_restore(cluster, replace(back_up_metadata(cluster), generation_number=0, fence_id=""))
+        assert list_upload_holders(cluster) == []
+
+
+def test_extension_that_only_an_earlier_release_snapshot_holds_applies():
+    """Such a release confirmed changes without copies, and an extension removes no data."""
+    with start_recovery_cluster() as cluster:
+        job_id, cutoff = cluster.create_job(cutoff=cluster.get_datetime(500)), cluster.get_datetime(1000)
+        with cluster.stop_machines(cluster.workers[1:]), cluster.disks[0].enter_state("read-only"):
+            send_unconfirmed_request(cluster, "admin", "extend_job", job_id, cutoff)
+            snapshot = replace(back_up_metadata(cluster), generation_number=0, fence_id="")
+            cluster.restart_coordinators(cluster.empty_store)
+        upgrade_and_restore(cluster, snapshot)
+        assert cluster.get_status(job_id).cutoff == cutoff.timestamp()
 
 
 @pytest.mark.parametrize("source", ["worker", "snapshot"])

@@ -223,8 +223,8 @@ class Reconciler:
         self.awaited_workers = [] if is_new_cluster else self._list_awaited_workers(reporting, placement, previous)
         if self.awaited_workers:
             raise UnavailableError(f"workers {self.awaited_workers} may hold a later placement")
-        if is_outdated:
-            await self._remove_unconfirmed_jobs(masks, fence)
+        if is_outdated or not view.generation.content_number:
+            await self._remove_unconfirmed_jobs(masks, fence, is_outdated)
         merged_jobs: Writes = {}
         for job_id in sorted(masks.keys() - {CLUSTER_SCOPE}):
             if table.is_divergent(job_id, masks[job_id].keys()):
@@ -234,16 +234,18 @@ class Reconciler:
                 logger.info("job %s: recovered from the workers' records", job_id)
         return merged_jobs
 
-    async def _remove_unconfirmed_jobs(self, masks: Mapping[str, Mapping[RecordVersion, int]], fence: int) -> None:
+    async def _remove_unconfirmed_jobs(self, masks: Mapping[str, RecordMasks], fence: int, is_outdated: bool) -> None:
         """Remove the jobs and tombstones that are ahead of every worker, so that the merge recovers those jobs.
 
-        The workers know a later generation than the store, in which a change may have been confirmed without them.
+        With `is_outdated`, the workers know a later generation, in which a change may have been confirmed without them.
+        Otherwise the store has no generation number, so a repeated receipt left no record. That concerns only
+        deletions and withdrawals.
         """
         view = self._context.view
         keys = [
             JOB_PREFIX + job_id
             for job_id, each in view.stored_jobs.items()
-            if not (each.manifests or masks.get(job_id))
+            if is_outdated and not (each.manifests or masks.get(job_id))
         ]
         for job_id in sorted(masks.keys() - {CLUSTER_SCOPE}):
             votes, progress = Votes(masks[job_id], {}), view.stored_jobs.get(job_id)
@@ -253,7 +255,8 @@ class Reconciler:
                 keys.append(TOMBSTONE_PREFIX + job_id)
             elif progress and state_versions and (job := progress.job).state != "succeeded":
                 is_ahead = job.state_version > max(state_versions) or (job.sealed_at is not None and not has_seal)
-                keys += [JOB_PREFIX + job_id] if is_ahead else []
+                removes_upload = not job.withdrawn_ids.isdisjoint(votes.select_versions("manifest"))
+                keys += [JOB_PREFIX + job_id] if is_ahead and (is_outdated or removes_upload) else []
         await self._apply_writes(dict.fromkeys(keys), fence)
         await view.refresh()
 
