@@ -17,7 +17,7 @@ import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
 
-from coded_kmeans.client.sources.row_source import open_source
+from coded_kmeans.client.sources.formats import open_source
 
 FEATURE_NAMES = [f"feature_{index}" for index in range(32)]
 BLOCK_ROW_COUNT = 500_000

@@ -14,9 +14,9 @@ import numpy as np
 from export_features import FEATURE_GENERATORS
 from numpy.random import Generator
 
-from coded_kmeans.client.sources.csv_candidates import CandidateSearch
-from coded_kmeans.client.sources.csv_sums import REFERENCE_ROW_COUNT, SumSearch
-from coded_kmeans.client.sources.csv_totals import DECISIVE_PROBABILITY
+from coded_kmeans.client.sources.csv.summaries.candidates import CandidateSearch
+from coded_kmeans.client.sources.csv.summaries.sums import REFERENCE_ROW_COUNT, SumSearch
+from coded_kmeans.client.sources.csv.summaries.totals import DECISIVE_PROBABILITY
 
 KINDS = [
     "independent",

@@ -17,11 +17,11 @@ import pyarrow as pa
 from export_features import FEATURE_GENERATORS, MERCHANTS
 from numpy.random import Generator
 
-from coded_kmeans.client.sources.csv_statistics import OUTLIER_RATIO
-from coded_kmeans.client.sources.csv_sums import RELATIVE_TOLERANCE, Match
-from coded_kmeans.client.sources.csv_texts import Texts, describe_texts
-from coded_kmeans.client.sources.csv_totals import DECISIVE_PROBABILITY, TotalsCheck, UploadTotals
-from coded_kmeans.client.sources.row_source import CsvContext
+from coded_kmeans.client.sources.csv.context import CsvContext
+from coded_kmeans.client.sources.csv.summaries.statistics import OUTLIER_RATIO
+from coded_kmeans.client.sources.csv.summaries.sums import RELATIVE_TOLERANCE, Match
+from coded_kmeans.client.sources.csv.summaries.totals import DECISIVE_PROBABILITY, TotalsCheck, UploadTotals
+from coded_kmeans.client.sources.csv.texts import Texts, describe_texts
 
 PART_COUNT = 200
 LIMIT_FACTORS = 1, 10, 100, 1000, 10_000, 100_000

@@ -14,8 +14,8 @@ import numpy as np
 from dependent_records import KINDS, find_probability, generate_rows
 from numpy.random import Generator
 
-from coded_kmeans.client.sources import csv_candidates
-from coded_kmeans.client.sources.csv_totals import DECISIVE_PROBABILITY
+from coded_kmeans.client.sources.csv.summaries import candidates as csv_candidates
+from coded_kmeans.client.sources.csv.summaries.totals import DECISIVE_PROBABILITY
 
 SPARSE_KINDS = [*KINDS, "list prices", "baskets", "bulk orders", "copies", "reversals", "cash", "categories"]
 SPARSE_KINDS += ["integers", "lags"]

@@ -10,8 +10,8 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from coded_kmeans import InvalidInputError
-from coded_kmeans.client.sources import csv_records
-from coded_kmeans.client.sources.row_source import open_source
+from coded_kmeans.client.sources.csv import records as csv_records
+from coded_kmeans.client.sources.formats import open_source
 from tests.support.inputs import EXPECTED_ROWS, NAMES, read_rows
 
 

@@ -9,7 +9,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from coded_kmeans import CsvFiles, InvalidInputError, JobSpec, fit_initial_centers, load_job
-from coded_kmeans.client.sources import csv_records
+from coded_kmeans.client.sources.csv import records as csv_records
 from coded_kmeans.client.sources.source_files import open_job_sources, open_sources
 from tests.cli.support import CommandRunner
 from tests.support.inputs import NAMES

@@ -8,7 +8,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from coded_kmeans import InvalidInputError, JobSpec, load_job
-from coded_kmeans.client.sources import csv_records
+from coded_kmeans.client.sources.csv import records as csv_records
 from coded_kmeans.client.sources.source_files import open_job_sources, open_sources
 from tests.client.test_csv import format_field
 from tests.support.inputs import NAMES

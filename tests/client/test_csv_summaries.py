@@ -7,7 +7,10 @@ import numpy as np
 import pytest
 
 from coded_kmeans import InvalidInputError
-from coded_kmeans.client.sources import csv_footers, csv_nulls, csv_records, csv_sections
+from coded_kmeans.client.sources.csv import records as csv_records
+from coded_kmeans.client.sources.csv.summaries import footers as csv_footers
+from coded_kmeans.client.sources.csv.summaries import nulls as csv_nulls
+from coded_kmeans.client.sources.csv.summaries import sections as csv_sections
 from coded_kmeans.client.sources.source_files import open_sources
 
 ROWS = np.random.default_rng(5).lognormal(3, 1, (60, 2)).round(2)

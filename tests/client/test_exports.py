@@ -16,7 +16,7 @@ import pytest
 from coded_kmeans import CsvFiles, FeatureTransform, InvalidInputError, JobSpec
 from coded_kmeans.client.score_tables import create_score_tables, write_score_tables
 from coded_kmeans.client.scoring import Scorer
-from coded_kmeans.client.sources import csv_records
+from coded_kmeans.client.sources.csv import records as csv_records
 from coded_kmeans.client.sources.scanned_rows import count_upload_rows
 from coded_kmeans.client.sources.source_files import open_job_sources, open_sources
 from tests.support.inputs import NAMES, read_rows

@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from coded_kmeans.client.sources.row_source import open_source
+from coded_kmeans.client.sources.formats import open_source
 from coded_kmeans.errors import InvalidInputError
 
 ROWS = np.arange(30).reshape(10, 3)
@@ -140,7 +140,7 @@ def test_parquet_page_checksum_is_verified(tmp_path):
 
 MEMORY_SCRIPT = """
 import sys, psutil
-from coded_kmeans.client.sources.row_source import open_source
+from coded_kmeans.client.sources.formats import open_source
 source, process = open_source(sys.argv[1]), psutil.Process()
 initial_bytes = process.memory_info().rss
 print(max(process.memory_info().rss for _ in source.read_chunks(10_000)) - initial_bytes, "pyarrow" in sys.modules)

@@ -11,8 +11,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from coded_kmeans import InvalidInputError
+from coded_kmeans.client.sources.formats import open_source
 from coded_kmeans.client.sources.row_check import FeatureUsage, check_sources
-from coded_kmeans.client.sources.row_source import open_source
 from coded_kmeans.client.sources.scanned_rows import ScannedRows, count_upload_rows
 from coded_kmeans.client.sources.source_files import open_sources
 from coded_kmeans.lloyd.quantization import quantize_rows

@@ -68,13 +68,13 @@ def test_partitions_stay_readable_when_the_only_other_one_is_deleted(tmp_path):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/score-mixes-two-exports.md")
 def test_part_that_is_renamed_after_the_listing_is_no_input_error(tmp_path, monkeypatch):
-    def open_renamed_source(path, *arguments):
+    def open_renamed_file(opener, path):
         path.rename(path.with_stem("renamed"))
-        return open_source(path, *arguments)
+        return open_file(opener, path)
 
     np.save(tmp_path / "rows.npy", ROWS["a"])
-    open_source = source_files.open_source
-    monkeypatch.setattr(source_files, "open_source", open_renamed_source)
+    open_file = source_files.FileOpener.open_file
+    monkeypatch.setattr(source_files.FileOpener, "open_file", open_renamed_file)
     with pytest.raises(CodedKMeansError) as raised:
         read_rows(tmp_path)
     assert raised.type is CodedKMeansError

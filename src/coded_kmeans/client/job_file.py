@@ -21,7 +21,8 @@ from coded_kmeans.api.requests import (
     HolderNames,
 )
 from coded_kmeans.client.saved_result import read_summary
-from coded_kmeans.client.sources.row_source import CsvContext, open_source
+from coded_kmeans.client.sources.csv.context import CsvContext
+from coded_kmeans.client.sources.formats import open_source
 from coded_kmeans.client.sources.source_files import hash_column_names
 from coded_kmeans.client.withheld_centers import replace_withheld_centers
 from coded_kmeans.errors import InvalidInputError

@@ -5,12 +5,8 @@ import re
 from collections.abc import Iterator, Sequence, Set
 from pathlib import Path
 
-from coded_kmeans.client.sources.row_source import (
-    COMPRESSION_BY_SUFFIX,
-    DATA_SUFFIXES,
-    DamagedFileError,
-    open_file_source,
-)
+from coded_kmeans.client.sources.formats import COMPRESSION_BY_SUFFIX, DATA_SUFFIXES, FileOpener
+from coded_kmeans.client.sources.row_source import DamagedFileError
 from coded_kmeans.errors import InvalidInputError
 
 _TOOL_PATTERN = re.compile(
@@ -81,7 +77,7 @@ def _has_rows(path: Path, column_names: Sequence[str]) -> bool:
     if not final_path.suffix:
         final_path = Path(f"{final_path}{magic_suffix}")
     try:
-        source = open_file_source(path, final_path, column_names, frozenset(range(len(column_names))))
+        source = FileOpener(column_names, frozenset(range(len(column_names)))).open_file(path, final_path)
     except InvalidInputError as error:
         return bool(magic_suffix) and isinstance(error, DamagedFileError)
     has_data_suffix = path.suffix.lower() in DATA_SUFFIXES or final_path.suffix.lower() in (".npy", ".parquet")

@@ -13,16 +13,10 @@ from numpy.typing import ArrayLike
 
 from coded_kmeans.api.objects import compute_token
 from coded_kmeans.api.records import check_column_digest
+from coded_kmeans.client.sources.csv.context import UNBOUNDED, CsvContext
+from coded_kmeans.client.sources.formats import FileOpener, open_source
 from coded_kmeans.client.sources.hidden_files import check_hidden_path
-from coded_kmeans.client.sources.row_source import (
-    UNBOUNDED,
-    CsvContext,
-    RowSource,
-    SourceData,
-    open_source,
-    read_file_mode,
-    read_file_status,
-)
+from coded_kmeans.client.sources.row_source import RowSource, SourceData, read_file_mode, read_file_status
 from coded_kmeans.client.sources.table_directories import check_directory, check_enclosing_directories
 from coded_kmeans.errors import CodedKMeansError, EmptySourceError, InvalidInputError
 from coded_kmeans.lloyd.parameters import JobParameters
@@ -160,10 +154,10 @@ def _list_files(paths: list[Path]) -> tuple[list[Path], list[Path]]:
 def _open_files(
     paths: list[Path], feature_names: Sequence[str], nullable_indexes: Set[int], csv_context: CsvContext
 ) -> list[RowSource]:
-    sources = FileSources(paths)
+    sources, opener = FileSources(paths), FileOpener(feature_names, nullable_indexes, csv_context)
     for file in sources.files:
         try:
-            sources.append(open_source(file, feature_names, nullable_indexes, csv_context))
+            sources.append(opener.open_file(file))
         except EmptySourceError:
             if len(sources.files) == 1:
                 raise

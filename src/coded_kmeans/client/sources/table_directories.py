@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from coded_kmeans.client.sources.row_source import DATA_SUFFIXES
+from coded_kmeans.client.sources.formats import DATA_SUFFIXES
 from coded_kmeans.errors import InvalidInputError
 
 TABLE_ROOT_MARKERS = {

@@ -13,8 +13,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from coded_kmeans.client.sources.csv_records import RecordError
-from coded_kmeans.client.sources.row_source import CsvContext
+from coded_kmeans.client.sources.csv.context import CsvContext
+from coded_kmeans.client.sources.csv.records import RecordError
 from coded_kmeans.errors import InvalidInputError
 
 NULL_MARKERS = ["", ".", "NA", "N/A", "n/a", "#N/A", "<NA>", "NULL", "null", "None", "\\N"]

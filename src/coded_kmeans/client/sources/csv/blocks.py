@@ -11,19 +11,20 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.csv
 
-from coded_kmeans.client.sources.csv_header import NUMBER_PATTERN, VALUE_PATTERN, Header
-from coded_kmeans.client.sources.csv_records import Block, RecordError, RecordSplitter
-from coded_kmeans.client.sources.csv_texts import Texts, describe_texts, has_key_column
-from coded_kmeans.client.sources.csv_values import (
+from coded_kmeans.client.sources.csv.context import CsvContext
+from coded_kmeans.client.sources.csv.header import NUMBER_PATTERN, VALUE_PATTERN, Header
+from coded_kmeans.client.sources.csv.records import Block, RecordError, RecordSplitter
+from coded_kmeans.client.sources.csv.texts import Texts, describe_texts, has_key_column
+from coded_kmeans.client.sources.csv.values import (
     FALSE_VALUES,
     NULL_MARKERS,
     REPEATED_HEADER_CAUSE,
     TRUE_VALUES,
     Mask,
+    UploadFormat,
     convert_features,
     match_fields,
 )
-from coded_kmeans.client.sources.row_source import CsvContext
 
 EMPTY_RECORD_CAUSE = (
     "has only empty fields, so it is either a blank line or a row of nulls; "
@@ -54,11 +55,12 @@ class BlockParser:
         feature_names: list[str],
         nullable_indexes: Set[int],
         context: CsvContext,
+        upload_format: UploadFormat,
         splitter: RecordSplitter,
     ) -> None:
         self._header, self._feature_names = header, feature_names
         self._nullable_indexes, self._context = nullable_indexes, context
-        self.splitter = splitter
+        self._upload_format, self.splitter = upload_format, splitter
         self.feature_indexes = list(map(header.names.index, feature_names))
         self._text_indexes = sorted(set(range(len(header.names))).difference(self.feature_indexes))
         self.text_names = [header.names[index].casefold() or str(index) for index in self._text_indexes]
@@ -115,7 +117,7 @@ class BlockParser:
 
     def _parse_typed_records(self, data: bytes, id_indexes: list[int]) -> pa.Table | None:
         """A shortcut for a block in the format known so far, without blank records: pyarrow converts its features."""
-        upload_format = self._context.upload_format
+        upload_format = self._upload_format
         if feature_types := upload_format.get_feature_types(data, len(self.feature_indexes)):
             types = dict(zip(self.feature_indexes, feature_types, strict=True)) | dict.fromkeys(id_indexes, pa.string())
             with suppress(pa.ArrowException):

@@ -6,9 +6,13 @@ is evaluated on its nonzero values, and independence is measured on the section 
 
 import numpy as np
 
-from coded_kmeans.client.sources.csv_footers import MINIMUM_TERM_COUNT, compute_quantiles, estimate_inner_probability
-from coded_kmeans.client.sources.csv_sums import Values, estimate_match_probability, find_decimal_units
-from coded_kmeans.client.sources.csv_windows import (
+from coded_kmeans.client.sources.csv.summaries.footers import (
+    MINIMUM_TERM_COUNT,
+    compute_quantiles,
+    estimate_inner_probability,
+)
+from coded_kmeans.client.sources.csv.summaries.sums import Values, estimate_match_probability, find_decimal_units
+from coded_kmeans.client.sources.csv.summaries.windows import (
     MAXIMUM_FEATURE_COUNT,
     MINIMUM_FEATURE_COUNT,
     MULTIPLE_RELATIVE_TOLERANCE,

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from coded_kmeans.client.sources.csv_footers import (
+from coded_kmeans.client.sources.csv.summaries.footers import (
     MEAN_KIND,
     MEDIAN_KIND,
     MINIMUM_TERM_COUNT,
@@ -23,9 +23,9 @@ from coded_kmeans.client.sources.csv_footers import (
     is_median,
     shares_corner,
 )
-from coded_kmeans.client.sources.csv_medians import DECILES_AND_MEDIAN
-from coded_kmeans.client.sources.csv_sparse_sums import estimate_sparse_sum_probability
-from coded_kmeans.client.sources.csv_sums import (
+from coded_kmeans.client.sources.csv.summaries.medians import DECILES_AND_MEDIAN
+from coded_kmeans.client.sources.csv.summaries.sparse_sums import estimate_sparse_sum_probability
+from coded_kmeans.client.sources.csv.summaries.sums import (
     EVALUATED_CANDIDATE_COUNT,
     RELATIVE_TOLERANCE,
     ROUNDING_ERROR_UNITS,
@@ -36,7 +36,7 @@ from coded_kmeans.client.sources.csv_sums import (
     Values,
     find_decimal_units,
 )
-from coded_kmeans.client.sources.csv_windows import (
+from coded_kmeans.client.sources.csv.summaries.windows import (
     MINIMUM_FEATURE_COUNT,
     count_independent_features,
     estimate_long_probability,

@@ -9,8 +9,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from coded_kmeans.client.sources.csv_statistics import FOOTER_ROW_COUNT
-from coded_kmeans.client.sources.csv_sums import (
+from coded_kmeans.client.sources.csv.summaries.statistics import FOOTER_ROW_COUNT
+from coded_kmeans.client.sources.csv.summaries.sums import (
     RELATIVE_TOLERANCE,
     ROUNDING_ERROR_UNITS,
     SECTION_SEARCH_ROW_COUNT,

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from coded_kmeans.client.sources.csv_values import NULL_MARKERS, Mask, match_fields
+from coded_kmeans.client.sources.csv.values import NULL_MARKERS, Mask, match_fields
 
 _TOTAL_LABELS = (
     "(sub-?|sous-)?(totals?|totale|totaal|sum|suma|summe|somme)|(gesamt|zwischen|end)?(summe|ergebnis)|(ins)?gesamt"

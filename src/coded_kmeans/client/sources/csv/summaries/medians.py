@@ -9,7 +9,7 @@ from itertools import compress
 import numpy as np
 from numpy.typing import NDArray
 
-from coded_kmeans.client.sources.csv_footers import (
+from coded_kmeans.client.sources.csv.summaries.footers import (
     MAXIMUM_RANK_DEVIATION,
     FooterSearch,
     compute_quantiles,
@@ -19,7 +19,7 @@ from coded_kmeans.client.sources.csv_footers import (
     find_copies,
     has_median_ranks,
 )
-from coded_kmeans.client.sources.csv_sums import (
+from coded_kmeans.client.sources.csv.summaries.sums import (
     EVALUATED_CANDIDATE_COUNT,
     REFERENCE_ROW_COUNT,
     ROUNDING_ERROR_UNITS,

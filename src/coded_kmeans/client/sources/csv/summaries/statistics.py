@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from coded_kmeans.client.sources.csv_sums import RELATIVE_TOLERANCE, Match, SumSearch, Values, is_rounded_copy
+from coded_kmeans.client.sources.csv.summaries.sums import RELATIVE_TOLERANCE, Match, SumSearch, Values, is_rounded_copy
 
 FOOTER_ROW_COUNT = 4
 OUTLIER_RATIO = 4

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from coded_kmeans.client.sources.csv_nulls import fill_dependent_nulls
+from coded_kmeans.client.sources.csv.summaries.nulls import fill_dependent_nulls
 
 Values = NDArray[np.float64]
 

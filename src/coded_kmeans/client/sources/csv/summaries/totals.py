@@ -13,12 +13,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from coded_kmeans.client.sources.csv_candidates import CandidateSearch
-from coded_kmeans.client.sources.csv_footers import FooterSearch
-from coded_kmeans.client.sources.csv_records import RecordError
-from coded_kmeans.client.sources.csv_sections import SectionSearch
-from coded_kmeans.client.sources.csv_statistics import OUTLIER_RATIO, FileStatistics, Outliers
-from coded_kmeans.client.sources.csv_sums import (
+from coded_kmeans.client.sources.csv.context import CsvContext
+from coded_kmeans.client.sources.csv.records import RecordError
+from coded_kmeans.client.sources.csv.summaries.candidates import CandidateSearch
+from coded_kmeans.client.sources.csv.summaries.footers import FooterSearch
+from coded_kmeans.client.sources.csv.summaries.sections import SectionSearch
+from coded_kmeans.client.sources.csv.summaries.statistics import OUTLIER_RATIO, FileStatistics, Outliers
+from coded_kmeans.client.sources.csv.summaries.sums import (
     CLOSE_PROBABILITY,
     EDGE_ROW_COUNT,
     REFERENCE_ROW_COUNT,
@@ -29,7 +30,7 @@ from coded_kmeans.client.sources.csv_sums import (
     Values,
     find_matches,
 )
-from coded_kmeans.client.sources.csv_texts import (
+from coded_kmeans.client.sources.csv.texts import (
     RecordShapes,
     RowShape,
     Texts,
@@ -38,7 +39,6 @@ from coded_kmeans.client.sources.csv_texts import (
     is_caption,
     remove_initials,
 )
-from coded_kmeans.client.sources.row_source import CsvContext
 from coded_kmeans.errors import InvalidInputError
 
 DECISIVE_PROBABILITY = 1e-6

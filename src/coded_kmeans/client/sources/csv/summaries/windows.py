@@ -6,10 +6,10 @@ from itertools import chain, islice
 import numpy as np
 from numpy.typing import NDArray
 
-from coded_kmeans.client.sources.csv_footers import MINIMUM_TERM_COUNT, compute_quantiles, shares_corner
-from coded_kmeans.client.sources.csv_sections import MINIMUM_SECTION_ROW_COUNT
-from coded_kmeans.client.sources.csv_statistics import OUTLIER_RATIO
-from coded_kmeans.client.sources.csv_sums import (
+from coded_kmeans.client.sources.csv.summaries.footers import MINIMUM_TERM_COUNT, compute_quantiles, shares_corner
+from coded_kmeans.client.sources.csv.summaries.sections import MINIMUM_SECTION_ROW_COUNT
+from coded_kmeans.client.sources.csv.summaries.statistics import OUTLIER_RATIO
+from coded_kmeans.client.sources.csv.summaries.sums import (
     EVALUATED_CANDIDATE_COUNT,
     MINIMUM_INDEPENDENT_FRACTION,
     RELATIVE_TOLERANCE,

@@ -4,23 +4,26 @@ import io
 import logging
 import os
 from collections import deque
-from collections.abc import Iterator, Sequence, Set
+from collections.abc import Generator, Iterator, Sequence, Set
 from concurrent.futures import Future
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from functools import cached_property, partial
 from pathlib import Path
 from typing import Any, BinaryIO
 
 import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
-from coded_kmeans.client.sources.bzip2 import Bzip2Reader
-from coded_kmeans.client.sources.csv_blocks import EMPTY_RECORD_CAUSE, BlockParser, ParsedBlock
-from coded_kmeans.client.sources.csv_header import HEAD_BYTES, check_header_levels, check_title_lines, parse_header
-from coded_kmeans.client.sources.csv_records import RecordError, RecordSplitter, is_unquoted_tsv
-from coded_kmeans.client.sources.csv_sums import Values
-from coded_kmeans.client.sources.csv_totals import TotalsCheck
-from coded_kmeans.client.sources.row_source import CsvContext, DamagedFileError
+from coded_kmeans.client.sources.csv.blocks import EMPTY_RECORD_CAUSE, BlockParser, ParsedBlock
+from coded_kmeans.client.sources.csv.bzip2 import Bzip2Reader
+from coded_kmeans.client.sources.csv.context import CsvContext
+from coded_kmeans.client.sources.csv.header import HEAD_BYTES, check_header_levels, check_title_lines, parse_header
+from coded_kmeans.client.sources.csv.records import RecordError, RecordSplitter, is_unquoted_tsv
+from coded_kmeans.client.sources.csv.summaries.check import create_summary_check
+from coded_kmeans.client.sources.csv.texts import Texts
+from coded_kmeans.client.sources.csv.values import UploadFormat
+from coded_kmeans.client.sources.row_source import DamagedFileError
 from coded_kmeans.client.sources.tables import RowBlock, TableSource
 from coded_kmeans.client.thread_pool import ThreadPool
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
@@ -39,6 +42,14 @@ def _ends_in_pzstd_header(file: pa.OSFile) -> bool:
     return prefix == PZSTD_HEADER_PREFIX
 
 
+class CsvGroup:
+    """The state that the files of `context` share."""
+
+    def __init__(self, context: CsvContext) -> None:
+        self.context, self.upload_format = context, UploadFormat(context)
+        self.check_summaries = create_summary_check(context)
+
+
 class CsvSource(TableSource):
     """Columns without a name, such as a pandas index, are not data columns."""
 
@@ -51,10 +62,10 @@ class CsvSource(TableSource):
         feature_names: Sequence[str],
         compression: str | None,
         nullable_indexes: Set[int],
-        context: CsvContext,
+        group: CsvGroup,
     ) -> None:
         self.name, self._compression, self._has_feature_names = str(path), compression, bool(feature_names)
-        self._nullable_indexes, self._context = nullable_indexes, context
+        self._nullable_indexes, self._group, context = nullable_indexes, group, group.context
         self._has_reported_empty_records = False
         with self._open_file() as file:
             head = file.read(HEAD_BYTES)
@@ -65,7 +76,7 @@ class CsvSource(TableSource):
             feature_names or self._available_names, " from the first line, the header"
         )
         splitter = RecordSplitter(header.delimiter, lambda: self._is_unquoted)
-        self._parser = BlockParser(header, self.column_names, nullable_indexes, context, splitter)
+        self._parser = BlockParser(header, self.column_names, nullable_indexes, context, group.upload_format, splitter)
         check_title_lines(self.name, header, self._parser.feature_indexes, nullable_indexes)
         # With one column, a blank line is a missing value.
         has_records = body if len(header.names) == 1 else body.strip() or header.delimiter.encode() in body
@@ -101,11 +112,14 @@ class CsvSource(TableSource):
             raise DamagedFileError(f"{self.name}: cannot read the file: {cause}") from error
 
     def _read_blocks(self, id_names: list[str], is_parallel: bool) -> Iterator[RowBlock]:
-        header, context, row_count = self._header, self._context, 0
-        totals = None
-        if not context.allow_totals and self.name not in context.upload_totals.files:
-            totals = TotalsCheck(self.name, self._parser.text_names, len(self.column_names), context.upload_totals)
-        has_empty_records = False
+        with closing(self._convert_blocks(id_names)) as blocks:
+            yield from self._group.check_summaries(
+                self.name, self._parser.text_names, len(self.column_names), blocks, self._read_rows_again
+            )
+
+    def _convert_blocks(self, id_names: list[str]) -> Generator[tuple[RowBlock, Texts]]:
+        header, context, upload_format = self._header, self._group.context, self._group.upload_format
+        row_count, has_empty_records = 0, False
         try:
             for block, ends_in_empty_records in self._parse_blocks(list(map(header.names.index, id_names))):
                 if block and has_empty_records:
@@ -117,12 +131,10 @@ class CsvSource(TableSource):
                 if empty_row_count < len(batch):
                     self.minimum_row_count = row_count + len(batch) - empty_row_count
                 rows = self._convert_batch(batch, row_count)
-                if totals:
-                    totals.add_block(rows, texts)
                 if not row_count and np.isnan(rows[0]).all():
                     check_header_levels(header, self._parser.feature_indexes)
-                context.upload_format.add_block(self.name, row_count, rows, fields, self.column_names, header.delimiter)
-                yield rows, batch.columns[-1] if id_names else None
+                upload_format.add_block(self.name, row_count, rows, fields, self.column_names, header.delimiter)
+                yield (rows, batch.columns[-1] if id_names else None), texts
                 row_count += len(rows)
             if has_empty_records and (self.name != context.source_names[-1] or context.has_later_source):
                 raise RecordError(EMPTY_RECORD_CAUSE)
@@ -136,16 +148,13 @@ class CsvSource(TableSource):
                     self.name,
                     row_count,
                 )
-            context.upload_format.finish_file(self.name)
-            if totals:
-                totals.finish_file(self._read_rows_again)
-            context.upload_totals.check_files()
+            upload_format.finish_file(self.name)
         except RecordError as error:
             if not self._has_feature_names and (row_count + error.row_index == 0 or len(self.column_names) == 1):
                 error.description += "; text columns, title lines and spaces as delimiters need the job's feature_names"
             raise InvalidInputError(error.format_message(self.name, row_count)) from None
 
-    def _read_rows_again(self) -> Iterator[Values]:
+    def _read_rows_again(self) -> Iterator[NDArray[np.float64]]:
         row_count = 0
         for block, _ in self._parse_blocks([]):
             if block:

@@ -9,7 +9,7 @@ from itertools import chain
 import numpy as np
 from numpy.typing import NDArray
 
-from coded_kmeans.client.sources.csv_footers import (
+from coded_kmeans.client.sources.csv.summaries.footers import (
     FooterSearch,
     compute_quantiles,
     create_match,
@@ -19,8 +19,8 @@ from coded_kmeans.client.sources.csv_footers import (
     is_median,
     shares_corner,
 )
-from coded_kmeans.client.sources.csv_medians import DECILES_AND_MEDIAN, MedianSearch, sort_by_median_distance
-from coded_kmeans.client.sources.csv_sums import (
+from coded_kmeans.client.sources.csv.summaries.medians import DECILES_AND_MEDIAN, MedianSearch, sort_by_median_distance
+from coded_kmeans.client.sources.csv.summaries.sums import (
     EVALUATED_CANDIDATE_COUNT,
     MAXIMUM_ROUNDING_FRACTION,
     MAXIMUM_SECTION_COUNT,

@@ -8,8 +8,8 @@ from collections.abc import Iterator, Sequence, Set
 from contextlib import suppress
 from typing import NamedTuple
 
-from coded_kmeans.client.sources.csv_records import ZERO_RANGE_CAUSE, ZERO_SECTOR, RecordError
-from coded_kmeans.client.sources.csv_values import WORD_VALUES
+from coded_kmeans.client.sources.csv.records import ZERO_RANGE_CAUSE, ZERO_SECTOR, RecordError
+from coded_kmeans.client.sources.csv.values import WORD_VALUES
 from coded_kmeans.errors import EmptySourceError, InvalidInputError
 
 DELIMITERS = ",;\t|"

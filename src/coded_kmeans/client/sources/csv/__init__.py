@@ -1,0 +1,1 @@
+"""The CSV reader. `source` is its entry point, and `context` has its options."""

@@ -1,0 +1,1 @@
+"""Heuristics that refuse summary lines. The reader uses only `check.create_summary_check`."""
