@@ -243,6 +243,7 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | State | Bug |
 |---|---|
 | open | [An unanswered DNS query for one etcd host delays the start of the others](bugs/unanswered-lookup-delays-etcd-start.md) |
+| given up | [An upgraded coordinator ended a coordinator of the earlier release](bugs/earlier-release-shares-store.md) |
 | given up | [A worker that first connected during a batch could not replace a paused one](bugs/late-worker-cannot-join-attempt.md) |
 | given up | [A pause abandons a batch that omits a worker without masks](bugs/pause-abandons-batch-with-masks.md) |
 | given up | [A `RowSource` that is bound to a thread fails an upload](bugs/row-source-changes-threads.md) |
@@ -278,7 +279,6 @@ Each file in `bugs/` has one bug's finder, symptom, cause, fix, cost and test. M
 | fixed | [`job delete` was unavailable where `replace-worker` demanded it](bugs/delete-command-needs-read-quorum.md) |
 | fixed | [After a discarded interrupt, a command ignored all signals](bugs/discarded-interrupt-disables-signals.md) |
 | fixed | [The disk check refused uploads that fit](bugs/disk-check-refuses-fitting-uploads.md) |
-| fixed | [An upgraded coordinator ended a coordinator of the earlier release](bugs/earlier-release-shares-store.md) |
 | fixed | [An early batch stalled on links that were already known to fail](bugs/early-batch-stalls-on-known-link.md) |
 | fixed | [A proposer that could not reach its voters blocked a new etcd store](bugs/etcd-election-follows-blocked-proposer.md) |
 | fixed | [An etcd member with an earlier state of its disk exited at every start](bugs/etcd-member-with-earlier-disk.md) |

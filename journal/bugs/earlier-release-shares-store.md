@@ -1,12 +1,14 @@
 # An upgraded coordinator ended a coordinator of the earlier release
 
-State: fixed. Harm: hang or crash.
+State: given up. Harm: hang or crash.
 
 - **Found by:** an independent, model-run test of the known bugs.
 - **Symptom:** The earlier coordinator exited, and the new one refused all workers for their protocol version.
 - **Cause:** The new coordinator's leased record has a format that the earlier release cannot read.
-- **Fix:** A starting coordinator treats the store as unavailable while a coordinator with an earlier record format reports a quorum. One without a
-  quorum is ignored, so that a forgotten process cannot block an upgraded cluster. Exiting was rejected: the record of a killed coordinator lasts 5 s.
-- **Cost:** Predicted: up to 5 s at the first start after the earlier release was killed. An earlier coordinator that starts after the new one has
-  written still exits: there is no downgrade.
-- **Test:** `tests/coordinator/test_release_guard.py` failed without the fix, and passes. The reproduction script and its control pass.
+- **Fix in 0.4.0:** A starting coordinator treated the store as unavailable while a coordinator with an earlier record format reported a quorum. One without a
+  quorum was ignored, so that a forgotten process could not block an upgraded cluster. Exiting was rejected: the record of a killed coordinator lasts 5 s.
+- **Removed in 0.5.0:** That wrapper around every call of the store served only earlier programs, and only if the operator skipped the upgrade procedure,
+  in which all hosts stop together. It also did not help an earlier coordinator that started later.
+- **Cost:** One upgraded coordinator that starts too early stops the earlier ones, until the upgrade is complete.
+- **Test:** None remains. In one run, a coordinator of 0.5.0 started beside a cluster of commit 1244745 with an open job. The earlier coordinator exited with
+  `a record has format version 5`. After the upgrade of all processes, the job succeeded and its labels were verified.

@@ -43,8 +43,8 @@ def test_comparison_finds_a_difference_in_any_iteration(iteration, field, corrup
 
 
 def test_worker_summary_excludes_work_before_the_window():
-    initial = WorkerMetrics(1.0, 10, 0, 100, {"assign/argmin": StageMetrics(1.0, 50)})
-    final = WorkerMetrics(3.0, 20, 0, 400, {"assign/argmin": StageMetrics(4.0, 150)})
+    initial = WorkerMetrics(1.0, 10, 0, 100, {"assign/argmin": StageMetrics(1.0, 50)}, started_at=1.0)
+    final = WorkerMetrics(3.0, 20, 0, 400, {"assign/argmin": StageMetrics(4.0, 150)}, started_at=1.0)
     summary = summarize_workers({0: initial, 1: initial}, {0: final, 1: final}, 1.0, row_pass_count=10)
     assert (summary["bytes_per_row_pass"], summary["core_seconds_per_row_pass"]) == (60, 0.5)
     assert summary["peak_worker_bytes"] == 20

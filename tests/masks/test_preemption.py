@@ -13,7 +13,7 @@ from tests.simulation.scheduler import run_in_virtual_time
 
 @pytest.mark.parametrize("task_arrival_seconds", [0, 3 * CATCH_UP_SECONDS])
 def test_task_preempts_a_preparation_whose_slow_member_keeps_advancing(task_arrival_seconds):
-    heartbeat = Heartbeat(b"incarnation", 0, b"", {b"attempt": 0})
+    heartbeat = Heartbeat(b"incarnation", 0, b"", {b"attempt": 0}, 0.0)
     attempt = mock.MagicMock(
         plan=mock.Mock(attempt_id=b"attempt", incarnations=[b"incarnation"]), list_workers=lambda _: []
     )

@@ -110,7 +110,7 @@ class HeartbeatSenders:
         for index, connection in enumerate(self.connections):
             if index not in self.silent_workers:
                 on_frame, _ = connection.start.call_args.args
-                on_frame(msgspec.msgpack.encode(Heartbeat(b"1", 0, b"", self.progress)), b"")
+                on_frame(msgspec.msgpack.encode(Heartbeat(b"1", 0, b"", self.progress, 0.0)), b"")
         asyncio.get_running_loop().call_later(0.5, self.send_heartbeats)
 
     def create_attempt(self):

@@ -231,7 +231,7 @@ def test_control_and_mesh_frames_on_an_inbound_connection_have_no_effect(cluster
         control.StoreRecord(f"{job_id}/commit-99", 99),
         control.ReadRecord(names[0]),
         control.InventoryChange(added=[f"cluster/tombstone-{job_id}"]),
-        control.Heartbeat(b"x", 0, b"", {}),
+        control.Heartbeat(b"x", 0, b"", {}, 0.0),
     ]
     headers = [*map(msgspec.msgpack.encode, messages), secrets.token_bytes(48)]
 

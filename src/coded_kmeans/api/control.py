@@ -143,7 +143,7 @@ class Heartbeat(Message, frozen=True):
     connected_peers: bytes
     progress: dict[bytes, int]
     """For each attempt, a counter that grows while the worker receives or computes."""
-    wall_time: float | None = None
+    wall_time: float
     """The worker's clock, in seconds since the Unix epoch."""
     free_mask_bytes: int = 0
     """The unused part of the disk budget for masks. Masks count as free in `free_bytes`, since they yield."""

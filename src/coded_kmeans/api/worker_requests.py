@@ -62,7 +62,7 @@ class WorkerMetrics(Message, frozen=True):
     """Frame bytes sent to other workers."""
     stages: dict[str, StageMetrics]
     """Wall time and payload bytes, keyed `<task kind>/<stage>`, such as `assign/argmin`."""
-    started_at: float = 0.0
+    started_at: float
     """Differs between two snapshots if the process was restarted."""
 
 

@@ -8,7 +8,6 @@ from typing import TYPE_CHECKING, cast
 
 from coded_kmeans.api.config import ClusterConfig, CoordinatorConfig, load_config
 from coded_kmeans.coordinator.service import Coordinator
-from coded_kmeans.coordinator.state.cluster.release_guard import ReleaseGuard
 from coded_kmeans.metadata.factory import open_store
 from coded_kmeans.metadata.interface import MetadataStore
 from coded_kmeans.net.tls import TlsNetwork
@@ -56,7 +55,7 @@ def run_coordinator(config_path: Path) -> None:
 
     async def serve() -> None:
         async with open_configured_store(config, config_path, should_save_mount_point=True) as store:
-            coordinator = Coordinator(cluster, config.index, network, ReleaseGuard(store), config.retention_seconds)
+            coordinator = Coordinator(cluster, config.index, network, store, config.retention_seconds)
             async with start_monitoring(config, network, coordinator), AsyncExitStack() as stack:
                 if config.etcd_endpoints and config.monitoring_address:
                     task = asyncio.create_task(_monitor_etcd_members(cast("EtcdStore", store), coordinator))

@@ -10,7 +10,9 @@ from coded_kmeans.api.requests import TaskTiming
 from coded_kmeans.api.worker_requests import StageMetrics, WorkerMetrics
 from coded_kmeans.errors import UnavailableError
 
-EMPTY_METRICS = WorkerMetrics(cpu_seconds=0.0, peak_memory_bytes=0, open_file_count=0, sent_bytes=0, stages={})
+EMPTY_METRICS = WorkerMetrics(
+    cpu_seconds=0.0, peak_memory_bytes=0, open_file_count=0, sent_bytes=0, stages={}, started_at=0.0
+)
 
 
 def summarize_workers(
@@ -25,7 +27,7 @@ def summarize_workers(
     """
     measured_workers = sorted(initial_metrics.keys() & final_metrics.keys())
     restarted_workers = [
-        index for index in measured_workers if 0 < initial_metrics[index].started_at != final_metrics[index].started_at
+        index for index in measured_workers if initial_metrics[index].started_at != final_metrics[index].started_at
     ]
     pairs = [
         (EMPTY_METRICS if index in restarted_workers else initial_metrics[index], final_metrics[index])

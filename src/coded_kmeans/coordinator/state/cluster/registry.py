@@ -51,7 +51,7 @@ _decoder: msgspec.msgpack.Decoder[WorkerMessage] = msgspec.msgpack.Decoder(Worke
 class WorkerLink:
     index: int
     connection: Connection
-    heartbeat: Heartbeat = field(default_factory=lambda: Heartbeat(b"", 0, b"", {}))
+    heartbeat: Heartbeat = field(default_factory=lambda: Heartbeat(b"", 0, b"", {}, 0.0))
     accepted_at: float = 0.0
     last_seen: float = 0.0
     minimum_lag: float = math.inf
@@ -191,7 +191,7 @@ class WorkerRegistry:
             case Heartbeat():
                 self.heartbeat_delays[link.index] = link.measure_delay(message)
                 is_first, link.heartbeat = not link.heartbeat.incarnation, message
-                if message.wall_time is not None and math.isfinite(message.wall_time):
+                if math.isfinite(message.wall_time):
                     self.clock_offsets[link.index] = message.wall_time - link.last_seen
                 if is_first:
                     for attempt_id in () if self.has_ever_connected(link.index) else self.missed_attempt_ids:
